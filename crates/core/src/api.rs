@@ -1,0 +1,254 @@
+//! What goes into a [`Node`](crate::Node) and what comes out.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Grade, KeyId, LinkEnds, NodeId, Secret, Topology};
+
+pub const MIN_KEY_BYTES: u32 = 2;
+pub const MAX_KEY_BYTES: u32 = 1024;
+pub const MAX_KEYS_PER_REQUEST: u32 = 128;
+/// No message between nodes is longer.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+/// Microseconds on a clock that never goes back, from any origin.
+pub type Micros = u64;
+pub const MILLISECOND: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub micros: Micros,
+    /// The wall clock, which may jump.
+    pub unix_ms: u64,
+}
+
+/// An application's SAE ID.
+pub type AppName = Arc<str>;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: NodeId,
+    pub topology: Arc<Topology>,
+    /// From [`Topology::choose_witnesses`] when the node is created, and then kept.
+    pub witnesses: Vec<NodeId>,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// How long an acknowledged key waits to be collected.
+    pub key_lifetime_s: u64,
+    /// The most uncollected keys that one master application may have.
+    pub quota_keys: u32,
+    /// The most that a link's reserve holds, in seconds of its nominal rate.
+    pub reserve_s: u64,
+    /// Reserve key older than this is discarded.
+    pub reserve_age_s: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { key_lifetime_s: 3600, quota_keys: 10_000, reserve_s: 600, reserve_age_s: 86_400 }
+    }
+}
+
+/// The driver's name for a request, unique within a run. Each request gets exactly one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// A digest of an `Idempotency-Key` header with the caller, its peer and the request.
+pub type RetryToken = [u8; 16];
+
+#[derive(Debug)]
+pub enum Input {
+    /// Bytes from an [`Output::Send`]. They may be lost, repeated, reordered or altered.
+    Message { from: NodeId, bytes: Vec<u8> },
+    /// A connection to this node has just opened, so anything sent before may have been lost.
+    Connected(NodeId),
+    /// The connection to this node closed or could not be made. A hint for routing only.
+    Disconnected(NodeId),
+    /// The last [`Output::Commit`] is durable.
+    Synced,
+    /// Answers [`Output::Draw`]. No keys means that the device had none or did not answer.
+    Drawn { peer: NodeId, keys: Vec<DeviceKey>, eavesdropping: bool },
+    /// Answers [`Output::Fetch`] with the keys joined in the order asked, or `None` on any failure.
+    Fetched { peer: NodeId, bytes: Option<Secret> },
+    /// `enc_keys`.
+    Issue(RequestId, IssueRequest),
+    /// `dec_keys`.
+    Collect(RequestId, CollectRequest),
+    /// Follows each reply with keys to an [`Input::Collect`]: whether all of it was written to the
+    /// caller's connection. If not, the slave may ask again.
+    Replied { request: RequestId, completed: bool },
+    /// An application asked for `status` toward this node, so a request is likely to follow.
+    Expect { node: NodeId, grade: Grade },
+    /// An operator changed the network. `id` must stay the same.
+    Reconfigure(Config),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Send to any node, in order if possible. Drop it if that node's queue is full.
+    Send {
+        to: NodeId,
+        bytes: Vec<u8>,
+    },
+    /// Write atomically and sync, then give [`Input::Synced`]. One is outstanding at a time.
+    /// If it fails, stop the node.
+    Commit(Batch),
+    /// Call `enc_keys` on the device of the link to `peer`, for what it has up to about
+    /// `max_bytes`. Only a link's leader draws, and one draw per link is outstanding at a time.
+    Draw {
+        peer: NodeId,
+        max_bytes: u32,
+    },
+    /// Call `dec_keys` on the device of the link to `peer`. One per link is outstanding at a time.
+    Fetch {
+        peer: NodeId,
+        ids: Vec<Uuid>,
+    },
+    Reply(RequestId, Result<Served, Denied>),
+    /// An alarm was raised (`true`) or has cleared.
+    Alarm(Alarm, bool),
+}
+
+#[derive(Clone, Debug)]
+pub struct DeviceKey {
+    pub id: Uuid,
+    pub bytes: Secret,
+}
+
+/// The driver has authenticated `master`, found the slave's node, and checked `count` and
+/// `key_bytes` against the limits above.
+#[derive(Clone, Debug)]
+pub struct IssueRequest {
+    pub master: AppName,
+    pub slave: AppName,
+    pub slave_node: NodeId,
+    pub grade: Grade,
+    pub count: u32,
+    pub key_bytes: u32,
+    /// Refuse rather than serve a key that took one path.
+    pub refuse_single_path: bool,
+    pub retry: Option<RetryToken>,
+}
+
+/// The driver has authenticated `slave`. `ids` has 1 to [`MAX_KEYS_PER_REQUEST`] distinct IDs.
+#[derive(Clone, Debug)]
+pub struct CollectRequest {
+    pub master: AppName,
+    pub slave: AppName,
+    pub ids: Vec<KeyId>,
+    pub retry: Option<RetryToken>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Served {
+    pub keys: Vec<(KeyId, Secret)>,
+    /// At least one of the keys took only one path.
+    pub single_path: bool,
+    /// A crash or a dropped connection left it in doubt whether the slave has had these before.
+    pub possible_repeat: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denied {
+    /// Status 503.
+    Refused(Refusal),
+    /// Status 400: unknown, collected or expired.
+    NotFound,
+    /// Status 401: a key belongs to another pair.
+    WrongPair,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    Shortage,
+    PeerUnreachable,
+    CatchingUp,
+    Quota,
+    Overloaded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Alarm {
+    pub kind: AlarmKind,
+    pub about: AlarmSubject,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum AlarmSubject {
+    Link(LinkEnds),
+    Node(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AlarmKind {
+    /// A link's device has yielded nothing for unusually long.
+    NoKey,
+    /// A link's device reports eavesdropping.
+    Eavesdropping,
+    /// A link's two ends got different bits.
+    Divergence,
+    /// A message failed authentication, or a shipment its check value.
+    BadFrame,
+    /// A neighbour has stopped answering.
+    PeerDown,
+    /// Keys for this destination are taking one path.
+    SinglePath,
+    /// Requests for this destination are being refused for lack of key.
+    Shortage,
+    /// This node started from an old disk, and discarded the reserves that it leads.
+    RolledBack,
+    /// Too few of this node's witnesses answer, so it cannot spend its reserves.
+    NoWitnesses,
+}
+
+/// A record's name in the store. It holds no secret.
+pub type RecordKey = Vec<u8>;
+
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// Applied in order. `None` deletes. What is overwritten or deleted must leave the files.
+    pub writes: Vec<(RecordKey, Option<Secret>)>,
+    /// Appended to the audit trail in the same commit.
+    pub audit: Vec<AuditEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub unix_ms: u64,
+    pub event: AuditEvent,
+    pub id: KeyId,
+    pub master: AppName,
+    pub slave: AppName,
+    pub key_bits: u32,
+    /// The paths that the key's bytes took. Known only to [`AuditEvent::Issued`].
+    pub paths: Vec<Path>,
+}
+
+/// The nodes of a path, both ends included.
+pub type Path = Arc<[NodeId]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AuditEvent {
+    /// Bound to the pair at the master's node.
+    Issued,
+    /// Issued, but the master was refused and never saw it.
+    Aborted,
+    /// Handed to the slave.
+    Delivered,
+    Expired,
+}
+
+/// A stored record that this version cannot read.
+#[derive(Debug, thiserror::Error)]
+#[error("stored record {0:02x?} is damaged")]
+pub struct DamagedRecord(pub RecordKey);

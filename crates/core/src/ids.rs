@@ -1,0 +1,131 @@
+//! Names for nodes, links, classes of service and keys.
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// A node's number. It is fixed for the node's life and never given to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+impl NodeId {
+    /// The highest number that fits in a key ID.
+    pub const MAX: u16 = (1 << NODE_BITS) - 1;
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// A link's two nodes. The one with the lower number leads: it draws from the device and grants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkEnds {
+    pub leader: NodeId,
+    pub follower: NodeId,
+}
+
+impl LinkEnds {
+    pub fn new(a: NodeId, b: NodeId) -> Self {
+        Self { leader: a.min(b), follower: a.max(b) }
+    }
+}
+
+/// Who is served first in a shortage. Earlier variants come first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    Critical,
+    #[default]
+    Normal,
+    Bulk,
+}
+
+/// A class of end-to-end key. Each has its own stock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Grade {
+    pub priority: Priority,
+    /// The XOR of two full-length shares that have no relay in common.
+    pub shielded: bool,
+}
+
+impl Grade {
+    pub(crate) fn code(self) -> u8 {
+        (self.priority as u8) << 1 | u8::from(self.shielded)
+    }
+
+    pub(crate) fn from_code(code: u8) -> Option<Self> {
+        let priorities = [Priority::Critical, Priority::Normal, Priority::Bulk];
+        let priority = *priorities.get(usize::from(code >> 1))?;
+        Some(Self { priority, shielded: code & 1 == 1 })
+    }
+}
+
+const NODE_BITS: u32 = 14;
+const GRADE_BITS: u32 = 3;
+const RANDOM_BITS: u32 = 43;
+
+/// An end-to-end key's ID: a version 8 UUID. From the top, its 122 free bits hold a serial number
+/// (62), the master's node (14), the grade (3) and random bits (43). It sorts as its text does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyId(pub Uuid);
+
+impl KeyId {
+    pub(crate) fn new(serial: u64, node: NodeId, grade: Grade, random: u64) -> Self {
+        let mut bits = u128::from(serial);
+        bits = bits << NODE_BITS | u128::from(node.0);
+        bits = bits << GRADE_BITS | u128::from(grade.code());
+        bits = bits << RANDOM_BITS | low(random.into(), RANDOM_BITS);
+        let (version, variant) = (8 << 76, 0b10 << 62);
+        let spread = (bits >> 74) << 80 | low(bits >> 62, 12) << 64 | low(bits, 62);
+        Self(Uuid::from_u128(spread | version | variant))
+    }
+
+    fn free_bits(self) -> u128 {
+        let all = self.0.as_u128();
+        (all >> 80) << 74 | low(all >> 64, 12) << 62 | low(all, 62)
+    }
+
+    pub(crate) fn serial(self) -> u64 {
+        (self.free_bits() >> (NODE_BITS + GRADE_BITS + RANDOM_BITS)) as u64
+    }
+
+    /// The node and grade that issued this ID, or `None` if no node could have.
+    pub fn origin(self) -> Option<(NodeId, Grade)> {
+        let bits = self.free_bits() >> RANDOM_BITS;
+        let grade = Grade::from_code(low(bits, GRADE_BITS) as u8)?;
+        let node = NodeId(low(bits >> GRADE_BITS, NODE_BITS) as u16);
+        (self.0.get_version_num() == 8).then_some((node, grade))
+    }
+}
+
+fn low(bits: u128, count: u32) -> u128 {
+    bits & ((1 << count) - 1)
+}
+
+impl std::fmt::Display for KeyId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn ids_keep_their_fields_and_sort_as_text(
+            serial in 0..(1u64 << 61), step in 1..(1u64 << 61), node in 0..=NodeId::MAX, code in 0..6u8, random: [u64; 2],
+        ) {
+            let grade = Grade::from_code(code).unwrap();
+            let first = KeyId::new(serial, NodeId(node), grade, random[0]);
+            let later = KeyId::new(serial + step, NodeId(node), Grade::default(), random[1]);
+            prop_assert_eq!(first.serial(), serial);
+            prop_assert_eq!(first.origin(), Some((NodeId(node), grade)));
+            prop_assert_eq!(first.0.get_variant(), uuid::Variant::RFC4122);
+            prop_assert!(first.to_string() < later.to_string());
+        }
+    }
+}

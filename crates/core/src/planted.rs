@@ -1,0 +1,39 @@
+//! Known bugs that tests switch on, to show that the checker finds them.
+//!
+//! They exist only with the `planted-bugs` feature and debug assertions. In any other build
+//! nothing can switch one on, and the compiler removes the branches.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Act on a write before it is durable.
+    SendBeforeSync,
+    /// Take the disk as current whatever the witnesses say.
+    TrustOldDisk,
+    /// Accept a message without checking its tag, and a shipment without its check value.
+    SkipAuthentication,
+    /// Now and then give a key the ID of the one before.
+    RepeatId,
+    /// Hand a key to whichever application names its ID.
+    WrongPair,
+    /// Ship over one path and do not say so.
+    UnmarkedSinglePath,
+}
+
+#[cfg(all(feature = "planted-bugs", debug_assertions))]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+/// Plants `bug` in every node that this thread drives.
+#[cfg(all(feature = "planted-bugs", debug_assertions))]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+#[cfg(all(feature = "planted-bugs", debug_assertions))]
+pub(crate) fn has(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+#[cfg(not(all(feature = "planted-bugs", debug_assertions)))]
+pub(crate) fn has(_: Bug) -> bool {
+    false
+}

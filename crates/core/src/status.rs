@@ -1,0 +1,61 @@
+//! What a node says about itself, for operators. Nothing here is secret.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Alarm, Grade, NodeId, Path, Refusal};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node has heard from enough witnesses to issue keys.
+    pub ready: bool,
+    pub links: Vec<LinkStatus>,
+    /// The stocks of which this node is the source.
+    pub stocks: Vec<StockStatus>,
+    pub alarms: Vec<Alarm>,
+    pub uncollected_keys: u64,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub peer: NodeId,
+    /// In session, answering and not quarantined.
+    pub usable: bool,
+    pub reserve_bytes: u64,
+    /// Both directions together.
+    pub working_bytes: u64,
+    /// Confirmed key taken from the device since this node started.
+    pub intake_bytes: u64,
+    /// Pad that this end has sent under since it started.
+    pub sent_bytes: u64,
+    /// Pad that the other end has sent under since this node started.
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StockStatus {
+    pub destination: NodeId,
+    pub grade: Grade,
+    pub reserve_bytes: u64,
+    pub working_bytes: u64,
+    pub demand_bytes_per_s: f64,
+    /// The latest shipment's paths, with the bytes that each carried.
+    pub paths: Vec<(Path, u32)>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub keys_issued: u64,
+    pub keys_delivered: u64,
+    pub keys_expired: u64,
+    pub single_path_keys: u64,
+    pub refusals: BTreeMap<Refusal, u64>,
+    pub shipments: u64,
+    pub urgent_shipments: u64,
+    pub messages_sent: u64,
+    pub message_bytes_sent: u64,
+    pub commits: u64,
+}

@@ -1,0 +1,77 @@
+//! The map of nodes and links that every node is given.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::{LinkEnds, NodeId};
+
+/// Enough that two can fail at once, few enough that noting a write stays cheap.
+const MAX_WITNESSES: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkSpec {
+    pub ends: LinkEnds,
+    /// The nominal rate. It sizes pools and floors; routing follows the key really left.
+    pub bytes_per_s: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Topology {
+    links: Vec<LinkSpec>,
+    /// For each node, its neighbours and the index of the link to each.
+    adjacent: Vec<Vec<(NodeId, usize)>>,
+    drained: BTreeSet<NodeId>,
+}
+
+impl Topology {
+    /// `drained` nodes relay for others only where there is no other way.
+    pub fn new(links: Vec<LinkSpec>, drained: BTreeSet<NodeId>) -> Self {
+        let nodes = links.iter().map(|link| link.ends.follower.index() + 1).max().unwrap_or(0);
+        let mut adjacent = vec![Vec::new(); nodes];
+        for (index, LinkSpec { ends, .. }) in links.iter().enumerate() {
+            adjacent[ends.leader.index()].push((ends.follower, index));
+            adjacent[ends.follower.index()].push((ends.leader, index));
+        }
+        Self { links, adjacent, drained }
+    }
+
+    pub fn links(&self) -> &[LinkSpec] {
+        &self.links
+    }
+
+    /// One more than the highest node number.
+    pub fn node_slots(&self) -> usize {
+        self.adjacent.len()
+    }
+
+    pub fn neighbours(&self, node: NodeId) -> &[(NodeId, usize)] {
+        self.adjacent.get(node.index()).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn link_index(&self, a: NodeId, b: NodeId) -> Option<usize> {
+        self.neighbours(a).iter().find(|(peer, _)| *peer == b).map(|(_, index)| *index)
+    }
+
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        self.drained.contains(&node)
+    }
+
+    /// The witnesses for a new node: those fewest hops away, which a partition is least likely to
+    /// part from it. Four are cut to three, since a quorum of four is no safer.
+    pub fn choose_witnesses(&self, node: NodeId) -> Vec<NodeId> {
+        let mut found = vec![node];
+        let mut frontier = VecDeque::from([node]);
+        while let Some(next) = frontier.pop_front() {
+            for &(peer, _) in self.neighbours(next) {
+                if found.len() <= MAX_WITNESSES && !found.contains(&peer) {
+                    found.push(peer);
+                    frontier.push_back(peer);
+                }
+            }
+        }
+        found.remove(0);
+        if found.len() == 4 {
+            found.pop();
+        }
+        found
+    }
+}

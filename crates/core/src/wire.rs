@@ -1,0 +1,354 @@
+//! The messages between nodes. Public so that a checker can read recorded traffic.
+//!
+//! A packet is a [`Packet`] in postcard's encoding. A sealed one is followed by [`TAG_BYTES`] of
+//! HMAC-SHA-256 over all that precedes them.
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{AppName, Grade, KeyId, LinkEnds, NodeId, Path, Priority};
+
+/// The version of these messages. Nodes agree on one when they connect.
+pub const PROTOCOL_VERSION: u32 = 1;
+pub const TAG_BYTES: usize = 16;
+/// The first bytes of each link block hide its digest.
+pub const DIGEST_BYTES: u32 = 8;
+pub const HMAC_SECRET_BYTES: u32 = 32;
+
+/// The random name of a block of link key, or of a shipment.
+pub type BlockId = u64;
+/// An HMAC secret is named after the block that it came from.
+pub type SecretId = BlockId;
+/// Drawn afresh whenever one end of a channel starts, so it names that end's incarnation.
+pub type RunId = u64;
+
+/// A range of a block's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span {
+    #[serde(with = "postcard::fixint::le")]
+    pub block: BlockId,
+    pub offset: u32,
+    pub len: u32,
+}
+
+/// Two nodes that share key. The source leads a stock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ChannelId {
+    Link(LinkEnds),
+    Stock(StockId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StockId {
+    pub source: NodeId,
+    pub destination: NodeId,
+    pub grade: Grade,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Packet {
+    Sealed(Envelope),
+    /// Asks the other end to prove which incarnation it is.
+    Hello(Hello),
+    /// Offers a link block whose only use is to give the link an HMAC secret.
+    Seed(Offer),
+    /// The follower could not confirm a seed.
+    SeedRefused {
+        block: BlockId,
+        diverged: bool,
+    },
+    /// From a lane's last node to its first: every hop holds pad for it.
+    Reserved {
+        ticket: Ticket,
+        levels: Vec<u32>,
+    },
+    Witness(WitnessMessage),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub channel: ChannelId,
+    pub run: RunId,
+    pub challenge: u64,
+    /// The secrets that the sender holds, newest first.
+    pub secrets: Vec<SecretId>,
+    /// This answers a `Hello`, and needs none in return.
+    pub is_reply: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub channel: ChannelId,
+    pub from_leader: bool,
+    #[serde(with = "postcard::fixint::le")]
+    pub secret: SecretId,
+    #[serde(with = "postcard::fixint::le")]
+    pub from_run: RunId,
+    #[serde(with = "postcard::fixint::le")]
+    pub to_run: RunId,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// Answers a `Hello`.
+    Proof {
+        challenge: u64,
+    },
+    Stream(Segment),
+}
+
+/// Part of a session's ordered stream. A message that is sent again keeps its position and bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Segment {
+    /// Counts this end's segments, so that a replayed one is no sign of life.
+    pub count: u64,
+    /// How many of the other end's messages have been received.
+    pub received: u64,
+    /// Asks for an answer at once, with every message not yet received.
+    pub probe: bool,
+    pub beat: Option<Beat>,
+    /// The position of the first of `messages`.
+    pub position: u64,
+    pub messages: Vec<Message>,
+}
+
+/// A link end's heartbeat. A newer one replaces it, so it is never sent again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    /// Pad that the sender has promised to shipments.
+    pub committed: u32,
+    /// The working pool that the sender would like beyond that.
+    pub target: u32,
+    pub quarantined: bool,
+    /// The leader cannot spend the reserve for now.
+    pub reserve_locked: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Pool(PoolMessage),
+    Link(LinkMessage),
+    Relay(RelayMessage),
+    Stock(StockMessage),
+}
+
+/// Moves key between the working pool and the reserve of a link or a stock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PoolMessage {
+    /// Opens a session: what the sender's reserve holds. Each end keeps only what both hold.
+    Holdings(Vec<Span>),
+    /// Working pool to reserve.
+    Shelve(Span),
+    /// Reserve to working pool. The leader's erasure is durable and witnessed.
+    Grant(Vec<Span>),
+    /// The follower's erasure of the oldest unanswered grant is durable.
+    Granted,
+    /// Drop these, wherever they are.
+    Discard(Vec<Span>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LinkMessage {
+    Offer(Offer),
+    Confirm {
+        block: BlockId,
+        outcome: Confirmation,
+    },
+    /// The sender gives up its right to send under this pad.
+    Give(Vec<Span>),
+    Gossip(Vec<LinkReport>),
+}
+
+/// Names a block: the device's keys, joined in this order. Its first [`DIGEST_BYTES`] hide the
+/// digest, the next [`HMAC_SECRET_BYTES`] are a secret if `has_secret`, and the rest is pad.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub block: BlockId,
+    pub device_ids: Vec<Uuid>,
+    pub hidden_digest: [u8; DIGEST_BYTES as usize],
+    pub has_secret: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Confirmation {
+    Matches,
+    Diverged,
+    Unavailable,
+}
+
+/// What one end says of its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub reporter: NodeId,
+    pub peer: NodeId,
+    pub version: u64,
+    /// Bytes of key left, or `None` if the link cannot be used.
+    pub level: Option<u32>,
+    /// How many more hops this report travels.
+    pub reach: u8,
+}
+
+/// One lane of one attempt to ship a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    #[serde(with = "postcard::fixint::le")]
+    pub block: BlockId,
+    pub lane: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RelayMessage {
+    Reserve(Reservation),
+    /// Travels back to the lane's first node. `levels` ends with the link that declined.
+    Declined {
+        ticket: Ticket,
+        path: Path,
+        levels: Vec<u32>,
+    },
+    /// Travels forward, freeing a reservation that will not be used.
+    Release(Ticket),
+    Frame(Frame),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    pub ticket: Ticket,
+    pub path: Path,
+    pub bytes: u32,
+    pub claim: Claim,
+    /// The key left on each link passed so far.
+    pub levels: Vec<u32>,
+}
+
+/// What decides how far down a shipment may draw a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// May take a link's last byte: a thin second lane, or a key that is being restored.
+    Essential,
+    Share {
+        priority: Priority,
+        /// What this stock has lately been getting.
+        bytes_per_s: u32,
+    },
+}
+
+/// One lane of a shipment on one hop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub ticket: Ticket,
+    pub path: Path,
+    pub manifest: Manifest,
+    /// The link key that `ciphertext` is under, in order.
+    pub pad: Vec<Span>,
+    #[serde(with = "serde_bytes")]
+    pub ciphertext: Vec<u8>,
+}
+
+/// Describes a shipment. Its block is the lanes joined in order, or their XOR if the stock is
+/// shielded. The block starts with `check_bytes` of check value, then [`HMAC_SECRET_BYTES`] of
+/// secret if `has_secret`. The rest is end-to-end key, which [`Span`]s address from the block's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub stock: StockId,
+    /// The sender's incarnation on the stock's channel.
+    #[serde(with = "postcard::fixint::le")]
+    pub run: RunId,
+    pub lanes: u8,
+    pub check_bytes: u8,
+    pub has_secret: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StockMessage {
+    /// A shipment's key has arrived whole.
+    Arrived(Span),
+    Bind(Binding),
+    /// Every bind up to and including this ID is durable at the destination.
+    Bound(KeyId),
+    /// These were collected, aborted or have expired.
+    Finished(Vec<KeyId>),
+    /// Opens a session, in parts: the unfinished keys that the sender knows of.
+    Ledger {
+        held: Vec<KeyId>,
+        /// Known of, but lost with a disk.
+        missing: Vec<KeyId>,
+        /// In the last part: any ID up to this one that was not listed is finished.
+        complete_to: Option<KeyId>,
+    },
+    /// Keys that the receiver had lost, whose bytes have been shipped again.
+    Restore(Binding),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Binding {
+    pub master: AppName,
+    pub slave: AppName,
+    pub keys: Vec<Cut>,
+}
+
+/// A key: these spans of shipped blocks, joined in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cut {
+    pub id: KeyId,
+    pub spans: Vec<Span>,
+    pub single_path: bool,
+}
+
+/// Marks one state of a node's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub count: u64,
+    /// Tells apart two histories that grew from one copy of a disk.
+    pub nonce: u64,
+}
+
+/// What a witness keeps for a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub stamp: Stamp,
+    /// No key ID that the node has issued has a serial number this high.
+    pub serial_ceiling: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum WitnessMessage {
+    Ask {
+        run: RunId,
+    },
+    /// `first_hand` means that the witness took the note since it last started.
+    Answer {
+        run: RunId,
+        note: Option<Note>,
+        first_hand: bool,
+    },
+    Record {
+        run: RunId,
+        note: Note,
+    },
+    /// What the witness durably holds after a `Record`.
+    Recorded {
+        run: RunId,
+        note: Note,
+    },
+}
+
+impl Packet {
+    /// Reads a packet, and returns the bytes after it: the tag, if it is sealed.
+    pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(bytes).ok()
+    }
+
+    /// The packet's bytes, without any tag.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, Vec::with_capacity(192)).expect("writing to a Vec cannot fail")
+    }
+
+    /// The stream messages inside, if any.
+    pub fn messages(&self) -> &[Message] {
+        match self {
+            Self::Sealed(Envelope { body: Body::Stream(segment), .. }) => &segment.messages,
+            _ => &[],
+        }
+    }
+}
