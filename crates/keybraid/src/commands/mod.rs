@@ -1,0 +1,3 @@
+//! One module for each command: its options as `Args`, and `run`, which builds any runtime it needs.
+
+pub mod completions;

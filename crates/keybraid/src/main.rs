@@ -1,0 +1,46 @@
+//! The `keybraid` program. Each command's options and code are in `commands`.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{Parser, Subcommand};
+use tracing::level_filters::LevelFilter;
+
+/// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
+const COULD_NOT_RUN: u8 = 2;
+
+/// Keeps applications supplied with fresh keys, relayed over several paths of key-generating links.
+#[derive(Parser)]
+#[command(name = "keybraid", version)]
+struct Cli {
+    /// How much to log on standard error: off, error, warn, info, debug or trace
+    #[arg(long, global = true, env = "KEYBRAID_LOG", default_value = "info", value_name = "LEVEL")]
+    log: LevelFilter,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// A command's help is the comment on its `Args`.
+#[derive(Subcommand)]
+enum Command {
+    Completions(commands::completions::Args),
+}
+
+fn run(cli: Cli) -> anyhow::Result<ExitCode> {
+    tracing_subscriber::fmt().with_max_level(cli.log).with_target(false).with_writer(std::io::stderr).init();
+    // Every application holds a connection, and the usual soft limit is only 1,024 files.
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    match cli.command {
+        Command::Completions(args) => commands::completions::run(args),
+    }
+}
+
+fn main() -> ExitCode {
+    run(Cli::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(COULD_NOT_RUN)
+    })
+}
