@@ -1,0 +1,81 @@
+//! The paths and JSON of the operator's API. It shares `api_listen` with ETSI 014, and answers only
+//! an operator's certificate. An error's body is `{ "message": "…" }`.
+
+use std::collections::BTreeMap;
+
+use keybraid_core::{NodeId, NodeStatus};
+use serde::{Deserialize, Serialize};
+
+/// `GET`: a [`StatusReport`].
+pub const STATUS_PATH: &str = "/admin/v1/status";
+/// `POST` an [`Update`]: [`Revision`] once it is durable and in force, or 400 and no change.
+pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
+/// `POST` the store's audit query as JSON: the store's page of entries.
+pub const AUDIT_PATH: &str = "/admin/v1/audit";
+/// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
+pub const METRICS_PATH: &str = "/metrics";
+/// 200 while the node runs.
+pub const HEALTH_PATH: &str = "/healthz";
+/// 200 once the node can issue keys, and 503 until then.
+pub const READY_PATH: &str = "/readyz";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusReport {
+    pub name: String,
+    pub id: NodeId,
+    /// Of the software.
+    pub version: String,
+    pub protocol_version: u32,
+    pub uptime_s: f64,
+    pub revision: Revision,
+    pub status: NodeStatus,
+    /// The name of every node that `status` mentions.
+    pub names: BTreeMap<NodeId, String>,
+    /// How long requests that were served with keys spent in this node, since it started.
+    pub enc_waits: WaitHistogram,
+    pub dec_waits: WaitHistogram,
+    pub api_connections: usize,
+    pub peer_connections: usize,
+}
+
+/// The upper ends of all but the last of a [`WaitHistogram`]'s buckets.
+pub const WAIT_BOUNDS_MS: [f64; 12] = [0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0, 50.0, 100.0, 200.0, 500.0];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WaitHistogram {
+    /// Not cumulative.
+    pub counts: [u64; WAIT_BOUNDS_MS.len() + 1],
+    pub sum_ms: f64,
+}
+
+impl WaitHistogram {
+    pub fn record(&mut self, wait_ms: f64) {
+        self.counts[WAIT_BOUNDS_MS.partition_point(|bound| *bound < wait_ms)] += 1;
+        self.sum_ms += wait_ms;
+    }
+}
+
+/// The SHA-256, in hex, of what is in force. Nodes that agree have the same map and directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    pub map: String,
+    pub directory: String,
+    /// The node's own certificate's fingerprint.
+    pub certificate: String,
+}
+
+/// New contents for some of a node's files. The rest are read again from its disk, so an empty
+/// update is a reload. It may hold a private key, and so has no `Debug`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Update {
+    /// `node.toml`. The name, listening addresses, data folder and storage key cannot change.
+    pub settings: Option<String>,
+    pub map: Option<String>,
+    pub directory: Option<String>,
+    pub ca: Option<String>,
+    pub cert: Option<String>,
+    pub key: Option<String>,
+    /// Devices' certificates and keys, by the path that `node.toml` gives: relative, without `..`.
+    pub device_files: BTreeMap<String, String>,
+}

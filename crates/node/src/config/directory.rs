@@ -1,0 +1,46 @@
+//! `applications.jsonl`: every application in the network, one JSON object to a line.
+
+use anyhow::{Context, Result};
+use keybraid_core::Priority;
+use serde::{Deserialize, Serialize};
+
+use super::{Fingerprint, is_default, without_bom};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Application {
+    /// Its SAE ID.
+    pub name: String,
+    /// The only node that it may call.
+    pub node: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub priority: Priority,
+    /// Every key that it is the master or the slave of is shielded.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shielded: bool,
+    /// It is refused rather than given, as master or slave, a key that took one path.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub refuse_single_path: bool,
+    /// If present, it may pair with these applications only.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub peers: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revoked: bool,
+    /// If present, no other certificate is accepted. Enrolling a revoked name again sets this, so
+    /// that every earlier certificate stays dead.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub only_certs: Option<Vec<Fingerprint>>,
+}
+
+/// Each application with its line number. Blank lines are skipped.
+pub fn parse_directory(text: &str) -> impl Iterator<Item = Result<(usize, Application)>> {
+    let lines = (1..).zip(without_bom(text).lines()).filter(|(_, line)| !line.trim().is_empty());
+    lines.map(|(number, line)| {
+        Ok((number, serde_json::from_str(line).with_context(|| format!("line {number}"))?))
+    })
+}
+
+pub fn directory_text<'a>(applications: impl IntoIterator<Item = &'a Application>) -> String {
+    let line = |application| serde_json::to_string(application).expect("an application is plain data") + "\n";
+    applications.into_iter().map(line).collect()
+}

@@ -1,0 +1,87 @@
+//! `map.json`: every node and link. It is JSON because each node reads it at every start.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::{LinkEnds, LinkSpec, NodeId, Topology};
+use serde::{Deserialize, Serialize};
+
+use super::{Fingerprint, is_default, without_bom};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkMap {
+    pub name: String,
+    /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
+    pub nodes: Vec<MapNode>,
+    pub links: Vec<MapLink>,
+    /// Certificates of any role that are no longer accepted.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revoked_certs: BTreeSet<Fingerprint>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MapNode {
+    pub name: String,
+    /// The `host:port` that other nodes dial.
+    pub address: String,
+    /// Where applications and operators reach it. Nodes do not use this.
+    #[serde(default)]
+    pub url: String,
+    #[serde(default)]
+    pub at_km: [f64; 2],
+    /// Relays for others only where there is no other way.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub drained: bool,
+    /// Has no links, and its certificate is refused.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MapLink {
+    pub ends: [String; 2],
+    pub kbps: f64,
+}
+
+impl NetworkMap {
+    pub fn parse(text: &str) -> Result<Self> {
+        Ok(serde_json::from_str(without_bom(text))?)
+    }
+
+    pub fn to_text(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a map is plain data") + "\n"
+    }
+
+    /// Each node's number by its name.
+    pub fn ids(&self) -> Result<HashMap<String, NodeId>> {
+        ensure!(self.nodes.len() <= usize::from(NodeId::MAX) + 1, "the map has too many nodes");
+        let mut ids = HashMap::with_capacity(self.nodes.len());
+        for (node, id) in self.nodes.iter().zip(0..) {
+            let is_new = ids.insert(node.name.clone(), NodeId(id)).is_none();
+            ensure!(is_new, "node {:?} is listed twice", node.name);
+        }
+        Ok(ids)
+    }
+
+    pub fn topology(&self) -> Result<Topology> {
+        let ids = self.ids()?;
+        let in_service = |name: &String| {
+            let id = ids.get(name).filter(|id| !self.nodes[id.index()].retired);
+            id.copied().with_context(|| format!("a link names {name:?}, which is unknown or retired"))
+        };
+        let mut seen = HashSet::new();
+        let mut links = Vec::with_capacity(self.links.len());
+        for MapLink { ends: [a, b], kbps } in &self.links {
+            let ends = LinkEnds::new(in_service(a)?, in_service(b)?);
+            ensure!(a != b, "a link joins {a:?} to itself");
+            ensure!(seen.insert(ends), "{a:?} and {b:?} have two links");
+            ensure!(*kbps > 0.0, "the link between {a:?} and {b:?} needs a rate above zero");
+            links.push(LinkSpec { ends, bytes_per_s: (kbps * 125.0).round().max(1.0) as u32 });
+        }
+        let drained = self.nodes.iter().filter(|node| node.drained).map(|node| ids[&node.name]);
+        Ok(Topology::new(links, drained.collect()))
+    }
+}

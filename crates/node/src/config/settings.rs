@@ -1,0 +1,108 @@
+//! `node.toml`: what is particular to one node.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use keybraid_core::Limits;
+use serde::{Deserialize, Serialize};
+
+use super::{is_default, without_bom};
+
+/// Relative paths start from the file's folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSettings {
+    /// Its name in the map and in its certificate, and its KME ID.
+    pub name: String,
+    /// HTTPS, for applications and operators.
+    pub api_listen: SocketAddr,
+    /// TLS, for other nodes.
+    pub peer_listen: SocketAddr,
+    /// Plain HTTP and read-only: metrics and health.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub monitor_listen: Option<SocketAddr>,
+    /// The folder for all that the node writes.
+    pub data: PathBuf,
+    pub map: PathBuf,
+    pub directory: PathBuf,
+    /// One or more trusted roots.
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+    /// A file of random text under which the data folder is encrypted. It outlives certificates.
+    pub storage_key: PathBuf,
+    /// From `Topology::choose_witnesses` when the node is created, and then kept.
+    pub witnesses: Vec<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub server: ServerLimits,
+    /// By node name, a `host:port` to dial in place of the map's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<String, String>,
+    /// One for each of this node's links.
+    #[serde(default, rename = "device", skip_serializing_if = "Vec::is_empty")]
+    pub devices: Vec<DeviceSettings>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServerLimits {
+    /// Requests for keys beyond this many unanswered ones are refused as `overloaded`.
+    pub requests_in_flight: usize,
+    /// Open connections, from all callers together.
+    pub connections: usize,
+    pub connections_per_application: usize,
+    pub audit_retention_days: u32,
+}
+
+impl Default for ServerLimits {
+    fn default() -> Self {
+        Self {
+            requests_in_flight: 8192,
+            connections: 16_384,
+            connections_per_application: 1024,
+            audit_retention_days: 30,
+        }
+    }
+}
+
+/// This node's end of a link: an ETSI GS QKD 014 device.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeviceSettings {
+    /// The node at the other end.
+    pub peer: String,
+    /// Such as `https://qkd-7.example:8443`.
+    pub url: String,
+    /// What the device calls the other end. Default: `peer`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer_sae_id: Option<String>,
+    /// The name that the device's certificate must hold. Default: the host in `url`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub server_name: Option<String>,
+    /// The device's own CA. Default: the node's, and the certificate must then have the device role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
+    /// What to present to the device. Default: the node's own certificate and key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cert: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PathBuf>,
+    /// These two override what the device's `status` says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_bits: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_keys_per_request: Option<u32>,
+}
+
+impl NodeSettings {
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        Ok(toml::from_str(without_bom(text))?)
+    }
+
+    pub fn to_text(&self) -> anyhow::Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+}

@@ -1,0 +1,47 @@
+//! How messages travel between nodes, inside mutual TLS 1.3.
+//!
+//! Each end first sends a greeting: `KBRD`, then the oldest and the newest protocol version that it
+//! speaks. After that each message is its length and its bytes. Numbers are little-endian `u32`.
+//! Either end may send on a connection, whichever dialled it.
+
+use std::io::{Error, ErrorKind, Result};
+use std::ops::RangeInclusive;
+
+use keybraid_core::MAX_MESSAGE_BYTES;
+use keybraid_core::wire::PROTOCOL_VERSION;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const MAGIC: [u8; 4] = *b"KBRD";
+const VERSIONS: RangeInclusive<u32> = 1..=PROTOCOL_VERSION;
+
+/// Exchanges greetings, and returns the newest version that both ends speak.
+pub async fn agree_version(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<u32> {
+    let (oldest, newest) = VERSIONS.into_inner();
+    stream.write_all(&[MAGIC, oldest.to_le_bytes(), newest.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
+    if stream.read_u32().await?.to_be_bytes() != MAGIC {
+        return Err(Error::new(ErrorKind::InvalidData, "the other end is not a Keybraid node"));
+    }
+    let theirs = stream.read_u32_le().await?..=stream.read_u32_le().await?;
+    VERSIONS.rev().find(|version| theirs.contains(version)).ok_or_else(|| {
+        let cause = format!("no common protocol version: we speak {VERSIONS:?}, the peer {theirs:?}");
+        Error::new(ErrorKind::InvalidData, cause)
+    })
+}
+
+/// Appends a message to bytes that are about to be written.
+pub fn push_frame(buffer: &mut Vec<u8>, message: &[u8]) {
+    buffer.extend((message.len() as u32).to_le_bytes());
+    buffer.extend(message);
+}
+
+/// Reads one message. A closed stream gives [`ErrorKind::UnexpectedEof`]. Not cancel-safe.
+pub async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
+    let length = stream.read_u32_le().await? as usize;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(Error::new(ErrorKind::InvalidData, format!("a message of {length} bytes is too long")));
+    }
+    let mut message = vec![0; length];
+    stream.read_exact(&mut message).await?;
+    Ok(message)
+}
