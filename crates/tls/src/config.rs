@@ -1,0 +1,83 @@
+//! The rustls configurations. All demand a certificate from both ends, and none resumes sessions,
+//! so that a change of trusted CAs applies to the very next connection.
+
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::SingleCertAndKey;
+use rustls::version::{TLS12, TLS13};
+use rustls::{ClientConfig, ServerConfig, SupportedProtocolVersion};
+
+use crate::verify::{Expected, ServerVerifier};
+use crate::{Credentials, Error, Role, Trust};
+
+pub(crate) static API_CRYPTO: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+
+static PEER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
+    Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
+});
+
+type Versions = &'static [&'static SupportedProtocolVersion];
+static API_VERSIONS: Versions = &[&TLS13, &TLS12];
+static PEER_VERSIONS: Versions = &[&TLS13];
+
+/// For serving HTTPS, with TLS 1.2 and 1.3. The server decides what each caller's role allows.
+pub fn api_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {
+    server(own, trust, &API_CRYPTO, API_VERSIONS)
+}
+
+/// For calling a node or a device over HTTPS. The server's certificate must name the host, and must
+/// not be marked with a role other than `server`.
+pub fn api_client(own: &Credentials, trust: &Trust, server: Role) -> Result<Arc<ClientConfig>, Error> {
+    client(own, trust, Expected::Host(server), &API_CRYPTO, API_VERSIONS)
+}
+
+/// For accepting other nodes: TLS 1.3 with the hybrid post-quantum exchange only. The server must
+/// check that [`Identity::of_peer`](crate::Identity::of_peer) is a [`Role::Node`] that it knows.
+pub fn peer_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {
+    server(own, trust, &PEER_CRYPTO, PEER_VERSIONS)
+}
+
+/// For dialling the node called `peer`, at any address: the `ServerName` is not checked. It is cheap
+/// enough to make one for each connection.
+pub fn peer_client(own: &Credentials, trust: &Trust, peer: &str) -> Result<Arc<ClientConfig>, Error> {
+    client(own, trust, Expected::Node(peer.into()), &PEER_CRYPTO, PEER_VERSIONS)
+}
+
+fn server(
+    own: &Credentials,
+    trust: &Trust,
+    crypto: &Arc<CryptoProvider>,
+    versions: Versions,
+) -> Result<Arc<ServerConfig>, Error> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(trust.roots.clone(), crypto.clone());
+    let mut config = ServerConfig::builder_with_provider(crypto.clone())
+        .with_protocol_versions(versions)?
+        .with_client_cert_verifier(verifier.build().map_err(Error::invalid)?)
+        .with_cert_resolver(Arc::new(SingleCertAndKey::from(own.certified.clone())));
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+fn client(
+    own: &Credentials,
+    trust: &Trust,
+    expected: Expected,
+    crypto: &Arc<CryptoProvider>,
+    versions: Versions,
+) -> Result<Arc<ClientConfig>, Error> {
+    let algorithms = crypto.signature_verification_algorithms;
+    let verifier = ServerVerifier { trust: trust.clone(), expected, algorithms };
+    let mut config = ClientConfig::builder_with_provider(crypto.clone())
+        .with_protocol_versions(versions)?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(own.certified.clone())));
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config))
+}

@@ -1,0 +1,42 @@
+//! Who is who in a Keybraid network: issuing certificates, reading identities from them, and the
+//! TLS settings of every connection.
+//!
+//! An [`Authority`] issues a [`Pem`] pair. Loaded as [`Credentials`], and given the CAs to
+//! [`Trust`], a pair makes a rustls configuration. The far end reads an [`Identity`] from it.
+
+mod authority;
+mod config;
+mod files;
+mod identity;
+mod verify;
+
+use std::path::PathBuf;
+
+pub use authority::{Authority, DEFAULT_VALID_DAYS};
+pub use config::{api_client, api_server, peer_client, peer_server};
+pub use files::{Credentials, Pem, Trust};
+pub use identity::{Identity, Role};
+pub use rustls::pki_types::ServerName;
+pub use rustls::{ClientConfig, ServerConfig};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {cause}", path.display())]
+    File { path: PathBuf, cause: String },
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot issue a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+}
+
+impl Error {
+    fn invalid(cause: impl ToString) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+
+    fn file(path: impl Into<PathBuf>, cause: impl ToString) -> Self {
+        Self::File { path: path.into(), cause: cause.to_string() }
+    }
+}
