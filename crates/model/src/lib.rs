@@ -1,0 +1,25 @@
+//! Network and scenario files, and what follows from a scenario's seed: how much key each link
+//! yields ([`LinkYield`]) and when each pair asks ([`Scenario::pairs`]).
+//!
+//! Times are seconds. A scenario's count from time 0, the end of the head start. A link's count
+//! from the start of the cluster.
+
+mod builtin;
+mod fault;
+mod link_yield;
+mod network;
+mod scenario;
+mod schedule;
+mod seeded;
+mod source;
+mod traffic;
+mod write;
+
+pub use builtin::scenario_names as builtin_scenarios;
+pub use fault::{Disk, Fault, FaultKind, LinkFault};
+pub use link_yield::LinkYield;
+pub use network::{App, Device, DeviceEnd, Link, Network, Node};
+pub use scenario::{DEFAULT_BURST_S, Scenario};
+pub use schedule::Pair;
+pub use source::{FileError, load_toml};
+pub use traffic::Traffic;

@@ -1,0 +1,318 @@
+//! The network file: nodes, their applications, and links.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::{Path, PathBuf};
+
+use keybraid_core::{Grade, LinkEnds, LinkSpec, NodeId, Priority, Topology};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::builtin::Kind;
+use crate::source::{FileError, Mistake, Source, each, in_range, require};
+use crate::write::{is_default, write_key, write_list};
+
+const MAX_NAME_BYTES: usize = 256;
+/// Keeps a link's bytes per second within 32 bits.
+const MAX_KBPS: f64 = 10_000_000.0;
+
+/// A node's [`NodeId`] is its index in `nodes`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Network {
+    pub name: String,
+    pub nodes: Vec<Node>,
+    pub links: Vec<Link>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    #[serde(default)]
+    pub at_km: [f64; 2],
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub relay_only: bool,
+    /// The name or address of the node's own machine.
+    pub host: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub apps: Vec<App>,
+}
+
+/// In a file, either a table or just the name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct App {
+    /// Its SAE ID.
+    pub name: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub priority: Priority,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shielded: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub refuse_single_path: bool,
+    /// The only applications it may pair with. `None` allows all.
+    pub peers: Option<Vec<String>>,
+}
+
+/// `N` is how nodes are named: by number, or in a file by name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link<N = NodeId> {
+    /// In the file's order.
+    pub ends: [N; 2],
+    pub kbps: f64,
+    #[serde(default)]
+    pub swing: f64,
+    /// Real equipment. Without it, the link is simulated.
+    pub device: Option<Device>,
+}
+
+/// A pair of ETSI 014 devices. Loading makes its paths absolute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Device {
+    /// The CA that signed the devices' server certificates.
+    pub ca: PathBuf,
+    /// In the order of the link's `ends`.
+    pub ends: [DeviceEnd; 2],
+    /// Overrides the key size in the device's status.
+    pub key_bits: Option<u32>,
+    /// Overrides the batch limit in the device's status.
+    pub max_keys_per_request: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeviceEnd {
+    pub url: String,
+    /// What the device calls the node at this end.
+    pub sae_id: String,
+    /// The node's client certificate and key for the device.
+    pub cert: PathBuf,
+    pub key: PathBuf,
+    /// The name in the device's certificate, if not the URL's host.
+    pub server_name: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkFile {
+    #[serde(default)]
+    name: String,
+    node: Vec<Node>,
+    #[serde(default)]
+    link: Vec<Link<String>>,
+}
+
+impl Network {
+    /// Loads a file, or the built-in `tidewater`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        Self::from_source(&Source::open(path.as_ref(), Kind::Network, None)?)
+    }
+
+    /// Parses `text` as if it were the file at `path`.
+    pub fn parse(text: &str, path: impl AsRef<Path>) -> Result<Self, FileError> {
+        Self::from_source(&Source::new(path.as_ref(), text))
+    }
+
+    pub(crate) fn from_source(source: &Source) -> Result<Self, FileError> {
+        source.parse::<NetworkFile>()?.resolve(source.folder()).map_err(|mistake| source.locate(mistake))
+    }
+
+    pub fn to_toml(&self) -> String {
+        let mut text = String::new();
+        write_key(&mut text, "name", &self.name);
+        write_list(&mut text, "node", &self.nodes);
+        let named = |link: &Link| link.clone().with_ends(self.link_names(link));
+        write_list(&mut text, "link", self.links.iter().map(named));
+        text
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id.index()]
+    }
+
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u16).map(NodeId)
+    }
+
+    /// A linear search.
+    pub fn node_id(&self, name: &str) -> Option<NodeId> {
+        self.node_ids().find(|id| self.node(*id).name == name)
+    }
+
+    /// A linear search, in either order. [`Topology::link_index`] gives the same index faster.
+    pub fn link_index(&self, a: NodeId, b: NodeId) -> Option<usize> {
+        self.links.iter().position(|link| link.link_ends() == LinkEnds::new(a, b))
+    }
+
+    pub fn link_names(&self, link: &Link) -> [&str; 2] {
+        link.ends.map(|end| self.node(end).name.as_str())
+    }
+
+    pub fn distance_km(&self, a: NodeId, b: NodeId) -> f64 {
+        let (a, b) = (self.node(a).at_km, self.node(b).at_km);
+        (a[0] - b[0]).hypot(a[1] - b[1])
+    }
+
+    /// Links keep their indices, and no node is drained.
+    pub fn topology(&self) -> Topology {
+        Topology::new(self.links.iter().map(Link::spec).collect(), BTreeSet::new())
+    }
+}
+
+impl App {
+    pub fn named(name: impl Into<String>) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+
+    pub fn grade(&self) -> Grade {
+        Grade { priority: self.priority, shielded: self.shielded }
+    }
+}
+
+impl Serialize for App {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if *self == Self::named(&self.name) {
+            serializer.serialize_str(&self.name)
+        } else {
+            Self::serialize(self, serializer)
+        }
+    }
+}
+
+// An untagged enum would lose the cause and the line of a mistake inside the table.
+impl<'de> Deserialize<'de> for App {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct NameOrTable;
+
+        impl<'de> de::Visitor<'de> for NameOrTable {
+            type Value = App;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.write_str("an application's name, or a table with `name`")
+            }
+
+            fn visit_str<E>(self, name: &str) -> Result<App, E> {
+                Ok(App::named(name))
+            }
+
+            fn visit_map<M: de::MapAccess<'de>>(self, table: M) -> Result<App, M::Error> {
+                App::deserialize(de::value::MapAccessDeserializer::new(table))
+            }
+        }
+
+        deserializer.deserialize_any(NameOrTable)
+    }
+}
+
+impl<N> Link<N> {
+    fn with_ends<M>(self, ends: [M; 2]) -> Link<M> {
+        Link { ends, kbps: self.kbps, swing: self.swing, device: self.device }
+    }
+
+    pub fn bits_per_s(&self) -> f64 {
+        self.kbps * 1000.0
+    }
+}
+
+impl Link {
+    pub fn simulated(a: NodeId, b: NodeId, kbps: f64, swing: f64) -> Self {
+        Self { ends: [a, b], kbps, swing, device: None }
+    }
+
+    pub fn link_ends(&self) -> LinkEnds {
+        LinkEnds::new(self.ends[0], self.ends[1])
+    }
+
+    pub fn spec(&self) -> LinkSpec {
+        LinkSpec { ends: self.link_ends(), bytes_per_s: (self.bits_per_s() / 8.0).round().max(1.0) as u32 }
+    }
+}
+
+/// Finds nodes by name in constant time, so that loading stays linear.
+pub(crate) struct Names<'a>(HashMap<&'a str, NodeId>);
+
+impl<'a> Names<'a> {
+    pub fn of(nodes: &'a [Node]) -> Self {
+        Self(nodes.iter().zip(0..).map(|(node, id)| (node.name.as_str(), NodeId(id))).collect())
+    }
+
+    pub fn id(&self, key: &'static str, name: &str) -> Result<NodeId, Mistake> {
+        self.0.get(name).copied().ok_or_else(|| Mistake::at(key, format!("there is no node named {name:?}")))
+    }
+}
+
+impl NetworkFile {
+    fn resolve(self, folder: &Path) -> Result<Network, Mistake> {
+        let most = usize::from(NodeId::MAX) + 1;
+        require((1..=most).contains(&self.node.len()), "node", || {
+            format!("a network has 1 to {most} nodes, not {}", self.node.len())
+        })?;
+        let (mut node_names, mut app_names) = (HashSet::new(), HashSet::new());
+        each("node", &self.node, |node| {
+            check_name(&node.name, "node", &mut node_names)?;
+            node.at_km.iter().try_for_each(|km| in_range("at_km", *km, -1e6..=1e6))?;
+            require(node.host.as_ref().is_none_or(|host| is_host(host)), "host", || {
+                "`host` must be a DNS name or an IP address, without a port".into()
+            })?;
+            require(!node.relay_only || node.apps.is_empty(), "apps", || {
+                format!("{:?} is `relay_only`, so it cannot have applications", node.name)
+            })?;
+            each("apps", &node.apps, |app| check_name(&app.name, "application", &mut app_names))
+        })?;
+        each("node", &self.node, |node| {
+            each("apps", &node.apps, |app| {
+                let unknown = app.peers.iter().flatten().find(|peer| !app_names.contains(peer.as_str()));
+                let mistake = |peer| Mistake::at("peers", format!("there is no application named {peer:?}"));
+                unknown.map(mistake).map_or(Ok(()), Err)
+            })
+        })?;
+
+        let (names, mut joined) = (Names::of(&self.node), HashSet::new());
+        let links = each("link", self.link, |mut link| {
+            let [a, b] = &link.ends;
+            let ends = [names.id("ends", a)?, names.id("ends", b)?];
+            require(a != b, "ends", || format!("a link cannot join {a:?} to itself"))?;
+            require(joined.insert(LinkEnds::new(ends[0], ends[1])), "ends", || {
+                format!("{a:?} and {b:?} already have a link, and two nodes have at most one")
+            })?;
+            in_range("kbps", link.kbps, 0.001..=MAX_KBPS)?;
+            in_range("swing", link.swing, 0.0..=1.0)?;
+            link.device.as_mut().map_or(Ok(()), |device| device.resolve(folder))?;
+            Ok(link.with_ends(ends))
+        })?;
+        Ok(Network { name: self.name, nodes: self.node, links })
+    }
+}
+
+impl Device {
+    fn resolve(&mut self, folder: &Path) -> Result<(), Mistake> {
+        require(self.key_bits.is_none_or(|bits| bits > 0 && bits % 8 == 0), "device", || {
+            "`key_bits` must be a whole number of bytes".into()
+        })?;
+        require(self.max_keys_per_request != Some(0), "device", || {
+            "`max_keys_per_request` must be at least 1".into()
+        })?;
+        for DeviceEnd { url, .. } in &self.ends {
+            require(url.starts_with("https://"), "device", || format!("{url:?} must start with https://"))?;
+        }
+        let identities = self.ends.iter_mut().flat_map(|end| [&mut end.cert, &mut end.key]);
+        for path in identities.chain([&mut self.ca]) {
+            *path = std::path::absolute(folder.join(&path))
+                .map_err(|cause| Mistake::at("device", format!("bad path {path:?}: {cause}")))?;
+        }
+        Ok(())
+    }
+}
+
+fn check_name<'a>(name: &'a str, what: &str, taken: &mut HashSet<&'a str>) -> Result<(), Mistake> {
+    require((1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control), "name", || {
+        format!("{what} names have 1 to {MAX_NAME_BYTES} bytes and no control characters")
+    })?;
+    require(taken.insert(name), "name", || format!("another {what} is already named {name:?}"))
+}
+
+fn is_host(host: &str) -> bool {
+    let is_dns = host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+    host.parse::<std::net::IpAddr>().is_ok()
+        || is_dns && host.starts_with(|c: char| c.is_ascii_alphanumeric())
+}

@@ -1,0 +1,57 @@
+//! The pairs that a traffic list stands for, and when each of their rekeys falls due.
+
+use keybraid_core::{Grade, NodeId};
+use rand::Rng;
+
+use crate::scenario::Scenario;
+use crate::seeded::{Purpose, stream};
+
+/// Two applications that rekey on a fixed period.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Pair {
+    /// Counts from 0 through the traffic list, as in a history.
+    pub index: u32,
+    /// The master's node.
+    pub from: NodeId,
+    pub to: NodeId,
+    pub grade: Grade,
+    pub key_bits: u32,
+    pub first_due_s: f64,
+    pub period_s: f64,
+    /// How many rekeys fall due before the traffic stops or the run ends.
+    pub rekeys: u64,
+}
+
+impl Pair {
+    /// When rekey number `rekey`, counting from 0, falls due. `None` after the last.
+    pub fn due_s(&self, rekey: u64) -> Option<f64> {
+        (rekey < self.rekeys).then_some(self.first_due_s + rekey as f64 * self.period_s)
+    }
+
+    pub fn master_name(&self) -> String {
+        format!("pair-{}-master", self.index)
+    }
+
+    pub fn slave_name(&self) -> String {
+        format!("pair-{}-slave", self.index)
+    }
+}
+
+impl Scenario {
+    /// Every pair, in order. Aligned pairs first ask at `start_s`, and others at a seeded moment of
+    /// their first period.
+    pub fn pairs(&self) -> Vec<Pair> {
+        let mut phases = stream(self.seed, Purpose::RequestPhase, 0, 0);
+        let entries = self.traffic.iter().flat_map(|traffic| (0..traffic.pairs).map(move |_| traffic));
+        let pairs = entries.zip(0..).map(|(traffic, index)| {
+            let (period_s, phase) = (1.0 / traffic.rekey_hz, phases.random::<f64>());
+            let first_due_s = traffic.start_s + if traffic.aligned { 0.0 } else { phase * period_s };
+            let stop_s = traffic.stop_s.map_or(self.duration_s, |stop_s| stop_s.min(self.duration_s));
+            // The allowance keeps rounding from adding a rekey at the very moment of the stop.
+            let rekeys = ((stop_s - first_due_s) / period_s - 1e-9).ceil() as u64;
+            let (from, to, grade, key_bits) = (traffic.from, traffic.to, traffic.grade(), traffic.key_bits);
+            Pair { index, from, to, grade, key_bits, first_due_s, period_s, rekeys }
+        });
+        pairs.collect()
+    }
+}
