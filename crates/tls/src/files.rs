@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
 use zeroize::Zeroizing;
 
@@ -34,8 +35,8 @@ impl Pem {
     }
 
     pub fn credentials(&self) -> Result<Credentials, Error> {
-        let chain = certificates(&self.cert)?;
-        let identity = Identity::from_der(&chain[0])?;
+        let identity = Identity::from_pem(&self.cert)?;
+        let chain = identity.chain.clone();
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())
             .map_err(|_| Error::invalid("no unencrypted PEM private key found"))?;
         let certified = CertifiedKey::new(chain, config::API_CRYPTO.key_provider.load_private_key(key)?);
@@ -86,6 +87,17 @@ impl Trust {
 
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
         Self::new(certificates(pem)?)
+    }
+
+    /// Whether a handshake with this client would succeed now. Use it on open connections after a
+    /// change of CAs, and on a new certificate before installing it.
+    pub fn accepts(&self, client: &Identity) -> bool {
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), config::API_CRYPTO.clone());
+        let (certificate, intermediates) = (&client.chain[0], &client.chain[1..]);
+        verifier.build().is_ok_and(|verifier| {
+            verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).is_ok()
+        })
     }
 
     fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, Error> {

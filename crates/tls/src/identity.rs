@@ -3,6 +3,7 @@
 use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -47,13 +48,23 @@ pub struct Identity {
     pub fingerprint: String,
     pub not_before_unix_s: i64,
     pub not_after_unix_s: i64,
+    /// The certificate, then any intermediate CAs that came with it.
+    pub(crate) chain: Vec<CertificateDer<'static>>,
 }
 
 impl Identity {
     /// The identity at the far end of a connection whose handshake has finished.
     pub fn of_peer(connection: &rustls::CommonState) -> Result<Self, Error> {
-        let certificate = connection.peer_certificates().and_then(<[_]>::first);
-        Self::from_der(certificate.ok_or_else(|| Error::invalid("the peer showed no certificate"))?)
+        let chain = connection.peer_certificates().unwrap_or_default();
+        let first = chain.first().ok_or_else(|| Error::invalid("the peer showed no certificate"))?;
+        Ok(Self { chain: chain.to_vec(), ..Self::from_der(first)? })
+    }
+
+    /// Reads the first certificate of a PEM file without verifying it.
+    pub fn from_pem(pem: &str) -> Result<Self, Error> {
+        let chain = crate::files::certificates(pem)?;
+        let identity = Self::from_der(&chain[0])?;
+        Ok(Self { chain, ..identity })
     }
 
     /// Reads a certificate without verifying it.
@@ -79,6 +90,7 @@ impl Identity {
             fingerprint: hex::encode(digest(&SHA256, der)),
             not_before_unix_s: certificate.validity().not_before.timestamp(),
             not_after_unix_s: certificate.validity().not_after.timestamp(),
+            chain: vec![der.to_vec().into()],
         })
     }
 }

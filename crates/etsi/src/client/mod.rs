@@ -1,0 +1,150 @@
+//! A small HTTP/1.1 client over mutual TLS.
+//!
+//! It runs in the caller's task, writes each request in one piece, holds no buffer while idle, and
+//! wipes what it reads. It sets no time limits: wrap a call in `tokio::time::timeout`.
+
+mod reply;
+mod request;
+
+use std::io;
+use std::sync::Arc;
+
+use keybraid_tls::{ClientConfig, ServerName};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::ApiError;
+pub use reply::Reply;
+pub use request::Request;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("{0:?} is not an address like https://host:port")]
+    Address(String),
+    /// The network or TLS failed, so the request may or may not have been served.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the reply is malformed: {0}")]
+    Malformed(String),
+    /// The server answered with an error.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}
+
+impl From<tokio::time::error::Elapsed> for ClientError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::Io(io::ErrorKind::TimedOut.into())
+    }
+}
+
+/// A server, and who we are to it.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    authority: Arc<str>,
+    /// The URL's path, for a server that has the API under a prefix.
+    prefix: Arc<str>,
+    host: Arc<str>,
+    port: u16,
+    server_name: ServerName<'static>,
+    tls: Arc<ClientConfig>,
+}
+
+impl Endpoint {
+    pub fn new(url: &str, tls: Arc<ClientConfig>) -> Result<Self, ClientError> {
+        let bad = || ClientError::Address(url.into());
+        let uri: http::Uri = url.parse().map_err(|_| bad())?;
+        let authority = uri.authority().filter(|_| uri.scheme_str() == Some("https")).ok_or_else(bad)?;
+        let port = if authority.as_str() == authority.host() { Some(443) } else { authority.port_u16() };
+        let host = authority.host().trim_matches(['[', ']']);
+        Ok(Self {
+            authority: authority.as_str().into(),
+            prefix: uri.path().trim_end_matches('/').into(),
+            host: host.into(),
+            port: port.ok_or_else(bad)?,
+            server_name: host.to_owned().try_into().map_err(|_| bad())?,
+            tls,
+        })
+    }
+
+    /// Expects this name in the server's certificate, in place of the URL's host.
+    pub fn with_server_name(self, name: &str) -> Result<Self, ClientError> {
+        let server_name = name.to_owned().try_into().map_err(|_| ClientError::Address(name.into()))?;
+        Ok(Self { server_name, ..self })
+    }
+
+    pub async fn connect(&self) -> Result<Connection, ClientError> {
+        let tcp = TcpStream::connect((&*self.host, self.port)).await?;
+        tcp.set_nodelay(true)?;
+        let handshake = TlsConnector::from(self.tls.clone()).connect(self.server_name.clone(), tcp);
+        let stream = Box::new(Box::pin(handshake).await?);
+        Ok(Connection {
+            stream,
+            authority: self.authority.clone(),
+            prefix: self.prefix.clone(),
+            reusable: true,
+        })
+    }
+
+    /// One request on a connection of its own.
+    pub async fn send(&self, request: &Request) -> Result<Reply, ClientError> {
+        self.connect().await?.send(request).await
+    }
+}
+
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "https://{}{}", self.authority, self.prefix)
+    }
+}
+
+/// One connection. It never retries.
+pub struct Connection {
+    stream: Box<TlsStream<TcpStream>>,
+    authority: Arc<str>,
+    prefix: Arc<str>,
+    reusable: bool,
+}
+
+impl Connection {
+    /// Any status is an `Ok` here; the reply's own methods turn it into an error.
+    pub async fn send(&mut self, request: &Request) -> Result<Reply, ClientError> {
+        // After a failed or abandoned call, the next bytes could be that call's reply.
+        if !std::mem::take(&mut self.reusable) {
+            return Err(io::Error::from(io::ErrorKind::NotConnected).into());
+        }
+        self.stream.write_all(&request.encode(&self.authority, &self.prefix)).await?;
+        self.stream.flush().await?;
+        let reply = Reply::read(&mut self.stream).await?;
+        self.reusable = reply.keep_alive;
+        Ok(reply)
+    }
+
+    pub fn is_reusable(&self) -> bool {
+        self.reusable
+    }
+}
+
+/// A connection that is opened when needed. If one that was left open turns out to be dead, the
+/// request is sent once more on a new one, so the server may see it twice.
+pub struct KeepAlive {
+    pub endpoint: Endpoint,
+    connection: Option<Connection>,
+}
+
+impl KeepAlive {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, connection: None }
+    }
+
+    pub async fn send(&mut self, request: &Request) -> Result<Reply, ClientError> {
+        if let Some(connection) = &mut self.connection {
+            match connection.send(request).await {
+                Err(ClientError::Io(_)) => self.connection = None,
+                outcome => return outcome,
+            }
+        }
+        self.connection.insert(self.endpoint.connect().await?).send(request).await
+    }
+}

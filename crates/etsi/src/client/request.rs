@@ -1,0 +1,85 @@
+//! What the client sends. Key calls use POST with the standard's members only, which every known
+//! key manager accepts.
+
+use std::io::Write;
+
+use http::Method;
+use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::json;
+use uuid::Uuid;
+
+const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+/// What could end a request line or a header early.
+const BREAKS: &AsciiSet = &CONTROLS.add(b' ');
+
+#[derive(Clone)]
+pub struct Request {
+    method: Method,
+    path: String,
+    body: Vec<u8>,
+    idempotency_key: Option<String>,
+}
+
+impl Request {
+    /// `path` includes any query. A body is sent as JSON.
+    pub fn new(method: Method, path: &str, body: impl Into<Vec<u8>>) -> Self {
+        let path = utf8_percent_encode(path, BREAKS).collect();
+        Self { method, path, body: body.into(), idempotency_key: None }
+    }
+
+    pub fn get(path: &str) -> Self {
+        Self::new(Method::GET, path, [])
+    }
+
+    pub fn post(path: &str, body: impl Into<Vec<u8>>) -> Self {
+        Self::new(Method::POST, path, body)
+    }
+
+    pub fn status(slave: &str) -> Self {
+        Self::call(Method::GET, slave, "status", String::new())
+    }
+
+    pub fn enc_keys(slave: &str, count: u32, key_bits: u32) -> Self {
+        Self::call(Method::POST, slave, "enc_keys", format!(r#"{{"number":{count},"size":{key_bits}}}"#))
+    }
+
+    /// `enc_keys` with one extension set to `true`.
+    pub fn enc_keys_with(slave: &str, count: u32, key_bits: u32, extension: &str, mandatory: bool) -> Self {
+        let list = if mandatory { "extension_mandatory" } else { "extension_optional" };
+        let body = json!({ "number": count, "size": key_bits, list: [{ extension: true }] });
+        Self::call(Method::POST, slave, "enc_keys", body.to_string())
+    }
+
+    pub fn dec_keys(master: &str, ids: &[Uuid]) -> Self {
+        let ids: Vec<_> = ids.iter().map(|id| format!(r#"{{"key_ID":"{id}"}}"#)).collect();
+        Self::call(Method::POST, master, "dec_keys", format!(r#"{{"key_IDs":[{}]}}"#, ids.join(",")))
+    }
+
+    pub fn with_idempotency_key(self, key: &str) -> Self {
+        Self { idempotency_key: Some(utf8_percent_encode(key, BREAKS).collect()), ..self }
+    }
+
+    fn call(method: Method, peer: &str, name: &str, body: String) -> Self {
+        let path = format!("/api/v1/keys/{}/{name}", utf8_percent_encode(peer, RESERVED));
+        Self { method, path, body: body.into(), idempotency_key: None }
+    }
+
+    pub(super) fn encode(&self, authority: &str, prefix: &str) -> Vec<u8> {
+        let Self { method, path, body, idempotency_key } = self;
+        let mut bytes = Vec::with_capacity(256 + path.len() + body.len());
+        for part in [method.as_str(), " ", prefix, path, " HTTP/1.1\r\nHost: ", authority] {
+            bytes.extend(part.as_bytes());
+        }
+        if let Some(key) = idempotency_key {
+            bytes.extend(b"\r\nIdempotency-Key: ");
+            bytes.extend(key.as_bytes());
+        }
+        if method != Method::GET || !body.is_empty() {
+            write!(bytes, "\r\nContent-Type: application/json\r\nContent-Length: {}", body.len())
+                .expect("a vector takes any write");
+        }
+        bytes.extend(b"\r\n\r\n");
+        bytes.extend(body);
+        bytes
+    }
+}

@@ -1,0 +1,201 @@
+//! HTTP/1.1 over mutual TLS, within fixed limits.
+
+mod roster;
+mod watch;
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use http::StatusCode;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::{Body, Incoming};
+use hyper_util::rt::TokioIo;
+use keybraid_tls::{Identity, Role, ServerConfig};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{ApiError, HttpRequest, Response, response};
+use roster::{Roster, Seat};
+use watch::{Exchange, Watched};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ServeLimits {
+    /// The request line and headers. At least 8,192.
+    pub head_bytes: usize,
+    pub body_bytes: usize,
+    /// An operator may send the directory of a whole network.
+    pub operator_body_bytes: usize,
+    /// The time allowed for a handshake, for a request once it has begun, and for reading a reply.
+    pub patience: Duration,
+    /// Past this, the oldest unfinished handshake is dropped, so stalled ones cannot keep others out.
+    pub handshakes: usize,
+    /// Past this, the caller's oldest connection is closed, so a flood hurts only its sender.
+    pub connections_per_identity: usize,
+    /// Past this, the caller that has the most connections loses its oldest.
+    pub connections: usize,
+}
+
+impl Default for ServeLimits {
+    fn default() -> Self {
+        Self {
+            head_bytes: 16 << 10,
+            body_bytes: 64 << 10,
+            operator_body_bytes: 64 << 20,
+            patience: Duration::from_secs(10),
+            handshakes: 4096,
+            connections_per_identity: 256,
+            connections: 16_384,
+        }
+    }
+}
+
+/// Cheap to clone; clones share everything.
+#[derive(Clone)]
+pub struct Server(Arc<Shared>);
+
+struct Shared {
+    limits: ServeLimits,
+    tls: Mutex<Arc<ServerConfig>>,
+    roster: Roster,
+    last_warning: Mutex<Option<Instant>>,
+}
+
+impl Server {
+    pub fn new(tls: Arc<ServerConfig>, limits: ServeLimits) -> Self {
+        let roster = Roster::new(limits);
+        Self(Arc::new(Shared { limits, tls: Mutex::new(tls), roster, last_warning: Mutex::default() }))
+    }
+
+    /// Applies to new connections. Open ones carry on.
+    pub fn set_tls(&self, tls: Arc<ServerConfig>) {
+        *lock(&self.0.tls) = tls;
+    }
+
+    /// Ends the open connections of these callers. The handler must refuse their new ones.
+    pub fn close_where(&self, unwanted: impl Fn(&Identity) -> bool) {
+        self.0.roster.close_where(unwanted);
+    }
+
+    /// How many connections are open and authenticated.
+    pub fn connections(&self) -> usize {
+        self.0.roster.connections()
+    }
+
+    /// Serves for ever, with a task for each connection.
+    pub async fn serve<H, F>(self, listener: TcpListener, handler: H) -> Infallible
+    where
+        H: Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Response> + Send + 'static,
+    {
+        loop {
+            tokio::spawn(self.clone().connection(self.accept(&listener).await, handler.clone()));
+        }
+    }
+
+    /// The next connection. Failures, such as running out of files, are logged and waited out.
+    pub async fn accept(&self, listener: &TcpListener) -> TcpStream {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => return stream,
+                Err(cause) => {
+                    self.warn(format_args!("cannot accept a connection: {cause}"));
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            }
+        }
+    }
+
+    /// Serves one connection to its end. The handler need not be `Send`. Its future is dropped if
+    /// the caller goes away.
+    pub async fn connection<F>(self, stream: TcpStream, handler: impl Fn(Arc<Identity>, HttpRequest) -> F)
+    where
+        F: Future<Output = Response>,
+    {
+        let Ok(address) = stream.peer_addr() else { return };
+        // Boxed, so that the handshake's state is not carried for the connection's life.
+        let (stream, caller) = match Box::pin(self.handshake(stream)).await {
+            Ok(accepted) => accepted,
+            Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => return,
+            Err(cause) => return self.warn(format_args!("no TLS session with {address}: {cause}")),
+        };
+        let mut seat = self.0.roster.seat(Some(caller.clone()));
+
+        let limits = self.0.limits;
+        let body_limit =
+            if caller.role == Role::Operator { limits.operator_body_bytes } else { limits.body_bytes };
+        let exchange = Exchange::default();
+        let service = hyper::service::service_fn(|request| async {
+            let request = read_body(request, body_limit).await;
+            exchange.request_read();
+            let response = match request {
+                Ok(request) => handler(caller.clone(), request).await,
+                Err(error) => response::error(error),
+            };
+            Ok::<_, Infallible>(response.map(|body| exchange.outgoing(body)))
+        });
+        let served = hyper::server::conn::http1::Builder::new()
+            .max_buf_size(limits.head_bytes)
+            // Otherwise hyper copies the body, key and all, into a buffer that it never wipes.
+            .writev(true)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(Watched::new(stream, exchange.clone(), limits.patience)), service);
+        tokio::select! {
+            biased;
+            () = seat.lost() => {}
+            ended = served => if let Err(cause) = ended {
+                tracing::debug!("connection from {caller} ended: {cause}");
+            },
+        }
+    }
+
+    async fn handshake(&self, stream: TcpStream) -> std::io::Result<(TlsStream, Arc<Identity>)> {
+        let mut seat: Seat = self.0.roster.seat(None);
+        stream.set_nodelay(true)?;
+        // Idle connections have no time limit, so let the kernel find those whose far end is gone.
+        let probes = socket2::TcpKeepalive::new().with_time(Duration::from_secs(120));
+        socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
+
+        let acceptor = TlsAcceptor::from(lock(&self.0.tls).clone());
+        let stream = tokio::select! {
+            accepted = tokio::time::timeout(self.0.limits.patience, acceptor.accept(stream)) => accepted??,
+            () = seat.lost() => return Err(std::io::Error::other("too many handshakes are in progress")),
+        };
+        let caller = Identity::of_peer(stream.get_ref().1).map_err(std::io::Error::other)?;
+        Ok((stream, Arc::new(caller)))
+    }
+
+    /// At most one a second, so that strangers cannot fill the log.
+    fn warn(&self, message: std::fmt::Arguments<'_>) {
+        let mut last = lock(&self.0.last_warning);
+        if last.is_none_or(|last| last.elapsed() >= Duration::from_secs(1)) {
+            *last = Some(Instant::now());
+            tracing::warn!("{message}");
+        }
+    }
+}
+
+type TlsStream = tokio_rustls::server::TlsStream<TcpStream>;
+
+async fn read_body(request: http::Request<Incoming>, limit: usize) -> Result<HttpRequest, ApiError> {
+    let too_large =
+        || ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body is over {limit} bytes"));
+    let (head, body) = request.into_parts();
+    if body.size_hint().lower() > limit as u64 {
+        return Err(too_large());
+    }
+    // Copied as it comes: a list of tiny chunks would cost far more than their bytes.
+    let (mut body, mut whole) = (Limited::new(body, limit), Vec::new());
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|cause| match cause.is::<http_body_util::LengthLimitError>() {
+            true => too_large(),
+            false => ApiError::bad_request("the body is incomplete"),
+        })?;
+        whole.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+    }
+    Ok(HttpRequest::from_parts(head, whole.into()))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
