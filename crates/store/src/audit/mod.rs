@@ -1,0 +1,106 @@
+//! The audit trail: which pair got which ID, when and over which paths. It holds no key.
+//!
+//! Entries are numbered from 0 and kept in blocks. Each block's hash covers the one before it.
+
+mod reader;
+pub(crate) mod table;
+mod verify;
+
+use aws_lc_rs::digest;
+use keybraid_core::AuditEntry;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+pub use reader::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery};
+pub use verify::{Finding, Verifier};
+
+/// The oldest entries are dropped as soon as either limit is passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retention {
+    pub days: u32,
+    pub megabytes: u32,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { days: 30, megabytes: 1000 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Entry<Key = AuditEntry> {
+    Key(Key),
+    /// The node started with an empty disk. Whatever it did before is in another trail.
+    Created {
+        unix_ms: u64,
+    },
+    Restarted {
+        unix_ms: u64,
+    },
+    /// The last restart was from an old copy of the disk. What followed the copy is lost.
+    RolledBack {
+        unix_ms: u64,
+    },
+}
+
+impl Entry {
+    pub fn unix_ms(&self) -> u64 {
+        match self {
+            Self::Key(AuditEntry { unix_ms, .. })
+            | Self::Created { unix_ms }
+            | Self::Restarted { unix_ms }
+            | Self::RolledBack { unix_ms } => *unix_ms,
+        }
+    }
+}
+
+/// A SHA-256 digest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Hash {
+    /// `body` is the block's entries in postcard form.
+    fn of_block(trail: Uuid, first: u64, previous: Hash, body: &[u8]) -> Self {
+        let mut context = digest::Context::new(&digest::SHA256);
+        for part in [trail.as_bytes(), &first.to_be_bytes()[..], &previous.0, body] {
+            context.update(part);
+        }
+        Self(context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+}
+
+impl std::fmt::Display for Hash {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// One line of an export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Block {
+    /// Drawn at random when the node starts with an empty disk.
+    pub trail: Uuid,
+    /// The number of the first entry.
+    pub first: u64,
+    pub previous: Hash,
+    pub hash: Hash,
+    pub entries: Vec<Entry>,
+}
+
+impl Block {
+    /// The number of the entry after the last.
+    pub fn end(&self) -> u64 {
+        self.first.saturating_add(self.entries.len() as u64)
+    }
+
+    fn is_intact(&self) -> bool {
+        Hash::of_block(self.trail, self.first, self.previous, &encode(&self.entries)) == self.hash
+    }
+}
+
+fn encode(entries: &[Entry]) -> Vec<u8> {
+    postcard::to_stdvec(entries).expect("plain data serialises")
+}

@@ -1,0 +1,94 @@
+//! Adds blocks to the trail and drops old ones.
+
+use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::{Entry, Hash, Retention};
+
+/// `position` is the size of all blocks before this one, dropped or not.
+pub const SCHEMA: &str = "
+    CREATE TABLE audit (
+        first INTEGER PRIMARY KEY, position INTEGER NOT NULL, min_ms INTEGER NOT NULL,
+        max_ms INTEGER NOT NULL, previous BLOB NOT NULL, hash BLOB NOT NULL, body BLOB NOT NULL
+    );";
+
+pub const MAX_BLOCK_ENTRIES: usize = 1000;
+/// What a block costs besides its body: the other columns and SQLite's bookkeeping.
+const ROW_BYTES: u64 = 128;
+/// Dropping a backlog a little at a time keeps folds, and so erasure, prompt.
+const EXTRA_DROPS_PER_FOLD: usize = 16;
+const DAY_MS: u64 = 86_400_000;
+
+/// Where the trail ends.
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    pub id: Uuid,
+    /// The number of the next entry.
+    pub end: u64,
+    hash: Hash,
+    bytes: u64,
+}
+
+impl Head {
+    pub fn new() -> Self {
+        let id = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
+        Self { id, end: 0, hash: Hash::default(), bytes: 0 }
+    }
+
+    /// Returns the bytes added.
+    pub fn append(&mut self, connection: &Connection, entries: &[Entry]) -> rusqlite::Result<u64> {
+        let before = self.bytes;
+        let mut insert = connection.prepare_cached("INSERT INTO audit VALUES (?, ?, ?, ?, ?, ?, ?)")?;
+        for block in entries.chunks(MAX_BLOCK_ENTRIES) {
+            let body = super::encode(block);
+            let hash = Hash::of_block(self.id, self.end, self.hash, &body);
+            let times = block.iter().map(|entry| clamp(entry.unix_ms()));
+            let (min_ms, max_ms) = (times.clone().min(), times.max());
+            insert.execute((
+                clamp(self.end),
+                clamp(self.bytes),
+                min_ms,
+                max_ms,
+                self.hash.0,
+                hash.0,
+                &body,
+            ))?;
+            self.end += block.len() as u64;
+            self.bytes += body.len() as u64 + ROW_BYTES;
+            self.hash = hash;
+        }
+        Ok(self.bytes - before)
+    }
+
+    /// Drops blocks from the start only, so what remains has no gap. It keeps pace with the `added`
+    /// bytes, and works off anything more over several folds.
+    pub fn trim(
+        &self,
+        connection: &Connection,
+        keep: Retention,
+        now_ms: u64,
+        added: u64,
+    ) -> rusqlite::Result<()> {
+        let min_position = clamp(self.bytes.saturating_sub(u64::from(keep.megabytes) * 1_000_000));
+        let min_ms = clamp(now_ms.saturating_sub(u64::from(keep.days) * DAY_MS));
+        let mut oldest =
+            connection.prepare_cached("SELECT first, position, max_ms FROM audit ORDER BY first LIMIT 1")?;
+        let (mut start, mut extra) = (None, 0);
+        while let Some((first, position, max_ms)) =
+            oldest.query_row([], |row| <(i64, i64, i64)>::try_from(row)).optional()?
+        {
+            extra += usize::from(position - *start.get_or_insert(position) >= clamp(added));
+            if (position >= min_position && max_ms >= min_ms) || extra > EXTRA_DROPS_PER_FOLD {
+                break;
+            }
+            connection.prepare_cached("DELETE FROM audit WHERE first = ?")?.execute([first])?;
+        }
+        Ok(())
+    }
+}
+
+/// SQLite's integers are signed.
+pub fn clamp(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}

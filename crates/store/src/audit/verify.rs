@@ -1,0 +1,101 @@
+//! Finds every break in one or more exports of a node's trail.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use uuid::Uuid;
+
+use super::{Block, Entry, Hash};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The block that starts at this entry does not match its hash.
+    Altered { first: u64 },
+    /// These entries are in no export. `end` is exclusive.
+    Missing { first: u64, end: u64 },
+    /// Two histories have used this entry number.
+    Forked { first: u64 },
+    /// The node noticed that it had started from an old disk.
+    RolledBack { number: u64 },
+    /// The node lost its disk, or the exports come from different nodes.
+    NewTrail { trail: Uuid },
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Altered { first } => write!(f, "the block at entry {first} was altered or damaged"),
+            Self::Missing { first, end } => write!(f, "entries {first} to {} are missing", end - 1),
+            Self::Forked { first } => {
+                write!(
+                    f,
+                    "the history changes at entry {first}: the disk was rolled back or the trail rewritten"
+                )
+            }
+            Self::RolledBack { number } => {
+                write!(
+                    f,
+                    "entry {number} records a start from an old disk: entries before that start were lost"
+                )
+            }
+            Self::NewTrail { trail } => {
+                write!(
+                    f,
+                    "trail {trail} begins: the node lost its disk, and the end of the last trail with it"
+                )
+            }
+        }
+    }
+}
+
+/// Takes the blocks of successive exports, oldest export first. Exports may overlap.
+#[derive(Default)]
+pub struct Verifier {
+    trail: Option<Uuid>,
+    /// The current history: each block's end and hash, by its first entry.
+    blocks: BTreeMap<u64, (u64, Hash)>,
+}
+
+impl Verifier {
+    pub fn check(&mut self, block: &Block) -> Vec<Finding> {
+        let mut findings = Vec::new();
+        let Block { trail, first, .. } = *block;
+        if !block.is_intact() {
+            findings.push(Finding::Altered { first });
+        }
+        if self.trail.replace(trail).is_some_and(|last| last != trail) {
+            findings.push(Finding::NewTrail { trail });
+            self.blocks.clear();
+            if first > 0 {
+                findings.push(Finding::Missing { first: 0, end: first });
+            }
+        }
+        if self.blocks.get(&first) == Some(&(block.end(), block.hash)) {
+            return findings;
+        }
+        let clashes = self.blocks.range(..block.end()).next_back().is_some_and(|(_, (end, _))| *end > first);
+        let before = self.blocks.range(..first).next_back().map(|(_, block)| *block);
+        if clashes || before.is_some_and(|(end, hash)| end == first && hash != block.previous) {
+            findings.push(Finding::Forked { first });
+            self.blocks.retain(|_, (end, _)| *end <= first);
+        } else if let Some((end, _)) = before.filter(|(end, _)| *end < first) {
+            findings.push(Finding::Missing { first: end, end: first });
+        } else if let Some((&later, _)) =
+            self.blocks.range(first..).next().filter(|(at, _)| **at > block.end())
+        {
+            findings.push(Finding::Missing { first: block.end(), end: later });
+        }
+        self.blocks.insert(first, (block.end(), block.hash));
+        let marks =
+            (first..block.end()).zip(&block.entries).filter(|(_, e)| matches!(e, Entry::RolledBack { .. }));
+        findings.extend(marks.map(|(number, _)| Finding::RolledBack { number }));
+        findings
+    }
+
+    /// The entry numbers that the latest trail spans, and its last hash.
+    pub fn span(&self) -> Option<(std::ops::Range<u64>, Hash)> {
+        let (&first, _) = self.blocks.first_key_value()?;
+        let (_, &(end, hash)) = self.blocks.last_key_value()?;
+        Some((first..end, hash))
+    }
+}

@@ -1,0 +1,52 @@
+//! Why a store cannot be opened or written.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rusqlite::ErrorCode;
+
+/// Every one of these is fatal to the node.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the storage secret has {0} bytes, and needs at least 32")]
+    ShortIdentity(usize),
+    #[error("{0} is in use by another process")]
+    Locked(PathBuf),
+    #[error("{0} is not a Keybraid store")]
+    Foreign(PathBuf),
+    #[error(
+        "{path} has format {found}, and this Keybraid reads format {supported}: run the release that wrote it"
+    )]
+    Format { path: PathBuf, found: i32, supported: i32 },
+    #[error("{0} belongs to another node, or this node's storage secret has changed")]
+    WrongIdentity(PathBuf),
+    #[error("{path} is damaged ({cause}): move the data folder away, and the node will start empty")]
+    Damaged { path: PathBuf, cause: String },
+    #[error("cannot write {0}: the disk is full")]
+    DiskFull(PathBuf),
+    #[error("cannot {action} {path}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: String },
+}
+
+impl StoreError {
+    pub(crate) fn damaged(path: &Path, cause: impl ToString) -> Self {
+        Self::Damaged { path: path.into(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn io(action: &'static str, path: &Path) -> impl Fn(io::Error) -> Self {
+        move |error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull(path.into()),
+            _ => Self::Io { action, path: path.into(), cause: error.to_string() },
+        }
+    }
+
+    pub(crate) fn sqlite(path: &Path) -> impl Fn(rusqlite::Error) -> Self {
+        move |error| match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => Self::DiskFull(path.into()),
+            Some(ErrorCode::NotADatabase) => Self::Foreign(path.into()),
+            // Without a code, a row was missing or had the wrong shape.
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::Unknown) | None => Self::damaged(path, error),
+            Some(_) => Self::Io { action: "use", path: path.into(), cause: error.to_string() },
+        }
+    }
+}

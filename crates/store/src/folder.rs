@@ -1,0 +1,192 @@
+//! The files of a data folder, and the order in which they are written.
+//!
+//! | found on opening | meaning | action |
+//! |---|---|---|
+//! | commits that the database includes | crash before or during a wipe | ignore them |
+//! | the next commits, with no gap | crash before a fold | fold them |
+//! | an unreadable commit with none after it | torn write, never acknowledged | drop it |
+//! | a gap before a readable commit | damage to a synced commit | refuse to start |
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use keybraid_core::{AuditEntry, RecordKey, Secret};
+use parking_lot::{Mutex, MutexGuard};
+use serde_bytes::Bytes;
+
+use crate::audit::{Entry, Retention};
+use crate::database::Database;
+use crate::journal::{Commit, Journal};
+use crate::seal::{self, Context, Sealer};
+use crate::{Records, StoreError};
+
+pub const DATABASE: &str = "store.db";
+pub const JOURNALS: [&str; 2] = ["journal-a", "journal-b"];
+/// Past this, a commit waits for a fold, which bounds memory and the time to recover.
+const MAX_JOURNAL_BYTES: u64 = 32 << 20;
+
+pub struct Folder {
+    dir: PathBuf,
+    sealer: Sealer,
+    pub(crate) front: Mutex<Front>,
+    /// Taken before `front` by whoever needs both.
+    pub(crate) back: Mutex<Back>,
+    /// After a failed sync the kernel may drop the data and report success next time, so never retry.
+    failure: OnceLock<StoreError>,
+    _lock: File,
+}
+
+/// All that a commit touches.
+pub struct Front {
+    pub(crate) journal: Journal,
+    committed: u64,
+}
+
+pub struct Back {
+    pub(crate) database: Database,
+    /// All zeros, except during a fold.
+    spare: Journal,
+}
+
+impl Folder {
+    pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
+        let sealer = Sealer::new(identity)?;
+        let dir = &std::path::absolute(dir).map_err(StoreError::io("find", dir))?;
+        let lock = create_and_lock(dir)?;
+        let path = dir.join(DATABASE);
+        let is_new = !path.try_exists().map_err(StoreError::io("find", &path))?;
+        let open_journals = || JOURNALS.map(|name| Journal::open(&dir.join(name), is_new));
+        if is_new {
+            for journal in open_journals() {
+                // The journals get their first bytes only once the database is there.
+                if journal?.used() > 0 {
+                    return Err(StoreError::damaged(dir, format!("{DATABASE} is missing")));
+                }
+            }
+            sync_dir(dir)?;
+            Database::create(&path, &sealer)?;
+        }
+        let mut database = Database::open(&path, sealer.clone(), retention)?;
+        // Also when the folder is not new: a killed process may have left its names unsynced.
+        sync_dir(dir)?;
+
+        let [journal, spare] = open_journals();
+        let (mut journal, mut spare) = (journal?, spare?);
+        replay(dir, &sealer, &[journal.read()?, spare.read()?], &mut database)?;
+        journal.wipe()?;
+        spare.wipe()?;
+
+        let (records, committed) = (database.records()?, database.folded());
+        let folder = Self {
+            dir: dir.clone(),
+            sealer,
+            front: Mutex::new(Front { journal, committed }),
+            back: Mutex::new(Back { database, spare }),
+            failure: OnceLock::new(),
+            _lock: lock,
+        };
+        let unix_ms = crate::unix_ms();
+        let start = if committed == 0 { Entry::Created { unix_ms } } else { Entry::Restarted { unix_ms } };
+        folder.commit(&[], vec![start])?;
+        Ok((folder, records))
+    }
+
+    pub fn commit(
+        &self,
+        writes: &[(RecordKey, Option<Secret>)],
+        audit: Vec<Entry<&AuditEntry>>,
+    ) -> Result<(), StoreError> {
+        let writes = writes.iter().map(|(key, value)| (key, value.as_ref().map(Secret::expose)));
+        let writes = writes.map(|(key, value)| (Bytes::new(key), value.map(Bytes::new))).collect();
+        let mut front = self.front.lock();
+        self.unless_failed(|| {
+            let commit = Commit { number: front.committed + 1, writes, audit };
+            front.journal.append(&self.sealer.seal_value(Context::Commit, &commit))?;
+            front.committed = commit.number;
+            Ok(())
+        })?;
+        let is_full = front.journal.used() > MAX_JOURNAL_BYTES;
+        drop(front);
+        if is_full { self.fold().map(drop) } else { Ok(()) }
+    }
+
+    /// Moves every commit so far into the database and erases it from the journal. Commits go on
+    /// meanwhile, in the other journal.
+    pub fn fold(&self) -> Result<MutexGuard<'_, Back>, StoreError> {
+        let mut back = self.back.lock();
+        let Back { database, spare } = &mut *back;
+        self.unless_failed(|| {
+            let committed = {
+                let mut front = self.front.lock();
+                std::mem::swap(&mut front.journal, spare);
+                front.committed
+            };
+            replay(&self.dir, &self.sealer, &[spare.read()?], database)?;
+            if database.folded() < committed {
+                return Err(unreadable(&self.dir, database.folded() + 1));
+            }
+            spare.wipe()
+        })?;
+        Ok(back)
+    }
+
+    fn unless_failed(&self, write: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+        match self.failure.get() {
+            Some(failure) => Err(failure.clone()),
+            None => write().map_err(|error| self.failure.get_or_init(|| error).clone()),
+        }
+    }
+}
+
+/// Applies every commit in `journals` that the database lacks.
+fn replay(
+    dir: &Path,
+    sealer: &Sealer,
+    journals: &[Vec<u8>],
+    database: &mut Database,
+) -> Result<(), StoreError> {
+    let mut texts = Vec::new();
+    let mut torn = 0;
+    for sealed in journals.iter().flat_map(|journal| seal::candidates(journal)) {
+        match sealer.open(Context::Commit, sealed) {
+            Some(text) => texts.push(text),
+            None => torn += 1,
+        }
+    }
+    let commits: postcard::Result<_> = texts.iter().map(|text| postcard::from_bytes(text)).collect();
+    let mut commits: Vec<Commit<Entry>> = commits.map_err(|error| StoreError::damaged(dir, error))?;
+    commits.retain(|commit| commit.number > database.folded());
+    commits.sort_by_key(|commit| commit.number);
+    if let Some((_, missing)) = commits.iter().zip(database.folded() + 1..).find(|(c, due)| c.number != *due)
+    {
+        return Err(unreadable(dir, missing));
+    }
+    if torn > 0 {
+        tracing::warn!("dropped an unfinished write at the end of the journal in {}", dir.display());
+    }
+    database.apply(commits)
+}
+
+fn unreadable(dir: &Path, commit: u64) -> StoreError {
+    StoreError::damaged(dir, format!("commit {commit} was synced and cannot be read back"))
+}
+
+/// The kernel releases the lock when the process ends, however it ends.
+fn create_and_lock(dir: &Path) -> Result<File, StoreError> {
+    let missing = dir.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(StoreError::io("create", dir))?;
+    dir.ancestors().skip(1).take(missing).try_for_each(sync_dir)?;
+    let lock = File::open(dir).map_err(StoreError::io("open", dir))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(StoreError::Locked(dir.into())),
+        Err(TryLockError::Error(error)) => Err(StoreError::io("lock", dir)(error)),
+    }
+}
+
+/// Syncing a file does not make its name durable.
+fn sync_dir(dir: &Path) -> Result<(), StoreError> {
+    File::open(dir).and_then(|handle| handle.sync_all()).map_err(StoreError::io("sync", dir))
+}

@@ -1,0 +1,92 @@
+//! A node's data folder: its records and its audit trail.
+//!
+//! A commit is one write and one sync to a journal file. Once a second, another thread folds the
+//! journal into SQLite and zeroes it. Most records are deleted by then and never reach SQLite.
+
+pub mod audit;
+pub mod carve;
+mod database;
+mod error;
+mod folder;
+mod journal;
+mod seal;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+use keybraid_core::{Batch, RecordKey, Secret};
+
+use audit::Entry;
+pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
+pub use error::StoreError;
+use folder::Folder;
+
+/// How long deleted bytes stay in the files, plus the time that a fold takes.
+const FOLD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Every record in a store.
+pub type Records = Vec<(RecordKey, Secret)>;
+
+/// An open data folder. Dropping it erases whatever is still due to be erased.
+pub struct Store {
+    folder: Arc<Folder>,
+    /// Dropping the sender stops the thread.
+    folding: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Store {
+    /// Opens or creates the folder, recovers from any crash and returns all records.
+    ///
+    /// `identity` is 32 or more secret bytes that are kept outside the folder for the node's life.
+    pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
+        let (folder, records) = Folder::open(dir, identity, retention)?;
+        let folder = Arc::new(folder);
+        let (stop, stopped) = mpsc::channel();
+        let shared = folder.clone();
+        let fold_until_stopped = move || {
+            loop {
+                let last = stopped.recv_timeout(FOLD_INTERVAL) != Err(RecvTimeoutError::Timeout);
+                if shared.fold().inspect_err(|error| tracing::error!("{error}")).is_err() || last {
+                    return;
+                }
+            }
+        };
+        let thread = thread::Builder::new().name("store-fold".into()).spawn(fold_until_stopped);
+        let thread = thread.map_err(StoreError::io("start a thread for", dir))?;
+        Ok((Self { folder, folding: Some((stop, thread)) }, records))
+    }
+
+    /// Makes the whole batch durable, or none of it. After an error, stop the node: every later
+    /// commit fails too. A failure to erase in the background is also reported here.
+    pub fn commit(&self, batch: &Batch) -> Result<(), StoreError> {
+        self.folder.commit(&batch.writes, batch.audit.iter().map(Entry::Key).collect())
+    }
+
+    /// Marks in the audit trail that this disk turned out to be an old copy, so entries are missing.
+    pub fn note_rollback(&self) -> Result<(), StoreError> {
+        self.folder.commit(&[], vec![Entry::RolledBack { unix_ms: unix_ms() }])
+    }
+
+    /// A reader holds the folder's lock until it is dropped.
+    pub fn audit(&self) -> AuditReader {
+        AuditReader(self.folder.clone())
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.folding.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

@@ -1,0 +1,290 @@
+//! Crashes, damage and erasure. A `Folder` without its thread folds only when told to, and
+//! dropping it is a crash.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use keybraid_core::{RecordKey, Secret};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::tempdir;
+
+use crate::carve::Carving;
+use crate::folder::{DATABASE, Folder, JOURNALS};
+use crate::{Records, Retention, StoreError, seal};
+
+const IDENTITY: &[u8] = &[7; 32];
+
+fn open(dir: &Path) -> Result<(Folder, Records), StoreError> {
+    Folder::open(dir, IDENTITY, Retention::default())
+}
+
+fn put(folder: &Folder, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+    folder.commit(&[(key.to_vec(), Some(Secret::copy_of(value)))], vec![])
+}
+
+fn keys(dir: &Path) -> Result<Vec<RecordKey>, StoreError> {
+    Ok(open(dir)?.1.into_iter().map(|(key, _)| key).collect())
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn snapshot(dir: &Path) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn restore(files: &[(std::path::PathBuf, Vec<u8>)]) {
+    files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+/// Random writes and deletes, with what should be left and what should be gone.
+struct Workload {
+    rng: ChaCha8Rng,
+    live: BTreeMap<RecordKey, Secret>,
+    dead: Vec<Secret>,
+}
+
+impl Workload {
+    fn new(seed: u64) -> Self {
+        Self { rng: ChaCha8Rng::seed_from_u64(seed), live: BTreeMap::new(), dead: Vec::new() }
+    }
+
+    fn commit(&mut self, folder: &Folder, writes: usize) {
+        let writes: Vec<_> = (0..writes).map(|_| self.write()).collect();
+        folder.commit(&writes, vec![]).unwrap();
+    }
+
+    fn write(&mut self) -> (RecordKey, Option<Secret>) {
+        let key = format!("record {}", self.rng.random_range(0..600)).into_bytes();
+        let longest = if self.rng.random_ratio(1, 20) { 9000 } else { 300 };
+        let mut value = Secret::zeroed(self.rng.random_range(32..longest));
+        self.rng.fill_bytes(value.expose_mut());
+        let value = self.rng.random_ratio(3, 5).then_some(value);
+        self.dead.extend(match &value {
+            Some(value) => self.live.insert(key.clone(), value.clone()),
+            None => self.live.remove(&key),
+        });
+        (key, value)
+    }
+
+    fn records(&self) -> Records {
+        self.live.clone().into_iter().collect()
+    }
+
+    /// How many dead values have a recoverable start or end.
+    fn recoverable(&self, dir: &Path) -> usize {
+        let carving = Carving::of(dir, IDENTITY).unwrap();
+        assert!(
+            self.live.values().all(|value| carving.yields(value.expose())),
+            "the carver misses live data"
+        );
+        let ends = |value: &[u8]| carving.yields(&value[..16]) || carving.yields(&value[value.len() - 16..]);
+        self.dead.iter().filter(|value| ends(value.expose())).count()
+    }
+}
+
+#[test]
+fn every_commit_survives_a_crash_whenever_the_last_fold_was() {
+    let (dir, mut workload) = (tempdir().unwrap(), Workload::new(1));
+    for _ in 0..20 {
+        let (folder, records) = open(dir.path()).unwrap();
+        assert_eq!(records, workload.records());
+        for _ in 0..workload.rng.random_range(0..12) {
+            workload.commit(&folder, 20);
+            if workload.rng.random_ratio(1, 4) {
+                drop(folder.fold().unwrap());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_fold_erases_what_was_deleted_or_overwritten() {
+    let (dir, mut workload) = (tempdir().unwrap(), Workload::new(2));
+    let (folder, _) = open(dir.path()).unwrap();
+    for _ in 0..30 {
+        workload.commit(&folder, 150);
+        drop(folder.fold().unwrap());
+    }
+    assert!(workload.dead.len() > 2000);
+    assert_eq!(workload.recoverable(dir.path()), 0);
+}
+
+#[test]
+fn without_a_fold_the_carver_finds_everything_and_reopening_erases_it() {
+    let (dir, mut workload) = (tempdir().unwrap(), Workload::new(3));
+    let (folder, _) = open(dir.path()).unwrap();
+    workload.commit(&folder, 300);
+    drop(folder.fold().unwrap());
+    workload.dead.clear();
+    workload.commit(&folder, 300);
+    assert_eq!(workload.recoverable(dir.path()), workload.dead.len());
+    drop(folder);
+    let _folder = open(dir.path()).unwrap();
+    assert_eq!(workload.recoverable(dir.path()), 0);
+}
+
+#[test]
+fn without_secure_delete_the_carver_finds_deleted_rows() {
+    let (dir, mut workload) = (tempdir().unwrap(), Workload::new(4));
+    let (folder, _) = open(dir.path()).unwrap();
+    folder.back.lock().database.connection.execute_batch("PRAGMA secure_delete = OFF").unwrap();
+    for _ in 0..10 {
+        workload.commit(&folder, 300);
+        drop(folder.fold().unwrap());
+    }
+    let deletes: Vec<_> = workload.live.keys().map(|key| (key.clone(), None)).collect();
+    folder.commit(&deletes, vec![]).unwrap();
+    drop(folder.fold().unwrap());
+    workload.dead.extend(std::mem::take(&mut workload.live).into_values());
+    assert!(workload.recoverable(dir.path()) > 100);
+}
+
+/// Three commits in the first journal after the opening one, and where each starts and the last ends.
+fn three_commits(dir: &Path) -> [usize; 4] {
+    let (folder, _) = open(dir).unwrap();
+    let mut offsets = [folder.front.lock().journal.used() as usize; 4];
+    for key in 1..=3 {
+        put(&folder, &[key], &[key; 40]).unwrap();
+        offsets[usize::from(key)] = folder.front.lock().journal.used() as usize;
+    }
+    offsets
+}
+
+#[test]
+fn a_write_torn_at_any_byte_loses_only_its_own_commit() {
+    let dir = tempdir().unwrap();
+    let [.., start, end] = three_commits(dir.path());
+    let (files, journal) = (snapshot(dir.path()), dir.path().join(JOURNALS[0]));
+    for cut in start + 1..end {
+        restore(&files);
+        edit(&journal, |bytes| match cut % 3 {
+            0 => bytes.truncate(cut),
+            1 => bytes[start..cut].fill(0),
+            _ => bytes[cut..end].iter_mut().for_each(|byte| *byte ^= 0x55),
+        });
+        assert_eq!(keys(dir.path()).unwrap(), [[1], [2]], "cut at {cut}");
+    }
+}
+
+#[test]
+fn damage_to_any_byte_of_a_synced_commit_is_fatal() {
+    let dir = tempdir().unwrap();
+    let [_, start, end, _] = three_commits(dir.path());
+    let files = snapshot(dir.path());
+    for at in start..end {
+        restore(&files);
+        edit(&dir.path().join(JOURNALS[0]), |bytes| bytes[at] ^= 1);
+        let error = keys(dir.path()).unwrap_err().to_string();
+        assert!(error.contains("commit 3 was synced and cannot be read back"), "byte {at}: {error}");
+    }
+}
+
+#[test]
+fn a_crash_during_a_wipe_brings_nothing_back() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    put(&folder, b"spent", b"pad").unwrap();
+    let start_of_delete = folder.front.lock().journal.used() as usize;
+    folder.commit(&[(b"spent".to_vec(), None)], vec![]).unwrap();
+    let mut half_wiped = fs::read(dir.path().join(JOURNALS[0])).unwrap();
+    half_wiped[start_of_delete..].fill(0);
+    drop(folder.fold().unwrap());
+    put(&folder, b"later", b"value").unwrap();
+    drop(folder);
+    fs::write(dir.path().join(JOURNALS[0]), half_wiped).unwrap();
+    assert_eq!(keys(dir.path()).unwrap(), [b"later"]);
+}
+
+#[test]
+fn damage_to_the_database_never_changes_the_records_silently() {
+    let (dir, mut workload) = (tempdir().unwrap(), Workload::new(5));
+    let (folder, _) = open(dir.path()).unwrap();
+    workload.commit(&folder, 40);
+    drop(folder.fold().unwrap());
+    drop(folder);
+    let (files, mut refused) = (snapshot(dir.path()), 0);
+    for _ in 0..300 {
+        restore(&files);
+        edit(&dir.path().join(DATABASE), |bytes| {
+            let at = workload.rng.random_range(0..bytes.len() - 16);
+            workload.rng.fill_bytes(&mut bytes[at..at + 16]);
+        });
+        match open(dir.path()) {
+            Ok((_, records)) => assert_eq!(records, workload.records()),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(refused > 30, "only {refused} hits");
+}
+
+#[test]
+fn a_value_opens_only_under_its_own_record_key() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    put(&folder, b"a", b"value").unwrap();
+    folder.fold().unwrap().database.connection.execute_batch("UPDATE records SET key = x'62'").unwrap();
+    drop(folder);
+    assert!(keys(dir.path()).unwrap_err().to_string().contains("record 62 fails authentication"));
+}
+
+#[test]
+fn a_full_disk_or_a_failed_sync_stops_all_writing() {
+    // Writes to the first find no space. The second takes writes and cannot be synced.
+    for (device, message) in [("/dev/full", "the disk is full"), ("/dev/null", "cannot sync")] {
+        let dir = tempdir().unwrap();
+        let (folder, _) = open(dir.path()).unwrap();
+        put(&folder, b"kept", b"value").unwrap();
+        let faulty = File::options().write(true).open(device).unwrap();
+        let sound = std::mem::replace(&mut folder.front.lock().journal.file, faulty);
+        let error = put(&folder, b"lost", b"value").unwrap_err();
+        assert!(error.to_string().contains(message), "{error}");
+        folder.front.lock().journal.file = sound;
+        assert_eq!(put(&folder, b"retried", b"value"), Err(error));
+        drop(folder);
+        assert_eq!(keys(dir.path()).unwrap(), [b"kept"]);
+    }
+}
+
+#[test]
+fn a_failed_fold_fails_the_next_commit_and_loses_nothing() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    folder.back.lock().database.connection.execute_batch("PRAGMA max_page_count = 10").unwrap();
+    put(&folder, b"large", &[1; 50_000]).unwrap();
+    assert!(folder.fold().is_err());
+    assert!(matches!(put(&folder, b"next", b"value"), Err(StoreError::DiskFull(_))));
+    drop(folder);
+    assert_eq!(keys(dir.path()).unwrap(), [b"large"]);
+}
+
+#[test]
+fn damage_to_the_last_commit_of_a_running_node_is_fatal() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = open(dir.path()).unwrap();
+    let start = folder.front.lock().journal.used() as usize;
+    put(&folder, b"key", b"value").unwrap();
+    edit(&dir.path().join(JOURNALS[0]), |bytes| bytes[start + seal::HEADER_BYTES] ^= 1);
+    assert!(matches!(folder.fold(), Err(StoreError::Damaged { .. })));
+}
+
+#[test]
+fn disk_use_levels_off() {
+    let (dir, mut workload) = (tempdir().unwrap(), Workload::new(6));
+    let (folder, _) = open(dir.path()).unwrap();
+    let mut size_after = |folds| {
+        for _ in 0..folds {
+            workload.commit(&folder, 200);
+            drop(folder.fold().unwrap());
+        }
+        snapshot(dir.path()).iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
+    };
+    let (early, late) = (size_after(30), size_after(90));
+    assert!(late < early * 5 / 4, "{early} grew to {late}");
+}
