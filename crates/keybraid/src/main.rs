@@ -26,6 +26,7 @@ struct Cli {
 /// A command's help is the comment on its `Args`.
 #[derive(Subcommand)]
 enum Command {
+    Links(commands::links::Args),
     Completions(commands::completions::Args),
 }
 
@@ -34,6 +35,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     // Every application holds a connection, and the usual soft limit is only 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     match cli.command {
+        Command::Links(args) => commands::links::run(args),
         Command::Completions(args) => commands::completions::run(args),
     }
 }

@@ -28,10 +28,8 @@ impl Pem {
 
     /// Replaces each file atomically. Only the owner can read them.
     pub fn write(&self, cert: &Path, key: &Path) -> Result<(), Error> {
-        for (path, text) in [(key, self.key.as_str()), (cert, &self.cert)] {
-            replace(path, text).map_err(|cause| Error::file(path, cause))?;
-        }
-        Ok(())
+        replace_file(key, &self.key)?;
+        replace_file(cert, &self.cert)
     }
 
     pub fn credentials(&self) -> Result<Credentials, Error> {
@@ -124,9 +122,13 @@ fn read_text(path: &Path) -> Result<String, Error> {
     Ok(text)
 }
 
-fn replace(path: &Path, text: &str) -> std::io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-    file.write_all(text.as_bytes())?;
-    file.persist(path)?;
-    Ok(())
+/// Writes a file atomically, so that only its owner can read it.
+pub fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
+    let replace = || -> std::io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+        file.write_all(text.as_bytes())?;
+        file.persist(path)?;
+        Ok(())
+    };
+    replace().map_err(|cause| Error::file(path, cause))
 }

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 pub use authority::{Authority, DEFAULT_VALID_DAYS};
 pub use config::{api_client, api_server, peer_client, peer_server};
-pub use files::{Credentials, Pem, Trust};
+pub use files::{Credentials, Pem, Trust, replace_file};
 pub use identity::{Identity, Role};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};

@@ -1,0 +1,119 @@
+//! The simulator's configuration file.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keybraid_model::{DEFAULT_BURST_S, Network};
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+/// Paths are relative to the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub listen: SocketAddr,
+    /// A certificate with the device role, and its key.
+    pub cert: PathBuf,
+    pub key: PathBuf,
+    /// The CAs of the nodes and operators.
+    pub ca: PathBuf,
+    pub seed: u64,
+    #[serde(deserialize_with = "positive")]
+    pub burst_s: f64,
+    /// What each device holds, in seconds of its mean rate. It always has room for a few bursts.
+    #[serde(deserialize_with = "positive")]
+    pub store_s: f64,
+    /// Behave like the least helpful real devices.
+    pub awkward: bool,
+    /// Yield nothing until [`Control::start`](crate::Control::start).
+    pub wait_for_start: bool,
+    /// Append how much key each link makes to this file.
+    pub record: Option<PathBuf>,
+    /// Put the keys themselves in the record too. For tests only.
+    pub record_keys: bool,
+    #[serde(rename = "link")]
+    pub links: Vec<LinkConfig>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            listen: ([127, 0, 0, 1], 7014).into(),
+            cert: "cert.pem".into(),
+            key: "key.pem".into(),
+            ca: "ca.pem".into(),
+            seed: 0,
+            burst_s: DEFAULT_BURST_S,
+            store_s: 300.0,
+            awkward: false,
+            wait_for_start: false,
+            record: None,
+            record_keys: false,
+            links: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkConfig {
+    /// The nodes' names, which are also their SAE IDs.
+    pub ends: [String; 2],
+    #[serde(deserialize_with = "not_negative")]
+    pub kbps: f64,
+    #[serde(default, deserialize_with = "not_negative")]
+    pub swing: f64,
+    /// Its place in the network file, so that it wanders alike in whichever simulator has it.
+    /// By default, its place in this file.
+    pub index: Option<u64>,
+}
+
+impl LinkConfig {
+    /// Every link of the network that has no real devices.
+    pub fn all_simulated(network: &Network) -> Vec<Self> {
+        let simulated = network.links.iter().zip(0..).filter(|(link, _)| link.device.is_none());
+        let config = |(link, index): (&keybraid_model::Link, u64)| Self {
+            ends: link.ends.map(|end| network.node(end).name.clone()),
+            kbps: link.kbps,
+            swing: link.swing,
+            index: Some(index),
+        };
+        simulated.map(config).collect()
+    }
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let config: Self = keybraid_model::load_toml(path)?;
+        check_links(&config.links).with_context(|| path.display().to_string())?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+}
+
+pub(crate) fn check_links(links: &[LinkConfig]) -> Result<()> {
+    let mut seen = HashSet::new();
+    for LinkConfig { ends: [a, b], .. } in links {
+        ensure!(a != b, "a link joins {a:?} to itself");
+        ensure!(seen.insert((a.min(b), a.max(b))), "{a:?} and {b:?} have more than one link");
+    }
+    Ok(())
+}
+
+fn not_negative<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    within(0.0, f64::deserialize(deserializer)?)
+}
+
+fn positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    within(1e-6, f64::deserialize(deserializer)?)
+}
+
+fn within<E: de::Error>(least: f64, value: f64) -> Result<f64, E> {
+    const MOST: f64 = 1e7;
+    let fits = (least..=MOST).contains(&value);
+    fits.then_some(value).ok_or_else(|| E::custom(format!("{value} is not between {least} and {MOST}")))
+}

@@ -1,0 +1,131 @@
+//! The ETSI 014 face of one end of a link.
+
+use keybraid_etsi::{
+    Action, ApiError, ContainerExtension, KeyLimits, KeyRequest, Response, Status, StatusCode, extension,
+    response,
+};
+use uuid::Uuid;
+
+use crate::link::{AWKWARD_KEY_BYTES, DrawnKey, Link};
+
+/// Small units and large keys, so that one request can take all that a link of any speed has made.
+const HELPFUL: KeyLimits = KeyLimits {
+    default_bytes: 1,
+    min_bytes: 1,
+    max_bytes: 1 << 20,
+    max_per_request: 16,
+    extensions: &[extension::PARTIAL],
+};
+
+const AWKWARD: KeyLimits = KeyLimits {
+    default_bytes: AWKWARD_KEY_BYTES,
+    min_bytes: AWKWARD_KEY_BYTES,
+    max_bytes: AWKWARD_KEY_BYTES,
+    max_per_request: 1,
+    extensions: &[],
+};
+
+pub fn limits(awkward: bool) -> &'static KeyLimits {
+    if awkward { &AWKWARD } else { &HELPFUL }
+}
+
+pub struct Device<'a> {
+    pub link: &'a mut Link,
+    pub end: usize,
+    pub now_s: f64,
+    pub awkward: bool,
+}
+
+impl Device<'_> {
+    /// The reply, and the new keys in it.
+    pub fn answer(mut self, action: Action) -> (Response, Vec<DrawnKey>) {
+        match action {
+            Action::Status => (self.status(), Vec::new()),
+            Action::DecKeys(ids) => (self.collect(&ids), Vec::new()),
+            Action::EncKeys(request) => match self.draw(&request) {
+                keys if keys.is_empty() => (self.shortage(), keys),
+                keys => (
+                    response::keys(
+                        keys.iter().map(|key| (key.id, &key.bytes)),
+                        ContainerExtension::default(),
+                    ),
+                    keys,
+                ),
+            },
+        }
+    }
+
+    fn status(&self) -> Response {
+        let (own, other) = (&self.link.config.ends[self.end], &self.link.config.ends[1 - self.end]);
+        let limits = limits(self.awkward);
+        let keys_in = |bytes: u64| u32::try_from(bytes / u64::from(limits.default_bytes)).unwrap_or(u32::MAX);
+        let flags =
+            [(extension::EAVESDROPPING, self.link.alarm(self.now_s)), (extension::PARTIAL, !self.awkward)];
+        let status = Status {
+            source_kme_id: format!("{own}-device"),
+            target_kme_id: format!("{other}-device"),
+            master_sae_id: own.clone(),
+            slave_sae_id: other.clone(),
+            key_size: limits.default_bytes * 8,
+            stored_key_count: keys_in(self.link.stored),
+            max_key_count: keys_in(self.link.capacity),
+            max_key_per_request: limits.max_per_request,
+            max_key_size: limits.max_bytes * 8,
+            min_key_size: limits.min_bytes * 8,
+            max_sae_id_count: 0,
+            status_extension: Some(flags.into_iter().map(|(name, on)| (name.into(), on.into())).collect()),
+        };
+        if !self.awkward {
+            return response::status(status);
+        }
+        let (stored_key_count, max_key_count, max_key_per_request, max_key_size) = (96_000, 10, 10, 0);
+        response::json(
+            StatusCode::OK,
+            &Status { stored_key_count, max_key_count, max_key_per_request, max_key_size, ..status },
+        )
+    }
+
+    fn draw(&mut self, request: &KeyRequest) -> Vec<DrawnKey> {
+        let key_bytes = u64::from(request.key_bytes);
+        let asked = key_bytes * u64::from(request.count);
+        let partial =
+            request.optional.iter().chain(&request.mandatory).any(|&name| name == extension::PARTIAL);
+        let total = if partial || asked <= self.link.stored { asked.min(self.link.stored) } else { 0 };
+        let starts = (0..total).step_by(key_bytes as usize);
+        starts.map(|start| self.link.draw(self.end, key_bytes.min(total - start) as usize)).collect()
+    }
+
+    fn collect(&mut self, ids: &[Uuid]) -> Response {
+        match ids.iter().map(|id| self.link.collector(id)).find(|&end| end != Some(self.end)) {
+            None => response::keys(
+                ids.iter().filter_map(|id| Some((*id, self.link.collect(id)?))),
+                ContainerExtension::default(),
+            ),
+            Some(_) if self.awkward => {
+                self.odd_error([StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND])
+            }
+            Some(None) => response::error(ApiError::KEYS_NOT_FOUND),
+            Some(Some(_)) => response::error(keybraid_core::Denied::WrongPair),
+        }
+    }
+
+    fn shortage(&self) -> Response {
+        match self.awkward {
+            true => self.odd_error([
+                StatusCode::BAD_REQUEST,
+                StatusCode::NOT_FOUND,
+                StatusCode::GATEWAY_TIMEOUT,
+                StatusCode::OK,
+            ]),
+            false => response::error(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not enough key")),
+        }
+    }
+
+    /// One of the codes that real devices use, with no body, or for 200 with no keys.
+    fn odd_error<const N: usize>(&self, codes: [StatusCode; N]) -> Response {
+        match codes[(self.now_s * 1e6) as usize % N] {
+            StatusCode::OK => response::json(StatusCode::OK, &serde_json::json!({ "keys": [] })),
+            code => response::bytes(code, "text/plain", Vec::new()),
+        }
+    }
+}

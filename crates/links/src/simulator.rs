@@ -1,0 +1,240 @@
+//! The process: its links, its clock, and who may ask for what.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use keybraid_etsi::{
+    ApiError, Call, HttpRequest, Method, Response, ServeLimits, Server, StatusCode, response,
+};
+use keybraid_model::LinkFault;
+use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, replace_file};
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::control::{self, Command};
+use crate::device::{self, Device};
+use crate::link::Link;
+use crate::record::{self, Event};
+use crate::{Config, LinkConfig};
+
+const RECORD_PERIOD: Duration = Duration::from_secs(1);
+/// Every node of a network may connect at the same moment.
+const BACKLOG: u32 = 4096;
+
+pub struct Simulator {
+    listener: TcpListener,
+    state: State,
+}
+
+impl Simulator {
+    /// Reads the configuration and starts listening. Call it inside a runtime.
+    pub fn open(config_path: &Path) -> Result<Self> {
+        let config = Config::load(config_path)?;
+        let beside = |path: &Path| config_path.with_file_name("").join(path);
+        let own = Credentials::load(&beside(&config.cert), &beside(&config.key))?;
+        let tls = api_server(&own, &Trust::load([beside(&config.ca)])?)?;
+        // A node keeps a connection for each of its links, and a hub has many.
+        let usual = ServeLimits::default();
+        let limits = ServeLimits { connections_per_identity: usual.connections, ..usual };
+
+        let listener =
+            listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+        let mut state = State {
+            server: Server::new(tls, limits),
+            record: config
+                .record
+                .as_deref()
+                .map(|path| record::Writer::append_to(&beside(path)))
+                .transpose()?,
+            started: (!config.wait_for_start).then(Instant::now),
+            links: HashMap::new(),
+            config_path: config_path.into(),
+            config,
+        };
+        state.adopt_links();
+        Ok(Self { listener, state })
+    }
+
+    pub fn address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Returns only if the record cannot be written.
+    pub async fn run(self) -> Result<()> {
+        tracing::info!("simulating {} links at https://{}", self.state.links.len(), self.address()?);
+        let (server, recording) = (self.state.server.clone(), self.state.record.is_some());
+        let state = Arc::new(Mutex::new(self.state));
+        let shared = state.clone();
+        let serving = server.serve(self.listener, move |caller, request| {
+            let outcome = shared.lock().expect("a panic ends the process").answer(&caller, &request);
+            std::future::ready(outcome.unwrap_or_else(response::error))
+        });
+        let keep_record = async {
+            loop {
+                tokio::time::sleep(RECORD_PERIOD).await;
+                state.lock().expect("a panic ends the process").advance_all()?;
+            }
+        };
+        tokio::select! {
+            never = serving => match never {},
+            failed = keep_record, if recording => failed,
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+struct Tracked {
+    link: Link,
+    /// The link's generated and dropped bytes as the record has them.
+    recorded: (u64, u64),
+}
+
+struct State {
+    config_path: PathBuf,
+    config: Config,
+    server: Server,
+    record: Option<record::Writer>,
+    started: Option<Instant>,
+    /// By the names of their ends, in order.
+    links: HashMap<[String; 2], Tracked>,
+}
+
+fn in_order(mut ends: [String; 2]) -> [String; 2] {
+    ends.sort();
+    ends
+}
+
+impl State {
+    fn now_s(&self) -> f64 {
+        self.started.map_or(0.0, |started| started.elapsed().as_secs_f64())
+    }
+
+    fn answer(&mut self, caller: &Identity, request: &HttpRequest) -> Result<Response, ApiError> {
+        let is_control = request.uri().path() == control::PATH && request.method() == Method::POST;
+        match (caller.role, is_control) {
+            (Role::Node, false) => {
+                self.serve_node(&caller.name, Call::of(request, device::limits(self.config.awkward))?)
+            }
+            (Role::Operator, true) => serde_json::from_slice(request.body())
+                .map_err(anyhow::Error::from)
+                .and_then(|command| self.obey(command))
+                .map(|outcome| response::json(StatusCode::OK, &outcome))
+                .map_err(|cause| ApiError::bad_request(format!("{cause:#}"))),
+            _ => Err(ApiError::unauthorized("only nodes draw key, and only operators POST to /control")),
+        }
+    }
+
+    fn serve_node(&mut self, node: &str, call: Call) -> Result<Response, ApiError> {
+        let (ends, now_s, awkward) = ([node.to_owned(), call.peer], self.now_s(), self.config.awkward);
+        let link = self.link(&ends, now_s).map_err(|cause| ApiError::unauthorized(cause.to_string()))?;
+        let end = usize::from(link.config.ends[1] == node);
+        let (response, keys) = Device { link, end, now_s, awkward }.answer(call.action);
+
+        if let Some(record) = self.record.as_mut().filter(|_| self.config.record_keys) {
+            let events = keys.into_iter().map(|key| {
+                let far_bytes = key.far_bytes.map(|bytes| bytes.expose().to_vec()).unwrap_or_default();
+                (ends.clone(), Event::Key { id: key.id, bytes: key.bytes.expose().to_vec(), far_bytes })
+            });
+            let unrecorded = |cause| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("{cause:#}"));
+            record.write(events).map_err(unrecorded)?;
+        }
+        Ok(response)
+    }
+
+    fn obey(&mut self, command: Command) -> Result<Value> {
+        let now_s = self.now_s();
+        match command {
+            Command::Start => {
+                let running_for = self.started.get_or_insert_with(Instant::now).elapsed();
+                return Ok(json!(record::unix_s() - running_for.as_secs_f64()));
+            }
+            Command::Report => {
+                self.advance_all()?;
+                let links = self.config.links.iter().map(|link| &self.links[&in_order(link.ends.clone())]);
+                return Ok(json!(links.map(|tracked| tracked.link.report()).collect::<Vec<_>>()));
+            }
+            Command::Fault { ends, fault, for_s } => {
+                ensure!(fault != LinkFault::Corrupt, "link-corrupt alters frames, which a device never sees");
+                let most = LinkFault::MAX_FACTOR;
+                ensure!((0.0..=most).contains(&fault.yield_factor()), "the factor must be from 0 to {most}");
+                ensure!(for_s.is_none_or(|for_s| for_s > 0.0), "a fault must last longer than 0 s");
+                self.link(&ends, now_s)?.start_fault(now_s, fault, for_s);
+                tracing::info!(?ends, for_s, "{}", fault.name());
+            }
+            Command::Heal { ends } => self.link(&ends, now_s)?.heal(now_s),
+            Command::SetLinks { links } => self.set_links(links)?,
+            Command::SetTls { cert, key, ca } => self.set_tls(&Pem { cert, key }, &ca)?,
+        }
+        Ok(Value::Null)
+    }
+
+    /// The link, up to date.
+    fn link(&mut self, ends: &[String; 2], now_s: f64) -> Result<&mut Link> {
+        let tracked = self.links.get_mut(&in_order(ends.clone()));
+        let link =
+            &mut tracked.with_context(|| format!("no link joins {:?} and {:?}", ends[0], ends[1]))?.link;
+        link.advance(now_s);
+        Ok(link)
+    }
+
+    fn advance_all(&mut self) -> Result<()> {
+        let (now_s, mut events) = (self.now_s(), Vec::new());
+        for Tracked { link, recorded } in self.links.values_mut() {
+            link.advance(now_s);
+            let (generated, dropped) = (link.generated - recorded.0, link.dropped - recorded.1);
+            *recorded = (link.generated, link.dropped);
+            for (bytes, event) in [
+                (generated, Event::Generated { bytes: generated }),
+                (dropped, Event::Dropped { bytes: dropped }),
+            ] {
+                events.extend((bytes > 0).then(|| (link.config.ends.clone(), event)));
+            }
+        }
+        self.record.as_mut().map_or(Ok(()), |record| record.write(events))
+    }
+
+    fn set_links(&mut self, links: Vec<LinkConfig>) -> Result<()> {
+        crate::config::check_links(&links)?;
+        self.advance_all()?;
+        let config = Config { links, ..self.config.clone() };
+        replace_file(&self.config_path, &config.to_toml()?)?;
+        self.config = config;
+        self.adopt_links();
+        Ok(())
+    }
+
+    fn adopt_links(&mut self) {
+        let (now_s, mut old) = (self.now_s(), std::mem::take(&mut self.links));
+        for (link, place) in self.config.links.iter().zip(0..) {
+            let ends = in_order(link.ends.clone());
+            let same_rate =
+                |old: &Tracked| (old.link.config.kbps, old.link.config.swing) == (link.kbps, link.swing);
+            let new =
+                || Tracked { link: Link::new(link.clone(), place, &self.config, now_s), recorded: (0, 0) };
+            let tracked = old.remove(&ends).filter(same_rate).unwrap_or_else(new);
+            self.links.insert(ends, tracked);
+        }
+    }
+
+    fn set_tls(&mut self, own: &Pem, ca_pem: &str) -> Result<()> {
+        let (credentials, trust) = (own.credentials()?, Trust::from_pem(ca_pem)?);
+        ensure!(credentials.identity.role == Role::Device, "that certificate is not a device's");
+        let tls = api_server(&credentials, &trust)?;
+        let folder = self.config_path.with_file_name("");
+        own.write(&folder.join(&self.config.cert), &folder.join(&self.config.key))?;
+        replace_file(&folder.join(&self.config.ca), ca_pem)?;
+        self.server.set_tls(tls);
+        self.server.close_where(|caller| caller.role == Role::Node && !trust.accepts(caller));
+        Ok(())
+    }
+}
