@@ -27,6 +27,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Links(commands::links::Args),
+    Node(commands::node::Args),
     Completions(commands::completions::Args),
 }
 
@@ -36,6 +37,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     match cli.command {
         Command::Links(args) => commands::links::run(args),
+        Command::Node(args) => commands::node::run(args),
         Command::Completions(args) => commands::completions::run(args),
     }
 }

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 pub const STATUS_PATH: &str = "/admin/v1/status";
 /// `POST` an [`Update`]: [`Revision`] once it is durable and in force, or 400 and no change.
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
-/// `POST` the store's audit query as JSON: the store's page of entries.
+/// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditPage`](keybraid_store::AuditPage).
 pub const AUDIT_PATH: &str = "/admin/v1/audit";
+/// `POST` an [`ExportQuery`](keybraid_store::ExportQuery): an [`ExportPage`](keybraid_store::ExportPage).
+pub const AUDIT_EXPORT_PATH: &str = "/admin/v1/audit/export";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
 pub const METRICS_PATH: &str = "/metrics";
 /// 200 while the node runs.
@@ -28,6 +30,7 @@ pub struct StatusReport {
     pub protocol_version: u32,
     pub uptime_s: f64,
     pub revision: Revision,
+    pub certificate_expires_unix_s: i64,
     pub status: NodeStatus,
     /// The name of every node that `status` mentions.
     pub names: BTreeMap<NodeId, String>,

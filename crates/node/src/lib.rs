@@ -1,5 +1,19 @@
 //! The Keybraid daemon: [`keybraid_core::Node`] on real sockets, a real disk and the system's randomness.
+//!
+//! The `engine` owns the core. `api` brings it requests, `peers` messages and `devices` link key,
+//! and [`run`] joins them up.
 
 pub mod admin_api;
+mod api;
 pub mod config;
+mod daemon;
+mod devices;
+mod engine;
+mod entropy;
 pub mod framing;
+mod listener;
+mod logging;
+mod metrics;
+mod peers;
+
+pub use daemon::{DiskFailure, check, run};

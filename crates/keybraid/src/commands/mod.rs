@@ -2,3 +2,4 @@
 
 pub mod completions;
 pub mod links;
+pub mod node;

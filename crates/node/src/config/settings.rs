@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use keybraid_core::Limits;
+use keybraid_etsi::DeviceLimits;
+use keybraid_store::Retention;
 use serde::{Deserialize, Serialize};
 
 use super::{is_default, without_bom};
@@ -38,6 +40,8 @@ pub struct NodeSettings {
     pub limits: Limits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub server: ServerLimits,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub audit: Retention,
     /// By node name, a `host:port` to dial in place of the map's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<String, String>,
@@ -54,7 +58,9 @@ pub struct ServerLimits {
     /// Open connections, from all callers together.
     pub connections: usize,
     pub connections_per_application: usize,
-    pub audit_retention_days: u32,
+    /// Default: one, or up to four if the node's links are fast enough to need them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threads: Option<usize>,
 }
 
 impl Default for ServerLimits {
@@ -63,7 +69,7 @@ impl Default for ServerLimits {
             requests_in_flight: 8192,
             connections: 16_384,
             connections_per_application: 1024,
-            audit_retention_days: 30,
+            threads: None,
         }
     }
 }
@@ -82,7 +88,7 @@ pub struct DeviceSettings {
     /// The name that the device's certificate must hold. Default: the host in `url`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub server_name: Option<String>,
-    /// The device's own CA. Default: the node's, and the certificate must then have the device role.
+    /// The device's own CA. Default: the node's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
     /// What to present to the device. Default: the node's own certificate and key.
@@ -90,11 +96,20 @@ pub struct DeviceSettings {
     pub cert: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<PathBuf>,
-    /// These two override what the device's `status` says.
+    /// These three override what the device's `status` says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_bits: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_keys_per_request: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store_keys: Option<u32>,
+}
+
+impl DeviceSettings {
+    pub(crate) fn limits(&self) -> DeviceLimits {
+        let Self { key_bits, max_keys_per_request, store_keys, .. } = *self;
+        DeviceLimits { key_bits, max_keys_per_request, store_keys }
+    }
 }
 
 impl NodeSettings {

@@ -1,0 +1,66 @@
+//! Metrics and health. They are also served without TLS, so that a scraper need not hold an
+//! operator's certificate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::Full;
+use hyper::body::{Bytes, Incoming};
+use hyper::header::CONTENT_TYPE;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use keybraid_core::Refusal;
+use keybraid_etsi::{ApiError, StatusCode};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::Api;
+use crate::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, StatusReport};
+use crate::listener::{Strangers, accept};
+use crate::logging::Throttle;
+use crate::metrics;
+
+pub const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+const MAX_SCRAPERS: usize = 32;
+const SCRAPE_LIMIT: Duration = Duration::from_secs(10);
+const MAX_HEAD_BYTES: usize = 8 << 10;
+
+impl Api {
+    pub(super) async fn status(&self) -> Result<StatusReport, ApiError> {
+        let report = self.engine.status().await.ok_or(Refusal::Overloaded)?;
+        Ok(StatusReport { api_connections: self.server.connections(), ..report })
+    }
+
+    pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), ApiError> {
+        Ok(match path {
+            METRICS_PATH => (StatusCode::OK, metrics::render(&self.status().await?)),
+            HEALTH_PATH => self.status().await.map(|_| (StatusCode::OK, "running\n".into()))?,
+            READY_PATH if self.status().await?.status.ready => (StatusCode::OK, "ready\n".into()),
+            READY_PATH => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
+            _ => return Err(ApiError::new(StatusCode::NOT_FOUND, "no such path")),
+        })
+    }
+
+    pub async fn serve_monitor(self: Arc<Self>, listener: TcpListener) {
+        let (log, scrapers) = (Throttle::default(), Strangers::new(MAX_SCRAPERS, SCRAPE_LIMIT));
+        loop {
+            let (socket, _) = accept(&listener, &log).await;
+            tokio::spawn(scrapers.admit(self.clone().serve_scraper(socket)));
+        }
+    }
+
+    async fn serve_scraper(self: Arc<Self>, socket: TcpStream) -> anyhow::Result<()> {
+        let api = &self;
+        let service = service_fn(|request: hyper::Request<Incoming>| async move {
+            let answer = api.monitor(request.uri().path()).await;
+            let (status, text) =
+                answer.unwrap_or_else(|error| (error.status, format!("{}\n", error.message)));
+            hyper::Response::builder()
+                .status(status)
+                .header(CONTENT_TYPE, TEXT)
+                .body(Full::<Bytes>::from(text))
+        });
+        let mut http = hyper::server::conn::http1::Builder::new();
+        http.keep_alive(false).max_buf_size(MAX_HEAD_BYTES);
+        Ok(http.serve_connection(TokioIo::new(socket), service).await?)
+    }
+}

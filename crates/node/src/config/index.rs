@@ -1,0 +1,177 @@
+//! The directory as one node holds it: some 12 bytes and the name for each application, and
+//! restrictions only where they touch this node.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_core::{NodeId, Priority};
+
+use super::{Fingerprint, parse_directory};
+
+const MAX_NAME_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Enrolment {
+    /// Where its name starts in [`DirectoryIndex::names`], which also identifies it.
+    name_at: u32,
+    name_bytes: u16,
+    pub node: NodeId,
+    pub priority: Priority,
+    pub shielded: bool,
+    pub refuse_single_path: bool,
+    restricted: bool,
+}
+
+impl Enrolment {
+    fn name_range(&self) -> Range<usize> {
+        self.name_at as usize..self.name_at as usize + usize::from(self.name_bytes)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct DirectoryIndex {
+    names: String,
+    /// Sorted by name, and without revoked applications.
+    enrolments: Vec<Enrolment>,
+    /// A restricted application and a peer that it allows.
+    allowed: HashSet<(u32, u32)>,
+    only_certs: HashMap<u32, Vec<Fingerprint>>,
+}
+
+impl DirectoryIndex {
+    pub fn build(text: &str, nodes: &HashMap<String, NodeId>, here: NodeId) -> Result<Self> {
+        ensure!(u32::try_from(text.len()).is_ok(), "the directory is over 4 GiB");
+        let mut index = Self::default();
+        let mut revoked = HashSet::new();
+        for line in parse_directory(text) {
+            let (line, application) = line?;
+            let name_bytes = application.name.len();
+            ensure!(
+                (1..=MAX_NAME_BYTES).contains(&name_bytes),
+                "line {line}: a name needs 1 to {MAX_NAME_BYTES} bytes"
+            );
+            let node = nodes.get(&application.node);
+            let enrolment = Enrolment {
+                name_at: index.names.len() as u32,
+                name_bytes: name_bytes as u16,
+                node: *node
+                    .with_context(|| format!("line {line}: no node is called {:?}", application.node))?,
+                priority: application.priority,
+                shielded: application.shielded,
+                refuse_single_path: application.refuse_single_path,
+                restricted: application.peers.is_some(),
+            };
+            if application.revoked {
+                revoked.insert(enrolment.name_at);
+            }
+            if let Some(certs) = application.only_certs.filter(|_| enrolment.node == here) {
+                index.only_certs.insert(enrolment.name_at, certs);
+            }
+            index.names.push_str(&application.name);
+            index.enrolments.push(enrolment);
+        }
+        index.sort()?;
+        index.enrolments.retain(|enrolment| !revoked.contains(&enrolment.name_at));
+        index.enrolments.shrink_to_fit();
+        index.names.shrink_to_fit();
+        if index.enrolments.iter().any(|enrolment| enrolment.restricted) {
+            index.read_restrictions(text, here)?;
+        }
+        Ok(index)
+    }
+
+    fn sort(&mut self) -> Result<()> {
+        let name = |enrolment: &Enrolment| &self.names[enrolment.name_range()];
+        self.enrolments.sort_unstable_by_key(name);
+        if let Some(twins) = self.enrolments.windows(2).find(|pair| name(&pair[0]) == name(&pair[1])) {
+            bail!("application {:?} is listed twice", name(&twins[0]));
+        }
+        Ok(())
+    }
+
+    /// A second pass, since a line may name applications that come after it.
+    fn read_restrictions(&mut self, text: &str, here: NodeId) -> Result<()> {
+        for line in parse_directory(text) {
+            let (_, application) = line?;
+            let (Some(peers), Some(owner)) = (application.peers, self.find(&application.name)) else {
+                continue;
+            };
+            for peer in peers {
+                if let Some(peer) = self.find(&peer).filter(|peer| peer.node == here || owner.node == here) {
+                    self.allowed.insert((owner.name_at, peer.name_at));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the name is unknown or revoked.
+    pub fn find(&self, name: &str) -> Option<Enrolment> {
+        let names = self.names.as_bytes();
+        let at = self.enrolments.binary_search_by_key(&name.as_bytes(), |entry| &names[entry.name_range()]);
+        Some(self.enrolments[at.ok()?])
+    }
+
+    /// Whether each allows the other. One of them must be at this node.
+    pub fn may_pair(&self, a: Enrolment, b: Enrolment) -> bool {
+        let allows = |owner: Enrolment, peer: Enrolment| {
+            !owner.restricted || self.allowed.contains(&(owner.name_at, peer.name_at))
+        };
+        allows(a, b) && allows(b, a)
+    }
+
+    /// For an application at this node.
+    pub fn accepts_certificate(&self, application: Enrolment, fingerprint: &Fingerprint) -> bool {
+        self.only_certs.get(&application.name_at).is_none_or(|certs| certs.contains(fingerprint))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build(text: &str) -> Result<DirectoryIndex> {
+        let nodes = HashMap::from([("a".into(), NodeId(0)), ("b".into(), NodeId(1))]);
+        DirectoryIndex::build(text, &nodes, NodeId(0))
+    }
+
+    #[test]
+    fn either_side_of_a_pair_can_forbid_it() {
+        let index = build(
+            r#"{"name":"bob","node":"b","peers":["alice","gone"]}
+               {"name":"alice","node":"a"}
+               {"name":"carol","node":"a"}
+               {"name":"hermit","node":"a","peers":[]}"#,
+        )
+        .unwrap();
+        let may_pair = |a, b| index.may_pair(index.find(a).unwrap(), index.find(b).unwrap());
+        assert!(may_pair("alice", "bob") && may_pair("bob", "alice") && may_pair("alice", "carol"));
+        assert!(!may_pair("carol", "bob") && !may_pair("bob", "carol") && !may_pair("hermit", "alice"));
+    }
+
+    #[test]
+    fn windows_line_ends_a_byte_order_mark_and_accents_are_read() {
+        let index = build("\u{feff}{\"name\":\"zoë\",\"node\":\"b\"}\r\n\r\n").unwrap();
+        assert_eq!(index.find("zoë").unwrap().node, NodeId(1));
+    }
+
+    #[test]
+    fn mistakes_name_their_place_and_cause() {
+        let error = |text| format!("{:#}", build(text).unwrap_err());
+        assert!(error("\n{\"name\":\"x\",\"node\":\"c\"}").starts_with("line 2: no node is called \"c\""));
+        assert!(error(r#"{"name":"x","node":"a","revokd":true}"#).starts_with("line 1: unknown field"));
+        // A revocation appended to the file must not be silently outvoted by the earlier line.
+        let twice = "{\"name\":\"x\",\"node\":\"a\"}\n{\"name\":\"x\",\"node\":\"a\",\"revoked\":true}";
+        assert!(error(twice).contains("listed twice"));
+    }
+
+    #[test]
+    fn a_hundred_thousand_names_take_under_three_megabytes() {
+        let line = |n| format!("{{\"name\":\"pair-{n}-master\",\"node\":\"b\"}}\n");
+        let index = build(&(0..100_000).map(line).collect::<String>()).unwrap();
+        assert!((0..100_000).all(|n| index.find(&format!("pair-{n}-master")).is_some()));
+        assert!(index.find("pair-100000-master").is_none());
+        assert!(index.names.capacity() + index.enrolments.capacity() * size_of::<Enrolment>() < 3_000_000);
+    }
+}

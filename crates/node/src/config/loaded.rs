@@ -1,0 +1,239 @@
+//! A whole configuration, read, checked and ready for use.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_etsi::Endpoint;
+use keybraid_tls::{Credentials, Identity, Pem, Role, ServerConfig, Trust};
+use tokio::sync::watch;
+use zeroize::Zeroizing;
+
+use super::index::{DirectoryIndex, Enrolment};
+use super::replace::Replacement;
+use super::{DeviceSettings, Fingerprint, MapNode, NetworkMap, NodeSettings, sha256_hex, without_bom};
+use crate::admin_api::{Revision, Update};
+
+/// The configuration in force, which an operator may replace at any time.
+pub type Current = watch::Receiver<Arc<Loaded>>;
+
+pub struct Loaded {
+    pub settings: NodeSettings,
+    pub core: keybraid_core::Config,
+    pub directory: DirectoryIndex,
+    pub revision: Revision,
+    pub credentials: Credentials,
+    pub trust: Trust,
+    pub trust_digest: String,
+    pub api_tls: Arc<ServerConfig>,
+    pub peer_tls: Arc<ServerConfig>,
+    pub devices: BTreeMap<NodeId, Device>,
+    nodes: Vec<MapNode>,
+    ids: HashMap<String, NodeId>,
+    revoked_certs: BTreeSet<Fingerprint>,
+}
+
+pub struct Device {
+    pub settings: DeviceSettings,
+    pub endpoint: Endpoint,
+    /// Changes whenever the endpoint's certificate or CA does.
+    pub tls_digest: String,
+}
+
+impl Loaded {
+    /// Reads the files, taking what `update` gives in place of what is on disk. Also returns the
+    /// writes that would bring the disk into line.
+    pub fn read(settings_path: &Path, update: &Update) -> Result<(Self, Vec<Replacement>)> {
+        let folder = settings_path.parent().context("the configuration must be a file")?;
+        let mut files = Files { folder, update, replacements: Vec::new() };
+        let settings = files.parse(settings_path, update.settings.as_deref(), NodeSettings::parse)?;
+        let (map, ids, topology, map_digest) = files.parse(&settings.map, update.map.as_deref(), |text| {
+            let map = NetworkMap::parse(text)?;
+            let (ids, topology) = (map.ids()?, map.topology()?);
+            Ok((map, ids, Arc::new(topology), sha256_hex(text)))
+        })?;
+        let id_of = |name: &String| {
+            let id = ids.get(name).copied();
+            id.with_context(|| format!("{}: the map has no node called {name:?}", settings_path.display()))
+        };
+        let id = id_of(&settings.name)?;
+        settings.dial.keys().try_for_each(|name| id_of(name).map(drop))?;
+        let mut witnesses = settings.witnesses.iter().map(id_of).collect::<Result<Vec<_>>>()?;
+        let distinct = BTreeSet::from_iter(witnesses.iter().chain([&id])).len() == witnesses.len() + 1;
+        ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());
+        witnesses.retain(|witness| !map.nodes[witness.index()].retired);
+
+        let (directory, directory_digest) =
+            files.parse(&settings.directory, update.directory.as_deref(), |text| {
+                Ok((DirectoryIndex::build(text, &ids, id)?, sha256_hex(text)))
+            })?;
+        let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
+        let own = [(&settings.cert, update.cert.as_deref()), (&settings.key, update.key.as_deref())];
+        let credentials = files.credentials(own)?;
+        let Identity { role, name, fingerprint, .. } = &credentials.identity;
+        ensure!(
+            *role == Role::Node && **name == settings.name && !map.revoked_certs.contains(fingerprint),
+            "{}: this is not a certificate for node {:?}, or it is revoked",
+            folder.join(&settings.cert).display(),
+            settings.name
+        );
+
+        let mut devices = BTreeMap::new();
+        for device in &settings.devices {
+            let loaded = files.device(device, &credentials, (&trust, &trust_digest));
+            let loaded = loaded.with_context(|| format!("the device for {:?}", device.peer))?;
+            let is_new = devices.insert(id_of(&device.peer)?, loaded).is_none();
+            ensure!(is_new, "{}: {:?} has two devices", settings_path.display(), device.peer);
+        }
+        let loaded = Self {
+            core: keybraid_core::Config { id, topology, witnesses, limits: settings.limits },
+            revision: Revision {
+                map: map_digest,
+                directory: directory_digest,
+                certificate: fingerprint.clone(),
+            },
+            api_tls: keybraid_tls::api_server(&credentials, &trust)?,
+            peer_tls: keybraid_tls::peer_server(&credentials, &trust)?,
+            nodes: map.nodes,
+            revoked_certs: map.revoked_certs,
+            settings,
+            directory,
+            credentials,
+            trust,
+            trust_digest,
+            devices,
+            ids,
+        };
+        Ok((loaded, files.replacements))
+    }
+
+    /// Checks that a running node can go from `old` to this.
+    pub fn check_follows(&self, old: &Self) -> Result<()> {
+        let fixed = |s: &NodeSettings| {
+            let listeners = (s.api_listen, s.peer_listen, s.monitor_listen);
+            (s.name.clone(), listeners, s.data.clone(), s.storage_key.clone())
+        };
+        ensure!(
+            fixed(&self.settings) == fixed(&old.settings),
+            "the name, listening addresses, data folder and storage key cannot change while the node runs"
+        );
+        let kept = |(node, id): (&MapNode, u16)| self.ids.get(&node.name) == Some(&NodeId(id));
+        ensure!(
+            old.nodes.iter().zip(0..).all(kept),
+            "the map may append or retire nodes, but not remove or move them"
+        );
+        ensure!(
+            self.trust.accepts(&self.credentials.identity),
+            "the node's certificate is out of date, or not from a CA that the node trusts"
+        );
+        Ok(())
+    }
+
+    pub fn name(&self, node: NodeId) -> &str {
+        self.nodes.get(node.index()).map_or("unknown", |node| &node.name)
+    }
+
+    pub fn dial_address(&self, node: NodeId) -> Option<&str> {
+        let node = self.nodes.get(node.index()).filter(|node| !node.retired)?;
+        Some(self.settings.dial.get(&node.name).unwrap_or(&node.address))
+    }
+
+    pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
+        ensure!(identity.role == role, "{identity} is not allowed here: this needs the {role} role");
+        ensure!(
+            !self.revoked_certs.contains(&identity.fingerprint),
+            "the certificate of {identity} is revoked"
+        );
+        Ok(())
+    }
+
+    pub fn admit_node(&self, identity: &Identity) -> Result<NodeId> {
+        self.admit(identity, Role::Node)?;
+        let id = self.ids.get(&*identity.name).copied();
+        id.filter(|id| *id != self.core.id && !self.nodes[id.index()].retired)
+            .with_context(|| format!("{identity} is retired, or is not another node in the map"))
+    }
+
+    pub fn admit_application(&self, identity: &Identity) -> Result<Enrolment> {
+        self.admit(identity, Role::Application)?;
+        let enrolment = self.directory.find(&identity.name).filter(|found| found.node == self.core.id);
+        let enrolment = enrolment.with_context(|| format!("{identity} is not enrolled at this node"))?;
+        let accepted = self.directory.accepts_certificate(enrolment, &identity.fingerprint);
+        ensure!(accepted, "the certificate of {identity} is revoked");
+        Ok(enrolment)
+    }
+}
+
+struct Files<'a> {
+    folder: &'a Path,
+    update: &'a Update,
+    replacements: Vec<Replacement>,
+}
+
+impl Files<'_> {
+    fn parse<T>(
+        &mut self,
+        path: &Path,
+        new: Option<&str>,
+        parse: impl FnOnce(&str) -> Result<T>,
+    ) -> Result<T> {
+        let path = self.folder.join(path);
+        let parsed = match new {
+            Some(text) => {
+                self.replacements.extend(Replacement::new(path.clone(), text));
+                parse(text)
+            }
+            None => std::fs::read_to_string(&path)
+                .map_err(Into::into)
+                .and_then(|text| parse(&Zeroizing::new(text))),
+        };
+        parsed.with_context(|| path.display().to_string())
+    }
+
+    fn trust(&mut self, path: &Path, new: Option<&str>) -> Result<(Trust, String)> {
+        self.parse(path, new, |text| Ok((Trust::from_pem(without_bom(text))?, sha256_hex(text))))
+    }
+
+    fn credentials(&mut self, [cert, key]: [(&PathBuf, Option<&str>); 2]) -> Result<Credentials> {
+        let mut text =
+            |(path, new): (&PathBuf, _)| self.parse(path, new, |text| Ok(without_bom(text).to_owned()));
+        let pem = Pem { cert: text(cert)?, key: text(key)?.into() };
+        pem.credentials().with_context(|| format!("{} with {}", cert.0.display(), key.0.display()))
+    }
+
+    fn device(
+        &mut self,
+        settings: &DeviceSettings,
+        own: &Credentials,
+        trust: (&Trust, &str),
+    ) -> Result<Device> {
+        let update = self.update;
+        let descends =
+            |path: &String| Path::new(path).components().all(|part| matches!(part, Component::Normal(_)));
+        ensure!(update.device_files.keys().all(descends), "a device's file must be inside the node's folder");
+        let new =
+            |path: &Path| path.to_str().and_then(|path| update.device_files.get(path)).map(String::as_str);
+
+        let (trust, trust_digest) = match &settings.ca {
+            Some(path) => self.trust(path, new(path))?,
+            None => (trust.0.clone(), trust.1.to_owned()),
+        };
+        let credentials = match (&settings.cert, &settings.key) {
+            (Some(cert), Some(key)) => self.credentials([(cert, new(cert)), (key, new(key))])?,
+            (None, None) => own.clone(),
+            _ => anyhow::bail!("`cert` and `key` go together"),
+        };
+        let mut endpoint =
+            Endpoint::new(&settings.url, keybraid_tls::api_client(&credentials, &trust, Role::Device)?)?;
+        if let Some(name) = &settings.server_name {
+            endpoint = endpoint.with_server_name(name)?;
+        }
+        Ok(Device {
+            settings: settings.clone(),
+            endpoint,
+            tls_digest: trust_digest + &credentials.identity.fingerprint,
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! Starts a node, runs it, and stops it.
+
+use std::path::{Path, PathBuf, absolute};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keybraid_store::{Records, Store, StoreError};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use zeroize::Zeroizing;
+
+use crate::admin_api::Update;
+use crate::api::Api;
+use crate::config::{Loaded, finish_replacing};
+use crate::engine::Engine;
+use crate::listener::listen;
+use crate::peers::accept_peers;
+
+/// Links slower than this together cannot supply more keys than one thread can serve, and one
+/// thread is the cheapest way to serve them.
+const ONE_THREAD_BYTES_PER_S: u64 = 256 << 10;
+/// The core runs on one thread at a time, so more than this gain nothing.
+const MAX_THREADS: usize = 4;
+
+/// A running node stopped because it could not make a write durable.
+#[derive(Debug, thiserror::Error)]
+#[error("stopping, since a write could not be made durable: {0}")]
+pub struct DiskFailure(pub(crate) StoreError);
+
+/// Reads and checks a node's configuration without starting it.
+pub fn check(settings_path: &Path) -> Result<()> {
+    let (config, _) = Loaded::read(&absolute(settings_path)?, &Update::default())?;
+    config.check_follows(&config)
+}
+
+/// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`]. `data` overrides its data folder.
+pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
+    rlimit::Resource::CORE.set(0, 0).context("cannot turn off core dumps")?;
+    // The limit alone does not stop a dump that is piped to a program.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+
+    let settings_path = absolute(settings_path)?;
+    finish_replacing(&settings_path)?;
+    let (config, _) = Loaded::read(&settings_path, &Update::default())?;
+    let beside = |path: &Path| settings_path.with_file_name("").join(path);
+    let key_path = beside(&config.settings.storage_key);
+    let key = Zeroizing::new(std::fs::read(&key_path).with_context(|| key_path.display().to_string())?);
+    let data = data.map_or_else(|| beside(&config.settings.data), Path::to_path_buf);
+    let (store, records) = Store::open(&data, key.trim_ascii(), config.settings.audit)?;
+    drop(key);
+
+    let runtime = match thread_count(&config) {
+        0 | 1 => Builder::new_current_thread().enable_all().build(),
+        threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
+    }?;
+    let outcome = runtime.block_on(serve(config, settings_path, store, records));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    outcome
+}
+
+fn thread_count(config: &Loaded) -> usize {
+    let topology = &config.core.topology;
+    let rates =
+        topology.neighbours(config.core.id).iter().map(|&(_, link)| topology.links()[link].bytes_per_s);
+    let is_fast = rates.map(u64::from).sum::<u64>() > ONE_THREAD_BYTES_PER_S;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    config.settings.server.threads.unwrap_or(if is_fast { cores.min(MAX_THREADS) } else { 1 })
+}
+
+async fn serve(config: Loaded, settings_path: PathBuf, store: Store, records: Records) -> Result<()> {
+    let [terminate, interrupt, hangup] =
+        [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
+    let (mut terminate, mut interrupt, mut hangup) = (terminate?, interrupt?, hangup?);
+    let settings = &config.settings;
+    let (api_listener, peer_listener) = (listen(settings.api_listen)?, listen(settings.peer_listen)?);
+    let monitor_listener = settings.monitor_listen.map(listen).transpose()?;
+    tracing::info!(
+        "node {:?} serves https://{}, with {} stored records",
+        settings.name,
+        settings.api_listen,
+        records.len()
+    );
+
+    let audit = store.audit();
+    let (engine, inlets) = Engine::start(config, store, records)?;
+    let mut engine = tokio::spawn(engine.run());
+    tokio::spawn(accept_peers(peer_listener, inlets.config.clone(), inlets.peer_events));
+    let api = Api::new(inlets.engine.clone(), inlets.config, audit, settings_path);
+    let accepting = tokio::spawn(api.clone().serve(api_listener));
+    if let Some(listener) = monitor_listener {
+        tokio::spawn(api.clone().serve_monitor(listener));
+    }
+    loop {
+        tokio::select! {
+            ended = &mut engine => return Ok(ended??),
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
+            _ = hangup.recv() => drop(tokio::spawn(api.clone().reconfigure(Update::default(), "SIGHUP".into()))),
+        }
+    }
+    tracing::info!("stopping");
+    accepting.abort();
+    inlets.engine.stop();
+    Ok(engine.await??)
+}

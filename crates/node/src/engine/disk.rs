@@ -1,0 +1,47 @@
+//! The thread that waits for the disk, so that the engine never does.
+
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use keybraid_core::{Batch, Input};
+use keybraid_store::Store;
+
+use super::handle::{EngineHandle, Event};
+use crate::DiskFailure;
+
+pub enum Job {
+    Commit(Batch),
+    NoteRollback,
+}
+
+pub struct Disk {
+    jobs: mpsc::Sender<Job>,
+    thread: JoinHandle<()>,
+}
+
+impl Disk {
+    pub fn start(store: Store, engine: EngineHandle) -> std::io::Result<Self> {
+        let (jobs, queue) = mpsc::channel();
+        let thread = thread::Builder::new().name("disk".into()).spawn(move || {
+            let outcome = queue.into_iter().try_for_each(|job| match job {
+                Job::Commit(batch) => store.commit(&batch).map(|()| engine.input(Input::Synced)),
+                Job::NoteRollback => store.note_rollback(),
+            });
+            if let Err(error) = outcome {
+                engine.send(Event::DiskFailed(DiskFailure(error)));
+            }
+        })?;
+        Ok(Self { jobs, thread })
+    }
+
+    pub fn submit(&self, job: Job) {
+        // If the thread has ended, word of why is on its way to the engine.
+        let _ = self.jobs.send(job);
+    }
+
+    /// Waits for the last write, and for the store to erase what is due.
+    pub fn close(self) {
+        drop(self.jobs);
+        let _ = self.thread.join();
+    }
+}

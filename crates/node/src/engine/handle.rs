@@ -1,0 +1,74 @@
+//! How the rest of the daemon talks to the engine.
+
+use std::sync::Arc;
+
+use keybraid_core::{CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served};
+use keybraid_etsi::Receipt;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::DiskFailure;
+use crate::admin_api::StatusReport;
+use crate::config::Loaded;
+
+pub enum Call {
+    Issue(IssueRequest),
+    Collect(CollectRequest),
+}
+
+/// Collected keys come with a receipt, which tells the core whether they reached the connection.
+pub type Answer = Result<(Served, Option<Receipt>), Denied>;
+
+pub(super) enum Event {
+    Input(Input),
+    Call(Call, oneshot::Sender<Answer>),
+    StockBytes(NodeId, Grade, oneshot::Sender<u64>),
+    Status(oneshot::Sender<StatusReport>),
+    Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
+    DiskFailed(DiskFailure),
+    Stop,
+}
+
+/// The queue needs no bound of its own: each connection, device and disk waits for its answer.
+#[derive(Clone)]
+pub struct EngineHandle(pub(super) mpsc::UnboundedSender<Event>);
+
+impl EngineHandle {
+    pub(super) fn send(&self, event: Event) {
+        // The engine outlives everything but a shutdown.
+        let _ = self.0.send(event);
+    }
+
+    /// `None` if the node is stopping.
+    async fn ask<T>(&self, event: impl FnOnce(oneshot::Sender<T>) -> Event) -> Option<T> {
+        let (sender, answer) = oneshot::channel();
+        self.send(event(sender));
+        answer.await.ok()
+    }
+
+    pub fn input(&self, input: Input) {
+        self.send(Event::Input(input));
+    }
+
+    pub async fn call(&self, call: Call) -> Answer {
+        let answer = self.ask(|sender| Event::Call(call, sender)).await;
+        answer.unwrap_or(Err(Denied::Refused(Refusal::Overloaded)))
+    }
+
+    /// Also warns the core that a request for this stock is likely.
+    pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
+        self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.unwrap_or(0)
+    }
+
+    pub async fn status(&self) -> Option<StatusReport> {
+        self.ask(Event::Status).await
+    }
+
+    /// The engine refuses new calls, finishes those that it has, and returns.
+    pub fn stop(&self) {
+        self.send(Event::Stop);
+    }
+
+    pub async fn reconfigure(&self, config: Arc<Loaded>) {
+        self.ask(|sender| Event::Reconfigure(config, sender)).await;
+    }
+}

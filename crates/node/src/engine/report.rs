@@ -1,0 +1,65 @@
+//! What the engine tells operators.
+
+use std::collections::BTreeSet;
+
+use keybraid_core::wire::PROTOCOL_VERSION;
+use keybraid_core::{Alarm, AlarmSubject, NodeId, Refusal};
+
+use super::Engine;
+use crate::admin_api::StatusReport;
+use crate::metrics::word;
+
+impl Engine {
+    /// All but `api_connections`, which the engine does not see.
+    pub(super) fn report(&self) -> StatusReport {
+        let config = self.config.borrow();
+        let mut status = self.node.status();
+        if self.calls.overloaded > 0 {
+            *status.counters.refusals.entry(Refusal::Overloaded).or_default() += self.calls.overloaded;
+        }
+        let mut mentioned = BTreeSet::from([config.core.id]);
+        mentioned.extend(status.links.iter().map(|link| link.peer));
+        mentioned.extend(status.alarms.iter().flat_map(|alarm| nodes_of(alarm.about)));
+        for stock in &status.stocks {
+            mentioned.insert(stock.destination);
+            mentioned.extend(stock.paths.iter().flat_map(|(path, _)| path.iter()));
+        }
+        StatusReport {
+            name: config.settings.name.clone(),
+            id: config.core.id,
+            version: env!("CARGO_PKG_VERSION").into(),
+            protocol_version: PROTOCOL_VERSION,
+            uptime_s: self.started.elapsed().as_secs_f64(),
+            revision: config.revision.clone(),
+            certificate_expires_unix_s: config.credentials.identity.not_after_unix_s,
+            status,
+            names: mentioned.into_iter().map(|node| (node, config.name(node).into())).collect(),
+            enc_waits: self.calls.enc_waits.clone(),
+            dec_waits: self.calls.dec_waits.clone(),
+            api_connections: 0,
+            peer_connections: self.peers.connection_count(),
+        }
+    }
+
+    pub(super) fn log_alarm(&self, alarm: Alarm, raised: bool) {
+        let config = self.config.borrow();
+        let subject = match alarm.about {
+            AlarmSubject::Link(ends) => {
+                format!("the link from {:?} to {:?}", config.name(ends.leader), config.name(ends.follower))
+            }
+            AlarmSubject::Node(node) => format!("node {:?}", config.name(node)),
+        };
+        if raised {
+            tracing::warn!("alarm {} raised for {subject}", word(alarm.kind));
+        } else {
+            tracing::info!("alarm {} cleared for {subject}", word(alarm.kind));
+        }
+    }
+}
+
+fn nodes_of(subject: AlarmSubject) -> [NodeId; 2] {
+    match subject {
+        AlarmSubject::Link(ends) => [ends.leader, ends.follower],
+        AlarmSubject::Node(node) => [node; 2],
+    }
+}

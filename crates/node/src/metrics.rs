@@ -1,0 +1,146 @@
+//! A status report in Prometheus's text format.
+
+use std::fmt::{Display, Write};
+
+use keybraid_core::{AlarmSubject, LinkStatus, Refusal, StockStatus};
+use serde::Serialize;
+
+use crate::admin_api::{StatusReport, WAIT_BOUNDS_MS};
+
+const REFUSALS: [Refusal; 5] =
+    [Refusal::Shortage, Refusal::PeerUnreachable, Refusal::CatchingUp, Refusal::Quota, Refusal::Overloaded];
+
+pub fn render(report: &StatusReport) -> String {
+    let mut page = Page::default();
+    let (status, counters) = (&report.status, &report.status.counters);
+    let name = |node| report.names.get(&node).map_or("", String::as_str);
+
+    page.family("info", "The node's name and software.");
+    page.sample("", &[("node", &report.name), ("version", &report.version)], 1);
+    page.single("ready", "Whether the node can issue keys.", u8::from(status.ready));
+    page.single("uptime_seconds", "Time since the node started.", report.uptime_s);
+    page.single(
+        "certificate_expiry_seconds",
+        "When the node's certificate expires, in Unix time.",
+        report.certificate_expires_unix_s,
+    );
+    page.single(
+        "api_connections",
+        "Open connections from applications and operators.",
+        report.api_connections,
+    );
+    page.single("peer_connections", "Open connections to other nodes.", report.peer_connections);
+    page.single("uncollected_keys", "Keys that wait to be collected.", status.uncollected_keys);
+    for (family, help, value) in [
+        ("keys_issued_total", "Keys given to masters.", counters.keys_issued),
+        ("keys_delivered_total", "Keys given to slaves.", counters.keys_delivered),
+        ("keys_expired_total", "Keys that were never collected.", counters.keys_expired),
+        ("single_path_keys_total", "Keys that took only one path.", counters.single_path_keys),
+        ("shipments_total", "Shipments of end-to-end key.", counters.shipments),
+        ("urgent_shipments_total", "Shipments that a request waited for.", counters.urgent_shipments),
+        ("messages_sent_total", "Messages to other nodes.", counters.messages_sent),
+        ("message_sent_bytes_total", "Bytes in messages to other nodes.", counters.message_bytes_sent),
+        ("commits_total", "Disk syncs.", counters.commits),
+    ] {
+        page.single(family, help, value);
+    }
+    page.family("refusals_total", "Requests refused with status 503.");
+    for reason in REFUSALS {
+        page.sample("", &[("reason", &word(reason))], counters.refusals.get(&reason).unwrap_or(&0));
+    }
+
+    let mut per_link = |family, help, value: fn(&LinkStatus) -> u64| {
+        page.family(family, help);
+        status.links.iter().for_each(|link| page.sample("", &[("peer", name(link.peer))], value(link)));
+    };
+    per_link("link_usable", "Whether the link can carry key.", |link| link.usable.into());
+    per_link("link_reserve_bytes", "Link key on disk.", |link| link.reserve_bytes);
+    per_link("link_working_bytes", "Link key in memory.", |link| link.working_bytes);
+    per_link("link_intake_bytes_total", "Confirmed key taken from the device.", |link| link.intake_bytes);
+    per_link("link_sent_bytes_total", "Pad spent by this end.", |link| link.sent_bytes);
+    per_link("link_received_bytes_total", "Pad spent by the other end.", |link| link.received_bytes);
+
+    let mut per_stock = |family, help, value: fn(&StockStatus) -> f64| {
+        page.family(family, help);
+        for stock in &status.stocks {
+            let (priority, shielded) = (word(stock.grade.priority), stock.grade.shielded.to_string());
+            let labels =
+                [("destination", name(stock.destination)), ("priority", &priority), ("shielded", &shielded)];
+            page.sample("", &labels, value(stock));
+        }
+    };
+    per_stock("stock_bytes", "End-to-end key relayed ahead of need.", |stock| {
+        (stock.reserve_bytes + stock.working_bytes) as f64
+    });
+    per_stock("stock_demand_bytes_per_second", "Recent demand.", |stock| stock.demand_bytes_per_s);
+
+    page.family("alarm", "Alarms now raised. `peer` is the link's other end, or the node concerned.");
+    for alarm in &status.alarms {
+        let (about, peer) = match alarm.about {
+            AlarmSubject::Link(ends) if ends.leader == report.id => ("link", ends.follower),
+            AlarmSubject::Link(ends) => ("link", ends.leader),
+            AlarmSubject::Node(node) => ("node", node),
+        };
+        page.sample("", &[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer))], 1);
+    }
+
+    page.family_of("histogram", "wait_seconds", "Time that served requests spent in this node.");
+    for (call, waits) in [("enc_keys", &report.enc_waits), ("dec_keys", &report.dec_waits)] {
+        let bounds = WAIT_BOUNDS_MS.iter().map(|ms| (ms / 1000.0).to_string()).chain(["+Inf".into()]);
+        let mut total = 0;
+        for (bound, count) in bounds.zip(waits.counts) {
+            total += count;
+            page.sample("_bucket", &[("call", call), ("le", &bound)], total);
+        }
+        page.sample("_sum", &[("call", call)], waits.sum_ms / 1000.0);
+        page.sample("_count", &[("call", call)], total);
+    }
+    page.text
+}
+
+/// The name that a plain enum has in JSON.
+pub fn word(value: impl Serialize) -> String {
+    serde_json::to_value(value).ok().and_then(|value| value.as_str().map(Into::into)).expect("a plain enum")
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    family: &'static str,
+}
+
+impl Page {
+    fn family(&mut self, name: &'static str, help: &str) {
+        self.family_of(if name.ends_with("_total") { "counter" } else { "gauge" }, name, help);
+    }
+
+    fn family_of(&mut self, kind: &str, name: &'static str, help: &str) {
+        self.family = name;
+        let _ = writeln!(self.text, "# HELP keybraid_{name} {help}\n# TYPE keybraid_{name} {kind}");
+    }
+
+    fn single(&mut self, name: &'static str, help: &str, value: impl Display) {
+        self.family(name, help);
+        self.sample("", &[], value);
+    }
+
+    fn sample(&mut self, suffix: &str, labels: &[(&str, &str)], value: impl Display) {
+        let escape = |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let pairs: Vec<_> =
+            labels.iter().map(|(label, text)| format!("{label}=\"{}\"", escape(text))).collect();
+        let labels = if pairs.is_empty() { String::new() } else { format!("{{{}}}", pairs.join(",")) };
+        let _ = writeln!(self.text, "keybraid_{}{suffix}{labels} {value}", self.family);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_break_out_of_its_label() {
+        let mut page = Page { family: "x", ..Page::default() };
+        page.sample("", &[("peer", "a\"} 1\nb\\")], 2);
+        assert_eq!(page.text, "keybraid_x{peer=\"a\\\"} 1\\nb\\\\\"} 2\n");
+    }
+}

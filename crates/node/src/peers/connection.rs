@@ -1,0 +1,135 @@
+//! One open connection to another node: its queue, and the task that moves its bytes.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use keybraid_core::{MAX_MESSAGE_BYTES, NodeId};
+use keybraid_tls::Identity;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep};
+
+use super::{PeerEvent, PeerEvents};
+use crate::framing::{push_frame, read_frame};
+
+const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// A buffer that a burst made larger than this is freed.
+const KEPT_BUFFER_BYTES: usize = 16 << 10;
+/// A connection is closed after this many quiet checks in a row.
+const IDLE_CHECKS: u32 = 6;
+const IDLE_CHECK_EVERY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct Queue {
+    frames: Mutex<Vec<u8>>,
+    filled: Notify,
+}
+
+/// Where the engine leaves messages. All that it leaves in one turn goes out in one write.
+#[derive(Clone)]
+pub struct Outbox(Arc<Queue>);
+
+pub struct Drain(Arc<Queue>);
+
+pub fn outbox() -> (Outbox, Drain) {
+    let queue = Arc::<Queue>::default();
+    (Outbox(queue.clone()), Drain(queue))
+}
+
+impl Outbox {
+    /// Drops the message if the queue is full. The core sends again what matters.
+    pub fn push(&self, message: &[u8]) {
+        let mut frames = self.0.frames.lock().expect("never poisoned");
+        if frames.len() + message.len() <= MAX_QUEUED_BYTES {
+            push_frame(&mut frames, message);
+            drop(frames);
+            self.0.filled.notify_one();
+        }
+    }
+}
+
+/// The engine's handle on a connection. Dropping it closes the connection.
+pub struct Connection {
+    pub peer: NodeId,
+    pub serial: u64,
+    pub identity: Identity,
+    pub dialled: bool,
+    pub opened: Instant,
+    pub outbox: Outbox,
+    _keep_open: oneshot::Sender<Infallible>,
+}
+
+/// Announces the connection, then carries messages both ways until it closes.
+pub async fn run(
+    stream: impl AsyncRead + AsyncWrite,
+    peer: NodeId,
+    identity: Identity,
+    dialled_with: Option<Drain>,
+    events: PeerEvents,
+) {
+    static SERIALS: AtomicU64 = AtomicU64::new(0);
+    let serial = SERIALS.fetch_add(1, Ordering::Relaxed);
+    let dialled = dialled_with.is_some();
+    let queue = dialled_with.map(|drain| drain.0).unwrap_or_default();
+    let (_keep_open, dropped) = oneshot::channel();
+    let (outbox, opened) = (Outbox(queue.clone()), Instant::now());
+    let connection = Connection { peer, serial, identity, dialled, opened, outbox, _keep_open };
+    let _ = events.send(PeerEvent::Opened(Box::new(connection))).await;
+
+    let (reader, writer) = tokio::io::split(stream);
+    let used = AtomicBool::new(true);
+    let mut quiet_checks = 0;
+    let error = tokio::select! {
+        biased;
+        Err(error) = write_queued(writer, &queue, &used) => Some(error),
+        Err(error) = read_messages(reader, peer, &events, &used) => Some(error),
+        () = fall_idle(&used, &mut quiet_checks) => None,
+        _ = dropped => None,
+    };
+    let was_idle = quiet_checks >= IDLE_CHECKS / 2 && !used.into_inner();
+    let cause = error.filter(|_| !was_idle).map(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => "it closed the connection".into(),
+        _ => error.to_string(),
+    });
+    let _ = events.send(PeerEvent::Closed { peer, serial, cause }).await;
+}
+
+async fn write_queued(
+    mut writer: impl AsyncWrite + Unpin,
+    queue: &Queue,
+    used: &AtomicBool,
+) -> io::Result<Infallible> {
+    let mut frames = Vec::new();
+    loop {
+        queue.filled.notified().await;
+        std::mem::swap(&mut frames, &mut queue.frames.lock().expect("never poisoned"));
+        used.store(true, Ordering::Relaxed);
+        writer.write_all(&frames).await?;
+        writer.flush().await?;
+        frames.clear();
+        frames.shrink_to(KEPT_BUFFER_BYTES);
+    }
+}
+
+async fn read_messages(
+    mut reader: impl AsyncRead + Unpin,
+    from: NodeId,
+    events: &PeerEvents,
+    used: &AtomicBool,
+) -> io::Result<Infallible> {
+    loop {
+        let bytes = read_frame(&mut reader).await?;
+        used.store(true, Ordering::Relaxed);
+        events.send(PeerEvent::Message { from, bytes }).await.map_err(io::Error::other)?;
+    }
+}
+
+async fn fall_idle(used: &AtomicBool, quiet_checks: &mut u32) {
+    while *quiet_checks < IDLE_CHECKS {
+        sleep(IDLE_CHECK_EVERY).await;
+        *quiet_checks = if used.swap(false, Ordering::Relaxed) { 0 } else { *quiet_checks + 1 };
+    }
+}

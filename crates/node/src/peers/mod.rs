@@ -1,0 +1,145 @@
+//! Connections to other nodes: dialled when there is something to send, used in both directions,
+//! and closed when idle.
+
+mod connection;
+mod establish;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use keybraid_core::{Input, NodeId};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+pub use connection::Connection;
+use connection::{Outbox, outbox};
+pub use establish::accept_peers;
+
+use crate::config::{Current, Loaded};
+use crate::logging::Throttle;
+
+/// Connections that open this close together were dialled by both ends at once.
+const CROSSED_WITHIN: Duration = Duration::from_secs(1);
+/// Older ones were left by a peer that vanished without closing them.
+const MAX_CONNECTIONS_PER_PEER: usize = 3;
+
+pub enum PeerEvent {
+    Opened(Box<Connection>),
+    Message {
+        from: NodeId,
+        bytes: Vec<u8>,
+    },
+    /// `cause` is `None` if the connection was idle, when its end says nothing about the peer.
+    Closed {
+        peer: NodeId,
+        serial: u64,
+        cause: Option<String>,
+    },
+    DialFailed {
+        peer: NodeId,
+        cause: String,
+        retry_after: Duration,
+    },
+}
+
+pub type PeerEvents = mpsc::Sender<PeerEvent>;
+
+#[derive(Default)]
+struct Peer {
+    /// Messages go to the last. The others are still read.
+    connections: Vec<Connection>,
+    /// Holds messages for the connection being dialled.
+    dialling: Option<Outbox>,
+    dial_not_before: Option<Instant>,
+}
+
+pub struct Peers {
+    peers: HashMap<NodeId, Peer>,
+    config: Current,
+    events: PeerEvents,
+    log: Throttle,
+}
+
+impl Peers {
+    pub fn new(config: Current, events: PeerEvents) -> Self {
+        Self { peers: HashMap::new(), config, events, log: Throttle::default() }
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.peers.values().map(|peer| peer.connections.len()).sum()
+    }
+
+    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+        let peer = self.peers.entry(to).or_default();
+        if let Some(connection) = peer.connections.last() {
+            return connection.outbox.push(message);
+        }
+        let waiting = peer.dialling.get_or_insert_with(|| {
+            let (outbox, drain) = outbox();
+            let (config, events) = (self.config.clone(), self.events.clone());
+            tokio::spawn(establish::dial(to, peer.dial_not_before, drain, config, events));
+            outbox
+        });
+        waiting.push(message);
+    }
+
+    /// Returns what the core should hear of the event.
+    pub fn handle(&mut self, event: PeerEvent) -> Option<Input> {
+        match event {
+            PeerEvent::Message { from, bytes } => Some(Input::Message { from, bytes }),
+            PeerEvent::Opened(connection) => self.opened(*connection),
+            PeerEvent::Closed { peer, serial, cause } => {
+                let connections = &mut self.peers.get_mut(&peer)?.connections;
+                connections.remove(connections.iter().position(|open| open.serial == serial)?);
+                self.lost(peer, cause)
+            }
+            PeerEvent::DialFailed { peer, cause, retry_after } => {
+                let state = self.peers.get_mut(&peer)?;
+                state.dialling = None;
+                state.dial_not_before = Some(Instant::now() + retry_after);
+                self.lost(peer, Some(cause))
+            }
+        }
+    }
+
+    fn opened(&mut self, connection: Connection) -> Option<Input> {
+        let (id, config) = (connection.peer, self.config.borrow());
+        let peer = self.peers.entry(id).or_default();
+        if connection.dialled {
+            peer.dialling = None;
+        }
+        // The configuration may have changed during the handshake.
+        config.admit_node(&connection.identity).ok()?;
+        // When dials cross, both ends settle on the lower node's, and the other falls idle.
+        let by_lower = |connection: &Connection| connection.dialled == (config.core.id < id);
+        let crossed = peer.connections.last().is_some_and(|last| {
+            by_lower(last) && !by_lower(&connection) && last.opened.elapsed() < CROSSED_WITHIN
+        });
+        peer.connections.insert(peer.connections.len() - usize::from(crossed), connection);
+        if peer.connections.len() > MAX_CONNECTIONS_PER_PEER {
+            peer.connections.remove(0);
+        }
+        Some(Input::Connected(id))
+    }
+
+    fn lost(&mut self, id: NodeId, cause: Option<String>) -> Option<Input> {
+        if !self.peers[&id].connections.is_empty() {
+            // What was sent on the lost connection has to go again on the other.
+            return cause.map(|_| Input::Connected(id));
+        }
+        let config = self.config.borrow();
+        self.log.warn(format!("no connection to node {:?}: {}", config.name(id), cause?));
+        Some(Input::Disconnected(id))
+    }
+
+    /// Call before `new` is in force. Closes each connection whose certificate it does not accept.
+    pub fn reconfigure(&mut self, new: &Loaded) {
+        let same_trust = new.trust_digest == self.config.borrow().trust_digest;
+        let accepted =
+            |identity: &_| new.admit_node(identity).is_ok() && (same_trust || new.trust.accepts(identity));
+        for peer in self.peers.values_mut() {
+            peer.connections.retain(|open| accepted(&open.identity));
+            peer.dial_not_before = None;
+        }
+    }
+}
