@@ -9,7 +9,7 @@ mod request;
 use std::io;
 use std::sync::Arc;
 
-use keybraid_tls::{ClientConfig, ServerName};
+use keybraid_tls::{ClientConfig, Identity, ServerName};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -119,6 +119,11 @@ impl Connection {
         let reply = Reply::read(&mut self.stream).await?;
         self.reusable = reply.keep_alive;
         Ok(reply)
+    }
+
+    /// Who the server proved to be.
+    pub fn peer(&self) -> Result<Identity, keybraid_tls::Error> {
+        Identity::of_peer(self.stream.get_ref().1)
     }
 
     pub fn is_reusable(&self) -> bool {

@@ -26,6 +26,7 @@ const MAX_KEYS_PER_DRAW: usize = 1024;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
 const STATUS_AGE_FLOWING: Duration = Duration::from_secs(5);
 const STATUS_AGE_DRY: Duration = Duration::from_millis(500);
+const STATUS_AGE_FETCHING: Duration = Duration::from_secs(60);
 /// Refusals are normal between bursts. They are logged once they have lasted this long.
 const QUIET_REFUSALS: Duration = Duration::from_secs(15);
 const LOG_INTERVAL: Duration = Duration::from_secs(30);
@@ -114,14 +115,24 @@ impl Device {
             profile.stored_bytes.filter(|&stored| stored > 0).unwrap_or(max_bytes).min(max_bytes);
         let mut batch_bytes = if profile.stored_bytes == Some(0) { 0 } else { wanted };
         let started = Instant::now();
+        // The bytes of the last refused batch that smaller ones have not yet made up.
+        let mut refused = None;
         loop {
             let (count, key_bytes) = profile.batch(batch_bytes.min(wanted));
             let asked = u64::from(count) * u64::from(key_bytes);
             let request = Request::enc_keys(&self.peer, count, key_bytes * 8);
             match self.take(&request, count, key_bytes..=key_bytes, keys).await {
                 Ok(got) if got < count => return Ok(()),
-                Ok(_) => wanted = wanted.saturating_sub(asked),
-                Err(ClientError::Api(_)) if asked > profile.unit_bytes.into() => batch_bytes = asked / 2,
+                Ok(_) => {
+                    wanted = wanted.saturating_sub(asked);
+                    refused = refused.map(|bytes: u64| bytes.saturating_sub(asked));
+                    if refused == Some(0) {
+                        self.learn_batch_limit(count);
+                    }
+                }
+                Err(ClientError::Api(_)) if asked > profile.unit_bytes.into() => {
+                    (batch_bytes, refused) = (asked / 2, Some(asked));
+                }
                 Err(cause) => return Err(cause),
             }
             let out_of_time = started.elapsed() > if keys.is_empty() { FETCH_TIMEOUT } else { DRAW_TIME };
@@ -156,7 +167,7 @@ impl Device {
     }
 
     async fn try_fetch(&mut self, ids: &[Uuid]) -> Result<Secret, ClientError> {
-        let mut batch_len = self.profile(Duration::MAX).await?.max_keys as usize;
+        let mut batch_len = self.profile(STATUS_AGE_FETCHING).await?.max_keys as usize;
         let mut found = HashMap::new();
         let mut rest = ids;
         while !rest.is_empty() {
@@ -170,6 +181,7 @@ impl Device {
                 Err(cause) => return Err(cause),
             }
         }
+        self.learn_batch_limit(batch_len as u32);
         let mut parts = Vec::new();
         for id in ids {
             self.recent.admit(*id)?;
@@ -178,6 +190,13 @@ impl Device {
             );
         }
         Ok(Secret::concat(&parts))
+    }
+
+    /// The device had the key but refused the batch. This holds until the status is next read.
+    fn learn_batch_limit(&mut self, max_keys: u32) {
+        if let Some((profile, _)) = &mut self.profile {
+            profile.max_keys = max_keys;
+        }
     }
 
     /// Asks for the status if what we know is older than `max_age`.

@@ -1,0 +1,196 @@
+//! An application's client for its Keybraid node.
+//!
+//! Every call carries an `Idempotency-Key` and is retried until its deadline, so a lost reply or a
+//! restarting node neither wastes a key nor leaves the two applications with different ones.
+//!
+//! ```no_run
+//! # async fn rekey() -> Result<(), keybraid_client::Error> {
+//! use keybraid_client::Client;
+//!
+//! let alice = Client::open("https://a.example:8443", "ca.pem", "alice.pem", "alice.key")?;
+//! let key = alice.new_key("bob").await?;
+//!
+//! // Alice tells Bob the ID, which is no secret.
+//! let bob = Client::open("https://b.example:8443", "ca.pem", "bob.pem", "bob.key")?;
+//! assert_eq!(bob.collect_key("alice", key.id).await?.bytes, key.bytes);
+//! # Ok(()) }
+//! ```
+
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request, StatusCode, extension};
+use keybraid_tls::{Credentials, Role, Trust, api_client};
+use tokio::time::{Instant, sleep, timeout_at};
+
+pub use keybraid_core::{Refusal, Secret};
+pub use keybraid_etsi::{ApiError, ContainerExtension, Key, KeyContainer, Status};
+pub use uuid::Uuid;
+
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);
+/// A running node answers well within this, so a longer silence means a dead connection.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const MAX_IDLE_CONNECTIONS: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Credentials(#[from] keybraid_tls::Error),
+    /// The node refused until the deadline. The same call may succeed later.
+    #[error("refused: {}", .0.message)]
+    Refused(ApiError),
+    /// The request is wrong, the caller is not allowed, or the key is gone. Retrying will not help.
+    #[error("rejected with {0}")]
+    Rejected(ApiError),
+    #[error("no usable answer from the node: {0}")]
+    Connection(ClientError),
+}
+
+impl Error {
+    /// Why the node refused, if it did.
+    pub fn refusal(&self) -> Option<Refusal> {
+        if let Self::Refused(error) = self { error.reason } else { None }
+    }
+
+    fn may_pass(&self) -> bool {
+        match self {
+            // rustls reports a bad certificate, at either end, as invalid data.
+            Self::Connection(ClientError::Io(cause)) => cause.kind() != std::io::ErrorKind::InvalidData,
+            other => matches!(other, Self::Refused(_)),
+        }
+    }
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        match error {
+            ClientError::Api(error) if error.status == StatusCode::SERVICE_UNAVAILABLE => {
+                Self::Refused(error)
+            }
+            ClientError::Api(error) => Self::Rejected(error),
+            other => Self::Connection(other),
+        }
+    }
+}
+
+/// What to ask for. The default is one 256-bit key.
+#[derive(Clone, Copy, Debug)]
+pub struct Want {
+    pub count: u32,
+    pub bits: u32,
+    /// Keys that no single relay can learn. They are refused rather than downgraded.
+    pub shielded: bool,
+}
+
+impl Default for Want {
+    fn default() -> Self {
+        Self { count: 1, bits: 256, shielded: false }
+    }
+}
+
+/// Tasks can share one. Each call in progress has a connection of its own, which is then kept.
+pub struct Client {
+    endpoint: Endpoint,
+    deadline: Duration,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Client {
+    /// Reads the PEM files. It does not connect until the first call.
+    pub fn open(
+        url: &str,
+        ca: impl AsRef<Path>,
+        cert: impl AsRef<Path>,
+        key: impl AsRef<Path>,
+    ) -> Result<Self, Error> {
+        Self::new(url, &Credentials::load(cert.as_ref(), key.as_ref())?, &Trust::load([ca])?)
+    }
+
+    pub fn new(url: &str, own: &Credentials, trust: &Trust) -> Result<Self, Error> {
+        let endpoint = Endpoint::new(url, api_client(own, trust, Role::Node)?)?;
+        Ok(Self { endpoint, deadline: DEFAULT_DEADLINE, idle: Mutex::default() })
+    }
+
+    /// How long a call may take, retries included. The default is 5 s.
+    pub fn with_deadline(self, deadline: Duration) -> Self {
+        Self { deadline, ..self }
+    }
+
+    pub async fn status(&self, slave: &str) -> Result<Status, Error> {
+        Ok(self.call(Request::status(slave)).await?.json()?)
+    }
+
+    /// One 256-bit key that `slave` can collect by its ID.
+    pub async fn new_key(&self, slave: &str) -> Result<Key, Error> {
+        Ok(self.new_keys(slave, Want::default()).await?.keys.remove(0))
+    }
+
+    /// All the keys asked for, or none.
+    pub async fn new_keys(&self, slave: &str, want: Want) -> Result<KeyContainer, Error> {
+        let request = match want.shielded {
+            true => Request::enc_keys_with(slave, want.count, want.bits, extension::SHIELDED, true),
+            false => Request::enc_keys(slave, want.count, want.bits),
+        };
+        let container = self.call(request).await?.keys()?;
+        let sized = container.keys.iter().all(|key| key.bytes.len() * 8 == want.bits as usize);
+        let as_asked = sized && container.keys.len() == want.count as usize;
+        checked(container, as_asked)
+    }
+
+    pub async fn collect_key(&self, master: &str, id: Uuid) -> Result<Key, Error> {
+        Ok(self.collect_keys(master, &[id]).await?.keys.remove(0))
+    }
+
+    /// The keys in the order of `ids`, or none. Each can be collected once.
+    pub async fn collect_keys(&self, master: &str, ids: &[Uuid]) -> Result<KeyContainer, Error> {
+        let mut container = self.call(Request::dec_keys(master, ids)).await?.keys()?;
+        container.keys.sort_by_cached_key(|key| ids.iter().position(|id| *id == key.id));
+        let as_asked = container.keys.iter().map(|key| &key.id).eq(ids);
+        checked(container, as_asked)
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Error> {
+        let request = request.with_idempotency_key(&Uuid::new_v4().to_string());
+        let (deadline, mut pause) = (Instant::now() + self.deadline, FIRST_PAUSE);
+        loop {
+            let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.attempt(&request));
+            let error = match attempt.await.unwrap_or_else(|late| Err(late.into())) {
+                Ok(reply) => return Ok(reply),
+                Err(error) => Error::from(error),
+            };
+            // The last attempt keeps as long as its pause, so that a refusal is not reported as a timeout.
+            if !error.may_pass() || Instant::now() + 2 * pause >= deadline {
+                return Err(error);
+            }
+            sleep(pause).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
+        }
+    }
+
+    async fn attempt(&self, request: &Request) -> Result<Reply, ClientError> {
+        let kept = self.idle().pop();
+        let mut connection = match kept {
+            Some(connection) => connection,
+            None => self.endpoint.connect().await?,
+        };
+        // If this one is dead, so most likely are the others.
+        let reply = connection.send(request).await.inspect_err(|_| self.idle().clear())?;
+        if connection.is_reusable() && self.idle().len() < MAX_IDLE_CONNECTIONS {
+            self.idle().push(connection);
+        }
+        reply.success()?;
+        Ok(reply)
+    }
+
+    fn idle(&self) -> std::sync::MutexGuard<'_, Vec<Connection>> {
+        self.idle.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+}
+
+fn checked(container: KeyContainer, as_asked: bool) -> Result<KeyContainer, Error> {
+    let wrong = || Error::Connection(ClientError::Malformed("its keys are not those asked for".into()));
+    as_asked.then_some(container).ok_or_else(wrong)
+}
