@@ -26,6 +26,10 @@ struct Cli {
 /// A command's help is the comment on its `Args`.
 #[derive(Subcommand)]
 enum Command {
+    Up(commands::up::Args),
+    Fault(commands::fault::Args),
+    Bundle(commands::bundle::Args),
+    Admin(commands::admin::Args),
     Links(commands::links::Args),
     Node(commands::node::Args),
     Completions(commands::completions::Args),
@@ -35,7 +39,12 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     tracing_subscriber::fmt().with_max_level(cli.log).with_target(false).with_writer(std::io::stderr).init();
     // Every application holds a connection, and the usual soft limit is only 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    keybraid_cluster::die_with_parent()?;
     match cli.command {
+        Command::Up(args) => commands::up::run(args),
+        Command::Fault(args) => commands::fault::run(args),
+        Command::Bundle(args) => commands::bundle::run(args),
+        Command::Admin(args) => commands::admin::run(args),
         Command::Links(args) => commands::links::run(args),
         Command::Node(args) => commands::node::run(args),
         Command::Completions(args) => commands::completions::run(args),

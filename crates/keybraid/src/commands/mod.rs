@@ -1,5 +1,10 @@
 //! One module for each command: its options as `Args`, and `run`, which builds any runtime it needs.
 
+pub mod admin;
+pub mod bundle;
 pub mod completions;
+pub mod fault;
 pub mod links;
 pub mod node;
+mod setup;
+pub mod up;

@@ -1,0 +1,262 @@
+//! A network's processes on this machine.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_core::{NodeId, NodeStatus};
+use keybraid_model::Network;
+use keybraid_node::config::NodeSettings;
+use rustix::process::Signal;
+
+use crate::cluster_file::app_entries;
+use crate::inventory::LOCALHOST;
+use crate::ports::PortClaim;
+use crate::process::Process;
+use crate::{
+    ClusterFile, Deployment, Layout, NodeEntry, Operator, Options, Placement, SimulatorEntry, files,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a process has to obey SIGTERM.
+const STOP_GRACE: Duration = Duration::from_secs(3);
+
+/// Dropping it kills every process, and so does the death of this one.
+pub struct Cluster {
+    layout: Layout,
+    program: PathBuf,
+    nodes: BTreeMap<NodeId, Member>,
+    simulator: Option<Process>,
+    claims: BTreeMap<u16, PortClaim>,
+    _running: File,
+}
+
+struct Member {
+    name: String,
+    /// Changes when an operator replaces the node's machine.
+    replacements: u32,
+    process: Process,
+}
+
+impl Cluster {
+    /// Provisions `dir` unless that has been done, and claims its ports. Nothing runs until
+    /// [`start`](Self::start). `program` is the `keybraid` binary.
+    pub fn prepare(program: &Path, dir: &Path, network: &Network, options: Options) -> Result<Self> {
+        let layout = Layout::new(dir)?;
+        let running = files::lock_file(&layout.root().join("up.lock"))?;
+        ensure!(running.try_lock().is_ok(), "a cluster is already up in {}", dir.display());
+        // Scripts wait for this file to appear, so one from an earlier run would mislead them.
+        let _ = std::fs::remove_file(layout.cluster_file());
+
+        let mut deployment = match layout.is_provisioned() {
+            true => Deployment::open(dir)?,
+            false => Deployment::create(dir, network, options)?,
+        };
+        let on_loopback = deployment.inventory.placement == Placement::Loopback;
+        ensure!(on_loopback, "{} holds bundles for other machines", dir.display());
+        if !deployment.was_made_from(network) {
+            let dir = dir.display();
+            tracing::warn!("{dir} was made from a different network file, and resumes as it was");
+        }
+        let claims = deployment.claims.drain(..).map(|claim| (claim.port, claim)).collect();
+        let (program, nodes) = (program.into(), BTreeMap::new());
+        let mut cluster = Self { layout, program, nodes, simulator: None, claims, _running: running };
+        cluster.claim_ports(&deployment)?;
+        Ok(cluster)
+    }
+
+    fn claim_ports(&mut self, deployment: &Deployment) -> Result<()> {
+        for &port in deployment.inventory.ports.values().flatten() {
+            if let Entry::Vacant(unclaimed) = self.claims.entry(port) {
+                let claim = PortClaim::of(port).with_context(|| {
+                    format!("cannot have port {port}; a node that was restarted by hand may still be running")
+                })?;
+                unclaimed.insert(claim);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn operator(&self) -> Result<Operator> {
+        Operator::open(self.layout.root())
+    }
+
+    /// Starts the link simulator and every node. Called again, it follows an operator's changes: it
+    /// starts added and replaced nodes and ends retired ones, and leaves dead ones dead.
+    pub fn start(&mut self) -> Result<()> {
+        let deployment = Deployment::open(self.layout.root())?;
+        self.claim_ports(&deployment)?;
+        if self.simulator.is_none() && !deployment.inventory.simulators.is_empty() {
+            self.restart_simulator()?;
+        }
+        for ((node, record), id) in deployment.map.nodes.iter().zip(&deployment.inventory.nodes).zip(0..) {
+            let (id, replacements) = (NodeId(id), record.replacements);
+            if node.retired || self.nodes.get(&id).is_some_and(|old| old.replacements != replacements) {
+                self.nodes.remove(&id);
+            }
+            if !node.retired && !self.nodes.contains_key(&id) {
+                let process = Process::start(&self.program, self.layout.node(&node.name))?;
+                self.nodes.insert(id, Member { name: node.name.clone(), replacements, process });
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every node can issue keys. Fails at once if a process ends.
+    pub async fn wait_ready(&mut self, limit: Duration) -> Result<()> {
+        self.wait_until(limit, "ready", |status| status.ready).await
+    }
+
+    /// Waits until every link has key at both ends.
+    pub async fn wait_for_key(&mut self, limit: Duration) -> Result<()> {
+        let has_key =
+            |status: &NodeStatus| status.links.iter().all(|link| link.usable && link.working_bytes > 0);
+        self.wait_until(limit, "holding key for each of its links", has_key).await
+    }
+
+    async fn wait_until(
+        &mut self,
+        limit: Duration,
+        state: &str,
+        holds: fn(&NodeStatus) -> bool,
+    ) -> Result<()> {
+        let (operator, started) = (self.operator()?, Instant::now());
+        // One node at a time: they get there together, and polling them all would slow them down.
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            loop {
+                let trouble = match operator.status(id).await {
+                    Ok(report) if holds(&report.status) => break,
+                    Ok(_) => String::new(),
+                    Err(error) => format!(": {error:#}"),
+                };
+                if let Some(ended) = self.newly_ended().into_iter().next() {
+                    bail!(ended);
+                }
+                let Member { name, process, .. } = &self.nodes[&id];
+                if started.elapsed() > limit {
+                    bail!(
+                        "node {name:?} is not {state} after {limit:.1?}{trouble}. {}",
+                        process.last_words()
+                    );
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reaps, and describes each process that has ended since the last call, unless we killed it.
+    pub fn newly_ended(&mut self) -> Vec<String> {
+        self.processes().filter_map(Process::unexpected_end).collect()
+    }
+
+    /// Writes `cluster.json`.
+    pub fn publish(&self) -> Result<ClusterFile> {
+        let deployment = Deployment::open(self.layout.root())?;
+        let mut nodes = BTreeMap::new();
+        for (id, Member { name, process, .. }) in &self.nodes {
+            let entry = NodeEntry {
+                url: deployment.map.nodes[id.index()].url.clone(),
+                pid: process.pid(),
+                data: process.bundle.data(),
+                start: process.bundle.start_command(&self.program),
+                log: process.bundle.log(),
+                monitor: self.settings(name)?.monitor_listen.map(|address| format!("http://{address}")),
+            };
+            nodes.insert(name.clone(), entry);
+        }
+        let links = self.simulator.as_ref().map(|process| SimulatorEntry {
+            pid: process.pid(),
+            start: process.bundle.start_command(&self.program),
+            log: process.bundle.log(),
+        });
+        let apps = app_entries(&self.layout, &deployment.applications);
+        let file = ClusterFile { ca: self.layout.ca(), nodes, apps, links };
+        file.write(&self.layout)?;
+        Ok(file)
+    }
+
+    /// A node's `node.toml`, which has the addresses that it really listens on.
+    pub fn settings(&self, name: &str) -> Result<NodeSettings> {
+        files::parse(&self.layout.node(name).config(), NodeSettings::parse)
+    }
+
+    fn process(&mut self, node: NodeId) -> Result<&mut Process> {
+        Ok(&mut self
+            .nodes
+            .get_mut(&node)
+            .with_context(|| format!("node {} was never started", node.0))?
+            .process)
+    }
+
+    /// Of the node's latest process, which may have ended.
+    pub fn pid(&self, node: NodeId) -> Option<u32> {
+        self.nodes.get(&node).map(|member| member.process.pid())
+    }
+
+    pub fn simulator_pid(&self) -> Option<u32> {
+        self.simulator.as_ref().map(Process::pid)
+    }
+
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&mut self, node: NodeId) -> Result<()> {
+        self.process(node)?.kill()
+    }
+
+    /// Kills the node if it runs, and starts it with whatever its data folder holds.
+    pub fn restart(&mut self, node: NodeId) -> Result<()> {
+        self.kill(node)?;
+        let bundle = self.process(node)?.bundle.clone();
+        *self.process(node)? = Process::start(&self.program, bundle)?;
+        Ok(())
+    }
+
+    pub fn restart_simulator(&mut self) -> Result<()> {
+        self.simulator = None;
+        self.simulator = Some(Process::start(&self.program, self.layout.simulator(LOCALHOST))?);
+        Ok(())
+    }
+
+    pub fn pause(&mut self, node: NodeId) -> Result<()> {
+        self.process(node)?.signal(Signal::STOP)
+    }
+
+    pub fn resume(&mut self, node: NodeId) -> Result<()> {
+        self.process(node)?.signal(Signal::CONT)
+    }
+
+    fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.nodes.values_mut().map(|member| &mut member.process).chain(&mut self.simulator)
+    }
+
+    /// Asks every process to end, and kills those that do not.
+    pub fn stop(mut self) -> Result<()> {
+        for process in self.processes() {
+            process.signal(Signal::TERM)?;
+            process.signal(Signal::CONT)?;
+        }
+        let asked = Instant::now();
+        while asked.elapsed() < STOP_GRACE && self.processes().any(|process| process.exit_status().is_none())
+        {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(self.layout.cluster_file());
+        // Signal them all before waiting for any.
+        for process in self.processes() {
+            let _ = process.signal(Signal::KILL);
+        }
+    }
+}

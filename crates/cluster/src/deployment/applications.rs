@@ -1,0 +1,84 @@
+//! Enrolling and revoking applications, and who may pair with whom.
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_model::App;
+use keybraid_node::config::Application;
+
+use super::Deployment;
+
+const MAX_NAME_BYTES: usize = 256;
+
+impl Deployment {
+    /// A revoked name may be enrolled again, at any node. Its earlier certificates stay dead.
+    pub fn enrol(&mut self, node: NodeId, app: App) -> Result<()> {
+        let peers = app.peers.clone();
+        let place = self.list(node, app)?;
+        self.check_peers(peers.as_deref())?;
+        self.certify_applications(&[place])
+    }
+
+    pub(super) fn enrol_all(
+        &mut self,
+        apps: Vec<(NodeId, App)>,
+        pair_apps: Vec<(NodeId, App)>,
+    ) -> Result<()> {
+        let mut list_all = |apps: Vec<_>| -> Result<Vec<usize>> {
+            apps.into_iter().map(|(node, app)| self.list(node, app)).collect()
+        };
+        let (places, pair_places) = (list_all(apps)?, list_all(pair_apps)?);
+        self.certify_applications(&places)?;
+        self.certify_pairs(&pair_places)
+    }
+
+    /// Puts an application in the directory, and returns its place there.
+    fn list(&mut self, node: NodeId, app: App) -> Result<usize> {
+        let App { name, priority, shielded, refuse_single_path, peers } = app;
+        check_name(&name)?;
+        let relay_only = self.inventory.nodes[node.index()].relay_only;
+        let node = self.name(node).to_owned();
+        ensure!(!relay_only, "{node:?} is `relay_only`, so it cannot have applications");
+        let next = self.applications.len();
+        let place = *self.application_places.entry(name.clone()).or_insert(next);
+        let entry =
+            Application { name, node, priority, shielded, refuse_single_path, peers, ..Default::default() };
+        match self.applications.get_mut(place) {
+            None => self.applications.push(entry),
+            Some(old) => {
+                ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);
+                *old = Application { only_certs: Some(Vec::new()), ..entry };
+            }
+        }
+        Ok(place)
+    }
+
+    /// Nodes refuse the application from now on, and close its connections.
+    pub fn revoke(&mut self, name: &str) -> Result<()> {
+        let place = self.place(name)?;
+        self.applications[place].revoked = true;
+        Ok(())
+    }
+
+    /// `None` lets the application pair with any other.
+    pub fn restrict(&mut self, name: &str, peers: Option<Vec<String>>) -> Result<()> {
+        self.check_peers(peers.as_deref())?;
+        let place = self.place(name)?;
+        self.applications[place].peers = peers;
+        Ok(())
+    }
+
+    fn check_peers(&self, peers: Option<&[String]>) -> Result<()> {
+        peers.into_iter().flatten().try_for_each(|peer| self.place(peer).map(drop))
+    }
+
+    pub(super) fn place(&self, name: &str) -> Result<usize> {
+        let place = self.application_places.get(name).copied();
+        place.with_context(|| format!("there is no application named {name:?}"))
+    }
+}
+
+pub(super) fn check_name(name: &str) -> Result<()> {
+    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+    ensure!(is_valid, "names have 1 to {MAX_NAME_BYTES} bytes and no control characters");
+    Ok(())
+}

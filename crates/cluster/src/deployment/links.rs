@@ -1,0 +1,124 @@
+//! Adding and retiring links, with their devices or their place in a link simulator.
+
+use std::collections::btree_map::Entry;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_links::{Config, LinkConfig};
+use keybraid_model::{Device, Link};
+use keybraid_node::config::{DeviceSettings, MapLink};
+
+use super::Deployment;
+use crate::files::{self, Durability};
+use crate::layout::{CA, stem};
+use crate::{IdentityFiles, Placement};
+
+impl Deployment {
+    /// [`save`](Self::save) refuses a second link between two nodes.
+    pub fn add_link(&mut self, link: &Link) -> Result<()> {
+        ensure!((0.001..=1e7).contains(&link.kbps), "a link's rate must be 0.001 to 10,000,000 kbit/s");
+        ensure!((0.0..=1.0).contains(&link.swing), "a link's swing must be 0 to 1");
+        let ends = link.ends.map(|end| self.name(end).to_owned());
+        let devices = match &link.device {
+            Some(device) => [self.real_device(link, device, 0)?, self.real_device(link, device, 1)?],
+            None => {
+                let url = self.simulate(link, ends.clone())?;
+                [1, 0].map(|far| DeviceSettings {
+                    peer: ends[far].clone(),
+                    url: url.clone(),
+                    ..Default::default()
+                })
+            }
+        };
+        for (node, device) in link.ends.into_iter().zip(devices) {
+            self.settings(node)?.devices.push(device);
+        }
+        self.map.links.push(MapLink { ends, kbps: link.kbps });
+        Ok(())
+    }
+
+    pub fn retire_link(&mut self, a: NodeId, b: NodeId) -> Result<()> {
+        let names = [a, b].map(|end| self.name(end).to_owned());
+        let is_it = |ends: &[String; 2]| names.contains(&ends[0]) && names.contains(&ends[1]);
+        let place = self.map.links.iter().position(|link| is_it(&link.ends));
+        self.map
+            .links
+            .remove(place.with_context(|| format!("{:?} and {:?} have no link", names[0], names[1]))?);
+        for node in [a, b] {
+            self.settings(node)?.devices.retain(|device| !names.contains(&device.peer));
+        }
+        for host in self.inventory.simulators.keys().cloned().collect::<Vec<_>>() {
+            self.simulator(&host)?.links.retain(|link| !is_it(&link.ends));
+        }
+        Ok(())
+    }
+
+    /// Copies one end's certificates into its bundle.
+    fn real_device(&mut self, link: &Link, device: &Device, end: usize) -> Result<DeviceSettings> {
+        let (near, peer) = (&device.ends[end], self.name(link.ends[1 - end]).to_owned());
+        ensure!(near.url.starts_with("https://"), "{:?} must start with https://", near.url);
+        keybraid_tls::Credentials::load(&near.cert, &near.key)?;
+        keybraid_tls::Trust::load([&device.ca])?;
+        let folder = Path::new("devices").join(stem(&peer));
+        let (ca, IdentityFiles { cert, key }) = (folder.join(CA), IdentityFiles::new(&folder, "client"));
+        let bundle = self.layout.node(self.name(link.ends[end]));
+        for (from, to) in [(&device.ca, &ca), (&near.cert, &cert), (&near.key, &key)] {
+            self.unsaved.files.push((bundle.folder.join(to), files::read(from)?.into(), Durability::Synced));
+        }
+        Ok(DeviceSettings {
+            peer,
+            url: near.url.clone(),
+            peer_sae_id: Some(device.ends[1 - end].sae_id.clone()),
+            server_name: near.server_name.clone(),
+            ca: Some(ca),
+            cert: Some(cert),
+            key: Some(key),
+            key_bits: device.key_bits,
+            max_keys_per_request: device.max_keys_per_request,
+        })
+    }
+
+    /// Gives the link to a simulator, and returns that one's URL.
+    fn simulate(&mut self, link: &Link, ends: [String; 2]) -> Result<String> {
+        let index = self.map.links.len();
+        let host = match &self.inventory.placement {
+            Placement::Hosts { simulator_hosts: hosts, .. } if !hosts.is_empty() => {
+                hosts[index % hosts.len()].clone()
+            }
+            _ => self.host(link.ends[0]).to_owned(),
+        };
+        if !self.inventory.simulators.contains_key(&host) {
+            self.add_simulator(&host)?;
+        }
+        let link = LinkConfig { ends, kbps: link.kbps, swing: link.swing, index: Some(index as u64) };
+        self.simulator(&host)?.links.push(link);
+        Ok(self.inventory.simulators[&host].clone())
+    }
+
+    fn add_simulator(&mut self, host: &str) -> Result<()> {
+        super::nodes::check_host(host)?;
+        let port = self.take_port(host)?;
+        let placement = &self.inventory.placement;
+        let config = Config {
+            listen: (placement.listen_ip(host), port).into(),
+            cert: "links.pem".into(),
+            key: "links.key".into(),
+            ca: CA.into(),
+            ..self.inventory.simulation.clone()
+        };
+        self.inventory
+            .simulators
+            .insert(host.into(), format!("https://{}", placement.dial_address(host, port)));
+        self.unsaved.simulators.insert(host.into(), config);
+        self.certify_simulator(host)
+    }
+
+    /// A simulator's settings, to be written at the next save.
+    fn simulator(&mut self, host: &str) -> Result<&mut Config> {
+        Ok(match self.unsaved.simulators.entry(host.into()) {
+            Entry::Occupied(edited) => edited.into_mut(),
+            Entry::Vacant(unread) => unread.insert(Config::load(&self.layout.simulator(host).config())?),
+        })
+    }
+}

@@ -1,0 +1,238 @@
+//! A network's directory, opened for editing.
+//!
+//! Edits are checked and kept in memory, and [`Deployment::save`] writes them, so a refused edit
+//! changes nothing. A new network is an empty one to which every node, link and application is added.
+
+mod applications;
+mod certificates;
+mod links;
+mod nodes;
+mod save;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use keybraid_core::NodeId;
+use keybraid_model::{App, Network, Scenario};
+use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory};
+use keybraid_tls::{Authority, DEFAULT_VALID_DAYS};
+use zeroize::Zeroizing;
+
+use crate::inventory::Inventory;
+use crate::ports::PortClaim;
+use crate::{IdentityFiles, Layout, Placement, files};
+pub use certificates::Renewal;
+
+/// How to set up a network, beyond what its file says.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub placement: Placement,
+    /// The customer's own CA. Without it, one is created.
+    pub authority: Option<IdentityFiles>,
+    pub valid_days: u32,
+    /// Further applications, whose identities go in the [`LoadKit`](crate::LoadKit).
+    pub pair_apps: Vec<(NodeId, App)>,
+    /// Where other nodes dial a node, if not where it listens: a proxy's port for it.
+    pub dial: HashMap<NodeId, SocketAddr>,
+    /// The link simulators' settings. Their addresses, identities and links are filled in.
+    pub simulation: keybraid_links::Config,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            placement: Placement::Loopback,
+            authority: None,
+            valid_days: DEFAULT_VALID_DAYS,
+            pair_apps: Vec::new(),
+            dial: HashMap::new(),
+            simulation: Default::default(),
+        }
+    }
+}
+
+impl Options {
+    /// With the scenario's link timing, and two applications for each of its pairs.
+    pub fn for_scenario(scenario: &Scenario) -> Self {
+        let mut pair_apps = Vec::new();
+        for pair in scenario.pairs() {
+            let app = |name| App {
+                priority: pair.grade.priority,
+                shielded: pair.grade.shielded,
+                ..App::named(name)
+            };
+            pair_apps.extend([(pair.from, app(pair.master_name())), (pair.to, app(pair.slave_name()))]);
+        }
+        let simulation =
+            keybraid_links::Config { seed: scenario.seed, burst_s: scenario.burst_s, ..Default::default() };
+        Self { pair_apps, simulation, ..Self::default() }
+    }
+}
+
+/// Holds the directory's lock, so edits never overlap.
+pub struct Deployment {
+    pub(crate) layout: Layout,
+    pub(crate) inventory: Inventory,
+    pub(crate) map: NetworkMap,
+    pub(crate) applications: Vec<Application>,
+    /// Loopback ports given out since the directory was opened.
+    pub(crate) claims: Vec<PortClaim>,
+    node_ids: HashMap<String, NodeId>,
+    application_places: HashMap<String, usize>,
+    authority: Authority,
+    unsaved: Unsaved,
+    _lock: File,
+}
+
+#[derive(Default)]
+struct Unsaved {
+    settings: BTreeMap<NodeId, NodeSettings>,
+    simulators: BTreeMap<String, keybraid_links::Config>,
+    /// Certificates and keys. Only applications' are not worth a sync each.
+    files: Vec<(PathBuf, Zeroizing<String>, files::Durability)>,
+    /// Bundles whose data and storage key belong to a machine that is gone.
+    shut_out: Vec<crate::Bundle>,
+}
+
+impl Deployment {
+    /// Creates and saves the directory for a network.
+    pub fn create(dir: &Path, network: &Network, options: Options) -> Result<Self> {
+        let layout = Layout::new(dir)?;
+        let authority = match &options.authority {
+            Some(own) => Authority::load(&own.cert, &own.key)?,
+            None => Authority::create(&network.name)?,
+        };
+        let lock = lock(&layout)?;
+        anyhow::ensure!(!layout.is_provisioned(), "{} already holds a network", dir.display());
+        let inventory = Inventory {
+            network_sha256: files::sha256(&network.to_toml()),
+            placement: options.placement,
+            ports: BTreeMap::new(),
+            nodes: Vec::new(),
+            simulators: BTreeMap::new(),
+            simulation: options.simulation,
+            valid_days: options.valid_days,
+            renewal_due: false,
+        };
+        let map = NetworkMap { name: network.name.clone(), ..NetworkMap::default() };
+        let mut new = Self::assemble(layout, inventory, map, Vec::new(), authority, lock)?;
+        new.stage_authority(new.authority.pem().cert.clone());
+        new.certify_operator()?;
+
+        for node in &network.nodes {
+            new.place_node(node)?;
+        }
+        for (node, address) in options.dial {
+            new.map.nodes[node.index()].address = address.to_string();
+        }
+        for link in &network.links {
+            new.add_link(link)?;
+        }
+        new.choose_witnesses(network.node_ids())?;
+        let apps =
+            network.node_ids().flat_map(|id| network.node(id).apps.iter().map(move |app| (id, app.clone())));
+        new.enrol_all(apps.collect(), options.pair_apps)?;
+        new.save()?;
+        Ok(new)
+    }
+
+    /// Waits for any other edit to finish.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let layout = Layout::new(dir)?;
+        layout.require_provisioned()?;
+        let lock = lock(&layout)?;
+        let inventory = Inventory::read(&layout)?;
+        let map = files::parse(&layout.map(), NetworkMap::parse)?;
+        let (known, listed) = (inventory.nodes.len(), map.nodes.len());
+        anyhow::ensure!(known == listed, "inventory.json has {known} nodes but map.json has {listed}");
+        let applications = files::parse(&layout.applications(), |text| {
+            parse_directory(text).map(|line| Ok(line?.1)).collect()
+        })?;
+        let authority = Authority::load(&layout.authority().cert, &layout.authority().key)?;
+        Self::assemble(layout, inventory, map, applications, authority, lock)
+    }
+
+    fn assemble(
+        layout: Layout,
+        inventory: Inventory,
+        map: NetworkMap,
+        applications: Vec<Application>,
+        authority: Authority,
+        lock: File,
+    ) -> Result<Self> {
+        Ok(Self {
+            node_ids: map.ids()?,
+            application_places: applications.iter().map(|app| app.name.clone()).zip(0..).collect(),
+            authority: authority.valid_for_days(inventory.valid_days),
+            layout,
+            inventory,
+            map,
+            applications,
+            claims: Vec::new(),
+            unsaved: Unsaved::default(),
+            _lock: lock,
+        })
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub(crate) fn was_made_from(&self, network: &Network) -> bool {
+        self.inventory.network_sha256 == files::sha256(&network.to_toml())
+    }
+
+    /// Of a node that is not retired.
+    pub fn node_id(&self, name: &str) -> Result<NodeId> {
+        let id = *self.node_ids.get(name).with_context(|| format!("there is no node named {name:?}"))?;
+        anyhow::ensure!(!self.map.nodes[id.index()].retired, "node {name:?} is retired");
+        Ok(id)
+    }
+
+    fn name(&self, node: NodeId) -> &str {
+        &self.map.nodes[node.index()].name
+    }
+
+    fn host(&self, node: NodeId) -> &str {
+        &self.inventory.nodes[node.index()].host
+    }
+
+    fn nodes_in_service(&self) -> Vec<NodeId> {
+        self.map.nodes.iter().zip(0..).filter(|(node, _)| !node.retired).map(|(_, id)| NodeId(id)).collect()
+    }
+
+    /// A node's settings, to be written at the next save.
+    fn settings(&mut self, node: NodeId) -> Result<&mut NodeSettings> {
+        use std::collections::btree_map::Entry;
+        let path = self.layout.node(self.name(node)).config();
+        Ok(match self.unsaved.settings.entry(node) {
+            Entry::Occupied(edited) => edited.into_mut(),
+            Entry::Vacant(unread) => unread.insert(files::parse(&path, NodeSettings::parse)?),
+        })
+    }
+
+    fn take_port(&mut self, host: &str) -> Result<u16> {
+        let taken = self.inventory.ports.entry(host.into()).or_default();
+        let port = match self.inventory.placement {
+            Placement::Loopback => {
+                self.claims.push(PortClaim::any(|port| !taken.contains(&port))?);
+                self.claims[self.claims.len() - 1].port
+            }
+            Placement::Hosts { base_port, .. } => {
+                let next = taken.last().map_or(Some(base_port), |last| last.checked_add(1));
+                next.with_context(|| format!("{host} has run out of ports above {base_port}"))?
+            }
+        };
+        taken.push(port);
+        Ok(port)
+    }
+}
+
+fn lock(layout: &Layout) -> Result<File> {
+    let file = files::lock_file(&layout.root().join("edit.lock"))?;
+    file.lock().with_context(|| format!("cannot lock {}", layout.root().display()))?;
+    Ok(file)
+}

@@ -1,0 +1,143 @@
+//! Adding, draining, replacing and retiring nodes.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_core::NodeId;
+use keybraid_model::{Link, Node};
+use keybraid_node::config::{MapNode, NodeSettings};
+use keybraid_tls::ServerName;
+
+use super::Deployment;
+use crate::Placement;
+use crate::inventory::{LOCALHOST, NodeRecord, address};
+use crate::layout::{APPLICATIONS, CA, DATA, MAP, STORAGE_KEY};
+
+/// A node's three listening addresses.
+struct Listeners {
+    api: SocketAddr,
+    peer: SocketAddr,
+    monitor: SocketAddr,
+}
+
+impl Deployment {
+    /// The number that the next node will get.
+    pub fn next_node_id(&self) -> NodeId {
+        NodeId(self.map.nodes.len() as u16)
+    }
+
+    /// A node comes with its first links, since its witnesses are found along them.
+    pub fn add_node(&mut self, node: &Node, links: &[Link]) -> Result<()> {
+        let id = self.place_node(node)?;
+        for link in links {
+            self.add_link(link)?;
+        }
+        self.choose_witnesses([id])
+    }
+
+    pub(super) fn place_node(&mut self, node: &Node) -> Result<NodeId> {
+        let (id, name) = (self.next_node_id(), node.name.clone());
+        super::applications::check_name(&name)?;
+        ensure!(node.at_km.iter().all(|km| km.is_finite()), "a node's place must be two numbers");
+        let is_new = self.node_ids.insert(name.clone(), id).is_none();
+        ensure!(is_new, "there is or was a node named {name:?}, and a name is never used again");
+        let host = match self.inventory.placement {
+            Placement::Loopback => LOCALHOST.into(),
+            Placement::Hosts { .. } => {
+                node.host.clone().with_context(|| format!("node {name:?} needs a host"))?
+            }
+        };
+        self.map.nodes.push(MapNode { name: name.clone(), at_km: node.at_km, ..MapNode::default() });
+        self.inventory.nodes.push(NodeRecord { relay_only: node.relay_only, ..NodeRecord::default() });
+        let listeners = self.move_to(id, host)?;
+        let settings = NodeSettings {
+            name,
+            api_listen: listeners.api,
+            peer_listen: listeners.peer,
+            monitor_listen: Some(listeners.monitor),
+            data: DATA.into(),
+            map: MAP.into(),
+            directory: APPLICATIONS.into(),
+            ca: CA.into(),
+            cert: "node.pem".into(),
+            key: "node.key".into(),
+            storage_key: STORAGE_KEY.into(),
+            witnesses: Vec::new(),
+            limits: Default::default(),
+            server: Default::default(),
+            dial: Default::default(),
+            devices: Vec::new(),
+        };
+        self.unsaved.settings.insert(id, settings);
+        self.certify_node(id)?;
+        Ok(id)
+    }
+
+    /// Gives the node ports on `host`, and puts its addresses in the map.
+    fn move_to(&mut self, node: NodeId, host: String) -> Result<Listeners> {
+        check_host(&host)?;
+        let (api, peer, monitor) = (self.take_port(&host)?, self.take_port(&host)?, self.take_port(&host)?);
+        let placement = &self.inventory.placement;
+        let (ip, monitor) = (placement.listen_ip(&host), (placement.monitor_ip(), monitor).into());
+        let entry = &mut self.map.nodes[node.index()];
+        entry.url = format!("https://{}", address(&host, api));
+        entry.address = placement.dial_address(&host, peer);
+        self.inventory.nodes[node.index()].host = host;
+        Ok(Listeners { api: (ip, api).into(), peer: (ip, peer).into(), monitor })
+    }
+
+    pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
+        let topology = self.map.topology()?;
+        for node in nodes {
+            let names = topology.choose_witnesses(node).into_iter().map(|id| self.name(id).into()).collect();
+            self.settings(node)?.witnesses = names;
+        }
+        Ok(())
+    }
+
+    /// A drained node relays for others only where there is no other way.
+    pub fn set_drained(&mut self, name: &str, drained: bool) -> Result<()> {
+        let node = self.node_id(name)?;
+        self.map.nodes[node.index()].drained = drained;
+        Ok(())
+    }
+
+    /// Shuts the node's old machine out, and makes its bundle ready for a new one with an empty disk.
+    pub fn replace_machine(&mut self, node: NodeId, new_host: Option<String>) -> Result<()> {
+        if let Some(host) = new_host.filter(|host| host != self.host(node)) {
+            let on_loopback = self.inventory.placement == Placement::Loopback;
+            ensure!(!on_loopback, "every node of this network runs on {LOCALHOST}");
+            let Listeners { api, peer, monitor } = self.move_to(node, host)?;
+            let settings = self.settings(node)?;
+            (settings.api_listen, settings.peer_listen, settings.monitor_listen) = (api, peer, Some(monitor));
+        }
+        self.shut_out(node);
+        self.inventory.nodes[node.index()].replacements += 1;
+        self.certify_node(node)
+    }
+
+    /// Removes the node's links too. Its name and number are never used again.
+    pub fn retire_node(&mut self, node: NodeId) -> Result<()> {
+        let name = self.name(node).to_owned();
+        if let Some(app) = self.applications.iter().find(|app| app.node == name && !app.revoked) {
+            bail!("{name:?} still serves {:?}; revoke its applications first", app.name);
+        }
+        for &(peer, _) in self.map.topology()?.neighbours(node) {
+            self.retire_link(node, peer)?;
+        }
+        self.map.nodes[node.index()].retired = true;
+        self.shut_out(node);
+        Ok(())
+    }
+
+    /// Revokes the machine's certificates, and drops our copy of the key to its disk.
+    fn shut_out(&mut self, node: NodeId) {
+        self.map.revoked_certs.extend(self.inventory.nodes[node.index()].certificates.drain(..));
+        self.unsaved.shut_out.push(self.layout.node(self.name(node)));
+    }
+}
+
+pub(super) fn check_host(host: &str) -> Result<()> {
+    ensure!(ServerName::try_from(host).is_ok(), "{host:?} is not a DNS name or an IP address");
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! Reading and replacing files, with errors that name them. Only the owner can read what we write.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Durability {
+    Synced,
+    /// For files that come by the thousand and can be made again.
+    Cached,
+}
+
+pub(crate) fn sha256(text: &str) -> String {
+    hex::encode(Sha256::digest(text))
+}
+
+pub(crate) fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub(crate) fn parse<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    parse(&read(path)?).with_context(|| path.display().to_string())
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    parse(path, |text| Ok(serde_json::from_str(text)?))
+}
+
+pub(crate) fn create_folder(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// A reader sees the old contents or the new, never a part.
+pub(crate) fn replace(path: &Path, contents: impl AsRef<[u8]>, durability: Durability) -> Result<()> {
+    let folder = folder_of(path)?;
+    let write = || -> std::io::Result<()> {
+        let mut file = NamedTempFile::new_in(folder)?;
+        file.write_all(contents.as_ref())?;
+        if durability == Durability::Synced {
+            file.as_file().sync_all()?;
+        }
+        file.persist(path)?;
+        if durability == Durability::Synced { File::open(folder)?.sync_all() } else { Ok(()) }
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes `path` another name of `original`, so that a thousand bundles hold one copy of a big file.
+pub(crate) fn share(original: &Path, path: &Path) -> Result<()> {
+    let folder = folder_of(path)?;
+    let link = || -> std::io::Result<()> {
+        let link = tempfile::Builder::new().make_in(folder, |name| fs::hard_link(original, name))?;
+        // Renaming onto another name of the same file does nothing; dropping `link` then tidies up.
+        fs::rename(link.path(), path)
+    };
+    link().with_context(|| format!("cannot link {} to {}", path.display(), original.display()))
+}
+
+fn folder_of(path: &Path) -> Result<&Path> {
+    let folder = path.parent().with_context(|| format!("{} is not a file's path", path.display()))?;
+    create_folder(folder)?;
+    Ok(folder)
+}
+
+/// Opens a file whose only use is to be locked.
+pub(crate) fn lock_file(path: &Path) -> Result<File> {
+    folder_of(path)?;
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,103 @@
+//! `inventory.json`: what the operator knows about a network beyond what its nodes are told.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use anyhow::Result;
+use keybraid_node::config::Fingerprint;
+use serde::{Deserialize, Serialize};
+
+use crate::Layout;
+use crate::files;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    /// Of the network file that the directory was made from.
+    pub network_sha256: String,
+    pub placement: Placement,
+    /// By host, the ports given out so far.
+    pub ports: BTreeMap<String, Vec<u16>>,
+    /// In the order of the map's nodes.
+    pub nodes: Vec<NodeRecord>,
+    /// By host, the link simulator's URL.
+    pub simulators: BTreeMap<String, String>,
+    /// What a new simulator's settings start from.
+    pub simulation: keybraid_links::Config,
+    /// How long new certificates last.
+    pub valid_days: u32,
+    /// The CA has changed since certificates were last all renewed.
+    pub renewal_due: bool,
+}
+
+/// Which machines the processes run on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// This one, on free loopback ports.
+    #[default]
+    Loopback,
+    /// Each node's `host`.
+    Hosts {
+        /// Each host's processes take ports from here up.
+        base_port: u16,
+        /// Where metrics and health checks listen. They ask for no certificate.
+        monitor_ip: IpAddr,
+        /// Simulated links are spread over these. If there are none, each is on its first end's host.
+        simulator_hosts: Vec<String>,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NodeRecord {
+    pub host: String,
+    pub relay_only: bool,
+    /// How many times its machine has been replaced.
+    pub replacements: u32,
+    /// Every certificate that its present machine has had.
+    pub certificates: Vec<Fingerprint>,
+}
+
+impl Inventory {
+    pub fn read(layout: &Layout) -> Result<Self> {
+        layout.require_provisioned()?;
+        files::read_json(&layout.inventory())
+    }
+}
+
+/// The one host of [`Placement::Loopback`].
+pub(crate) const LOCALHOST: &str = "localhost";
+
+impl Placement {
+    pub(crate) fn listen_ip(&self, host: &str) -> IpAddr {
+        match self {
+            Self::Loopback => Ipv4Addr::LOCALHOST.into(),
+            Self::Hosts { .. } if is_ipv6(host) => Ipv6Addr::UNSPECIFIED.into(),
+            Self::Hosts { .. } => Ipv4Addr::UNSPECIFIED.into(),
+        }
+    }
+
+    pub(crate) fn monitor_ip(&self) -> IpAddr {
+        match self {
+            Self::Loopback => Ipv4Addr::LOCALHOST.into(),
+            Self::Hosts { monitor_ip, .. } => *monitor_ip,
+        }
+    }
+
+    /// What our own processes dial. On loopback it needs no name look-up.
+    pub(crate) fn dial_address(&self, host: &str, port: u16) -> String {
+        address(if *self == Self::Loopback { "127.0.0.1" } else { host }, port)
+    }
+
+    /// The names in a server's certificate.
+    pub(crate) fn server_names<'a>(&self, host: &'a str) -> Vec<&'a str> {
+        if *self == Self::Loopback { vec![host, "127.0.0.1"] } else { vec![host] }
+    }
+}
+
+pub(crate) fn address(host: &str, port: u16) -> String {
+    if is_ipv6(host) { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+fn is_ipv6(host: &str) -> bool {
+    host.parse::<Ipv6Addr>().is_ok()
+}

@@ -1,0 +1,28 @@
+//! Sets up, starts and changes a Keybraid network.
+//!
+//! A network's whole configuration is one directory ([`Layout`]), with a self-contained bundle for
+//! each node and link simulator. A [`Deployment`] creates and edits that directory. A [`Cluster`]
+//! runs its bundles on this machine, or they are copied to other machines. Either way, an
+//! [`Operator`] talks to the running processes and brings them into line with the directory.
+
+pub mod backup;
+mod cluster;
+mod cluster_file;
+mod deployment;
+mod files;
+mod inventory;
+mod layout;
+mod load_kit;
+mod operator;
+mod ports;
+mod process;
+mod sync;
+
+pub use cluster::Cluster;
+pub use cluster_file::{AppEntry, ClusterFile, NodeEntry, SimulatorEntry};
+pub use deployment::{Deployment, Options, Renewal};
+pub use inventory::Placement;
+pub use layout::{Bundle, IdentityFiles, Layout};
+pub use load_kit::LoadKit;
+pub use operator::Operator;
+pub use process::die_with_parent;

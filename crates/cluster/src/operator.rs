@@ -1,0 +1,113 @@
+//! Calls to a running network's nodes and link simulators, with the operator's identity.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
+use keybraid_links::Control;
+use keybraid_model::LinkFault;
+use keybraid_node::admin_api::{STATUS_PATH, StatusReport};
+use keybraid_node::config::{NetworkMap, NodeSettings};
+use keybraid_tls::{Credentials, Role, Trust, api_client};
+use tokio::sync::Mutex;
+
+use crate::inventory::Inventory;
+use crate::{Layout, files};
+
+/// A paused node accepts a connection and then says nothing.
+const CALL_LIMIT: Duration = Duration::from_secs(5);
+
+/// Knows the network as it was when opened. Open another once [`Layout::last_edit`] has changed.
+pub struct Operator {
+    pub layout: Layout,
+    pub map: NetworkMap,
+    pub(crate) nodes: Vec<Mutex<KeepAlive>>,
+    pub(crate) simulators: Vec<RemoteSimulator>,
+}
+
+pub(crate) struct RemoteSimulator {
+    pub host: String,
+    url: String,
+    pub control: Control,
+}
+
+impl Operator {
+    /// `dir` was made by `up` or `bundle`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let layout = Layout::new(dir)?;
+        let inventory = Inventory::read(&layout)?;
+        let map = files::parse(&layout.map(), NetworkMap::parse)?;
+        let own = Credentials::load(&layout.operator().cert, &layout.operator().key)?;
+        let trust = Trust::load([layout.ca()])?;
+        let tls = api_client(&own, &trust, Role::Node)?;
+        let nodes =
+            map.nodes.iter().map(|node| Ok(KeepAlive::new(Endpoint::new(&node.url, tls.clone())?).into()));
+        let simulators = inventory.simulators.into_iter().map(|(host, url)| {
+            let control = Control::new(&url, &own, &trust)?;
+            Ok(RemoteSimulator { host, url, control })
+        });
+        Ok(Self {
+            nodes: nodes.collect::<Result<_>>()?,
+            simulators: simulators.collect::<Result<_>>()?,
+            layout,
+            map,
+        })
+    }
+
+    /// Those that are not retired.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.map.nodes.iter().zip(0..).filter(|(node, _)| !node.retired).map(|(_, id)| NodeId(id))
+    }
+
+    pub fn node_id(&self, name: &str) -> Result<NodeId> {
+        let found = self.node_ids().find(|id| self.map.nodes[id.index()].name == name);
+        found.with_context(|| format!("there is no node named {name:?}"))
+    }
+
+    pub async fn status(&self, node: NodeId) -> Result<StatusReport> {
+        Ok(self.call(node, &Request::get(STATUS_PATH)).await?.json()?)
+    }
+
+    /// A request to the node's admin API, on a connection that is kept. Only a success is `Ok`.
+    pub async fn call(&self, node: NodeId, request: &Request) -> Result<Reply> {
+        let exchange = async {
+            let send = async { self.nodes[node.index()].lock().await.send(request).await };
+            let reply = tokio::time::timeout(CALL_LIMIT, send).await.ok().context("no answer")??;
+            reply.success()?;
+            anyhow::Ok(reply)
+        };
+        exchange.await.with_context(|| self.describe(node))
+    }
+
+    pub(crate) fn describe(&self, node: NodeId) -> String {
+        let node = &self.map.nodes[node.index()];
+        format!("node {:?} at {}", node.name, node.url)
+    }
+
+    /// None, if every link has real devices.
+    pub fn simulators(&self) -> impl Iterator<Item = &Control> {
+        self.simulators.iter().map(|simulator| &simulator.control)
+    }
+
+    /// Without `for_s`, it lasts until [`heal`](Self::heal).
+    pub async fn start_fault(&self, ends: [&str; 2], fault: LinkFault, for_s: Option<f64>) -> Result<()> {
+        self.simulator_of(ends)?.fault(ends, fault, for_s).await
+    }
+
+    pub async fn heal(&self, ends: [&str; 2]) -> Result<()> {
+        self.simulator_of(ends)?.heal(ends).await
+    }
+
+    fn simulator_of(&self, [a, b]: [&str; 2]) -> Result<&Control> {
+        ensure!(self.node_id(a)? != self.node_id(b)?, "a link joins two different nodes");
+        let devices = files::parse(&self.layout.node(a).config(), NodeSettings::parse)?.devices;
+        let device = devices.iter().find(|device| device.peer == b).with_context(|| {
+            let peers: Vec<_> = devices.iter().map(|device| &device.peer).collect();
+            format!("{a:?} and {b:?} have no link; {a:?} has links to {peers:?}")
+        })?;
+        let simulator = self.simulators.iter().find(|simulator| simulator.url == device.url);
+        Ok(&simulator.with_context(|| format!("the link between {a:?} and {b:?} has real devices"))?.control)
+    }
+}

@@ -1,0 +1,260 @@
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_cluster::{Deployment, Operator, Renewal, backup};
+use keybraid_core::Priority;
+use keybraid_model::{App, Device, Link, Node};
+
+use super::setup::OwnAuthority;
+
+/// Change a network while it runs
+///
+/// Each change is saved in the directory, and then sent to every node and link simulator. The exit
+/// code is 1 if any of them did not take it; `sync` sends it again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's directory, from `up` or `bundle`
+    #[arg(long, env = "KEYBRAID_DIR")]
+    dir: PathBuf,
+
+    /// Only change the directory, because the network is not running
+    #[arg(long, global = true)]
+    offline: bool,
+
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    #[command(flatten)]
+    Change(Change),
+    /// Save the configuration and identities, without key material or storage keys, in a tar file
+    Backup { file: PathBuf },
+    /// Recreate the directory, which must be empty, from a backup. Nothing is sent to the nodes
+    Restore { file: PathBuf },
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Give an application an identity at a node
+    Enrol {
+        /// Its SAE ID
+        name: String,
+        #[arg(long)]
+        node: String,
+        /// critical, normal or bulk
+        #[arg(long, default_value = "normal", value_parser = parse_priority)]
+        priority: Priority,
+        /// Give it only keys that no single relay sees
+        #[arg(long)]
+        shielded: bool,
+        /// Refuse it rather than give it a key that took one path
+        #[arg(long)]
+        refuse_single_path: bool,
+        /// An application that it may pair with; repeat for each [default: any]
+        #[arg(long = "peer", value_name = "NAME")]
+        peers: Option<Vec<String>>,
+    },
+    /// Refuse an application from now on, and close its connections
+    Revoke { name: String },
+    /// Let an application pair only with those named
+    Restrict {
+        name: String,
+        #[arg(required = true)]
+        peers: Vec<String>,
+    },
+    /// Let an application pair with any other
+    Unrestrict { name: String },
+    /// Join two nodes
+    AddLink {
+        a: String,
+        b: String,
+        /// The mean rate
+        #[arg(long)]
+        kbps: f64,
+        /// How far a simulated rate wanders, as a share of the mean
+        #[arg(long, default_value_t = 0.0)]
+        swing: f64,
+        /// A TOML file with the keys of a link's `device` table [default: a simulated link]
+        #[arg(long, value_name = "FILE")]
+        device: Option<PathBuf>,
+    },
+    /// Remove a link, and with it the key that its ends hold
+    RetireLink { a: String, b: String },
+    /// Make a bundle for a new node. `up` starts it by itself
+    AddNode {
+        name: String,
+        /// A simulated link to another node; repeat for each
+        #[arg(long = "link", value_name = "NODE=KBPS", value_parser = parse_link)]
+        links: Vec<(String, f64)>,
+        /// Its machine, in a network made by `bundle`
+        #[arg(long)]
+        host: Option<String>,
+        /// Its place on the map
+        #[arg(long, num_args = 2, value_names = ["X", "Y"], allow_negative_numbers = true)]
+        at_km: Vec<f64>,
+        #[arg(long)]
+        relay_only: bool,
+    },
+    /// Remove a node and its links for good
+    RetireNode { name: String },
+    /// Route around a node, ahead of maintenance
+    Drain { node: String },
+    /// Route through a drained node again
+    Undrain { node: String },
+    /// Shut out a node's dead machine, and remake its bundle for a new one. `up` starts it by itself
+    Replace {
+        node: String,
+        /// The new machine [default: the same address]
+        #[arg(long)]
+        host: Option<String>,
+    },
+    /// Issue new certificates and keys: all of them, unless some are named
+    Renew {
+        #[arg(long = "node", value_name = "NAME")]
+        nodes: Vec<String>,
+        #[arg(long = "app", value_name = "NAME")]
+        applications: Vec<String>,
+        #[arg(long)]
+        operator: bool,
+        /// How long these and later certificates last
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+        days: Option<u32>,
+    },
+    /// Have nodes refuse one certificate, of any role
+    RevokeCert { file: PathBuf },
+    /// Trust a further CA, and issue certificates with it from now on
+    AddCa(OwnAuthority),
+    /// Stop trusting every CA but the one that issues
+    DropOldCas,
+    /// Bring every node and link simulator into line with the directory
+    Sync,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let Args { dir, offline, action } = args;
+    match action {
+        Action::Change(change) => return make(change, &dir, offline).await,
+        Action::Backup { file } => {
+            let count = backup::back_up(&Deployment::open(&dir)?, &file)?;
+            println!("Saved {count} files in {}. It holds the CA's key, so keep it safe.", file.display());
+        }
+        Action::Restore { file } => {
+            backup::restore(&file, &dir)?;
+            println!("Restored {}.", dir.display());
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
+    let mut deployment = Deployment::open(dir)?;
+    // A node that missed a step in a change of CA would stop accepting the operator after the next.
+    if !offline
+        && deployment.is_changing_authority()
+        && matches!(change, Change::Renew { .. } | Change::DropOldCas)
+    {
+        ensure!(
+            send(&deployment, None).await?,
+            "nothing was changed, since a change of CA must reach every node"
+        );
+    }
+    let newcomer = match &change {
+        Change::AddNode { name, .. } | Change::Replace { node: name, .. } => Some(name.clone()),
+        _ => None,
+    };
+    let enrolled = if let Change::Enrol { name, .. } = &change {
+        Some(deployment.layout().application(name))
+    } else {
+        None
+    };
+
+    edit(&mut deployment, change)?;
+    deployment.save()?;
+    if let Some(files) = enrolled {
+        println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
+    }
+    if let Some(name) = &newcomer {
+        println!("Bundle: {}", deployment.layout().node(name).folder.display());
+    }
+    let everywhere = offline || send(&deployment, newcomer.as_deref()).await?;
+    Ok(if everywhere { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn edit(deployment: &mut Deployment, change: Change) -> Result<()> {
+    match change {
+        Change::Enrol { name, node, priority, shielded, refuse_single_path, peers } => deployment
+            .enrol(deployment.node_id(&node)?, App { name, priority, shielded, refuse_single_path, peers }),
+        Change::Revoke { name } => deployment.revoke(&name),
+        Change::Restrict { name, peers } => deployment.restrict(&name, Some(peers)),
+        Change::Unrestrict { name } => deployment.restrict(&name, None),
+        Change::AddLink { a, b, kbps, swing, device } => {
+            let (ends, device) =
+                ([deployment.node_id(&a)?, deployment.node_id(&b)?], device.as_deref().map(load_device));
+            deployment.add_link(&Link { ends, kbps, swing, device: device.transpose()? })
+        }
+        Change::RetireLink { a, b } => {
+            deployment.retire_link(deployment.node_id(&a)?, deployment.node_id(&b)?)
+        }
+        Change::AddNode { name, links, host, at_km, relay_only } => {
+            let new = deployment.next_node_id();
+            let link = |(peer, kbps): &(String, f64)| {
+                Ok(Link::simulated(deployment.node_id(peer)?, new, *kbps, 0.0))
+            };
+            let links: Vec<Link> = links.iter().map(link).collect::<Result<_>>()?;
+            let at_km = at_km.try_into().unwrap_or_default();
+            deployment.add_node(&Node { name, at_km, relay_only, host, apps: Vec::new() }, &links)
+        }
+        Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
+        Change::Drain { node } => deployment.set_drained(&node, true),
+        Change::Undrain { node } => deployment.set_drained(&node, false),
+        Change::Replace { node, host } => deployment.replace_machine(deployment.node_id(&node)?, host),
+        Change::Renew { nodes, applications, operator, days } => {
+            days.map_or(Ok(()), |days| deployment.set_valid_days(days))?;
+            let all = nodes.is_empty() && applications.is_empty() && !operator;
+            deployment.renew(if all { Renewal::All } else { Renewal::Only { nodes, applications, operator } })
+        }
+        Change::RevokeCert { file } => deployment.revoke_certificate(&file),
+        Change::AddCa(authority) => deployment.change_authority(authority.files().as_ref()),
+        Change::DropOldCas => deployment.drop_old_authorities(),
+        Change::Sync => Ok(()),
+    }
+}
+
+/// Whether every process now agrees with the directory. A `newcomer` is not running yet.
+async fn send(deployment: &Deployment, newcomer: Option<&str>) -> Result<bool> {
+    let outcomes = Operator::open(deployment.layout().root())?.sync(newcomer).await?;
+    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    for failure in &failures {
+        eprintln!("not updated: {failure:#}");
+    }
+    println!("In force on {} of {} processes.", outcomes.len() - failures.len(), outcomes.len());
+    if !failures.is_empty() {
+        println!(
+            "Run `keybraid admin --dir {} sync` when the rest are back.",
+            deployment.layout().root().display()
+        );
+    }
+    Ok(failures.is_empty())
+}
+
+/// Its paths start from the file's folder.
+fn load_device(file: &Path) -> Result<Device> {
+    let mut device: Device = keybraid_model::load_toml(file)?;
+    for path in device.ends.iter_mut().flat_map(|end| [&mut end.cert, &mut end.key]).chain([&mut device.ca]) {
+        *path = file.with_file_name("").join(&path);
+    }
+    Ok(device)
+}
+
+fn parse_priority(text: &str) -> Result<Priority> {
+    Ok(serde_json::from_value(text.into())?)
+}
+
+fn parse_link(text: &str) -> Result<(String, f64)> {
+    let (node, kbps) = text.rsplit_once('=').context("expected NODE=KBPS")?;
+    Ok((node.into(), kbps.parse()?))
+}

@@ -1,0 +1,55 @@
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use keybraid_cluster::{Deployment, Options, Placement};
+
+use super::setup::Setup;
+
+/// Make a bundle for each node, to run a network on separate machines
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    setup: Setup,
+
+    /// The operator's directory to create. The bundles are its nodes/* and links/* folders
+    #[arg(long)]
+    dir: PathBuf,
+
+    /// Machines for the nodes that have no `host`, which are split evenly in the file's order
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+    hosts: Vec<String>,
+
+    /// Machines to spread simulated links over [default: each on the host of its first end]
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+    link_hosts: Vec<String>,
+
+    /// Each machine's ports start here: three for a node, one for a link simulator
+    #[arg(long, default_value_t = 14014, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+
+    /// Where metrics and health checks listen. They ask for no certificate
+    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into(), value_name = "IP")]
+    monitor_ip: IpAddr,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { setup, dir, hosts, link_hosts, base_port, monitor_ip } = args;
+    let (mut network, options) = setup.load()?;
+    let homeless: Vec<_> = network.nodes.iter_mut().filter(|node| node.host.is_none()).collect();
+    let count = homeless.len();
+    for (place, node) in homeless.into_iter().enumerate() {
+        node.host = hosts.get(place * hosts.len() / count).cloned();
+    }
+    let placement = Placement::Hosts { base_port, monitor_ip, simulator_hosts: link_hosts };
+    let deployment = Deployment::create(&dir, &network, Options { placement, ..options })?;
+    let list = deployment.layout().bundle_list();
+    println!(
+        "Made bundles for {} nodes. {} says which machine gets each.",
+        network.nodes.len(),
+        list.display()
+    );
+    println!("The rest of {} holds the CA's key, and stays with the operator.", dir.display());
+    Ok(ExitCode::SUCCESS)
+}

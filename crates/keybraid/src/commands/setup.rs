@@ -1,0 +1,56 @@
+//! The options that `up` and `bundle` share.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use keybraid_cluster::{IdentityFiles, Options};
+use keybraid_model::{Network, Scenario};
+
+#[derive(clap::Args)]
+pub struct Setup {
+    /// A network file, or `tidewater`
+    #[arg(required_unless_present = "scenario")]
+    network: Option<PathBuf>,
+
+    /// Take the network from a scenario instead, and enrol its pairs for `keybraid load`
+    #[arg(long, conflicts_with = "network")]
+    scenario: Option<PathBuf>,
+
+    #[command(flatten)]
+    authority: OwnAuthority,
+
+    /// How long certificates last
+    #[arg(long, default_value_t = keybraid_tls::DEFAULT_VALID_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
+    days: u32,
+}
+
+#[derive(clap::Args)]
+pub struct OwnAuthority {
+    /// Issue certificates with your own CA, not a new one: its certificate, then any above it
+    #[arg(long, requires = "ca_key", value_name = "FILE")]
+    ca_cert: Option<PathBuf>,
+
+    /// Your CA's private key, in PKCS#8 PEM
+    #[arg(long, requires = "ca_cert", value_name = "FILE")]
+    ca_key: Option<PathBuf>,
+}
+
+impl Setup {
+    pub fn load(self) -> Result<(Network, Options)> {
+        let (network, options) = match self.scenario {
+            Some(scenario) => {
+                let scenario = Scenario::load(scenario)?;
+                let options = Options::for_scenario(&scenario);
+                (scenario.network, options)
+            }
+            None => (Network::load(self.network.unwrap_or_default())?, Options::default()),
+        };
+        Ok((network, Options { authority: self.authority.files(), valid_days: self.days, ..options }))
+    }
+}
+
+impl OwnAuthority {
+    pub fn files(self) -> Option<IdentityFiles> {
+        Some(IdentityFiles { cert: self.ca_cert?, key: self.ca_key? })
+    }
+}

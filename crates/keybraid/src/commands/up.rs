@@ -1,0 +1,74 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use keybraid_cluster::{Cluster, ClusterFile};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::setup::Setup;
+
+/// A loaded machine may take this long to start a big network.
+const READY_LIMIT: Duration = Duration::from_secs(120);
+/// Slow or broken links do not hold up `cluster.json` beyond this.
+const FIRST_KEY_LIMIT: Duration = Duration::from_secs(4);
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Run a whole network on this machine, until interrupted
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    setup: Setup,
+
+    /// Where certificates, configuration and data are kept. Run again, it resumes from there
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let started = Instant::now();
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (network, options) = args.setup.load()?;
+    let mut cluster = Cluster::prepare(&std::env::current_exe()?, &args.dir, &network, options)?;
+    let outcome = tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        failure = supervise(&mut cluster, started) => failure,
+    };
+    cluster.stop()?;
+    outcome.map(|()| ExitCode::SUCCESS)
+}
+
+/// Returns only if the cluster cannot start.
+async fn supervise(cluster: &mut Cluster, started: Instant) -> Result<()> {
+    let mut child_ended = signal(SignalKind::child())?;
+    let mut followed = cluster.layout().last_edit();
+    cluster.start()?;
+    cluster.wait_ready(READY_LIMIT).await?;
+    if let Err(slow) = cluster.wait_for_key(FIRST_KEY_LIMIT.saturating_sub(started.elapsed())).await {
+        tracing::warn!("{slow:#}");
+    }
+    announce(cluster, &cluster.publish()?, started)?;
+
+    loop {
+        for ended in cluster.newly_ended() {
+            tracing::warn!("{ended}");
+        }
+        let edited = cluster.layout().last_edit();
+        if std::mem::replace(&mut followed, edited) != edited
+            && let Err(error) = cluster.start().and_then(|()| cluster.publish())
+        {
+            tracing::error!("cannot follow a change to the network: {error:#}");
+        }
+        let _ = tokio::time::timeout(WATCH_INTERVAL, child_ended.recv()).await;
+    }
+}
+
+fn announce(cluster: &Cluster, file: &ClusterFile, started: Instant) -> Result<()> {
+    let (nodes, apps, seconds) = (file.nodes.len(), file.apps.len(), started.elapsed().as_secs_f64());
+    println!("{nodes} nodes and {apps} applications are ready after {seconds:.1} s. Ctrl-C stops them.");
+    println!("Addresses and certificates: {}", cluster.layout().cluster_file().display());
+    Ok(())
+}
