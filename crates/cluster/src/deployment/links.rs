@@ -75,6 +75,7 @@ impl Deployment {
             cert: Some(cert),
             key: Some(key),
             key_bits: device.key_bits,
+            store_keys: None,
             max_keys_per_request: device.max_keys_per_request,
         })
     }

@@ -65,6 +65,7 @@ impl Deployment {
             witnesses: Vec::new(),
             limits: Default::default(),
             server: Default::default(),
+            audit: Default::default(),
             dial: Default::default(),
             devices: Vec::new(),
         };
