@@ -1,0 +1,27 @@
+//! Checks a run against Keybraid's promises, and reports on it.
+//!
+//! [`Checker`] judges a scenario's run, whether on real processes or simulated. It is built on
+//! [`Safety`], which checks the promises that nothing excuses and needs no scenario. Both learn
+//! what applications got from the history, and which pad and paths each key used from the wire and
+//! the link simulator's record. Neither takes a node's word for anything that decides a verdict.
+//!
+//! Times are seconds from the scenario's time 0, and negative during the head start.
+
+mod checker;
+mod history;
+mod outage;
+pub mod report;
+mod safety;
+mod series;
+mod service;
+mod supply;
+mod violation;
+mod wire;
+
+pub use checker::{Checker, Options};
+pub use history::{Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, Rekey, read_history};
+pub use outage::{Outage, OutageKind, Outages};
+pub use report::{RekeyCounts, Report};
+pub use safety::{Issued, Safety};
+pub use violation::{Violation, ViolationKind};
+pub use wire::KeyPaths;

@@ -1,0 +1,168 @@
+//! A run's report. It serialises as the JSON of `--json`, and displays as a summary for people.
+
+mod fault;
+mod plots;
+mod summary;
+
+use std::collections::BTreeMap;
+
+use keybraid_core::{AlarmKind, Priority};
+use serde::Serialize;
+
+use crate::{Violation, ViolationKind};
+pub use fault::{FaultReport, WorstSecond};
+pub use plots::{Plots, served_against_load};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub scenario: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub rekeys: RekeyCounts,
+    /// Of rekeys that were neither refused nor excused. A failed one counts as at least 1 s.
+    pub wait_ms: Waits,
+    /// The same, of each pair's first rekey.
+    pub first_wait_ms: Waits,
+    pub refusals: Refusals,
+    pub link_bits: LinkBits,
+    /// `None` without the link simulator's record.
+    pub bound_share: Option<f64>,
+    pub faults: Vec<FaultReport>,
+    pub shortages: Vec<ShortageReport>,
+    pub wrong_pair_probes: WrongPairProbes,
+    pub alarms: Vec<AlarmReport>,
+    /// The first few of each kind.
+    pub violations: Vec<Violation>,
+    pub violation_counts: BTreeMap<ViolationKind, u64>,
+    pub notes: Vec<String>,
+    #[serde(skip)]
+    pub plots: Plots,
+}
+
+impl Report {
+    /// No violation and no miss.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.rekeys.missed == 0
+    }
+
+    pub fn exit_code(&self) -> std::process::ExitCode {
+        u8::from(!self.passed()).into()
+    }
+}
+
+/// `served`, `late`, `refused` and `failed` add up to `asked`. The last three also add up to
+/// `excused`, `shed` and `missed`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RekeyCounts {
+    pub asked: u64,
+    pub served: u64,
+    pub late: u64,
+    pub refused: u64,
+    pub failed: u64,
+    pub excused: u64,
+    pub shed: u64,
+    pub missed: u64,
+    pub single_path: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Waits {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+/// Refusals that were not excused.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Refusals {
+    pub wait_ms: Waits,
+    pub over_10_ms: u64,
+}
+
+/// Where the good link key went. `None` is unknown.
+///
+/// `generated` is the sum of `payload`, `tags`, `wasted`, `in_pools` and `in_devices`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct LinkBits {
+    pub source: LinkBitsSource,
+    pub generated: Option<u64>,
+    /// Pad, on every hop, over bytes that became stock.
+    pub payload: Option<u64>,
+    /// Digest masks, HMAC secrets, and pad over check values and secrets.
+    pub tags: Option<u64>,
+    pub wasted: Option<u64>,
+    pub in_pools: Option<u64>,
+    /// Not yet drawn.
+    pub in_devices: Option<u64>,
+    /// This and the next two add up to `payload`.
+    pub payload_in_keys: Option<u64>,
+    pub payload_in_stock: Option<u64>,
+    pub payload_lost: Option<u64>,
+    /// This and the next two add up to `wasted`.
+    pub dropped_by_devices: Option<u64>,
+    pub dropped_by_nodes: Option<u64>,
+    /// Pad over bytes that never became stock.
+    pub burnt_for_nothing: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LinkBitsSource {
+    /// Counted from the decrypted traffic.
+    Wire,
+    /// Estimated from the nodes' own counters. All pad then counts as `payload`, and all else that
+    /// the nodes took and no longer hold as `tags`.
+    NodeCounters,
+    #[default]
+    Unknown,
+}
+
+/// A phase in which demand exceeded supply and rekeys were refused.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ShortageReport {
+    pub from_s: f64,
+    pub to_s: f64,
+    pub supply: f64,
+    pub scarce_links: Vec<[String; 2]>,
+    pub first_refusal_s: f64,
+    /// Rekeys of pairs that need the scarce links.
+    pub refused: u64,
+    /// Rekeys of pairs that do not.
+    pub refused_elsewhere: u64,
+    pub refused_site_pairs: usize,
+    /// A node at which every refused pair has an end.
+    pub common_end: Option<String>,
+    /// The time for which a class was refused while a lower one was spared.
+    pub class_inversion_s: f64,
+    /// Of the scarce links' key since the first refusal, the share that carried served keys.
+    pub delivered_share: Option<f64>,
+    pub least_fair_share: Option<FairShare>,
+    /// From the shortage's end to the last rekey that was shed or missed. `None` if it did not end.
+    pub recovery_s: Option<f64>,
+}
+
+/// What two sites got, as a fraction of their max-min fair share.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct FairShare {
+    pub fraction: f64,
+    pub priority: Priority,
+    pub sites: [String; 2],
+}
+
+/// Requests for a key by another pair's slave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct WrongPairProbes {
+    pub asked: u64,
+    pub handed_over: u64,
+}
+
+/// An alarm is about either a link or a node.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct AlarmReport {
+    pub at_s: f64,
+    pub kind: AlarmKind,
+    pub link: Option<[String; 2]>,
+    pub node: Option<String>,
+    pub raised_by: String,
+}

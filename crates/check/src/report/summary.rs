@@ -1,0 +1,222 @@
+//! The report in words, for a terminal and for a web page.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use keybraid_core::AlarmKind;
+use keybraid_plot::Page;
+
+use super::{AlarmReport, FaultReport, LinkBits, LinkBitsSource, RekeyCounts, Report, ShortageReport, Waits};
+
+/// A terminal lists this many links for each kind of alarm.
+const MOST_NAMES: usize = 6;
+
+/// A label and its text. Rows without a label continue the one before.
+type Rows = Vec<[String; 2]>;
+
+impl Report {
+    /// One sentence, starting with PASS or FAIL.
+    pub fn verdict(&self) -> String {
+        if self.passed() {
+            return "PASS: no violation and no miss".into();
+        }
+        let violations = self.violation_counts.values().sum();
+        format!(
+            "FAIL: {} and {}",
+            counted(violations, "violation"),
+            counted(self.rekeys.missed, "missed rekey")
+        )
+    }
+
+    /// A page that needs no other file.
+    pub fn html(&self) -> String {
+        let page =
+            Page::new(format!("Keybraid: {}", self.title())).heading(self.verdict()).table(&[], self.rows());
+        let page = self.plots.named().fold(page, |page, (_, chart)| page.chart(chart));
+        if self.alarms.is_empty() {
+            return page.html();
+        }
+        let row = |alarm: &AlarmReport| {
+            [format!("{:.2}", alarm.at_s), alarm_name(alarm.kind), subject(alarm), alarm.raised_by.clone()]
+        };
+        page.heading("Alarms")
+            .table(&["At (s)", "Kind", "About", "Raised by"], self.alarms.iter().map(row))
+            .html()
+    }
+
+    fn title(&self) -> String {
+        format!("{}, {} s, seed {}", self.scenario, self.duration_s, self.seed)
+    }
+
+    fn rows(&self) -> Rows {
+        let mut rows = Rows::new();
+        let mut add = |label: &str, lines: Vec<String>| {
+            let labels = std::iter::once(label).chain(std::iter::repeat(""));
+            rows.extend(labels.zip(lines).map(|(label, line)| [label.into(), line]));
+        };
+        add("Rekeys", rekey_lines(self.rekeys));
+        add("Wait", vec![self.wait_ms.to_string()]);
+        add("First rekeys", vec![self.first_wait_ms.to_string()]);
+        if self.refusals.wait_ms != Waits::default() {
+            let slow = grouped(self.refusals.over_10_ms);
+            add("Refusals", vec![format!("{}; {slow} over 10 ms", self.refusals.wait_ms)]);
+        }
+        add("Link key", link_bit_lines(&self.link_bits, self.rekeys.served + self.rekeys.late));
+        let caveat =
+            if self.rekeys.served == self.rekeys.asked { "" } else { " (not every rekey was served)" };
+        let share =
+            |share: f64| format!("served {:.1}% of the most that any routing could{caveat}", 100.0 * share);
+        add("Bound", self.bound_share.map(share).into_iter().collect());
+        add("Faults", self.faults.iter().map(fault_line).collect());
+        self.shortages.iter().for_each(|shortage| add("Shortage", shortage_lines(shortage)));
+        add("Alarms", alarm_lines(&self.alarms));
+        add("Violations", self.violations.iter().map(ToString::to_string).collect());
+        add("Notes", self.notes.clone());
+        rows
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<14}{}", "Scenario", self.title())?;
+        self.rows().iter().try_for_each(|[label, text]| writeln!(f, "{label:<14}{text}"))?;
+        write!(f, "\n{}", self.verdict())
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50, p99, p999, max } = self;
+        write!(f, "median {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms, longest {max:.2} ms")
+    }
+}
+
+fn rekey_lines(counts: RekeyCounts) -> Vec<String> {
+    let RekeyCounts { asked, served, late, refused, failed, excused, shed, missed, single_path } = counts;
+    let list = |parts: [(u64, &str); 3]| parts.map(|(n, name)| format!("{} {name}", grouped(n))).join(", ");
+    let mut lines =
+        vec![list([(asked, "asked"), (served, "served in time"), (single_path, "over one path")])];
+    if served < asked {
+        let outcomes = list([(late, "late"), (refused, "refused"), (failed, "failed")]);
+        lines.push(format!(
+            "{outcomes}; of these {}",
+            list([(excused, "excused"), (shed, "shed"), (missed, "missed")])
+        ));
+    }
+    lines
+}
+
+fn link_bit_lines(bits: &LinkBits, keys: u64) -> Vec<String> {
+    let Some(generated) = bits.generated.filter(|&generated| generated > 0) else { return Vec::new() };
+    let shares = |parts: &[(Option<u64>, &str)]| {
+        let known =
+            parts.iter().filter_map(|&(bits, name)| Some((100.0 * bits? as f64 / generated as f64, name)));
+        known.map(|(percent, name)| format!("{percent:.2}% {name}")).collect::<Vec<_>>().join(", ")
+    };
+    let mut lines = vec![format!("{} bits generated", grouped(generated))];
+    let Some(payload) = bits.payload else { return lines };
+    let left = bits.in_pools.zip(bits.in_devices).map(|(pools, devices)| pools + devices);
+    lines.push(shares(&[
+        (bits.payload, "payload"),
+        (bits.tags, "tags"),
+        (bits.wasted, "wasted"),
+        (left, "left"),
+    ]));
+    if let Some(per_key) =
+        (payload + bits.tags.unwrap_or(0) + bits.burnt_for_nothing.unwrap_or(0)).checked_div(keys)
+    {
+        lines[0] += &format!(", {} burnt for each key served", grouped(per_key));
+    }
+    if bits.source == LinkBitsSource::Wire {
+        let (keys, stock, lost) = (bits.payload_in_keys, bits.payload_in_stock, bits.payload_lost);
+        let (devices, nodes, burnt) =
+            (bits.dropped_by_devices, bits.dropped_by_nodes, bits.burnt_for_nothing);
+        lines.push(format!(
+            "payload: {}",
+            shares(&[(keys, "in keys"), (stock, "in stock"), (lost, "in lost stock")])
+        ));
+        let waste =
+            [(devices, "dropped by devices"), (nodes, "dropped by nodes"), (burnt, "never became stock")];
+        lines.push(format!("wasted: {}", shares(&waste)));
+    } else {
+        lines[1] += " (estimated from the nodes' counters)";
+    }
+    lines
+}
+
+fn fault_line(fault: &FaultReport) -> String {
+    let mut line = format!("{} at {} s: {} missed", fault.fault, fault.at_s, grouped(fault.missed));
+    if let Some(worst) = fault.worst_second {
+        line += &format!(", longest wait {:.1} ms at {} s", worst.max_wait_ms, worst.at_s);
+    }
+    if let Some(kind) = fault.expected_alarm.map(alarm_name) {
+        let raised = |after_s: f64| format!(", {kind} alarm after {after_s:.1} s");
+        line += &fault.alarm_after_s.map_or_else(|| format!(", NO {kind} alarm"), raised);
+    }
+    if let Some(after_s) = fault.frames_after_s {
+        line += &format!(", in use {after_s:.1} s after its end");
+    }
+    line
+}
+
+fn shortage_lines(shortage: &ShortageReport) -> Vec<String> {
+    let ShortageReport { from_s, to_s, supply, first_refusal_s, class_inversion_s, .. } = shortage;
+    let links = some_of(shortage.scarce_links.iter().map(|ends| ends.join("-")).collect());
+    let common =
+        shortage.common_end.as_ref().map_or(String::new(), |node| format!(", all with an end at {node}"));
+    let sites = counted(shortage.refused_site_pairs as u64, "pair");
+    let (refused, elsewhere) = (grouped(shortage.refused), grouped(shortage.refused_elsewhere));
+    let mut lines = vec![
+        format!("{from_s} to {to_s} s, supply {supply:.3} times demand, on {links}"),
+        format!("refusals from {first_refusal_s} s between {sites} of sites{common}"),
+        format!("{refused} refused that need these links, {elsewhere} that do not"),
+        format!("a class was refused before a lower one for {class_inversion_s} s"),
+    ];
+    lines.extend(
+        shortage.delivered_share.map(|share| format!("{:.1}% of their key delivered", 100.0 * share)),
+    );
+    lines.extend(shortage.least_fair_share.as_ref().map(|least| {
+        format!(
+            "worst off: {}, with {:.0}% of its fair share",
+            least.sites.join(" to "),
+            100.0 * least.fraction
+        )
+    }));
+    lines.extend(shortage.recovery_s.map(|after_s| format!("normal service {after_s:.1} s after its end")));
+    lines
+}
+
+fn alarm_lines(alarms: &[AlarmReport]) -> Vec<String> {
+    let mut subjects = BTreeMap::<_, std::collections::BTreeSet<_>>::new();
+    alarms.iter().for_each(|alarm| _ = subjects.entry(alarm.kind).or_default().insert(subject(alarm)));
+    let line = |(kind, names)| format!("{}: {}", alarm_name(kind), some_of(Vec::from_iter(names)));
+    subjects.into_iter().map(line).collect()
+}
+
+fn alarm_name(kind: AlarmKind) -> String {
+    serde_plain::to_string(&kind).expect("a kind is a plain name")
+}
+
+fn subject(alarm: &AlarmReport) -> String {
+    alarm.link.as_ref().map(|ends| ends.join("-")).or(alarm.node.clone()).unwrap_or_default()
+}
+
+fn some_of(names: Vec<String>) -> String {
+    match names.split_at_checked(MOST_NAMES) {
+        Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{} {noun}{}", grouped(count), if count == 1 { "" } else { "s" })
+}
+
+/// Such as 1,234,567.
+fn grouped(number: u64) -> String {
+    if number < 1000 {
+        number.to_string()
+    } else {
+        format!("{},{:03}", grouped(number / 1000), number % 1000)
+    }
+}

@@ -1,0 +1,183 @@
+//! The promises that nothing excuses. They need no scenario, only what was sent and handed out.
+
+mod repeats;
+
+use keybraid_core::wire::Packet;
+use keybraid_core::{KeyId, LinkEnds, NodeId};
+use rustc_hash::FxHashMap;
+use uuid::Uuid;
+
+use crate::violation::Log;
+use crate::wire::Wire;
+use crate::{Digest, KeyPaths, Violation, ViolationKind as Kind};
+use repeats::Repeats;
+
+/// Shorter keys repeat by chance.
+const SHORTEST_UNIQUE_KEY_BYTES: u32 = 8;
+
+/// A key that a master got.
+#[derive(Clone, Copy, Debug)]
+pub struct Issued {
+    pub at_s: f64,
+    pub pair: u32,
+    pub id: KeyId,
+    pub digest: Digest,
+    pub key_bytes: u32,
+    /// The master's node and the slave's.
+    pub ends: (NodeId, NodeId),
+    /// The reply said so.
+    pub single_path: bool,
+    /// The master asked for a shielded key.
+    pub shielded: bool,
+    /// The request repeated an `Idempotency-Key`, so it may rightly get an earlier key again.
+    pub retry: bool,
+}
+
+/// Feed it a run in causal order. Times are in seconds.
+pub struct Safety {
+    pub(crate) log: Log,
+    pub(crate) wire: Wire,
+    has_wire: bool,
+    last_ids: FxHashMap<u32, KeyId>,
+    /// Keys whose collection is reported apart, and whether it has been.
+    followed: FxHashMap<KeyId, (Issued, bool)>,
+    ids: Repeats,
+    /// A digest, labelled with its time and pair.
+    keys: Repeats,
+}
+
+impl Safety {
+    /// With `wire`, every device key and every packet of the run must be given.
+    pub fn new(node_names: Vec<String>, wire: bool) -> Self {
+        Self {
+            log: Log::new(node_names),
+            wire: Wire::default(),
+            has_wire: wire,
+            last_ids: FxHashMap::default(),
+            followed: FxHashMap::default(),
+            ids: Repeats::new(0),
+            keys: Repeats::new(64),
+        }
+    }
+
+    /// A device handed this key to the link's leader. `diverged` if the follower's copy differs.
+    pub fn link_key(&mut self, link: LinkEnds, id: Uuid, bytes: &[u8], diverged: bool) {
+        if self.has_wire {
+            self.wire.link(link).handed_out(id, bytes, diverged);
+        }
+    }
+
+    /// A packet as its sender sent it, before any loss or tampering.
+    pub fn packet(&mut self, at_s: f64, from: NodeId, to: NodeId, bytes: &[u8]) {
+        match Packet::decode(bytes) {
+            Some((packet, _)) => self.decoded(at_s, from, to, &packet),
+            None => {
+                let detail = format!("{} sent a packet that cannot be read", self.log.node(from));
+                self.log.add(at_s, Kind::BadPacket, detail);
+            }
+        }
+    }
+
+    pub fn decoded(&mut self, at_s: f64, from: NodeId, to: NodeId, packet: &Packet) {
+        self.wire.observe(at_s, from, to, packet, &mut self.log);
+    }
+
+    /// Give each pair's keys in the order of the replies.
+    pub fn issued(&mut self, key: Issued) {
+        match self.followed.get(&key.id) {
+            Some((first, _)) if key.retry => compare(first, key.at_s, key.pair, key.digest, &mut self.log),
+            _ => {
+                self.check_new(&key);
+                self.followed.insert(key.id, (key, false));
+            }
+        }
+    }
+
+    /// The slave of `pair` got this key, for the first time or again.
+    pub fn collected(&mut self, at_s: f64, pair: u32, id: KeyId, digest: Digest) {
+        match self.followed.get_mut(&id) {
+            Some((key, collected)) => {
+                *collected |= key.pair == pair;
+                compare(key, at_s, pair, digest, &mut self.log);
+            }
+            None => self.log.add(at_s, Kind::WrongPair, format!("pair {pair} got {id}, which no master got")),
+        }
+    }
+
+    /// [`Self::issued`] and [`Self::collected`] in one, which leaves nothing in memory.
+    pub(crate) fn exchanged(&mut self, key: Issued, slave_got: Digest) {
+        self.check_new(&key);
+        compare(&key, key.at_s, key.pair, slave_got, &mut self.log);
+    }
+
+    pub(crate) fn followed(&self, id: KeyId) -> Option<&Issued> {
+        self.followed.get(&id).map(|(key, _)| key)
+    }
+
+    pub fn violation(&mut self, at_s: f64, kind: Kind, detail: impl Into<String>) {
+        self.log.add(at_s, kind, detail.into());
+    }
+
+    /// The first few of each kind so far. Repeats and lost keys show only at the end.
+    pub fn violations(&self) -> &[Violation] {
+        &self.log.kept
+    }
+
+    /// The paths of the latest key on the wire.
+    pub fn sample_key(&self) -> Option<KeyPaths> {
+        self.wire.stocks.latest_key()
+    }
+
+    /// Ends the run. `exempt` says whether a key may stay uncollected.
+    pub fn finish(&mut self, exempt: impl Fn(&Issued) -> bool) -> std::io::Result<Vec<Violation>> {
+        let log = &mut self.log;
+        let mut lost: Vec<_> = self.followed.values().filter(|(key, done)| !done && !exempt(key)).collect();
+        lost.sort_by(|a, b| a.0.at_s.total_cmp(&b.0.at_s));
+        for (Issued { at_s, pair, id, ends, .. }, _) in lost {
+            let (from, to) = (log.node(ends.0), log.node(ends.1));
+            let detail = format!("pair {pair} ({from} to {to}) could never collect {id}");
+            log.add(*at_s, Kind::NeverCollected, detail);
+        }
+        self.ids.finish(|id, _| {
+            log.add(0.0, Kind::RepeatedId, format!("{} was issued twice in the run", Uuid::from_u128(id)));
+        })?;
+        self.keys.finish(|first, second| {
+            let (digest, pairs) = (Digest((first >> 64) as u64), (first as u32, second as u32));
+            let detail = format!("pairs {} and {} both got the key with digest {digest}", pairs.0, pairs.1);
+            log.add(f32::from_bits((second >> 32) as u32).into(), Kind::RepeatedKey, detail);
+        })?;
+        log.kept.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        Ok(log.kept.clone())
+    }
+
+    fn check_new(&mut self, key: &Issued) {
+        let &Issued { at_s, pair, id, digest, .. } = key;
+        match self.last_ids.get(&pair) {
+            // UUIDs in their usual text sort as their bytes do.
+            Some(&last) if id <= last => {
+                if !key.retry {
+                    self.log.add(at_s, Kind::IdOrder, format!("pair {pair} got {id} after {last}"));
+                }
+            }
+            _ => _ = self.last_ids.insert(pair, id),
+        }
+        self.ids.add(id.0.as_u128());
+        if key.key_bytes >= SHORTEST_UNIQUE_KEY_BYTES {
+            let label = u64::from((at_s as f32).to_bits()) << 32 | u64::from(pair);
+            self.keys.add(u128::from(digest.0) << 64 | u128::from(label));
+        }
+        if self.has_wire && key.ends.0 != key.ends.1 {
+            self.wire.stocks.check_issued(key, &mut self.log);
+        }
+    }
+}
+
+fn compare(key: &Issued, at_s: f64, pair: u32, digest: Digest, log: &mut Log) {
+    let id = key.id;
+    if pair != key.pair {
+        log.add(at_s, Kind::WrongPair, format!("pair {pair} got {id}, which belongs to pair {}", key.pair));
+    } else if digest != key.digest {
+        let detail = format!("pair {pair} got different bytes for {id}: digests {} and {digest}", key.digest);
+        log.add(at_s, Kind::KeyMismatch, detail);
+    }
+}

@@ -1,0 +1,193 @@
+//! Follows end-to-end key from shipments to the keys that are cut from them.
+
+use keybraid_core::wire::{BlockId, Cut, Frame, Span, StockId};
+use keybraid_core::{KeyId, NodeId, Path};
+use rustc_hash::FxHashMap;
+
+use super::Breach;
+use super::block::{Block, Holdings, Recent, bounds};
+use super::shipment::{Shipment, link_disjoint};
+use crate::violation::Log;
+use crate::{Digest, Issued, ViolationKind as Kind};
+
+/// The paths that one key took, with the bytes that each carried.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyPaths {
+    pub id: KeyId,
+    pub paths: Vec<(Vec<NodeId>, u32)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Stocks {
+    stocks: FxHashMap<StockId, Stock>,
+    /// Keys seen on the wire that no master has yet been seen to get.
+    bound: FxHashMap<KeyId, BoundKey>,
+    /// The last key that was cut. Its buffers are used again for the next.
+    latest: CutKey,
+    pub pad: StockPad,
+}
+
+/// Pad, over all hops, that hid shipments that became stock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StockPad {
+    /// Check values and HMAC secrets.
+    pub tag_bytes: u64,
+    pub payload_bytes: u64,
+    /// The part of the payload that was cut into keys.
+    pub in_keys_bytes: u64,
+}
+
+#[derive(Default)]
+struct Stock {
+    shipments: FxHashMap<BlockId, Shipment>,
+    recent: Recent,
+}
+
+struct BoundKey {
+    stock: StockId,
+    digest: Digest,
+    has_two_paths: bool,
+}
+
+#[derive(Default)]
+struct CutKey {
+    id: Option<KeyId>,
+    bytes: Vec<u8>,
+    paths: Vec<(Path, u32)>,
+}
+
+impl Stocks {
+    pub fn carried(&mut self, from: NodeId, to: NodeId, frame: &Frame, bytes: Vec<u8>) -> Result<(), Breach> {
+        let shipments = &mut self.stocks.entry(frame.manifest.stock).or_default().shipments;
+        let shipment = shipments.entry(frame.ticket.block).or_insert_with(|| Shipment::new(frame.manifest));
+        shipment.carried(from, to, frame, bytes)
+    }
+
+    pub fn arrived(&mut self, stock: StockId, block: BlockId) {
+        let shipments = &mut self.stocks.entry(stock).or_default().shipments;
+        if let Some(shipment) = shipments.get_mut(&block) {
+            self.pad.assemble(shipment);
+        }
+    }
+
+    pub fn bind(&mut self, at_s: f64, stock: StockId, cut: &Cut) -> Result<(), Breach> {
+        if !self.cut(at_s, stock, cut)? {
+            return Ok(());
+        }
+        let CutKey { bytes, paths, .. } = &self.latest;
+        let has_two_paths =
+            (1..paths.len()).any(|i| paths[..i].iter().any(|p| link_disjoint(&p.0, &paths[i].0)));
+        match self.bound.insert(cut.id, BoundKey { stock, digest: Digest::of(bytes), has_two_paths }) {
+            Some(_) => Err((Kind::RepeatedId, format!("bound two keys to {}", cut.id))),
+            None => Ok(()),
+        }
+    }
+
+    /// Uses up a key's bytes and leaves it in `latest`. Returns false if it was sent before.
+    pub fn cut(&mut self, at_s: f64, id: StockId, cut: &Cut) -> Result<bool, Breach> {
+        let Stock { shipments, recent } = self.stocks.entry(id).or_default();
+        let (key, message) = (&mut self.latest, (cut.id, &cut.spans));
+        key.id = None;
+        key.bytes.clear();
+        key.paths.clear();
+        let mut shielded = true;
+        for &span in &cut.spans {
+            let breach = |kind, why| {
+                let Span { block, offset, len } = span;
+                let what = format!("cut {} from {len} bytes at {offset} of block {block:x}, {why}", cut.id);
+                Err((kind, what))
+            };
+            let mut shipment = shipments.get_mut(&span.block);
+            if let Some(shipment) = &mut shipment {
+                self.pad.assemble(shipment);
+                if shipment.block.is_none() {
+                    return breach(Kind::NotOnWire, "which has not arrived");
+                }
+            }
+            let fresh = shipment.and_then(|shipment| {
+                key.bytes.extend_from_slice(shipment.block.as_mut()?.take(span)?);
+                Some(shipment)
+            });
+            let Some(shipment) = fresh else {
+                return if recent.has(message) {
+                    Ok(false)
+                } else {
+                    breach(Kind::KeyBytesReused, "which are not fresh")
+                };
+            };
+            key.paths.extend(shipment.paths_of(bounds(span)).map(|(path, bytes)| (path.clone(), bytes)));
+            self.pad.in_keys_bytes += shipment.pad_under(bounds(span));
+            shielded = shielded && id.grade.shielded && shipment.shields(bounds(span));
+            if shipment.block.as_ref().is_some_and(Block::is_used_up) {
+                shipments.remove(&span.block);
+            }
+        }
+        recent.add(at_s, message);
+        key.id = Some(cut.id);
+        if id.grade.shielded && !shielded {
+            return Err((
+                Kind::ShieldBroken,
+                format!("sent all shares of {} over one relay or link", cut.id),
+            ));
+        }
+        Ok(true)
+    }
+
+    /// Compares what a master got with what the wire carried.
+    pub fn check_issued(&mut self, key: &Issued, log: &mut Log) {
+        let mut report =
+            |kind, what| log.add(key.at_s, kind, format!("pair {} got {}, {what}", key.pair, key.id));
+        let bound = self.bound.remove(&key.id);
+        let Some(bound) = bound.filter(|bound| (bound.stock.source, bound.stock.destination) == key.ends)
+        else {
+            return report(Kind::NotOnWire, "which was never bound between its two nodes");
+        };
+        if bound.digest != key.digest {
+            report(Kind::KeyMismatch, "whose bytes are not those that were relayed");
+        }
+        if !bound.has_two_paths && !key.single_path {
+            report(Kind::UnmarkedSinglePath, "which took no two link-disjoint paths and was not marked");
+        }
+        if key.shielded && !bound.stock.grade.shielded {
+            report(Kind::ShieldBroken, "which was to be shielded and is not");
+        }
+    }
+
+    pub fn discard(&mut self, stock: StockId, spans: &[Span]) {
+        let shipments = &mut self.stocks.entry(stock).or_default().shipments;
+        for &span in spans {
+            if let Some(block) = shipments.get_mut(&span.block).and_then(|shipment| shipment.block.as_mut()) {
+                block.release(span);
+            }
+        }
+    }
+
+    pub fn hold_only(&mut self, stock: StockId, holdings: &Holdings) {
+        for (&id, shipment) in &mut self.stocks.entry(stock).or_default().shipments {
+            if let Some(block) = &mut shipment.block {
+                block.hold_only(holdings.of(id));
+            }
+        }
+    }
+
+    /// The pad, over all hops, that hid the stock that is left.
+    pub fn pad_in_stock(&self) -> u64 {
+        let shipments = self.stocks.values().flat_map(|stock| stock.shipments.values());
+        shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range))).sum()
+    }
+
+    pub fn latest_key(&self) -> Option<KeyPaths> {
+        let mut paths = std::collections::BTreeMap::new();
+        self.latest.paths.iter().for_each(|(path, bytes)| *paths.entry(path.to_vec()).or_default() += bytes);
+        Some(KeyPaths { id: self.latest.id?, paths: paths.into_iter().collect() })
+    }
+}
+
+impl StockPad {
+    fn assemble(&mut self, shipment: &mut Shipment) {
+        if let Some((tags, payload)) = shipment.assemble() {
+            self.tag_bytes += tags;
+            self.payload_bytes += payload;
+        }
+    }
+}
