@@ -55,7 +55,8 @@ impl Error {
         if let Self::Refused(error) = self { error.reason } else { None }
     }
 
-    fn may_pass(&self) -> bool {
+    /// Whether the same call could succeed later.
+    pub fn is_temporary(&self) -> bool {
         match self {
             // rustls reports a bad certificate, at either end, as invalid data.
             Self::Connection(ClientError::Io(cause)) => cause.kind() != std::io::ErrorKind::InvalidData,
@@ -162,7 +163,7 @@ impl Client {
                 Err(error) => Error::from(error),
             };
             // The last attempt keeps as long as its pause, so that a refusal is not reported as a timeout.
-            if !error.may_pass() || Instant::now() + 2 * pause >= deadline {
+            if !error.is_temporary() || Instant::now() + 2 * pause >= deadline {
                 return Err(error);
             }
             sleep(pause).await;

@@ -31,6 +31,7 @@ enum Command {
     Bundle(commands::bundle::Args),
     Admin(commands::admin::Args),
     Links(commands::links::Args),
+    Key(commands::key::Args),
     Node(commands::node::Args),
     Completions(commands::completions::Args),
 }
@@ -46,6 +47,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Bundle(args) => commands::bundle::run(args),
         Command::Admin(args) => commands::admin::run(args),
         Command::Links(args) => commands::links::run(args),
+        Command::Key(args) => commands::key::run(args),
         Command::Node(args) => commands::node::run(args),
         Command::Completions(args) => commands::completions::run(args),
     }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod bundle;
 pub mod completions;
 pub mod fault;
+pub mod key;
 pub mod links;
 pub mod node;
 mod setup;

@@ -1,0 +1,81 @@
+//! Sends made-up payments under AES-256-GCM, with a new key each second. Without one, it waits.
+
+mod stream;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use keybraid_client::{Client, Error, Key};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use stream::{Application, Cipher, Message};
+
+const KEY_LIFE: Duration = Duration::from_secs(1);
+const PAYMENT_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Parser)]
+struct Args {
+    #[command(flatten)]
+    application: Application,
+    /// The receiver's address
+    #[arg(long)]
+    to: String,
+    /// Stop after using this many keys
+    #[arg(long, default_value_t = 10)]
+    keys: u64,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let args = Args::parse();
+    let mut socket = TcpStream::connect(&args.to).await.context("cannot reach the receiver")?;
+    socket.set_nodelay(true)?;
+    let (supply, mut next_key) = mpsc::channel(1);
+    tokio::spawn(fetch_ahead(args.application.client()?, args.application.peer, args.keys, supply));
+
+    let (mut sequence, mut gaps) = (0, 0);
+    for used in 1..=args.keys {
+        if used > 1 && next_key.is_empty() {
+            gaps += 1;
+            println!("no key: holding payments");
+        }
+        let cipher = Cipher::new(next_key.recv().await.context("the key supply ended")??)?;
+        println!("sending under key {}", cipher.key_id);
+        let expiry = Instant::now() + KEY_LIFE;
+        while Instant::now() < expiry {
+            let payment = format!("pay {} EUR to account {}", 100 + sequence % 900, sequence % 48);
+            send(&mut socket, &cipher, sequence, payment.into()).await?;
+            sequence += 1;
+            sleep(PAYMENT_INTERVAL).await;
+        }
+        if used == args.keys {
+            send(&mut socket, &cipher, sequence, Vec::new()).await?;
+        }
+    }
+    println!("sent {sequence} payments under {} keys with {gaps} gaps", args.keys);
+    Ok(())
+}
+
+/// Gets each key while the one before is in use, so that a slow rekey does not hold up a payment.
+async fn fetch_ahead(client: Client, peer: String, count: u64, supply: mpsc::Sender<Result<Key, Error>>) {
+    for _ in 0..count {
+        let Ok(slot) = supply.reserve().await else { return };
+        slot.send(loop {
+            match client.new_key(&peer).await {
+                Err(error) if error.is_temporary() => eprintln!("still no key: {error}"),
+                outcome => break outcome,
+            }
+        });
+    }
+}
+
+async fn send(socket: &mut TcpStream, cipher: &Cipher, sequence: u64, mut text: Vec<u8>) -> Result<()> {
+    let (nonce, aad) = cipher.nonce_and_aad(sequence);
+    cipher.aead.seal_in_place_append_tag(nonce, aad, &mut text)?;
+    let line = serde_json::to_string(&Message { key_id: cipher.key_id, sequence, ciphertext: text })? + "\n";
+    socket.write_all(line.as_bytes()).await.context("the receiver has gone")
+}
