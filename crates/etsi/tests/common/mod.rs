@@ -1,0 +1,41 @@
+//! A server on a free loopback port, with its own CA.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use keybraid_etsi::{Endpoint, HttpRequest, Response, ServeLimits, Server};
+use keybraid_tls::{Authority, ClientConfig, Identity, Role, ServerConfig, api_client, api_server};
+
+pub struct Site {
+    pub ca: Authority,
+    #[allow(dead_code, reason = "not every test file needs it")]
+    pub server: Server,
+    pub address: SocketAddr,
+}
+
+pub fn server_tls(ca: &Authority) -> Arc<ServerConfig> {
+    let own = ca.issue(Role::Node, "a", &["127.0.0.1"]).unwrap().credentials().unwrap();
+    api_server(&own, &ca.trust().unwrap()).unwrap()
+}
+
+impl Site {
+    pub async fn start<F: Future<Output = Response> + Send + 'static>(
+        limits: ServeLimits,
+        handler: impl Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let ca = Authority::create("test").unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (server, address) = (Server::new(server_tls(&ca), limits), listener.local_addr().unwrap());
+        tokio::spawn(server.clone().serve(listener, handler));
+        Self { ca, server, address }
+    }
+
+    pub fn client_tls(&self, name: &str) -> Arc<ClientConfig> {
+        let own = self.ca.issue(Role::Application, name, &[]).unwrap().credentials().unwrap();
+        api_client(&own, &self.ca.trust().unwrap(), Role::Node).unwrap()
+    }
+
+    pub fn endpoint(&self, name: &str) -> Endpoint {
+        Endpoint::new(&format!("https://{}", self.address), self.client_tls(name)).unwrap()
+    }
+}

@@ -1,0 +1,177 @@
+//! The device client against scripted devices, each with the habits of a real one.
+
+mod common;
+
+use std::sync::{Arc, Mutex};
+
+use common::Site;
+use keybraid_core::Secret;
+use keybraid_etsi::*;
+use uuid::Uuid;
+
+#[derive(Clone, Default)]
+struct Script {
+    /// The status claims all but these two, which are the truth.
+    status: Status,
+    stored_bytes: u32,
+    max_per_request: u32,
+    /// Serve keys of this size, whatever is asked.
+    only_key_bytes: Option<u32>,
+    gives_fewer_when_short: bool,
+    repeats_ids: bool,
+    served: u32,
+    requests: u32,
+}
+
+/// A key's ID holds its size, and its bytes follow from its ID.
+fn key(id: Uuid) -> (Uuid, Secret) {
+    let (number, len) = id.as_u64_pair();
+    (id, vec![number as u8; len as usize].into())
+}
+
+impl Script {
+    fn answer(&mut self, request: &HttpRequest) -> Result<Response, ApiError> {
+        self.requests += 1;
+        let limits = KeyLimits {
+            max_bytes: 1 << 20,
+            max_per_request: self.max_per_request,
+            extensions: &[],
+            ..KeyLimits::NODE
+        };
+        let ids = match Call::of(request, &limits)?.action {
+            Action::Status => return Ok(response::json(StatusCode::OK, &self.status)),
+            Action::DecKeys(ids) => ids.into_iter().rev().collect(),
+            Action::EncKeys(asked) => {
+                let len = self.only_key_bytes.unwrap_or(asked.key_bytes);
+                let count = asked.count.min(self.stored_bytes / len);
+                if count == 0 || (count < asked.count && !self.gives_fewer_when_short) {
+                    return Err(ApiError::new(StatusCode::NOT_FOUND, "none"));
+                }
+                self.stored_bytes -= count * len;
+                let first = if self.repeats_ids { 0 } else { self.served };
+                self.served += count;
+                (first..first + count)
+                    .map(|number| Uuid::from_u64_pair(number.into(), len.into()))
+                    .collect::<Vec<_>>()
+            }
+        };
+        Ok(response::keys(ids.into_iter().map(key), ContainerExtension::default()))
+    }
+}
+
+struct Bench {
+    script: Arc<Mutex<Script>>,
+    ends: [Device; 2],
+}
+
+impl Bench {
+    async fn new(script: Script, limits: DeviceLimits) -> Self {
+        let script = Arc::new(Mutex::new(script));
+        let shared = script.clone();
+        let answer = move |_, request| {
+            std::future::ready(shared.lock().unwrap().answer(&request).unwrap_or_else(response::error))
+        };
+        let site = Site::start(ServeLimits::default(), answer).await;
+        Self { script, ends: ["a", "b"].map(|name| Device::new(site.endpoint(name), "other", limits)) }
+    }
+
+    /// Draws at one end, checks that the other gets the same, and returns the bytes and the requests drawing took.
+    async fn draw(&mut self, max_bytes: u32) -> (usize, u32) {
+        self.script.lock().unwrap().requests = 0;
+        let keys = self.ends[0].draw(max_bytes).await.keys;
+        let requests = self.script.lock().unwrap().requests;
+        let ids: Vec<_> = keys.iter().map(|key| key.id).collect();
+        let drawn = Secret::concat(&keys.iter().map(|key| key.bytes.expose()).collect::<Vec<_>>());
+        assert_eq!(self.ends[1].fetch(&ids).await.as_ref(), Some(&drawn));
+        (drawn.len(), requests)
+    }
+
+    /// Draws until the device is empty. A draw may stop early on a slow machine.
+    async fn drain(&mut self) -> usize {
+        let mut total = 0;
+        while let (bytes @ 1.., _) = self.draw(1 << 20).await {
+            total += bytes;
+        }
+        total
+    }
+}
+
+fn status(
+    key_size: u32,
+    sizes: [u32; 2],
+    stored_key_count: u32,
+    max_key_count: u32,
+    max_key_per_request: u32,
+) -> Status {
+    let [min_key_size, max_key_size] = sizes;
+    Status {
+        key_size,
+        min_key_size,
+        max_key_size,
+        stored_key_count,
+        max_key_count,
+        max_key_per_request,
+        ..Status::default()
+    }
+}
+
+#[tokio::test]
+async fn a_truthful_device_is_emptied_by_one_request_after_its_status() {
+    let status = status(512, [1, 100_000], 1000, 1953, 100);
+    let script = Script { status, stored_bytes: 64_000, max_per_request: 100, ..Script::default() };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    assert_eq!(bench.draw(5000).await, (4992, 2));
+    assert_eq!(bench.drain().await, 64_000 - 4992);
+}
+
+#[tokio::test]
+async fn devices_whose_status_is_wrong_are_emptied_all_the_same() {
+    let usual = Script { stored_bytes: 37 * 32, max_per_request: 10, ..Script::default() };
+    for script in [
+        Script {
+            status: status(256, [256, 256], 96_000, 10, 10),
+            gives_fewer_when_short: true,
+            ..usual.clone()
+        },
+        Script { status: status(256, [256, 256], 90, 100, 10), ..usual.clone() },
+        Script { status: status(256, [256, 256], 0, 100, 10), ..usual.clone() },
+        Script { status: status(256, [256, 256], 37, 100, 50), max_per_request: 3, ..usual.clone() },
+        Script { status: Status::default(), ..usual.clone() },
+    ] {
+        assert_eq!(Bench::new(script, DeviceLimits::default()).await.drain().await, 37 * 32);
+    }
+}
+
+#[tokio::test]
+async fn keys_of_the_wrong_size_are_dropped_until_the_operator_says_which_size() {
+    let status = status(256, [256, 256], 8, 100, 10);
+    let script = Script {
+        status,
+        stored_bytes: 1024,
+        max_per_request: 10,
+        only_key_bytes: Some(128),
+        ..Script::default()
+    };
+    assert_eq!(Bench::new(script.clone(), DeviceLimits::default()).await.drain().await, 0);
+    let corrected = DeviceLimits { key_bits: Some(1024), ..DeviceLimits::default() };
+    assert_eq!(Bench::new(script, corrected).await.drain().await, 1024);
+}
+
+#[tokio::test]
+async fn neither_end_takes_a_key_twice() {
+    let script = Script { stored_bytes: 3200, max_per_request: 1, repeats_ids: true, ..Script::default() };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    assert_eq!(bench.drain().await, 32);
+    assert_eq!(bench.ends[1].fetch(&[Uuid::from_u64_pair(0, 32)]).await, None);
+}
+
+#[tokio::test]
+async fn a_device_that_never_answers_yields_nothing_rather_than_hanging() {
+    let site = Site::start(ServeLimits::default(), |_, _| std::future::pending()).await;
+    let mut device = Device::new(site.endpoint("a"), "b", DeviceLimits::default());
+    tokio::time::pause();
+    let started = tokio::time::Instant::now();
+    assert!(device.draw(1000).await.keys.is_empty());
+    assert_eq!(device.fetch(&[Uuid::nil()]).await, None);
+    assert!(started.elapsed().as_secs() < 10);
+}

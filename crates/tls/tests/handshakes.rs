@@ -1,0 +1,179 @@
+//! Who can complete a handshake with whom, run in memory.
+
+use std::sync::Arc;
+
+use keybraid_tls::*;
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rustls::{ClientConnection, Connection, NamedGroup, ProtocolVersion, ServerConnection};
+
+/// The server's side of a finished handshake.
+fn handshake(
+    client: Arc<ClientConfig>,
+    host: &str,
+    server: Arc<ServerConfig>,
+) -> Result<Connection, rustls::Error> {
+    let mut client = Connection::from(ClientConnection::new(client, host.to_owned().try_into().unwrap())?);
+    let mut server = Connection::from(ServerConnection::new(server)?);
+    while client.is_handshaking() || server.is_handshaking() {
+        pass(&mut client, &mut server)?;
+        pass(&mut server, &mut client)?;
+    }
+    Ok(server)
+}
+
+fn pass(from: &mut Connection, to: &mut Connection) -> Result<(), rustls::Error> {
+    let mut bytes = Vec::new();
+    while from.wants_write() {
+        from.write_tls(&mut bytes).unwrap();
+    }
+    let mut rest = &bytes[..];
+    while !rest.is_empty() {
+        to.read_tls(&mut rest).unwrap();
+        to.process_new_packets()?;
+    }
+    Ok(())
+}
+
+fn issue(ca: &Authority, role: Role, name: &str) -> Credentials {
+    ca.issue(role, name, &["localhost", "127.0.0.1"]).unwrap().credentials().unwrap()
+}
+
+fn network() -> (Authority, Trust) {
+    let ca = Authority::create("test").unwrap();
+    let trust = ca.trust().unwrap();
+    (ca, trust)
+}
+
+/// A certificate as someone else's tools would make it.
+fn foreign(subject: &[(DnType, &str)], is_ca: bool, signer: Option<&Pem>) -> Pem {
+    let (key, mut params) = (KeyPair::generate().unwrap(), CertificateParams::default());
+    subject.iter().for_each(|(kind, value)| params.distinguished_name.push(kind.clone(), *value));
+    params.is_ca = if is_ca { IsCa::Ca(BasicConstraints::Unconstrained) } else { IsCa::NoCa };
+    let issuer =
+        signer.map(|ca| Issuer::from_ca_cert_pem(&ca.cert, KeyPair::from_pem(&ca.key).unwrap()).unwrap());
+    let cert = issuer.map_or_else(|| params.self_signed(&key), |issuer| params.signed_by(&key, &issuer));
+    Pem { cert: cert.unwrap().pem(), key: key.serialize_pem().into() }
+}
+
+#[test]
+fn a_server_learns_the_callers_role_and_any_name() {
+    let (ca, trust) = network();
+    let server = api_server(&issue(&ca, Role::Node, "a"), &trust).unwrap();
+    let names = ["alice", "Zürich 東京", "CN=x, OU=keybraid-operator/../y"];
+    for (role, name) in
+        [Role::Application, Role::Operator].into_iter().flat_map(|role| names.map(|name| (role, name)))
+    {
+        let client = api_client(&issue(&ca, role, name), &trust, Role::Node).unwrap();
+        let seen = Identity::of_peer(&handshake(client, "127.0.0.1", server.clone()).unwrap()).unwrap();
+        assert_eq!((seen.role, &*seen.name), (role, name));
+    }
+}
+
+#[test]
+fn nodes_use_the_hybrid_exchange_and_reach_only_the_node_they_dialled() {
+    let (ca, trust) = network();
+    let dial_b = peer_client(&issue(&ca, Role::Node, "a"), &trust, "b").unwrap();
+    let answer = |role, name| {
+        handshake(dial_b.clone(), "elsewhere", peer_server(&issue(&ca, role, name), &trust).unwrap())
+    };
+
+    let session = answer(Role::Node, "b").unwrap();
+    assert_eq!(session.protocol_version(), Some(ProtocolVersion::TLSv1_3));
+    assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519MLKEM768);
+    for (role, name) in
+        [(Role::Node, "c"), (Role::Device, "b"), (Role::Application, "b"), (Role::Operator, "b")]
+    {
+        assert!(answer(role, name).is_err(), "{role} {name} passed for node b");
+    }
+}
+
+#[test]
+fn old_tls_is_for_applications_only() {
+    let (ca, trust) = network();
+    let (node, caller) = (issue(&ca, Role::Node, "a"), ca.issue(Role::Node, "b", &[]).unwrap());
+    for version in [&rustls::version::TLS12, &rustls::version::TLS13] {
+        use rustls::pki_types::pem::PemObject;
+        let mut crypto = rustls::crypto::aws_lc_rs::default_provider();
+        crypto.kx_groups.retain(|group| group.name() != NamedGroup::X25519MLKEM768);
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(PemObject::from_pem_slice(ca.pem().cert.as_bytes()).unwrap()).unwrap();
+        let chain = vec![PemObject::from_pem_slice(caller.cert.as_bytes()).unwrap()];
+        let builder =
+            ClientConfig::builder_with_provider(crypto.into()).with_protocol_versions(&[version]).unwrap();
+        let builder = builder.with_root_certificates(roots);
+        let key = PemObject::from_pem_slice(caller.key.as_bytes()).unwrap();
+        let classical = Arc::new(builder.clone().with_client_auth_cert(chain, key).unwrap());
+
+        let api = api_server(&node, &trust).unwrap();
+        assert!(handshake(classical.clone(), "localhost", api.clone()).is_ok());
+        assert!(handshake(classical, "localhost", peer_server(&node, &trust).unwrap()).is_err());
+        assert!(handshake(builder.with_no_client_auth().into(), "localhost", api).is_err());
+    }
+}
+
+#[test]
+fn a_server_needs_the_right_host_and_role_and_a_device_cannot_call() {
+    let (ca, trust) = network();
+    let (node, device) = (issue(&ca, Role::Node, "a"), issue(&ca, Role::Device, "d"));
+    let call = |caller: &Credentials, expect, host, server: &Credentials| {
+        handshake(api_client(caller, &trust, expect).unwrap(), host, api_server(server, &trust).unwrap())
+            .is_ok()
+    };
+    assert!(call(&node, Role::Device, "localhost", &device));
+    assert!(!call(&node, Role::Device, "example.test", &device));
+    assert!(!call(&node, Role::Node, "localhost", &device));
+    assert!(!call(&node, Role::Device, "localhost", &node));
+    assert!(!call(&node, Role::Node, "localhost", &issue(&ca, Role::Application, "alice")));
+    assert!(!call(&device, Role::Node, "localhost", &node));
+}
+
+#[test]
+fn a_device_may_sign_itself_and_have_only_a_common_name() {
+    let (ca, trust) = network();
+    let device = || foreign(&[(DnType::CommonName, "kme-1")], true, None);
+    let (real, lookalike) = (device(), device());
+    let pinned = Trust::from_pem(&real.cert).unwrap();
+    let client = api_client(&issue(&ca, Role::Node, "a"), &pinned, Role::Device).unwrap();
+    let call = |host, pem: &Pem| {
+        handshake(client.clone(), host, api_server(&pem.credentials().unwrap(), &trust).unwrap()).is_ok()
+    };
+    assert_eq!([call("kme-1", &real), call("kme-2", &real), call("kme-1", &lookalike)], [true, false, false]);
+}
+
+#[test]
+fn a_customers_intermediate_ca_works_beside_ours() {
+    let (ours, only_ours) = network();
+    let root = foreign(&[(DnType::CommonName, "Customer Root")], true, None);
+    let theirs = Authority::from_pem(foreign(&[(DnType::CommonName, "Issuing")], true, Some(&root))).unwrap();
+    let both = Trust::from_pem(&(ours.pem().cert.clone() + &root.cert)).unwrap();
+
+    let unmarked = foreign(&[(DnType::CommonName, "carol")], false, Some(&root)).credentials().unwrap();
+    assert_eq!(unmarked.identity.role, Role::Application);
+    for caller in [issue(&theirs, Role::Application, "bob"), unmarked] {
+        let client = api_client(&caller, &both, Role::Node).unwrap();
+        for (trust, welcome) in [(&both, true), (&only_ours, false)] {
+            let server = api_server(&issue(&ours, Role::Node, "a"), trust).unwrap();
+            assert_eq!(handshake(client.clone(), "localhost", server).is_ok(), welcome);
+            assert_eq!(trust.accepts(&caller.identity), welcome);
+        }
+    }
+}
+
+#[test]
+fn files_survive_windows_and_mistakes_are_named() {
+    let (ca, trust) = network();
+    let dir = tempfile::tempdir().unwrap();
+    let (cert, key) = (dir.path().join("alice.pem"), dir.path().join("alice.key"));
+    let alice = ca.issue(Role::Application, "alice", &[]).unwrap();
+    assert!(alice.key.starts_with("-----BEGIN PRIVATE KEY-----"));
+
+    let windows = |text: &str| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    Pem { cert: windows(&alice.cert), key: windows(&alice.key).into() }.write(&cert, &key).unwrap();
+    assert!(trust.accepts(&Credentials::load(&cert, &key).unwrap().identity));
+
+    Pem { key: ca.pem().key.clone(), ..alice.clone() }.write(&cert, &key).unwrap();
+    let message = Credentials::load(&cert, &key).unwrap_err().to_string();
+    assert!(message.contains("alice.key") && message.contains("does not belong"), "{message}");
+    assert!(Trust::load([&key]).unwrap_err().to_string().contains("no PEM certificate"));
+    assert!(Authority::from_pem(alice).is_err());
+}
