@@ -33,6 +33,9 @@ enum Command {
     Links(commands::links::Args),
     Key(commands::key::Args),
     Node(commands::node::Args),
+    Audit(commands::audit::Args),
+    Dashboard(commands::dashboard::Args),
+    Status(commands::status::Args),
     Completions(commands::completions::Args),
 }
 
@@ -49,6 +52,9 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Links(args) => commands::links::run(args),
         Command::Key(args) => commands::key::run(args),
         Command::Node(args) => commands::node::run(args),
+        Command::Audit(args) => commands::audit::run(args),
+        Command::Dashboard(args) => commands::dashboard::run(args),
+        Command::Status(args) => commands::status::run(args),
         Command::Completions(args) => commands::completions::run(args),
     }
 }

@@ -1,11 +1,14 @@
 //! One module for each command: its options as `Args`, and `run`, which builds any runtime it needs.
 
 pub mod admin;
+pub mod audit;
 pub mod bundle;
 pub mod completions;
+pub mod dashboard;
 pub mod fault;
 pub mod key;
 pub mod links;
 pub mod node;
 mod setup;
+pub mod status;
 pub mod up;

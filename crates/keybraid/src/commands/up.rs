@@ -70,5 +70,6 @@ fn announce(cluster: &Cluster, file: &ClusterFile, started: Instant) -> Result<(
     let (nodes, apps, seconds) = (file.nodes.len(), file.apps.len(), started.elapsed().as_secs_f64());
     println!("{nodes} nodes and {apps} applications are ready after {seconds:.1} s. Ctrl-C stops them.");
     println!("Addresses and certificates: {}", cluster.layout().cluster_file().display());
+    println!("Dashboard: {}", super::dashboard::spawn(cluster.layout().root())?);
     Ok(())
 }

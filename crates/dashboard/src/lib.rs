@@ -1,0 +1,39 @@
+//! A live view of a network, for a browser or a terminal.
+//!
+//! It is only a client of the nodes' operator API, and asks them nothing unless someone is looking.
+
+mod access;
+mod overview;
+mod readings;
+mod server;
+mod table;
+mod watcher;
+
+use anyhow::Result;
+use keybraid_core::NodeId;
+use keybraid_model::LinkFault;
+use keybraid_node::admin_api::StatusReport;
+use keybraid_node::config::NetworkMap;
+
+pub use overview::{AlarmView, LinkView, NodeState, NodeView, Overview, Route, Totals, Waits};
+pub use server::Dashboard;
+pub use table::{printable, status_table, word};
+pub use watcher::Watcher;
+
+/// The network being watched.
+pub trait Source: Send + Sync + 'static {
+    /// Called before each round of [`status`](Self::status), so that changes show.
+    fn map(&self) -> Result<NetworkMap>;
+
+    fn status(&self, node: NodeId) -> impl Future<Output = Result<StatusReport>> + Send;
+
+    /// Whether any of the links are simulated, and so can be given faults.
+    fn is_simulated(&self) -> bool;
+
+    /// Starts a fault that lasts until a call with `None` ends all of the link's faults.
+    fn set_fault(
+        &self,
+        ends: &[String; 2],
+        fault: Option<LinkFault>,
+    ) -> impl Future<Output = Result<()>> + Send;
+}

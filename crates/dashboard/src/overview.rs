@@ -1,0 +1,285 @@
+//! The whole network at one moment, put together from each node's readings.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result};
+use keybraid_core::{AlarmKind, AlarmSubject, Grade, NodeId, Path, Refusal};
+use keybraid_node::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
+use keybraid_node::config::{MapLink, MapNode, NetworkMap};
+use serde::Serialize;
+
+use crate::readings::{Readings, Span, kbps, link_to};
+
+/// A pool that loses less than this share of its link's nominal rate is only fluctuating.
+const MIN_DRAIN_SHARE: f64 = 0.1;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Overview {
+    pub name: String,
+    /// Some links are simulated.
+    pub simulated: bool,
+    pub totals: Totals,
+    pub alarms: Vec<AlarmView>,
+    /// In the order of their numbers.
+    pub nodes: Vec<NodeView>,
+    pub links: Vec<LinkView>,
+    /// Busiest first. There can be tens of thousands, so they are served apart.
+    #[serde(skip)]
+    pub routes: Vec<Route>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Totals {
+    /// The nominal rate of the links that work.
+    pub capacity_kbps: f64,
+    /// Link key taken from the devices. Nodes take less than capacity when their reserves are full.
+    pub supply_kbps: f64,
+    /// Link key spent on relaying, every hop counted.
+    pub spent_kbps: f64,
+    /// Key that applications ask for.
+    pub demand_kbps: f64,
+    pub issued_per_s: f64,
+    pub single_path_per_s: f64,
+    pub refused_per_s: BTreeMap<Refusal, f64>,
+    pub enc_wait_ms: Option<Waits>,
+    pub dec_wait_ms: Option<Waits>,
+}
+
+/// Time spent inside a node, estimated from its histogram. The highest bound stands for any more.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Waits {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    Ready,
+    Drained,
+    CatchingUp,
+    Unreachable,
+    Retired,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeView {
+    pub name: String,
+    pub at_km: [f64; 2],
+    pub state: NodeState,
+    /// Why it is unreachable.
+    pub error: Option<String>,
+    pub version: Option<String>,
+    pub issued_per_s: f64,
+    pub refused_per_s: f64,
+    pub stock_bytes: u64,
+    pub uncollected_keys: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LinkView {
+    pub ends: [String; 2],
+    pub nominal_kbps: f64,
+    /// Both ends answer and can relay over it.
+    pub usable: bool,
+    /// Reserve and working pool together.
+    pub pool_bytes: u64,
+    pub supply_kbps: f64,
+    pub spent_kbps: f64,
+    /// Present while the pool is draining.
+    pub dry_in_s: Option<f64>,
+    pub alarms: Vec<AlarmKind>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AlarmView {
+    pub kind: AlarmKind,
+    /// A node, or a link's two ends.
+    pub about: Vec<String>,
+    pub raised_by: Vec<String>,
+}
+
+/// The way that key last took from one node to another.
+#[derive(Clone, Debug, Serialize)]
+pub struct Route {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub grade: Grade,
+    pub demand_kbps: f64,
+    pub stock_bytes: u64,
+    /// With the bytes that each carried.
+    pub paths: Vec<(Path, u32)>,
+}
+
+impl Overview {
+    /// `readings` has an entry for each node of the map.
+    pub(crate) fn new(map: &NetworkMap, readings: &[Readings], simulated: bool) -> Result<Self> {
+        let ids = map.ids()?;
+        let mut raised = BTreeMap::<_, Vec<String>>::new();
+        let mut routes = Vec::new();
+        for report in readings.iter().filter_map(Readings::latest) {
+            for alarm in &report.status.alarms {
+                raised.entry(*alarm).or_default().push(report.name.clone());
+            }
+            routes.extend(routes_from(report));
+        }
+        routes.sort_by(|a, b| b.demand_kbps.total_cmp(&a.demand_kbps));
+
+        let mut link_alarms = HashMap::<_, Vec<_>>::new();
+        let name =
+            |id: NodeId| map.nodes.get(id.index()).map_or(format!("#{}", id.0), |node| node.name.clone());
+        let mut alarms = Vec::new();
+        for (alarm, raised_by) in raised {
+            let about = match alarm.about {
+                AlarmSubject::Node(node) => vec![name(node)],
+                AlarmSubject::Link(ends) => {
+                    link_alarms.entry([ends.leader, ends.follower]).or_default().push(alarm.kind);
+                    vec![name(ends.leader), name(ends.follower)]
+                }
+            };
+            alarms.push(AlarmView { kind: alarm.kind, about, raised_by });
+        }
+
+        let link = |link: &MapLink| {
+            let id =
+                |name| ids.get(name).copied().with_context(|| format!("a link names unknown node {name:?}"));
+            let mut ends = [id(&link.ends[0])?, id(&link.ends[1])?];
+            ends.sort();
+            let alarms = link_alarms.get(&ends).cloned().unwrap_or_default();
+            Ok(LinkView { alarms, ..LinkView::new(link, ends, readings) })
+        };
+        let links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
+        let nodes =
+            map.nodes.iter().zip(readings).map(|(node, readings)| NodeView::new(node, readings)).collect();
+        let totals = Totals::new(&links, &routes, readings);
+        Ok(Self { name: map.name.clone(), simulated, totals, alarms, nodes, links, routes })
+    }
+
+    /// Every node in service answers and can issue keys, and there is no alarm.
+    pub fn is_healthy(&self) -> bool {
+        let is_ailing =
+            |node: &NodeView| matches!(node.state, NodeState::CatchingUp | NodeState::Unreachable);
+        self.alarms.is_empty() && !self.nodes.iter().any(is_ailing)
+    }
+}
+
+fn routes_from(report: &StatusReport) -> impl Iterator<Item = Route> {
+    report.status.stocks.iter().map(|stock| Route {
+        from: report.id,
+        to: stock.destination,
+        grade: stock.grade,
+        demand_kbps: kbps(stock.demand_bytes_per_s),
+        stock_bytes: stock.reserve_bytes + stock.working_bytes,
+        paths: stock.paths.clone(),
+    })
+}
+
+impl NodeView {
+    fn new(node: &MapNode, readings: &Readings) -> Self {
+        let status = readings.latest().map(|report| &report.status);
+        let rate =
+            |counter: fn(&StatusReport) -> u64| readings.window().map_or(0.0, |span| span.rate(counter));
+        let stocks = status.into_iter().flat_map(|status| &status.stocks);
+        Self {
+            name: node.name.clone(),
+            at_km: node.at_km,
+            state: match status {
+                _ if node.retired => NodeState::Retired,
+                None => NodeState::Unreachable,
+                Some(status) if !status.ready => NodeState::CatchingUp,
+                Some(_) if node.drained => NodeState::Drained,
+                Some(_) => NodeState::Ready,
+            },
+            error: readings.error.clone(),
+            version: readings.latest().map(|report| report.version.clone()),
+            issued_per_s: rate(|report| report.status.counters.keys_issued),
+            refused_per_s: rate(|report| report.status.counters.refusals.values().sum()),
+            stock_bytes: stocks.map(|stock| stock.reserve_bytes + stock.working_bytes).sum(),
+            uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
+        }
+    }
+}
+
+impl LinkView {
+    fn new(link: &MapLink, [a, b]: [NodeId; 2], readings: &[Readings]) -> Self {
+        let sides = [(a, b), (b, a)].map(|(node, peer)| {
+            let span = readings[node.index()].window()?;
+            Some((span, link_to(span.new, peer)?))
+        });
+        // Each end counts both directions, so one is enough.
+        let (pool_bytes, supply_kbps, spent_kbps) =
+            sides[0].or(sides[1]).map_or((0, 0.0, 0.0), |(span, side)| {
+                (
+                    side.reserve_bytes + side.working_bytes,
+                    span.link_kbps(side.peer, |link| link.intake_bytes),
+                    span.link_kbps(side.peer, |link| link.sent_bytes + link.received_bytes),
+                )
+            });
+        let drain_kbps = spent_kbps - supply_kbps;
+        Self {
+            ends: link.ends.clone(),
+            nominal_kbps: link.kbps,
+            usable: sides.iter().all(|side| side.is_some_and(|(_, link)| link.usable)),
+            pool_bytes,
+            supply_kbps,
+            spent_kbps,
+            dry_in_s: (drain_kbps > MIN_DRAIN_SHARE * link.kbps)
+                .then(|| kbps(pool_bytes as f64) / drain_kbps),
+            alarms: Vec::new(),
+        }
+    }
+}
+
+impl Totals {
+    fn new(links: &[LinkView], routes: &[Route], readings: &[Readings]) -> Self {
+        let working = links.iter().filter(|link| link.usable && link.alarms.is_empty());
+        let windows = readings.iter().filter_map(Readings::window);
+        let mut totals = Self {
+            enc_wait_ms: Waits::new(windows.clone(), |report| &report.enc_waits),
+            dec_wait_ms: Waits::new(windows, |report| &report.dec_waits),
+            ..Self::default()
+        };
+        working.for_each(|link| totals.capacity_kbps += link.nominal_kbps);
+        routes.iter().for_each(|route| totals.demand_kbps += route.demand_kbps);
+        for link in links {
+            totals.supply_kbps += link.supply_kbps;
+            totals.spent_kbps += link.spent_kbps;
+        }
+        for span in readings.iter().filter_map(Readings::last_step) {
+            totals.issued_per_s += span.rate(|report| report.status.counters.keys_issued);
+            totals.single_path_per_s += span.rate(|report| report.status.counters.single_path_keys);
+            for reason in span.new.status.counters.refusals.keys() {
+                *totals.refused_per_s.entry(*reason).or_default() +=
+                    span.rate(|report| report.status.counters.refusals.get(reason).copied().unwrap_or(0));
+            }
+        }
+        totals
+    }
+}
+
+impl Waits {
+    fn new<'a>(
+        spans: impl Iterator<Item = Span<'a>>,
+        of: fn(&StatusReport) -> &WaitHistogram,
+    ) -> Option<Self> {
+        let mut counts = WaitHistogram::default().counts;
+        for Span { old, new } in spans {
+            for (bucket, count) in counts.iter_mut().enumerate() {
+                *count += of(new).counts[bucket].saturating_sub(of(old).counts[bucket]);
+            }
+        }
+        let total: u64 = counts.iter().sum();
+        let quantile = |share: f64| {
+            let (mut rank, mut low) = (share * total as f64, 0.0);
+            for (count, high) in counts.map(|count| count as f64).into_iter().zip(WAIT_BOUNDS_MS) {
+                if rank <= count {
+                    return low + (high - low) * rank / count;
+                }
+                (rank, low) = (rank - count, high);
+            }
+            low
+        };
+        (total > 0).then(|| Self { p50: quantile(0.5), p99: quantile(0.99), p999: quantile(0.999) })
+    }
+}

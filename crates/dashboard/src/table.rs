@@ -1,0 +1,84 @@
+//! An overview as text.
+
+use std::io::{self, Write};
+
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+use crate::{NodeState, Overview, Waits};
+
+/// The totals, every node, the links that need attention (or all of them), and the alarms.
+pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io::Result<()> {
+    let mut out = TabWriter::new(out);
+    summary(overview, &mut out)?;
+
+    writeln!(out, "\nNODE\tSTATE\tKEYS/S\tREFUSED/S\tSTOCK KB\tUNCOLLECTED\tVERSION")?;
+    for node in overview.nodes.iter().filter(|node| node.state != NodeState::Retired) {
+        write!(out, "{}\t{}\t", printable(&node.name), word(node.state))?;
+        let note = printable(node.error.as_ref().or(node.version.as_ref()).map_or("", String::as_str));
+        let (issued, refused, stock) = (node.issued_per_s, node.refused_per_s, kilobytes(node.stock_bytes));
+        match node.state {
+            NodeState::Unreachable => writeln!(out, "-\t-\t-\t-\t{note}")?,
+            _ => writeln!(out, "{issued:.1}\t{refused:.1}\t{stock:.1}\t{}\t{note}", node.uncollected_keys)?,
+        }
+    }
+
+    let links = overview.links.iter();
+    let shown =
+        links.filter(|link| all_links || !link.usable || !link.alarms.is_empty() || link.dry_in_s.is_some());
+    for (index, link) in shown.enumerate() {
+        if index == 0 {
+            writeln!(out, "\nLINK\tSTATE\tPOOL KB\tSUPPLY KBIT/S\tSPENT KBIT/S\tDRY IN")?;
+        }
+        let state = link.alarms.first().map_or(if link.usable { "up" } else { "down" }.into(), word);
+        let dry = link.dry_in_s.map_or("-".into(), |seconds| format!("{seconds:.0} s"));
+        let (ends, pool) = (printable(&link.ends.join(" - ")), kilobytes(link.pool_bytes));
+        writeln!(out, "{ends}\t{state}\t{pool:.1}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
+    }
+
+    writeln!(out, "\n{}", if overview.alarms.is_empty() { "No alarms." } else { "ALARM\tABOUT\tRAISED BY" })?;
+    for alarm in &overview.alarms {
+        let (about, by) = (printable(&alarm.about.join(" - ")), printable(&alarm.raised_by.join(", ")));
+        writeln!(out, "{}\t{about}\t{by}", word(alarm.kind))?;
+    }
+    out.flush()
+}
+
+fn summary(Overview { name, totals, nodes, links, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
+    let count = |states: &[NodeState]| nodes.iter().filter(|node| states.contains(&node.state)).count();
+    let (ready, all) =
+        (count(&[NodeState::Ready, NodeState::Drained]), nodes.len() - count(&[NodeState::Retired]));
+    let usable = links.iter().filter(|link| link.usable).count();
+    writeln!(
+        out,
+        "{}\t{ready} of {all} nodes ready, {usable} of {} links usable",
+        printable(name),
+        links.len()
+    )?;
+    write!(out, "keys\t{:.0}/s issued", totals.issued_per_s)?;
+    for (reason, rate) in totals.refused_per_s.iter().filter(|(_, rate)| **rate > 0.0) {
+        write!(out, ", {rate:.0}/s refused ({})", word(reason))?;
+    }
+    let (spent, supply, capacity) = (totals.spent_kbps, totals.supply_kbps, totals.capacity_kbps);
+    writeln!(out, "\nlink key\t{spent:.0} kbit/s spent, {supply:.0} supplied, {capacity:.0} nominal")?;
+    for (call, waits) in [("enc_keys", totals.enc_wait_ms), ("dec_keys", totals.dec_wait_ms)] {
+        if let Some(Waits { p50, p99, p999 }) = waits {
+            writeln!(out, "{call}\tp50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms")?;
+        }
+    }
+    Ok(())
+}
+
+/// Escapes control characters, so that a name cannot move the cursor or break a table.
+pub fn printable(text: &str) -> String {
+    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
+}
+
+/// An enum's name, as its JSON has it.
+pub fn word(value: impl Serialize) -> String {
+    serde_json::to_value(value).ok().and_then(|json| json.as_str().map(String::from)).unwrap_or_default()
+}
+
+fn kilobytes(bytes: u64) -> f64 {
+    bytes as f64 / 1000.0
+}

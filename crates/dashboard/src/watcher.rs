@@ -1,0 +1,85 @@
+//! Polls the nodes, but only when asked for an overview.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures_util::future::join_all;
+use keybraid_core::NodeId;
+use keybraid_node::config::{MapNode, NetworkMap};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::readings::Readings;
+use crate::{Overview, Source};
+
+/// However many people watch, nodes are asked no more often than this.
+const MIN_INTERVAL: Duration = Duration::from_millis(800);
+/// Older readings say nothing about the present rates.
+const MAX_INTERVAL: Duration = Duration::from_secs(10);
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Watcher<S> {
+    pub(crate) source: S,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    readings: Vec<Readings>,
+    latest: Option<(Instant, Arc<Overview>)>,
+}
+
+impl<S: Source> Watcher<S> {
+    pub fn new(source: S) -> Self {
+        Self { source, state: Mutex::default() }
+    }
+
+    /// The first call, and the first after a pause, takes a second: rates need two readings.
+    pub async fn overview(&self) -> Result<Arc<Overview>> {
+        let mut state = self.state.lock().await;
+        match &state.latest {
+            Some((at, overview)) if at.elapsed() < MIN_INTERVAL => return Ok(overview.clone()),
+            Some((at, _)) if at.elapsed() < MAX_INTERVAL => {}
+            _ => {
+                state.readings.clear();
+                self.poll(&mut state.readings).await?;
+                sleep(MIN_INTERVAL).await;
+            }
+        }
+        let overview = Arc::new(self.update(&mut state.readings).await?);
+        state.latest = Some((Instant::now(), overview.clone()));
+        Ok(overview)
+    }
+
+    /// One overview, with its rates taken over `period`.
+    pub async fn measure(&self, period: Duration) -> Result<Overview> {
+        let mut readings = Vec::new();
+        self.poll(&mut readings).await?;
+        sleep(period).await;
+        self.update(&mut readings).await
+    }
+
+    async fn update(&self, readings: &mut Vec<Readings>) -> Result<Overview> {
+        let map = self.poll(readings).await?;
+        Overview::new(&map, readings, self.source.is_simulated())
+    }
+
+    async fn poll(&self, readings: &mut Vec<Readings>) -> Result<NetworkMap> {
+        let map = self.source.map()?;
+        readings.resize_with(map.nodes.len(), Readings::default);
+        let nodes = map.nodes.iter().zip(0..).zip(readings);
+        join_all(nodes.map(|((node, id), readings)| self.read(NodeId(id), node, readings))).await;
+        Ok(map)
+    }
+
+    async fn read(&self, id: NodeId, node: &MapNode, readings: &mut Readings) {
+        if node.retired {
+            return *readings = Readings::default();
+        }
+        let report = timeout(NODE_TIMEOUT, self.source.status(id)).await;
+        readings.add(
+            report.unwrap_or_else(|_| Err(anyhow!("no answer from {} within {NODE_TIMEOUT:?}", node.url))),
+        );
+    }
+}

@@ -1,0 +1,92 @@
+//! From the nodes' counters to rates, trends and text, in virtual time.
+
+mod support;
+
+use std::time::Duration;
+
+use keybraid_core::{AlarmKind, NodeId, Refusal};
+use keybraid_dashboard::{NodeState, Overview, Watcher, status_table};
+use keybraid_model::LinkFault;
+use support::Ring;
+use tokio::time::{Instant, sleep};
+
+async fn measure(ring: &Ring) -> Overview {
+    Watcher::new(ring.clone()).measure(Duration::from_secs(2)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn totals_count_each_link_once_at_a_thousand_nodes() {
+    let overview = measure(&Ring::new(1000)).await;
+    let totals = &overview.totals;
+    assert_eq!((totals.supply_kbps, totals.spent_kbps, totals.capacity_kbps), (8000.0, 8000.0, 10_000.0));
+    assert_eq!((totals.issued_per_s, totals.demand_kbps), (100_000.0, 1000.0));
+    assert_eq!(totals.refused_per_s[&Refusal::Shortage], 10_000.0);
+    let waits = totals.enc_wait_ms.unwrap();
+    assert!((1.5..1.51).contains(&waits.p50) && (1.99..2.0).contains(&waits.p99), "{waits:?}");
+    assert_eq!((waits.p999, totals.dec_wait_ms), (500.0, None));
+    assert!(overview.is_healthy() && overview.links.iter().all(|link| link.dry_in_s.is_none()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_link_has_one_alarm_and_a_time_until_dry() {
+    let ring = Ring::new(5);
+    ring.state.lock().unwrap().fault = Some(LinkFault::Cut);
+    let overview = measure(&ring).await;
+    assert_eq!(
+        (overview.links[0].dry_in_s, &overview.links[0].alarms[..]),
+        (Some(30.0), &[AlarmKind::NoKey][..])
+    );
+    assert_eq!(overview.alarms.len(), 1);
+    assert_eq!(overview.alarms[0].raised_by, ["n0", "n1"]);
+    assert_eq!(overview.totals.capacity_kbps, 40.0);
+    assert!(!overview.is_healthy());
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_and_paused_nodes_do_not_hide_the_rest() {
+    let ring = Ring::new(6);
+    ring.state.lock().unwrap().dead = Some(NodeId(0));
+    ring.state.lock().unwrap().paused = Some(NodeId(3));
+    let overview = measure(&ring).await;
+    let silent: Vec<_> = overview.nodes.iter().filter(|node| node.state == NodeState::Unreachable).collect();
+    assert_eq!(silent[0].error.as_deref(), Some("connection refused"));
+    assert!(silent.len() == 2 && silent[1].error.as_ref().unwrap().contains("no answer"));
+    assert_eq!(overview.links.iter().filter(|link| link.usable).count(), 2);
+    assert_eq!((overview.links[0].pool_bytes, overview.totals.issued_per_s), (30_000, 400.0));
+    assert!(!overview.is_healthy());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_are_asked_only_while_someone_watches_and_restarts_keep_rates_true() {
+    let ring = Ring::new(4);
+    let calls = || ring.state.lock().unwrap().calls;
+    let watcher = Watcher::new(ring.clone());
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(calls(), 0);
+    for _ in 0..10 {
+        watcher.overview().await.unwrap();
+    }
+    assert_eq!(calls(), 8);
+
+    ring.state.lock().unwrap().started = Instant::now();
+    for expected in [0.0, 100.0] {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(watcher.overview().await.unwrap().nodes[0].issued_per_s, expected);
+    }
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(calls(), 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_shows_trouble_and_keeps_names_as_text() {
+    let mut ring = Ring::new(4);
+    ring.names[0] = "zürich\t\x1b[2J".into();
+    ring.state.lock().unwrap().fault = Some(LinkFault::Cut);
+    let mut text = Vec::new();
+    status_table(&measure(&ring).await, false, &mut text).unwrap();
+    let text = String::from_utf8(text).unwrap();
+    let words = text.split(' ').filter(|word| !word.is_empty()).collect::<Vec<_>>().join(" ");
+    assert!(words.contains("keys 400/s issued, 40/s refused (shortage)\n"), "{text}");
+    assert!(words.contains("zürich\\t\\u{1b}[2J - n1 no-key 30.0 0.0 8.0 30 s\n"), "{text}");
+    assert!(!text.contains(['\t', '\x1b']) && !words.contains("n1 - n2"), "{text}");
+}

@@ -1,0 +1,97 @@
+//! The server's guards and its JSON, over real connections.
+
+mod support;
+
+use keybraid_dashboard::Dashboard;
+use keybraid_model::LinkFault;
+use support::Ring;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const CUT: &str = r#"{"ends":["n0","n1"],"fault":"cut"}"#;
+
+struct Server {
+    ring: Ring,
+    address: String,
+    host: String,
+    token: String,
+}
+
+impl Server {
+    fn start(nodes: usize) -> Self {
+        let (ring, dashboard) = (Ring::new(nodes), Dashboard::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let url = dashboard.url();
+        let (address, token) = url.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
+        tokio::spawn(dashboard.serve(ring.clone()));
+        let (host, token) = (format!("Host: {address}"), format!("Authorization: Bearer {token}"));
+        Self { ring, address: address.into(), host, token }
+    }
+
+    /// The status code and the whole reply.
+    async fn send(&self, start: &str, headers: &[&str], body: &str) -> (u16, String) {
+        let mut stream = TcpStream::connect(&self.address).await.unwrap();
+        let (headers, length) = (headers.join("\r\n"), body.len());
+        let fixed =
+            format!("Connection: close\r\nContent-Type: application/json\r\nContent-Length: {length}");
+        stream
+            .write_all(format!("{start} HTTP/1.1\r\n{headers}\r\n{fixed}\r\n\r\n{body}").as_bytes())
+            .await
+            .unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        (reply[9..12].parse().unwrap(), reply)
+    }
+
+    async fn json(&self, path: &str) -> serde_json::Value {
+        let (_, reply) = self.send(&format!("GET {path}"), &[&self.host, &self.token], "").await;
+        serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_fault_needs_the_token_and_the_dashboards_own_page() {
+    let server = Server::start(4);
+    let (host, token) = (&*server.host, &*server.token);
+    let refused: [(&[&str], u16); 7] = [
+        (&[host], 401),
+        (&[host, "Authorization: Bearer "], 401),
+        (&[host, &token[..token.len() - 1]], 401),
+        (&[host, token, "Origin: http://other.example"], 403),
+        (&[host, token, "Origin: http://127.0.0.1:1"], 403),
+        (&[host, token, "Origin: null"], 403),
+        (&["Host: localhost.example", token, "Origin: http://localhost.example"], 403),
+    ];
+    for (headers, status) in refused {
+        assert_eq!(server.send("POST /api/fault", headers, CUT).await.0, status, "{headers:?}");
+    }
+    assert_eq!(server.send("GET /api/fault", &[host, token], CUT).await.0, 405);
+    assert_eq!(server.send("POST /api/fault", &[host, token], &(" ".repeat(4096) + CUT)).await.0, 413);
+    assert_eq!(server.ring.state.lock().unwrap().fault, None);
+
+    let tunnelled = ["Host: localhost:9000", token, "Origin: http://localhost:9000"];
+    assert_eq!(server.send("POST /api/fault", &tunnelled, CUT).await.0, 200);
+    assert_eq!(server.ring.state.lock().unwrap().fault, Some(LinkFault::Cut));
+}
+
+#[tokio::test]
+async fn without_the_token_there_is_only_an_empty_page_that_cannot_be_framed() {
+    let server = Server::start(4);
+    let (status, page) = server.send("GET /", &[&server.host], "").await;
+    assert_eq!(status, 200);
+    assert!(page.contains("default-src 'self'") && page.contains("frame-ancestors 'none'"));
+    for request in ["GET /api/overview", "GET /api/routes"] {
+        assert_eq!(server.send(request, &[&server.host], "").await.0, 401);
+    }
+    assert_eq!(server.ring.state.lock().unwrap().calls, 0);
+}
+
+#[tokio::test]
+async fn routes_are_filtered_by_pair_or_link_and_capped() {
+    let server = Server::start(1000);
+    let all = server.json("/api/routes").await;
+    assert_eq!((all["count"].as_u64(), all["busiest"].as_array().unwrap().len()), (Some(1000), 100));
+    let pair = server.json("/api/routes?from=7&to=9").await;
+    assert_eq!(pair["busiest"][0]["paths"], serde_json::json!([[[7, 8, 9], 64]]));
+    assert_eq!(server.json("/api/routes?a=8&b=7").await["count"], 2);
+    assert_eq!(server.json("/api/routes?from=7&to=8").await["count"], 0);
+}

@@ -1,0 +1,126 @@
+//! A ring of made-up nodes whose counters rise at known rates.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, bail};
+use keybraid_core::*;
+use keybraid_dashboard::Source;
+use keybraid_model::LinkFault;
+use keybraid_node::admin_api::{StatusReport, WaitHistogram};
+use keybraid_node::config::{MapLink, MapNode, NetworkMap};
+use tokio::time::Instant;
+
+#[derive(Clone)]
+pub struct Ring {
+    pub names: Vec<String>,
+    pub state: Arc<Mutex<State>>,
+}
+
+pub struct State {
+    pub started: Instant,
+    pub calls: usize,
+    pub dead: Option<NodeId>,
+    pub paused: Option<NodeId>,
+    /// Any fault cuts the link between nodes 0 and 1, as if from the start.
+    pub fault: Option<LinkFault>,
+}
+
+impl Ring {
+    pub fn new(nodes: usize) -> Self {
+        let state = State { started: Instant::now(), calls: 0, dead: None, paused: None, fault: None };
+        Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
+    }
+
+    fn after(&self, node: NodeId, steps: usize) -> NodeId {
+        NodeId(((node.index() + steps) % self.names.len()) as u16)
+    }
+
+    /// Each link gains and spends 8 kbit/s. Each node issues 100 keys/s and refuses 10 requests/s.
+    fn report(&self, id: NodeId, state: &State) -> StatusReport {
+        let uptime_s = state.started.elapsed().as_secs_f64();
+        let total = |per_s: f64| (per_s * uptime_s).round() as u64;
+        let cut = state.fault.map(|_| LinkEnds::new(NodeId(0), NodeId(1)));
+        let link = |peer| LinkStatus {
+            peer,
+            usable: true,
+            reserve_bytes: 29_000,
+            working_bytes: 1000,
+            intake_bytes: if cut == Some(LinkEnds::new(id, peer)) { 0 } else { total(1000.0) },
+            sent_bytes: total(750.0),
+            received_bytes: total(250.0),
+        };
+        let stock = StockStatus {
+            destination: self.after(id, 2),
+            grade: Grade::default(),
+            reserve_bytes: 300,
+            working_bytes: 200,
+            demand_bytes_per_s: 125.0,
+            paths: vec![([id, self.after(id, 1), self.after(id, 2)].into(), 64)],
+        };
+        let alarm = cut
+            .filter(|_| id.0 < 2)
+            .map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
+        let mut enc_waits = WaitHistogram::default();
+        // From 1 to 2 ms, and over 500 ms.
+        (enc_waits.counts[4], enc_waits.counts[12]) = (total(995.0), total(5.0));
+        let refusals = BTreeMap::from([(Refusal::Shortage, total(10.0))]);
+        StatusReport {
+            name: self.names[id.index()].clone(),
+            id,
+            version: "1.2.3".into(),
+            protocol_version: 1,
+            uptime_s,
+            revision: Default::default(),
+            certificate_expires_unix_s: 0,
+            status: NodeStatus {
+                ready: true,
+                links: vec![link(self.after(id, 1)), link(self.after(id, self.names.len() - 1))],
+                stocks: vec![stock],
+                alarms: alarm.into_iter().collect(),
+                counters: Counters { keys_issued: total(100.0), refusals, ..Counters::default() },
+                ..NodeStatus::default()
+            },
+            names: BTreeMap::new(),
+            enc_waits,
+            dec_waits: WaitHistogram::default(),
+            api_connections: 0,
+            peer_connections: 0,
+        }
+    }
+}
+
+impl Source for Ring {
+    fn map(&self) -> Result<NetworkMap> {
+        let nodes = self.names.iter().map(|name| MapNode { name: name.clone(), ..MapNode::default() });
+        let pairs = self.names.iter().zip(self.names.iter().cycle().skip(1));
+        let links = pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0 });
+        Ok(NetworkMap {
+            name: "ring".into(),
+            nodes: nodes.collect(),
+            links: links.collect(),
+            ..Default::default()
+        })
+    }
+
+    async fn status(&self, node: NodeId) -> Result<StatusReport> {
+        if self.state.lock().unwrap().paused == Some(node) {
+            std::future::pending::<()>().await;
+        }
+        let mut state = self.state.lock().unwrap();
+        state.calls += 1;
+        if state.dead == Some(node) {
+            bail!("connection refused");
+        }
+        Ok(self.report(node, &state))
+    }
+
+    fn is_simulated(&self) -> bool {
+        true
+    }
+
+    async fn set_fault(&self, _: &[String; 2], fault: Option<LinkFault>) -> Result<()> {
+        self.state.lock().unwrap().fault = fault;
+        Ok(())
+    }
+}

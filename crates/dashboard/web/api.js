@@ -1,0 +1,35 @@
+// Calls to the dashboard's server.
+
+/** Moves the token out of the address bar, where a screenshot or the history would keep it. */
+function token() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (given) {
+    sessionStorage.setItem("token", given);
+    history.replaceState(null, "", location.pathname);
+  }
+  return sessionStorage.getItem("token") ?? "";
+}
+
+/** @param {string} path @param {object} [body] */
+async function call(path, body) {
+  const response = await fetch(`api/${path}`, {
+    method: body ? "POST" : "GET",
+    headers: { Authorization: `Bearer ${token()}`, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(15_000),
+  }).catch(() => Promise.reject(new Error("The dashboard's server does not answer.")));
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+/** @returns {Promise<Overview>} */
+export const overview = async () => (await call("overview")).json();
+
+/** @param {Record<string, number>} filter @returns {Promise<Routes>} */
+export async function routes(filter) {
+  const query = new URLSearchParams(Object.entries(filter).map(([key, node]) => [key, String(node)]));
+  return (await call(`routes?${query}`)).json();
+}
+
+/** @param {string[]} ends @param {Fault} fault */
+export const setFault = (ends, fault) => call("fault", { ends, fault });

@@ -1,0 +1,33 @@
+// Numbers and names as people read them.
+
+const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
+/** @param {number} value */
+export const number = (value) => (value > 0 && value < 9.95 ? value.toFixed(1) : WHOLE.format(value));
+
+/** @param {number} value */
+export const bytes = (value) => (value < 1e6 ? `${number(value / 1e3)} kB` : `${number(value / 1e6)} MB`);
+
+/** @param {number} value */
+export const kbps = (value) => `${number(value)} kbit/s`;
+
+/** @param {number} seconds */
+export function duration(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+/** @param {number} value @param {string} noun */
+export const count = (value, noun) => `${WHOLE.format(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+/** @param {Subject} names */
+export const subject = (names) => names.join(" – ");
+
+/** How long so many bytes last at a rate. @param {number} size @param {number} rateKbps */
+export const secondsOf = (size, rateKbps) => size / 125 / rateKbps;
+
+/** @param {Subject} a @param {Subject} b */
+export const isSame = (a, b) => a.length === b.length && a.every((name) => b.includes(name));
+
+/** @param {Totals} totals */
+export const refusedPerS = (totals) => Object.values(totals.refused_per_s).reduce((sum, rate) => sum + rate, 0);

@@ -1,0 +1,226 @@
+// The network map. A link's colour is its pool level, and its width the key that flows over it.
+
+import { byId, setAttributes, show, svg } from "./dom.js";
+import * as format from "./format.js";
+
+/** From a pool of 1 s to one of 100 s, on a log scale. */
+const RAMP = ["#ff7a59", "#f5b942", "#b5d96b", "#38d6c0", "#3f9fe8"];
+const MARGIN = { side: 44, top: 34, bottom: 66 };
+const LABEL_CELL = { width: 8, height: 12 };
+/** A press that moves further than this is a drag, not a click. */
+const DRAG_PIXELS = 4;
+
+/** @param {LinkView} link */
+function poolColour(link) {
+  const seconds = format.secondsOf(link.pool_bytes, link.nominal_kbps);
+  const place = Math.min(Math.max(Math.log10(seconds) / 2, 0), 0.999) * (RAMP.length - 1);
+  const low = Math.floor(place);
+  return `color-mix(in oklab, ${RAMP[low]}, ${RAMP[low + 1]} ${Math.round((place - low) * 10) * 10}%)`;
+}
+
+/** Nodes that were all left at one place go on a circle. @param {NodeView[]} nodes @returns {Point[]} */
+function places(nodes) {
+  const hasPlaces = new Set(nodes.map((node) => String(node.at_km))).size > 1;
+  return nodes.map(({ at_km: [x, y] }, index) => {
+    const angle = (2 * Math.PI * index) / nodes.length;
+    return hasPlaces ? [x, -y] : [-Math.cos(angle), Math.sin(angle)];
+  });
+}
+
+export class NetworkMap {
+  #box = byId("map");
+  #onSelect;
+  /** Changes when nodes or links do. */
+  #shape = "";
+  /** @type {Map<string, number>} */
+  #ids = new Map();
+  /** @type {{view: NodeView, at: Point, element: SVGElement}[]} */
+  #nodes = [];
+  /** @type {{view: LinkView, ends: number[], element: SVGElement}[]} */
+  #links = [];
+  /** @type {Subject} */
+  #selected = [];
+  /** @type {Route | undefined} */
+  #route;
+  /** Pixels are `place * scale + offset`. */
+  #camera = { scale: 1, x: 0, y: 0 };
+  #typicalLinkKm = 1;
+  #frame = 0;
+  #dragged = 0;
+
+  /** @param {(subject: Subject) => void} onSelect */
+  constructor(onSelect) {
+    this.#onSelect = onSelect;
+    byId("ramp").style.background = `linear-gradient(to right, ${RAMP})`;
+    const zoomCentre = (/** @type {number} */ factor) => this.#zoom(factor, this.#box.clientWidth / 2, this.#box.clientHeight / 2);
+    byId("zoom-in").onclick = () => zoomCentre(1.6);
+    byId("zoom-out").onclick = () => zoomCentre(1 / 1.6);
+    byId("zoom-fit").onclick = () => this.#fit();
+    this.#box.onwheel = (event) => {
+      event.preventDefault();
+      const { left, top } = this.#box.getBoundingClientRect();
+      this.#zoom(Math.exp(-event.deltaY / 400), event.clientX - left, event.clientY - top);
+    };
+    this.#box.onpointerdown = () => {
+      this.#dragged = 0;
+    };
+    this.#box.onpointermove = ({ buttons, movementX, movementY }) => {
+      if (buttons !== 1) return;
+      this.#dragged += Math.hypot(movementX, movementY);
+      this.#move({ ...this.#camera, x: this.#camera.x + movementX, y: this.#camera.y + movementY });
+    };
+    this.#box.onclick = ({ target }) => target === this.#box && this.#clicked([]);
+    new ResizeObserver(() => this.#fit()).observe(this.#box);
+  }
+
+  /** @param {Overview} overview @param {Subject} selected @param {Route | undefined} route */
+  update({ nodes, links }, selected, route) {
+    const shape = JSON.stringify([nodes.map((node) => [node.name, node.at_km]), links.map((link) => link.ends)]);
+    if (shape !== this.#shape) this.#build(nodes, links);
+    [this.#shape, this.#selected, this.#route] = [shape, selected, route];
+    for (const [index, node] of this.#nodes.entries()) node.view = nodes[index];
+    for (const [index, link] of this.#links.entries()) link.view = links[index];
+    this.#move(this.#camera);
+  }
+
+  /** Zooms in on these nodes, unless they can be made out already. @param {number[]} ids */
+  reveal(ids) {
+    const points = ids.map((id) => this.#nodes[id].at);
+    const isClear = this.#camera.scale * this.#typicalLinkKm > 30;
+    if (points.length && !(isClear && ids.every((id) => this.#isVisible(this.#pixel(id))))) {
+      this.#fit(points, 110 / this.#typicalLinkKm);
+    }
+  }
+
+  /** @param {NodeView[]} nodes @param {LinkView[]} links */
+  #build(nodes, links) {
+    const isFirst = this.#nodes.length === 0;
+    this.#ids = new Map(nodes.map((node, id) => [node.name, id]));
+    this.#nodes = places(nodes).map((at, id) => {
+      const view = nodes[id];
+      const element = svg("g", {}, svg("circle", {}), svg("text", {}, view.name), svg("title", {}, view.name));
+      element.onclick = () => this.#clicked([view.name]);
+      return { view, at, element };
+    });
+    this.#links = links.map((view) => {
+      const lines = ["target", "wire"].map((name) => svg("line", { class: name }));
+      const element = svg("g", {}, ...lines, svg("title", {}, format.subject(view.ends)));
+      element.onclick = () => this.#clicked(view.ends);
+      return { view, ends: view.ends.map((name) => this.#ids.get(name) ?? 0), element };
+    });
+    byId("node-layer").replaceChildren(...this.#nodes.map((node) => node.element));
+    byId("links").replaceChildren(...this.#links.map((link) => link.element));
+    const lengths = this.#links.map(({ ends }) => {
+      const [a, b] = ends.map((id) => this.#nodes[id].at);
+      return Math.hypot(a[0] - b[0], a[1] - b[1]);
+    });
+    this.#typicalLinkKm = lengths.sort((a, b) => a - b)[lengths.length >> 1] || 1;
+    if (isFirst) this.#fit();
+  }
+
+  /** @param {Subject} subject */
+  #clicked(subject) {
+    if (this.#dragged < DRAG_PIXELS) this.#onSelect(subject);
+  }
+
+  #fit(points = this.#nodes.map((node) => node.at), maxScale = 1e6) {
+    if (!points.length) return;
+    const [[left, right], [top, bottom]] = [0, 1].map((axis) => {
+      const values = points.map((point) => point[axis]);
+      return [Math.min(...values), Math.max(...values)];
+    });
+    const width = this.#box.clientWidth - 2 * MARGIN.side;
+    const height = this.#box.clientHeight - MARGIN.top - MARGIN.bottom;
+    const scale = Math.min(width / (right - left), height / (bottom - top), maxScale);
+    const x = MARGIN.side + (width - scale * (left + right)) / 2;
+    this.#move({ scale, x, y: MARGIN.top + (height - scale * (top + bottom)) / 2 });
+  }
+
+  /** @param {number} factor @param {number} atX @param {number} atY */
+  #zoom(factor, atX, atY) {
+    const { scale, x, y } = this.#camera;
+    this.#move({ scale: scale * factor, x: atX + (x - atX) * factor, y: atY + (y - atY) * factor });
+  }
+
+  /** @param {{scale: number, x: number, y: number}} camera */
+  #move(camera) {
+    this.#camera = camera;
+    cancelAnimationFrame(this.#frame);
+    this.#frame = requestAnimationFrame(() => {
+      // Marks shrink with the links, so that a large network does not become a blot.
+      const size = Math.min(Math.max((camera.scale * this.#typicalLinkKm) / 60, 0.25), 1.2);
+      const pixels = this.#nodes.map((_, id) => this.#pixel(id));
+      this.#drawNodes(pixels, size);
+      this.#drawLinks(pixels, size);
+      this.#drawRoute(pixels, size);
+    });
+  }
+
+  /** @param {number} id @returns {Point} */
+  #pixel(id) {
+    const [{ scale, x, y }, { at }] = [this.#camera, this.#nodes[id]];
+    return [Math.round((at[0] * scale + x) * 10) / 10, Math.round((at[1] * scale + y) * 10) / 10];
+  }
+
+  /** @param {Point} pixel */
+  #isVisible([x, y]) {
+    return x > 0 && y > 0 && x < this.#box.clientWidth && y < this.#box.clientHeight;
+  }
+
+  /** @param {Point[]} pixels @param {number} size */
+  #drawNodes(pixels, size) {
+    const busiest = Math.max(1, ...this.#nodes.map(({ view }) => view.issued_per_s));
+    const ends = [this.#route?.from, this.#route?.to];
+    const marks = this.#nodes.map(({ view, element }, id) => {
+      const isSelected = ends.includes(id) || this.#selected.includes(view.name);
+      const isAiling = view.state === "catching-up" || view.refused_per_s > 0;
+      const stands = isSelected || isAiling || view.state === "unreachable";
+      const radius = Math.max(stands ? 4 : 0, size * (4 + 4 * Math.sqrt(view.issued_per_s / busiest)));
+      const classes = [view.state, isSelected && "selected", isAiling && "ailing", !view.issued_per_s && "quiet"];
+      setAttributes(element, { class: ["node", ...classes.filter(Boolean)].join(" "), transform: `translate(${pixels[id]})` });
+      setAttributes(element.children[0], { r: radius.toFixed(1), "stroke-width": (1.5 * size).toFixed(1) });
+      return { view, id, radius, rank: Number(isSelected) + Number(stands), label: element.children[1] };
+    });
+    // The most notable nodes are labelled first, and a label is left out if its space is taken.
+    const taken = new Set();
+    for (const { view, id, radius, rank, label } of marks.sort((a, b) => b.rank - a.rank)) {
+      const cells = rank || size > 0.5 ? labelCells(pixels[id], view.name) : undefined;
+      const fits = cells?.every((cell) => !taken.has(cell));
+      if (fits) for (const cell of cells ?? []) taken.add(cell);
+      setAttributes(label, { y: -Math.round(radius + 4 + rank), display: fits ? "inline" : "none" });
+    }
+  }
+
+  /** @param {Point[]} pixels @param {number} size */
+  #drawLinks(pixels, size) {
+    const fastest = Math.max(...this.#links.map(({ view }) => Math.max(view.spent_kbps, view.nominal_kbps)));
+    for (const { view, ends, element } of this.#links) {
+      const isBroken = !view.usable || view.alarms.length > 0;
+      const classes = ["link", isBroken && "broken", format.isSame(view.ends, this.#selected) && "selected"];
+      setAttributes(element, { class: classes.filter(Boolean).join(" "), color: poolColour(view) });
+      const [[x1, y1], [x2, y2]] = ends.map((id) => pixels[id]);
+      const width = (0.5 + size * (0.4 + (4.5 * view.spent_kbps) / fastest)).toFixed(1);
+      setAttributes(element.children[0], { x1, y1, x2, y2 });
+      setAttributes(element.children[1], { x1, y1, x2, y2, "stroke-width": width });
+    }
+  }
+
+  /** @param {Point[]} pixels @param {number} size */
+  #drawRoute(pixels, size) {
+    const paths = this.#route?.paths ?? [];
+    const total = paths.reduce((sum, [, bytes]) => sum + bytes, 0);
+    const lines = paths.flatMap(([path, bytes]) => {
+      const points = path.flatMap((id) => pixels[id] ?? []).join(" ");
+      const width = 3 + size * (2 + (5 * bytes) / total);
+      return [svg("polyline", { class: "bed", points, "stroke-width": width }), svg("polyline", { class: "keys", points })];
+    });
+    show(byId("path-layer"), lines);
+  }
+}
+
+/** The cells of a coarse grid that a label covers. @param {Point} at @param {string} name */
+function labelCells([x, y], name) {
+  const columns = Math.ceil((name.length * 6.5) / LABEL_CELL.width) + 1;
+  const [left, row] = [Math.round(x / LABEL_CELL.width - columns / 2), Math.floor(y / LABEL_CELL.height)];
+  return Array.from({ length: columns * 2 }, (_, index) => `${left + (index >> 1)},${row + (index & 1)}`);
+}
