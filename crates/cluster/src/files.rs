@@ -7,7 +7,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
-use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -15,10 +14,6 @@ pub(crate) enum Durability {
     Synced,
     /// For files that come by the thousand and can be made again.
     Cached,
-}
-
-pub(crate) fn sha256(text: &str) -> String {
-    hex::encode(Sha256::digest(text))
 }
 
 pub(crate) fn read(path: &Path) -> Result<String> {

@@ -3,9 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use keybraid_node::config::sha256_hex;
 use keybraid_tls::Pem;
-
-use crate::files::sha256;
 
 pub(crate) const CA: &str = "ca.pem";
 pub(crate) const MAP: &str = "map.json";
@@ -166,7 +165,7 @@ pub(crate) fn stem(name: &str) -> String {
         _ => '_',
     };
     let stem: String = name.chars().take(MAX_STEM_CHARS).enumerate().map(plain).collect();
-    if stem == name && !name.is_empty() { stem } else { format!("{stem}+{}", &sha256(name)[..32]) }
+    if stem == name && !name.is_empty() { stem } else { format!("{stem}+{}", &sha256_hex(name)[..32]) }
 }
 
 #[cfg(test)]

@@ -8,8 +8,8 @@ use futures_util::{StreamExt, stream};
 use keybraid_core::NodeId;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, StatusReport, Update};
-use keybraid_node::config::NodeSettings;
-use keybraid_tls::Identity;
+use keybraid_node::config::{NodeSettings, sha256_hex};
+use keybraid_tls::{Identity, Role};
 
 use crate::operator::RemoteSimulator;
 use crate::{Operator, files};
@@ -26,7 +26,7 @@ struct Shared {
 
 impl Shared {
     fn read(path: PathBuf) -> Result<Self> {
-        files::read(&path).map(|text| Self { sha256: files::sha256(&text), text })
+        files::read(&path).map(|text| Self { sha256: sha256_hex(&text), text })
     }
 
     fn unless(&self, sha256_in_force: &str) -> Option<String> {
@@ -64,10 +64,10 @@ impl Operator {
         let endpoint = self.nodes[node.index()].lock().await.endpoint.clone();
         let mut connection = endpoint.connect().await?;
         // The update may hold a private key, and a machine that was replaced may still be answering.
-        let report: StatusReport = connection.send(&Request::get(STATUS_PATH)).await?.json()?;
-        let in_force = report.revision;
-        ensure!(report.name == *name, "{:?} answered in its place", report.name);
-        ensure!(!self.map.revoked_certs.contains(&in_force.certificate), "its certificate is revoked");
+        let peer = connection.peer()?;
+        ensure!(peer.role == Role::Node && *peer.name == **name, "{peer} answered in its place");
+        ensure!(!self.map.revoked_certs.contains(&peer.fingerprint), "its certificate is revoked");
+        let in_force = connection.send(&Request::get(STATUS_PATH)).await?.json::<StatusReport>()?.revision;
 
         let bundle = self.layout.node(name);
         let settings = files::read(&bundle.config())?;

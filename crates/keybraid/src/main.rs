@@ -40,7 +40,12 @@ enum Command {
 }
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
-    tracing_subscriber::fmt().with_max_level(cli.log).with_target(false).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_max_level(cli.log)
+        .with_target(false)
+        .log_internal_errors(false)
+        .with_writer(std::io::stderr)
+        .init();
     // Every application holds a connection, and the usual soft limit is only 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     keybraid_cluster::die_with_parent()?;

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use keybraid_core::NodeId;
 use keybraid_model::{App, Network, Scenario};
-use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory};
+use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory, sha256_hex};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS};
 use zeroize::Zeroizing;
 
@@ -108,7 +108,7 @@ impl Deployment {
         let lock = lock(&layout)?;
         anyhow::ensure!(!layout.is_provisioned(), "{} already holds a network", dir.display());
         let inventory = Inventory {
-            network_sha256: files::sha256(&network.to_toml()),
+            network_sha256: sha256_hex(&network.to_toml()),
             placement: options.placement,
             ports: BTreeMap::new(),
             nodes: Vec::new(),
@@ -182,7 +182,7 @@ impl Deployment {
     }
 
     pub(crate) fn was_made_from(&self, network: &Network) -> bool {
-        self.inventory.network_sha256 == files::sha256(&network.to_toml())
+        self.inventory.network_sha256 == sha256_hex(&network.to_toml())
     }
 
     /// Of a node that is not retired.

@@ -1,0 +1,143 @@
+//! Bundles run wherever they are copied to, and a backup can remake them.
+
+use std::net::{TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+
+use keybraid_cluster::{Layout, LoadKit};
+use rustix::process::Signal;
+
+use crate::harness::*;
+
+const PORTS_NEEDED: u16 = 13;
+
+/// A network made by `keybraid bundle`, whose every "machine" is a folder on this one.
+struct Deployed {
+    dir: PathBuf,
+    _ports: UdpSocket,
+    scratch: Scratch,
+}
+
+impl Deployed {
+    fn bundle() -> Self {
+        // Below the ports of `up`, and claimed in the same way.
+        let claim = |base: u16| {
+            let held = UdpSocket::bind(("127.0.0.1", base)).ok()?;
+            (base..base + PORTS_NEEDED)
+                .all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+                .then_some(held)
+        };
+        let ports = (10_100..11_000).step_by(PORTS_NEEDED.into()).find_map(claim).unwrap();
+        let (scratch, base) = (Scratch::new(), ports.local_addr().unwrap().port());
+        let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("operator"));
+        std::fs::write(&network, SMALL).unwrap();
+        run_in(&dir, &format!("bundle {} --hosts 127.0.0.1 --base-port {base}", network.display()))
+            .succeeds();
+        Self { dir, _ports: ports, scratch }
+    }
+
+    /// Copies out and starts each bundle that `bundles.tsv` lists, as a deployment script would.
+    fn start_all(&self) -> Vec<Daemon> {
+        let list = std::fs::read_to_string(self.dir.join("bundles.tsv")).unwrap();
+        let start = |line: &str| {
+            let [_host, command, folder] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
+            copy_folder(&self.dir.join(folder), &self.machine(folder));
+            self.start(command, folder)
+        };
+        list.lines().map(start).collect()
+    }
+
+    fn machine(&self, folder: &str) -> PathBuf {
+        self.scratch.path().join(folder.replace('/', "-"))
+    }
+
+    fn start(&self, command: &str, folder: &str) -> Daemon {
+        let config = self.machine(folder).join(format!("{command}.toml"));
+        Daemon::start(
+            &[KEYBRAID, command, "--config", config.to_str().unwrap()],
+            &config.with_extension("log"),
+        )
+    }
+}
+
+fn holds(bytes: &[u8], secret_file: &Path) -> bool {
+    let secret = std::fs::read(secret_file).unwrap();
+    bytes.windows(secret.len()).any(|window| window == secret)
+}
+
+#[tokio::test]
+async fn copied_bundles_serve_keys_and_a_node_that_missed_changes_catches_up() {
+    let deployed = Deployed::bundle();
+    let (dir, mut running) = (&deployed.dir, deployed.start_all());
+    Pair::enrolled(dir, "alice", "bob").rekey().await;
+    until("all are up", async || run_in(dir, "admin sync").code == Some(0)).await;
+
+    assert!(running.pop().unwrap().end(Signal::TERM).await.success());
+    run_in(dir, "admin enrol carol --node east").fails(1, "node \"east\"");
+    run_in(dir, "admin renew").fails(1, "node \"east\"");
+    let east = deployed.start("node", "nodes/east");
+    until("it takes the changes", async || run_in(dir, "admin sync").code == Some(0)).await;
+    east.end(Signal::KILL).await;
+    let _east = deployed.start("node", "nodes/east");
+    Pair::enrolled(dir, "alice", "carol").rekey().await;
+    let certificate = |bundle: PathBuf| std::fs::read(bundle.join("node.pem")).unwrap();
+    assert_eq!(certificate(deployed.machine("nodes/east")), certificate(dir.join("nodes/east")));
+    run_in(dir, "fault link-cut west north --for 1").succeeds();
+}
+
+#[test]
+fn no_bundle_holds_anothers_private_key() {
+    let deployed = Deployed::bundle();
+    let secrets =
+        files_under(&deployed.dir).into_iter().filter(|file| file.extension() == Some("key".as_ref()));
+    let secrets: Vec<PathBuf> = secrets.collect();
+    assert!(secrets.contains(&Layout::new(&deployed.dir).unwrap().authority().key));
+    for file in ["nodes", "links", "load"].iter().flat_map(|folder| files_under(&deployed.dir.join(folder))) {
+        let contents = std::fs::read(&file).unwrap();
+        for secret in &secrets {
+            assert_eq!(holds(&contents, secret), *secret == file, "{secret:?} in {file:?}");
+        }
+    }
+}
+
+#[test]
+fn a_scenario_is_spread_over_hosts_with_identities_for_its_pairs() {
+    let scratch = Scratch::new();
+    run_in(scratch.path(), "bundle tidewater").fails(2, "node \"s01\" needs a host");
+    run_in(scratch.path(), "bundle --scenario steady --hosts one.example,2001:db8::2 --base-port 5000")
+        .succeeds();
+    let kit = LoadKit::read(&scratch.path().join("load")).unwrap();
+    assert_eq!(kit.identities.len(), 6000);
+    let urls = [0, 1, 30].map(|node| kit.map.nodes[node].url.as_str());
+    assert_eq!(urls, ["https://one.example:5000", "https://one.example:5003", "https://[2001:db8::2]:5000"]);
+    run_in(scratch.path(), "bundle tidewater --hosts other.example").fails(2, "already holds a network");
+    run_in(scratch.path(), "up tidewater").fails(2, "bundles for other machines");
+}
+
+#[tokio::test]
+async fn a_backup_has_no_key_material_and_remakes_the_network() {
+    let scratch = Scratch::new();
+    let up = Up::start(scratch.path(), SMALL).await;
+    run_in(&up.dir, "admin enrol carol --node east").succeeds();
+    let mut pair = Pair::enrolled(&up.dir, "alice", "carol");
+    pair.rekey().await;
+    let file = scratch.path().join("backup.tar");
+    run_in(&up.dir, &format!("admin backup {}", file.display())).succeeds();
+    let backup = std::fs::read(&file).unwrap();
+    assert!(holds(&backup, &up.dir.join("authority.key")));
+    assert!(
+        up.file
+            .nodes
+            .keys()
+            .all(|node| !holds(&backup, &up.dir.join("nodes").join(node).join("storage.key")))
+    );
+
+    let restore = format!("admin restore {}", file.display());
+    run_in(&up.dir, &restore).fails(2, "is not empty");
+    up.process.end(Signal::TERM).await;
+    std::fs::remove_dir_all(&up.dir).unwrap();
+    run_in(&up.dir, &restore).succeeds();
+    assert!(up.file.nodes.values().all(|node| !node.data.exists()));
+    let _up = Up::start(scratch.path(), SMALL).await;
+    Pair::enrolled(&up.dir, "alice", "carol").rekey().await;
+    assert_eq!(pair.master.send(&keybraid_etsi::Request::status("carol")).await.unwrap().status, 200);
+}

@@ -1,0 +1,108 @@
+//! Applications that check the promises on every key they get.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use keybraid_cluster::{Layout, Operator};
+use keybraid_etsi::{
+    ApiError, ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request, StatusCode,
+};
+use keybraid_node::config::parse_directory;
+use keybraid_tls::{Credentials, Role, Trust, api_client};
+
+use super::{PATIENCE, eventually};
+
+/// Keeps the certificate and CAs that it was made with.
+#[derive(Clone)]
+pub struct App {
+    pub name: String,
+    pub endpoint: Endpoint,
+}
+
+impl App {
+    /// With the files that are now in a network's directory.
+    pub fn enrolled(dir: &Path, name: &str) -> Self {
+        let Operator { layout, map, .. } = Operator::open(dir).unwrap();
+        let directory = std::fs::read_to_string(layout.applications()).unwrap();
+        let (_, entry) =
+            parse_directory(&directory).map(Result::unwrap).find(|(_, app)| app.name == name).unwrap();
+        let node = map.nodes.iter().find(|node| node.name == entry.node).unwrap();
+        Self::calling(&node.url, &layout, layout.application(name).read().unwrap().credentials().unwrap())
+    }
+
+    /// Any identity, at any of the network's nodes.
+    pub fn calling(url: &str, layout: &Layout, own: Credentials) -> Self {
+        let tls = api_client(&own, &Trust::load([layout.ca()]).unwrap(), Role::Node).unwrap();
+        Self { name: own.identity.name.to_string(), endpoint: Endpoint::new(url, tls).unwrap() }
+    }
+
+    /// On a connection of its own. A node that hangs fails the test.
+    pub async fn send(&self, request: &Request) -> Result<Reply, ClientError> {
+        tokio::time::timeout(PATIENCE, self.endpoint.send(request)).await.expect("the node never answered")
+    }
+
+    /// One key of 256 bits.
+    pub async fn enc_keys(&self, slave: &str) -> Result<KeyContainer, ClientError> {
+        self.send(&Request::enc_keys(slave, 1, 256)).await?.keys()
+    }
+
+    pub async fn dec_keys(&self, master: &str, key: &Key) -> Result<KeyContainer, ClientError> {
+        self.send(&Request::dec_keys(master, &[key.id])).await?.keys()
+    }
+
+    /// The status that the node answers `enc_keys` with, or `None` if it will not talk.
+    pub async fn enc_keys_status(&self, slave: &str) -> Option<u16> {
+        Some(self.send(&Request::enc_keys(slave, 1, 256)).await.ok()?.status.as_u16())
+    }
+}
+
+/// Fails the test if an ID does not increase, a key repeats, or the two sides' keys differ.
+pub struct Pair {
+    pub master: App,
+    pub slave: App,
+    last_id: String,
+    seen: HashSet<Vec<u8>>,
+}
+
+impl Pair {
+    pub fn enrolled(dir: &Path, master: &str, slave: &str) -> Self {
+        let (master, slave) = (App::enrolled(dir, master), App::enrolled(dir, slave));
+        Self { master, slave, last_id: String::new(), seen: HashSet::new() }
+    }
+
+    pub async fn try_issue(&mut self) -> Result<(Key, ContainerExtension), ClientError> {
+        let KeyContainer { mut keys, extension } = self.master.enc_keys(&self.slave.name).await?;
+        assert_eq!(keys.len(), 1);
+        let key = keys.remove(0);
+        assert_eq!(key.bytes.len(), 32);
+        assert!(key.id.to_string() > self.last_id, "{} was issued after {}", key.id, self.last_id);
+        assert!(self.seen.insert(key.bytes.expose().to_vec()), "{} repeats an earlier key", key.id);
+        self.last_id = key.id.to_string();
+        Ok((key, extension))
+    }
+
+    /// Waits out refusals and nodes that are down.
+    pub async fn issue(&mut self) -> (Key, ContainerExtension) {
+        eventually(async || self.try_issue().await.map_err(must_be_temporary)).await
+    }
+
+    /// Waits likewise. An acknowledged key may never be "not found".
+    pub async fn collect(&self, key: &Key) {
+        let fetch = async || self.slave.dec_keys(&self.master.name, key).await.map_err(must_be_temporary);
+        assert_eq!(eventually(fetch).await.keys, std::slice::from_ref(key));
+    }
+
+    pub async fn rekey(&mut self) -> ContainerExtension {
+        let (key, extension) = self.issue().await;
+        self.collect(&key).await;
+        extension
+    }
+}
+
+fn must_be_temporary(error: ClientError) -> ClientError {
+    match &error {
+        ClientError::Io(_) => error,
+        ClientError::Api(ApiError { status: StatusCode::SERVICE_UNAVAILABLE, reason: Some(_), .. }) => error,
+        _ => panic!("{error}"),
+    }
+}

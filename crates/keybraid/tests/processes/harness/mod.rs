@@ -1,0 +1,171 @@
+//! Networks to test, and applications to test them with.
+
+mod application;
+mod program;
+
+use std::fmt::Debug;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use keybraid_cluster::{Cluster, Layout, Options};
+use keybraid_core::{NodeId, NodeStatus};
+use keybraid_model::Network;
+use tempfile::TempDir;
+
+pub use application::{App, Pair};
+pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
+
+/// Long enough for a machine that is busy with other work.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// `alice` at `west` and `bob` at `east`, joined through `north` and through `south`.
+pub const SMALL: &str = include_str!("../../../../../examples/small.toml");
+
+/// Nodes `n0`, `n1` and so on in a line, with `alice` at the first and `bob` at the last.
+pub fn chain(nodes: usize, kbps: f64) -> String {
+    numbered(nodes, nodes - 1, nodes - 1, kbps)
+}
+
+/// The same in a circle, with `bob` opposite `alice`.
+pub fn ring(nodes: usize, kbps: f64) -> String {
+    numbered(nodes, nodes, nodes / 2, kbps)
+}
+
+fn numbered(nodes: usize, links: usize, bob_at: usize, kbps: f64) -> String {
+    let node = |n| match n {
+        0 => "[[node]]\nname = 'n0'\napps = ['alice']\n".into(),
+        _ if n == bob_at => format!("[[node]]\nname = 'n{n}'\napps = ['bob']\n"),
+        _ => format!("[[node]]\nname = 'n{n}'\n"),
+    };
+    let link = |n| format!("[[link]]\nends = ['n{n}', 'n{}']\nkbps = {kbps:?}\n", (n + 1) % nodes);
+    (0..nodes).map(node).chain((0..links).map(link)).collect()
+}
+
+/// A cluster in a temporary directory. If the test fails, its logs are printed.
+pub struct Net {
+    pub cluster: Cluster,
+    pub network: Network,
+    dir: Scratch,
+}
+
+impl Net {
+    /// Returns once every link has key.
+    pub async fn start(network: &str) -> Self {
+        Self::start_with(network, Options::default()).await
+    }
+
+    pub async fn start_with(network: &str, options: Options) -> Self {
+        let mut net = Self::prepare(network, options);
+        net.cluster.start().unwrap();
+        net.cluster.wait_ready(PATIENCE).await.unwrap();
+        net.cluster.wait_for_key(PATIENCE).await.unwrap();
+        net
+    }
+
+    /// Starts nothing.
+    pub fn prepare(network: &str, options: Options) -> Self {
+        let (network, dir) = (Network::parse(network, "test.toml").unwrap(), Scratch::new());
+        let cluster = Cluster::prepare(Path::new(KEYBRAID), dir.path(), &network, options).unwrap();
+        Self { cluster, network, dir }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn layout(&self) -> &Layout {
+        self.cluster.layout()
+    }
+
+    pub fn id(&self, node: &str) -> NodeId {
+        self.cluster.operator().unwrap().node_id(node).unwrap()
+    }
+
+    pub fn app(&self, name: &str) -> App {
+        App::enrolled(self.dir(), name)
+    }
+
+    /// `alice` as master and `bob` as slave.
+    pub fn pair(&self) -> Pair {
+        Pair::enrolled(self.dir(), "alice", "bob")
+    }
+
+    pub fn kill(&mut self, node: &str) {
+        self.cluster.kill(self.id(node)).unwrap();
+    }
+
+    /// SIGKILL, then a new process.
+    pub fn restart(&mut self, node: &str) {
+        self.cluster.restart(self.id(node)).unwrap();
+    }
+
+    /// Waits for the node to answer.
+    pub async fn status(&self, node: &str) -> NodeStatus {
+        let (operator, id) = (self.cluster.operator().unwrap(), self.id(node));
+        eventually(async || operator.status(id).await).await.status
+    }
+
+    /// Runs `keybraid COMMAND --dir DIR ...`, given the words separated by spaces.
+    pub fn run(&self, words: &str) -> Outcome {
+        run_in(self.dir(), words)
+    }
+}
+
+pub fn run_in(dir: &Path, words: &str) -> Outcome {
+    let mut words: Vec<&str> = words.split(' ').collect();
+    words.splice(1..1, ["--dir", dir.to_str().unwrap()]);
+    keybraid(&words)
+}
+
+/// A temporary directory. If the test fails, it prints the end of every log beneath it.
+pub struct Scratch(TempDir);
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self(TempDir::with_prefix("keybraid-test-").unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for log in files_under(self.path()).iter().filter(|file| file.extension() == Some("log".as_ref()))
+            {
+                let text = std::fs::read_to_string(log).unwrap_or_default();
+                let lines: Vec<_> = text.lines().collect();
+                eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(15)..].join("\n"));
+            }
+        }
+    }
+}
+
+pub fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
+    let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Copies a folder's files to where there is none yet.
+pub fn copy_folder(from: &Path, to: &Path) {
+    assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+/// Tries until it succeeds, and fails the test with the last error after [`PATIENCE`].
+pub async fn eventually<T, E: Debug>(mut attempt: impl AsyncFnMut() -> Result<T, E>) -> T {
+    let started = Instant::now();
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => assert!(started.elapsed() < PATIENCE, "gave up waiting: {error:?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Waits until `holds`, which `what` describes.
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    eventually(async || holds().await.then_some(()).ok_or(what)).await;
+}

@@ -1,0 +1,13 @@
+//! Tests on real processes, sockets and disks. They are one binary, so they link once.
+//!
+//! They wait generously for what must happen, and leave exact deadlines to the simulator.
+
+mod applications;
+mod bundles;
+mod certificates;
+mod erasure;
+mod harness;
+mod recovery;
+mod relay;
+mod topology;
+mod up;

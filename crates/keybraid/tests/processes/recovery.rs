@@ -1,0 +1,136 @@
+//! Nodes are killed, and come back with the same disk, an old one or an empty one.
+
+use std::time::Duration;
+
+use keybraid_core::AlarmKind;
+use keybraid_etsi::{ApiError, ClientError, Key};
+
+use crate::harness::*;
+
+#[tokio::test]
+async fn each_node_of_a_path_can_be_killed_and_restarted() {
+    let mut net = Net::start(&chain(4, 20.0)).await;
+    let mut pair = net.pair();
+    for node in ["n0", "n1", "n2", "n3"] {
+        pair.rekey().await;
+        let (waiting, _) = pair.issue().await;
+        net.restart(node);
+        pair.collect(&waiting).await;
+        rekey_until_all_have_relayed(&net, &mut pair, &["n0", "n1", "n2"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_key_can_be_collected_once_while_the_masters_node_is_down() {
+    let mut net = Net::start(SMALL).await;
+    let mut pair = net.pair();
+    let (key, _) = pair.issue().await;
+    net.kill("west");
+    pair.collect(&key).await;
+    assert_gone(&pair, &key).await;
+}
+
+#[tokio::test]
+async fn restarting_every_node_at_once_keeps_the_reserves() {
+    let mut net = Net::start(&ring(4, 200.0)).await;
+    let (nodes, mut pair) = (["n0", "n1", "n2", "n3"], net.pair());
+    let (waiting, _) = pair.issue().await;
+    for node in nodes {
+        let has_reserves =
+            async || net.status(node).await.links.iter().all(|link| link.reserve_bytes > 50_000);
+        until("every link has a reserve", has_reserves).await;
+    }
+    for link in ["n0 n1", "n1 n2", "n2 n3", "n3 n0"] {
+        net.run(&format!("fault link-cut {link}")).succeeds();
+    }
+    nodes.iter().for_each(|node| net.kill(node));
+    nodes.iter().for_each(|node| net.restart(node));
+
+    pair.collect(&waiting).await;
+    rekey_until_all_have_relayed(&net, &mut pair, &["n0", "n1", "n3"]).await;
+}
+
+#[tokio::test]
+async fn a_node_with_an_empty_disk_recovers_acknowledged_keys_from_its_peer() {
+    let mut net = Net::start(SMALL).await;
+    let mut pair = net.pair();
+    for node in ["east", "west", "north"] {
+        pair.rekey().await;
+        let (waiting, _) = pair.issue().await;
+        net.kill(node);
+        std::fs::remove_dir_all(net.layout().node(node).data()).unwrap();
+        net.restart(node);
+        pair.collect(&waiting).await;
+        rekey_until_all_have_relayed(&net, &mut pair, &["west", "north", "south"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_an_old_disk_repeats_no_key_and_loses_none() {
+    for node in ["west", "east", "north"] {
+        let mut net = Net::start(SMALL).await;
+        let mut pair = net.pair();
+        let (collected_since, _) = pair.issue().await;
+        let (data, copy) = (net.layout().node(node).data(), net.dir().join("old-disk"));
+        net.cluster.pause(net.id(node)).unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        copy_folder(&data, &copy);
+        net.cluster.resume(net.id(node)).unwrap();
+
+        pair.collect(&collected_since).await;
+        for _ in 0..40 {
+            pair.rekey().await;
+            tokio::time::sleep(Duration::from_millis(75)).await;
+        }
+        let (waiting, _) = pair.issue().await;
+        net.kill(node);
+        std::fs::remove_dir_all(&data).unwrap();
+        std::fs::rename(&copy, &data).unwrap();
+        net.restart(node);
+
+        let noticed =
+            async || net.status(node).await.alarms.iter().any(|alarm| alarm.kind == AlarmKind::RolledBack);
+        until("the node notices that its disk is old", noticed).await;
+        pair.collect(&waiting).await;
+        rekey_until_all_have_relayed(&net, &mut pair, &["west", "north", "south"]).await;
+        assert_gone(&pair, &collected_since).await;
+    }
+}
+
+#[tokio::test]
+async fn keys_flow_again_after_the_link_simulator_restarts() {
+    let mut net = Net::start(SMALL).await;
+    let intake = async |net: &Net| net.status("west").await.links[0].intake_bytes;
+    net.cluster.restart_simulator().unwrap();
+    let before = intake(&net).await;
+    until("link key arrives again", async || intake(&net).await > before + 4000).await;
+    rekey_until_all_have_relayed(&net, &mut net.pair(), &["west", "north", "south"]).await;
+}
+
+/// Stock could hide a broken path, so this goes on until fresh key has crossed each of the nodes,
+/// and then takes more than was in stock at the time.
+async fn rekey_until_all_have_relayed(net: &Net, pair: &mut Pair, nodes: &[&str]) {
+    let sent = async |node| net.status(node).await.links.iter().map(|link| link.sent_bytes).sum::<u64>();
+    for node in nodes {
+        let before = sent(node).await;
+        until("fresh key is relayed", async || {
+            pair.rekey().await;
+            sent(node).await > before
+        })
+        .await;
+    }
+    let stocks = net.status(nodes[0]).await.stocks;
+    let in_stock: u64 = stocks.iter().map(|stock| stock.reserve_bytes + stock.working_bytes).sum();
+    for _ in 0..=in_stock / 32 {
+        pair.rekey().await;
+    }
+}
+
+async fn assert_gone(pair: &Pair, key: &Key) {
+    let verdict = eventually(async || match pair.slave.dec_keys(&pair.master.name, key).await {
+        Ok(_) => panic!("{} was delivered twice", key.id),
+        Err(ClientError::Api(error)) if error.reason.is_none() => Ok(error),
+        Err(temporary) => Err(temporary),
+    });
+    assert_eq!(verdict.await, ApiError::KEYS_NOT_FOUND);
+}

@@ -1,0 +1,84 @@
+//! An operator adds, drains, replaces and retires nodes and links while the network runs.
+
+use keybraid_cluster::{ClusterFile, Operator};
+use keybraid_core::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::*;
+
+/// Rekeys until the newest shipment from `west` satisfies `wanted`, which is given the relays that it took.
+async fn rekey_until_relays(dir: &std::path::Path, pair: &mut Pair, wanted: impl Fn(&[&str]) -> bool) {
+    let operator = Operator::open(dir).unwrap();
+    let name = |id: &NodeId| operator.map.nodes[id.index()].name.as_str();
+    eventually(async || {
+        pair.rekey().await;
+        let stocks = operator.status(operator.node_id("west").unwrap()).await.unwrap().status.stocks;
+        let paths = stocks.iter().flat_map(|stock| &stock.paths);
+        let mut relays: Vec<&str> =
+            paths.flat_map(|(path, _)| path[1..path.len() - 1].iter().map(name)).collect();
+        relays.sort();
+        if wanted(&relays) { Ok(()) } else { Err(format!("keys pass through {relays:?}")) }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_added_link_gives_a_second_path_and_a_retired_one_takes_it_away() {
+    let net = Net::start(&chain(3, 20.0)).await;
+    let mut pair = net.pair();
+    assert!(pair.rekey().await.single_path);
+    net.run("admin add-link n2 n0 --kbps 20").succeeds();
+    until("keys take two paths", async || !pair.rekey().await.single_path).await;
+
+    net.run("admin retire-link n0 n1").succeeds();
+    assert_eq!(net.status("n1").await.links.len(), 1);
+    until("keys take one path", async || pair.rekey().await.single_path).await;
+    net.run("fault link-cut n0 n1").fails(2, "have no link");
+}
+
+#[tokio::test]
+async fn a_new_relay_takes_over_from_one_that_is_drained_and_then_retired() {
+    let scratch = Scratch::new();
+    let up = Up::start(scratch.path(), SMALL).await;
+    let (dir, mut pair) = (&up.dir, Pair::enrolled(&up.dir, "alice", "bob"));
+    let is_listed = |node| ClusterFile::read(dir).unwrap().nodes.contains_key(node);
+    run_in(dir, "admin add-node centre --relay-only --link west=10 --link east=10").succeeds();
+    until("`up` starts it", async || is_listed("centre") && run_in(dir, "admin sync").code == Some(0)).await;
+
+    run_in(dir, "admin drain north").succeeds();
+    rekey_until_relays(dir, &mut pair, |relays| relays == ["centre", "south"]).await;
+    run_in(dir, "admin undrain north").succeeds();
+    rekey_until_relays(dir, &mut pair, |relays| relays.contains(&"north")).await;
+
+    run_in(dir, "admin retire-node north").succeeds();
+    until("`up` stops it", async || !is_listed("north")).await;
+    rekey_until_relays(dir, &mut pair, |relays| relays == ["centre", "south"]).await;
+}
+
+#[tokio::test]
+async fn a_dead_machine_is_replaced_and_its_identity_shut_out() {
+    let scratch = Scratch::new();
+    let up = Up::start(scratch.path(), SMALL).await;
+    let (mut pair, old) = (Pair::enrolled(&up.dir, "alice", "bob"), scratch.path().join("old-machine"));
+    let (waiting, _) = pair.issue().await;
+    kill_process(Pid::from_raw(up.file.nodes["east"].pid as i32).unwrap(), Signal::KILL).unwrap();
+    copy_folder(&up.dir.join("nodes/east"), &old);
+
+    run_in(&up.dir, "admin replace east").succeeds();
+    pair.collect(&waiting).await;
+    pair.rekey().await;
+    let read = |path: std::path::PathBuf| std::fs::read_to_string(path).unwrap();
+    assert_ne!(read(old.join("storage.key")), read(up.dir.join("nodes/east/storage.key")));
+
+    // The old machine comes back at the same address. It is not sent its successor's private key.
+    let successor = ClusterFile::read(&up.dir).unwrap().nodes["east"].pid;
+    kill_process(Pid::from_raw(successor as i32).unwrap(), Signal::KILL).unwrap();
+    until("the port is free", async || pair.slave.enc_keys_status("alice").await.is_none()).await;
+    let (config, key) = (old.join("node.toml"), read(old.join("node.key")));
+    let _old =
+        Daemon::start(&[KEYBRAID, "node", "--config", config.to_str().unwrap()], &old.join("node.log"));
+    until("the old machine answers", async || pair.slave.enc_keys_status("alice").await.is_some()).await;
+    run_in(&up.dir, "admin sync").fails(1, "its certificate is revoked");
+    assert_eq!(read(old.join("node.key")), key);
+    assert_eq!(pair.slave.enc_keys_status("alice").await, Some(503));
+}
