@@ -16,7 +16,7 @@ use uuid::Uuid;
 const HANG: Duration = Duration::from_secs(60);
 
 async fn greeter(limits: ServeLimits) -> Site {
-    Site::start(limits, |caller, _| async move { response::json(StatusCode::OK, &*caller.name) }).await
+    Site::start(limits, |caller, _| async move { response::json(StatusCode::OK, &caller.name) }).await
 }
 
 async fn is_served(connection: &mut Connection) -> bool {
@@ -146,13 +146,18 @@ async fn revocation_and_new_certificates_spare_other_connections() {
 #[tokio::test]
 async fn a_receipt_says_whether_the_whole_reply_left() {
     let (report, mut reports) = mpsc::unbounded_channel();
+    let begun = std::sync::Arc::new(tokio::sync::Notify::new());
+    let tell_begun = begun.clone();
     let limits = ServeLimits { patience: Duration::from_secs(2), ..ServeLimits::default() };
     let site = Site::start(limits, move |_, request: HttpRequest| {
-        let report = report.clone();
+        let (report, tell_begun) = (report.clone(), tell_begun.clone());
         let receipt = Receipt::new(move |written| report.send(written).unwrap());
         async move {
             let len = match request.uri().path() {
-                "/never" => std::future::pending().await,
+                "/never" => {
+                    tell_begun.notify_one();
+                    std::future::pending().await
+                }
                 "/more-than-sockets-hold" => 64 << 20,
                 _ => 100,
             };
@@ -171,6 +176,7 @@ async fn a_receipt_says_whether_the_whole_reply_left() {
 
     let mut leaving = raw(&site).await;
     leaving.write_all(b"GET /never HTTP/1.1\r\n\r\n").await.unwrap();
+    begun.notified().await;
     leaving.shutdown().await.unwrap();
     assert!(!next_report().await);
 }

@@ -104,7 +104,7 @@ async fn both_ends_get_every_byte_that_a_slow_or_fast_link_makes_and_the_record_
         sleep(Duration::from_millis(200)).await;
         control.fault(["a", "b"], LinkFault::Cut, None).await.unwrap();
 
-        let mut got = Vec::new();
+        let mut got = Vec::<u8>::new();
         while control.report().await.unwrap()[0].stored_bytes > 0 {
             let [drawn, fetched] = next_key(&mut ends).await;
             assert_eq!(drawn, fetched);
