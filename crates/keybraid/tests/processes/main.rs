@@ -5,6 +5,8 @@
 mod applications;
 mod bundles;
 mod certificates;
+mod clients;
+mod devices;
 mod erasure;
 mod harness;
 mod recovery;

@@ -1,0 +1,161 @@
+//! Client programs against a running cluster: ours, the example stream, and other people's.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use keybraid_cluster::Operator;
+use keybraid_etsi::Request;
+
+use crate::harness::*;
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// The URL of an application's node, the CA, and its certificate and key. `alice` and `bob` are at
+/// the two ends of [`SMALL`].
+fn access(net: &Net, app: &str) -> [String; 4] {
+    let Operator { layout, map, .. } = Operator::open(net.dir()).unwrap();
+    let home = if app == "alice" { "west" } else { "east" };
+    let url = map.nodes.iter().find(|node| node.name == home).unwrap().url.clone();
+    let files = layout.application(app);
+    let [ca, cert, key] = [layout.ca(), files.cert, files.key].map(|path| path.display().to_string());
+    [url, ca, cert, key]
+}
+
+fn options(net: &Net, app: &str) -> Vec<String> {
+    ["url", "ca", "cert", "key"]
+        .iter()
+        .zip(access(net, app))
+        .map(|(name, value)| format!("--{name}={value}"))
+        .collect()
+}
+
+fn key(net: &Net, app: &str, words: &str) -> Outcome {
+    keybraid(&[vec!["key".into()], options(net, app), words.split(' ').map(Into::into).collect()].concat())
+}
+
+#[tokio::test]
+async fn a_shell_script_can_rekey() {
+    let mut net = Net::start(SMALL).await;
+    let issued =
+        key(&net, "alice", "new bob --count 2 --bits 128 --shielded --hex --timeout 60").succeeds().stdout;
+    let (ids, keys): (Vec<_>, Vec<_>) = issued.lines().map(|line| line.split_once(' ').unwrap()).unzip();
+    assert_eq!(keys.iter().map(|key| key.len()).collect::<Vec<_>>(), [32, 32]);
+
+    let collect = format!("collect alice {} --hex --timeout 60", ids.join(" "));
+    assert_eq!(key(&net, "bob", &collect).succeeds().stdout, issued);
+    key(&net, "bob", &collect).fails(1, "not found on KME");
+    assert!(key(&net, "alice", "status bob").succeeds().stdout.contains(r#""slave_SAE_ID": "bob""#));
+    key(&net, "alice", "new bob --bits 17").fails(1, "size shall be a multiple of 8");
+
+    net.kill("west");
+    key(&net, "alice", "new bob --timeout 0.2").fails(2, "no usable answer");
+}
+
+/// One of the two example programs, which `cargo test` builds unless it is told which tests to build.
+fn settlement(net: &Net, program: &str, app: &str, peer: &str) -> Command {
+    let path = Path::new(KEYBRAID).with_file_name("examples").join(format!("settlement-{program}"));
+    assert!(path.exists(), "add --examples to the test command");
+    let mut command = Command::new(path);
+    command.args(options(net, app)).args(["--peer", peer]).stdout(Stdio::piped());
+    command
+}
+
+/// A running example, killed when dropped.
+struct Program(std::process::Child, std::io::Lines<BufReader<std::process::ChildStdout>>);
+
+impl Program {
+    fn start(command: &mut Command) -> Self {
+        let mut child = command.spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        Self(child, lines)
+    }
+
+    fn next_line(&mut self) -> String {
+        self.1.next().expect("it ended early").unwrap()
+    }
+
+    async fn last_line(mut self) -> String {
+        assert!(eventually(async || self.0.try_wait().unwrap().ok_or("still running")).await.success());
+        self.1.by_ref().last().unwrap().unwrap()
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn start_stream(net: &Net, keys: &str) -> [Program; 2] {
+    let mut receiver =
+        Program::start(settlement(net, "receiver", "bob", "alice").args(["--listen", "127.0.0.1:0"]));
+    let address = receiver.next_line().replace("listening on ", "");
+    [
+        Program::start(settlement(net, "sender", "alice", "bob").args(["--to", &address, "--keys", keys])),
+        receiver,
+    ]
+}
+
+#[tokio::test]
+async fn the_settlement_stream_runs_through_a_link_failure_without_a_gap() {
+    let mut net = Net::start(SMALL).await;
+    let [sender, mut receiver] = start_stream(&net, "12");
+    assert!(receiver.next_line().contains("pay 100 EUR"));
+    // A cut link's ends would live on their reserve for the whole test, so its relay dies too.
+    net.run("fault link-cut west north").succeeds();
+    net.kill("north");
+    let through_south =
+        async || net.status("south").await.links.iter().map(|link| link.sent_bytes).sum::<u64>();
+    let before = through_south().await;
+
+    let (sent, received) = (sender.last_line().await, receiver.last_line().await);
+    assert!(sent.ends_with("under 12 keys with 0 gaps"), "{sent}");
+    assert_eq!(received.replace("received", "sent") + " with 0 gaps", sent);
+    assert!(through_south().await > before, "the stream never needed the other path");
+}
+
+#[tokio::test]
+async fn the_settlement_stream_sends_nothing_without_a_key() {
+    let mut net = Net::start(SMALL).await;
+    let [mut sender, receiver] = start_stream(&net, "5");
+    sender.next_line();
+    net.kill("west");
+    while !sender.next_line().starts_with("no key") {}
+    net.restart("west");
+
+    let (sent, received) = (sender.last_line().await, receiver.last_line().await);
+    assert!(sent.starts_with(&received.replace("received", "sent")) && !sent.ends_with(" 0 gaps"), "{sent}");
+    assert!(received.ends_with("under 5 keys"), "{received}");
+}
+
+/// Runs one of the programs in `interop`. They do not retry, so this first waits until keys flow.
+async fn outside_client_works(command: &mut Command) {
+    let net = Net::start(SMALL).await;
+    let alice = net.app("alice");
+    eventually(async || alice.send(&Request::enc_keys("bob", 8, 512)).await?.keys()).await;
+    command.arg(net.layout().ca());
+    for [url, _, cert, key] in ["alice", "bob"].map(|app| access(&net, app)) {
+        command.args([url.rsplit(':').next().unwrap(), &cert, &key]);
+    }
+    let output = command.env("no_proxy", "localhost").stderr(Stdio::inherit()).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "both ends got the same keys\n");
+}
+
+#[tokio::test]
+#[ignore = "needs the PyPI package etsi-qkd-014-client"]
+async fn the_pypi_client_works_unmodified() {
+    outside_client_works(Command::new("python3").arg(format!("{REPOSITORY}/interop/pypi_client.py"))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the headers of OpenSSL and libsodium"]
+async fn the_etsi014_client_crate_works_unmodified() {
+    let target = concat!(env!("CARGO_TARGET_TMPDIR"), "/interop");
+    let mut build = Command::new(env!("CARGO"));
+    build
+        .args(["build", "--quiet", "--locked", "--target-dir", target])
+        .current_dir(format!("{REPOSITORY}/interop/rust"));
+    assert!(build.status().unwrap().success());
+    outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
+}
