@@ -37,6 +37,7 @@ enum Command {
     Dashboard(commands::dashboard::Args),
     Status(commands::status::Args),
     Completions(commands::completions::Args),
+    Manual(commands::manual::Args),
 }
 
 fn run(cli: Cli) -> anyhow::Result<ExitCode> {
@@ -61,6 +62,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Dashboard(args) => commands::dashboard::run(args),
         Command::Status(args) => commands::status::run(args),
         Command::Completions(args) => commands::completions::run(args),
+        Command::Manual(args) => commands::manual::run(args),
     }
 }
 

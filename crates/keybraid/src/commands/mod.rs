@@ -8,6 +8,7 @@ pub mod dashboard;
 pub mod fault;
 pub mod key;
 pub mod links;
+pub mod manual;
 pub mod node;
 mod setup;
 pub mod status;

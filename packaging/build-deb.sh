@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Builds target/debian/keybraid_VERSION_ARCH.deb and prints its path. Needs dpkg-dev.
+# Usage: packaging/build-deb.sh [PROGRAM]    Without a program, it builds the release one.
+set -euo pipefail
+umask 022
+repo=$(realpath "$(dirname "$0")/..")
+if (($#)); then
+    program=$1
+else
+    cargo build --release --locked --manifest-path "$repo/Cargo.toml" --target-dir "$repo/target" --bin keybraid
+    program=$repo/target/release/keybraid
+fi
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+root=$work/root
+share=$root/usr/share
+keybraid=$root/usr/bin/keybraid
+install -D --strip "$program" "$keybraid"
+install -D -m 644 -t "$root/usr/lib/systemd/system" "$repo"/packaging/*.service
+install -D -m 644 -t "$share/doc/keybraid" "$repo"/docs/*.md
+install -D -m 644 -t "$share/doc/keybraid/examples" "$repo"/examples/*.toml
+install -D -m 755 -t "$root/DEBIAN" "$repo"/packaging/debian/{postinst,prerm}
+install -m 644 "$repo/packaging/debian/copyright" "$share/doc/keybraid"
+sed 's/^$/./; s/^/ /' "$repo/LICENSE-MIT" >>"$share/doc/keybraid/copyright"
+gzip -9n <"$repo/CHANGELOG.md" >"$share/doc/keybraid/NEWS.gz"
+
+mkdir -p "$share"/{man/man1,bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
+"$keybraid" manual "$share/man/man1"
+gzip -9n "$share"/man/man1/*.1
+"$keybraid" completions bash >"$share/bash-completion/completions/keybraid"
+"$keybraid" completions zsh >"$share/zsh/vendor-completions/_keybraid"
+"$keybraid" completions fish >"$share/fish/vendor_completions.d/keybraid.fish"
+
+# Debian's tools expect to run beside a source package's control and changelog files.
+version=$("$keybraid" --version | cut -d ' ' -f 2)
+install -D -m 644 -t "$work/debian" "$repo/packaging/debian/control"
+printf 'keybraid (%s) stable; urgency=medium\n\n  * See NEWS.gz.\n\n -- %s  %s\n' \
+    "$version" "$(sed -n 's/^Maintainer: //p' "$work/debian/control")" "$(date -R)" >"$work/debian/changelog"
+gzip -9n <"$work/debian/changelog" >"$share/doc/keybraid/changelog.gz"
+(cd "$work" && dpkg-shlibdeps -S"$root" "$keybraid" && dpkg-gencontrol -P"$root")
+
+package=$repo/target/debian/keybraid_${version}_$(dpkg --print-architecture).deb
+mkdir -p "$(dirname "$package")"
+dpkg-deb --root-owner-group --build "$root" "$package" >/dev/null
+echo "$package"
