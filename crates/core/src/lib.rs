@@ -4,13 +4,25 @@
 //! simulator both drive it, so what the simulator shows holds for the daemon.
 
 mod api;
+mod channel;
+mod decay;
+mod desk;
+mod env;
 mod ids;
+mod journal;
+mod ledger;
+mod link;
 mod node;
 pub mod planted;
+mod pool;
+mod relay;
+mod routing;
 mod secret;
 mod status;
+mod stock;
 mod topology;
 pub mod wire;
+mod witness;
 
 pub use api::*;
 pub use ids::{Grade, KeyId, LinkEnds, NodeId, Priority};

@@ -12,8 +12,8 @@ use crate::{AppName, Grade, KeyId, LinkEnds, NodeId, Path, Priority};
 pub const PROTOCOL_VERSION: u32 = 1;
 pub const TAG_BYTES: usize = 16;
 /// The first bytes of each link block hide its digest.
-pub const DIGEST_BYTES: u32 = 8;
-pub const HMAC_SECRET_BYTES: u32 = 32;
+pub const DIGEST_BYTES: u32 = 4;
+pub const HMAC_SECRET_BYTES: u32 = 16;
 
 /// The random name of a block of link key, or of a shipment.
 pub type BlockId = u64;
@@ -158,6 +158,8 @@ pub enum LinkMessage {
     /// The sender gives up its right to send under this pad.
     Give(Vec<Span>),
     Gossip(Vec<LinkReport>),
+    /// Asks for every report that the other end has.
+    AskGossip,
 }
 
 /// Names a block: the device's keys, joined in this order. Its first [`DIGEST_BYTES`] hide the

@@ -1,0 +1,230 @@
+//! An authenticated session between two nodes that share key.
+//!
+//! A session belongs to one incarnation of each end. An end moves to a new incarnation of its peer
+//! only when that incarnation has answered a fresh challenge under a shared secret. So neither a
+//! replay nor a forgery can end a session, which would cost its working pool.
+
+mod keyring;
+mod stream;
+
+pub(crate) use keyring::Keyring;
+use stream::Stream;
+
+use crate::env::Env;
+use crate::journal::Record;
+use crate::planted::{self, Bug};
+use crate::wire::{Beat, Body, ChannelId, Envelope, Hello, Message, Packet, RunId, SecretId};
+use crate::{MILLISECOND, Micros, NodeId, Secret};
+
+const HELLO_SPACING: Micros = 30 * MILLISECOND;
+/// A peer that has authenticated itself this recently has not lost its secrets, whatever a
+/// `Hello` claims.
+const SEED_AFTER_SILENCE: Micros = 500 * MILLISECOND;
+
+pub(crate) enum Received {
+    Nothing,
+    /// The tag was wrong.
+    Forged,
+    /// A new session has begun. Whatever the last one held in memory is gone at the other end.
+    Opened,
+    Messages(Option<Beat>, Vec<Message>),
+}
+
+struct Session {
+    peer_run: RunId,
+    secret: SecretId,
+    stream: Stream,
+}
+
+pub(crate) struct Channel {
+    pub id: ChannelId,
+    pub peer: NodeId,
+    pub leads: bool,
+    pub run: RunId,
+    /// When the peer last sent anything new under a good tag.
+    pub heard: Micros,
+    challenge: u64,
+    keyring: Keyring,
+    session: Option<Session>,
+    no_common_secret: bool,
+    next_hello: Micros,
+}
+
+impl ChannelId {
+    /// The leader, then the follower.
+    pub(crate) fn ends(self) -> (NodeId, NodeId) {
+        match self {
+            Self::Link(ends) => (ends.leader, ends.follower),
+            Self::Stock(stock) => (stock.source, stock.destination),
+        }
+    }
+}
+
+impl Channel {
+    pub fn new(env: &mut Env, id: ChannelId) -> Self {
+        let (leader, follower) = id.ends();
+        let leads = leader == env.me();
+        Self {
+            id,
+            peer: if leads { follower } else { leader },
+            leads,
+            run: env.random(),
+            heard: env.now,
+            challenge: env.random(),
+            keyring: Keyring::default(),
+            session: None,
+            no_common_secret: true,
+            next_hello: 0,
+        }
+    }
+
+    pub fn load(&mut self, keyring: Keyring) {
+        self.keyring = keyring;
+        self.no_common_secret = false;
+    }
+
+    pub fn peer_run(&self) -> Option<RunId> {
+        self.session.as_ref().map(|session| session.peer_run)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.session.is_some()
+    }
+
+    /// Whether the leader must supply a secret before a session can open.
+    pub fn needs_seed(&self, now: Micros) -> bool {
+        self.leads && self.no_common_secret && (!self.is_open() || now >= self.heard + SEED_AFTER_SILENCE)
+    }
+
+    pub fn install_secret(&mut self, env: &mut Env, id: SecretId, secret: &[u8]) {
+        self.keyring.install(
+            id,
+            Secret::copy_of(secret),
+            self.session.as_ref().map(|session| session.secret),
+        );
+        env.journal.put(Record::Secrets(self.id), &self.keyring);
+    }
+
+    /// Seals with `id` from now on, if it is newer. The peer must be known to hold it.
+    pub fn adopt_secret(&mut self, id: SecretId) {
+        if let Some(session) = &mut self.session
+            && session.secret != id
+            && self.keyring.age(id).is_some_and(|age| Some(age) < self.keyring.age(session.secret))
+        {
+            session.secret = id;
+        }
+    }
+
+    /// Queues a message. Without a session it is dropped, as a new session would drop it.
+    pub fn send(&mut self, message: Message) {
+        self.with_stream(|stream| stream.push(message));
+    }
+
+    pub fn send_now(&mut self) {
+        self.with_stream(Stream::send_now);
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        self.with_stream(|stream| stream.tick(now));
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.stream.has_output())
+    }
+
+    /// Asks the peer for a sign of life and for anything that was lost.
+    pub fn probe(&mut self, env: &mut Env) {
+        match &mut self.session {
+            Some(session) => session.stream.probe(env.now),
+            None => self.greet(env),
+        }
+    }
+
+    pub fn flush(&mut self, env: &mut Env, beat: Option<Beat>) {
+        while let Some(session) = &mut self.session
+            && let Some(segment) = session.stream.next_segment(env.now, beat)
+        {
+            let (secret, to_run) = (session.secret, session.peer_run);
+            self.seal(env, secret, to_run, Body::Stream(segment));
+        }
+    }
+
+    pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
+        let common = self.keyring.ids().find(|id| hello.secrets.contains(id));
+        self.no_common_secret = common.is_none();
+        // The challenge goes first, so that the peer's proof precedes its first messages.
+        if !hello.is_reply && self.peer_run() != Some(hello.run) {
+            self.send_hello(env, true);
+        }
+        if let Some(secret) = common {
+            self.seal(env, secret, hello.run, Body::Proof { challenge: hello.challenge });
+        }
+    }
+
+    /// `sealed` is the whole packet that `envelope` was read from.
+    pub fn on_envelope(&mut self, env: &mut Env, envelope: Envelope, sealed: &[u8]) -> Received {
+        match self.keyring.verify(envelope.secret, sealed) {
+            Some(false) if !planted::has(Bug::SkipAuthentication) => return Received::Forged,
+            Some(_) if envelope.from_leader == self.leads => return Received::Nothing,
+            Some(_) if envelope.to_run == self.run => {}
+            _ => {
+                self.greet(env);
+                return Received::Nothing;
+            }
+        }
+        let session = self.session.as_mut().filter(|session| session.peer_run == envelope.from_run);
+        match (envelope.body, session) {
+            (Body::Stream(segment), Some(session)) => {
+                let is_new = session.stream.is_new(&segment);
+                let beat = segment.beat.filter(|_| is_new);
+                let messages = session.stream.receive(env.now, segment);
+                if is_new {
+                    self.heard = env.now;
+                    self.no_common_secret = false;
+                    self.adopt_secret(envelope.secret);
+                }
+                Received::Messages(beat, messages)
+            }
+            (Body::Proof { challenge }, None) if challenge == self.challenge => {
+                self.challenge = env.random();
+                self.heard = env.now;
+                self.no_common_secret = false;
+                let stream = Stream::default();
+                self.session = Some(Session { peer_run: envelope.from_run, secret: envelope.secret, stream });
+                Received::Opened
+            }
+            (_, None) => {
+                self.greet(env);
+                Received::Nothing
+            }
+            (Body::Proof { .. }, Some(_)) => Received::Nothing,
+        }
+    }
+
+    fn greet(&mut self, env: &mut Env) {
+        if env.now >= self.next_hello {
+            self.send_hello(env, false);
+        }
+    }
+
+    pub fn send_hello(&mut self, env: &mut Env, is_reply: bool) {
+        self.next_hello = env.now + HELLO_SPACING;
+        let secrets = self.keyring.ids().collect();
+        let hello = Hello { channel: self.id, run: self.run, challenge: self.challenge, secrets, is_reply };
+        env.send(self.peer, &Packet::Hello(hello));
+    }
+
+    fn seal(&self, env: &mut Env, secret: SecretId, to_run: RunId, body: Body) {
+        let envelope =
+            Envelope { channel: self.id, from_leader: self.leads, secret, from_run: self.run, to_run, body };
+        if let Some(sealed) = self.keyring.seal(secret, Packet::Sealed(envelope).encode()) {
+            env.send_bytes(self.peer, sealed);
+        }
+    }
+
+    fn with_stream(&mut self, action: impl FnOnce(&mut Stream)) {
+        if let Some(session) = &mut self.session {
+            action(&mut session.stream);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What every part of a node needs: the time, randomness, the journal and a way to act.
+
+use std::collections::BTreeSet;
+
+use rand::{CryptoRng, RngCore};
+
+use crate::journal::Journal;
+use crate::wire::Packet;
+use crate::{
+    Alarm, AlarmKind, AlarmSubject, Config, Counters, Denied, MILLISECOND, Micros, NodeId, Now, Output,
+    Refusal, RequestId, Secret,
+};
+
+/// Every request is answered within this long, which keeps the promise of 200 ms.
+pub(crate) const REQUEST_DEADLINE: Micros = 190 * MILLISECOND;
+/// The most requests that wait in any one queue. More are refused as `overloaded`.
+pub(crate) const MAX_WAITING: usize = 8192;
+
+pub(crate) struct Env {
+    pub config: Config,
+    pub now: Micros,
+    pub unix_ms: u64,
+    pub journal: Journal,
+    pub out: Vec<Output>,
+    pub alarms: BTreeSet<Alarm>,
+    pub counters: Counters,
+    /// The earliest time at which some part has asked to run again.
+    pub wake: Micros,
+    /// The witnesses have vouched for the disk and still answer, so reserves can be spent.
+    pub may_grant: bool,
+    rng: Box<dyn CryptoRng + Send>,
+}
+
+impl Env {
+    pub fn new(config: Config, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
+        Self {
+            config,
+            now: now.micros,
+            unix_ms: now.unix_ms,
+            journal: Journal::default(),
+            out: Vec::new(),
+            alarms: BTreeSet::new(),
+            counters: Counters::default(),
+            wake: Micros::MAX,
+            may_grant: false,
+            rng,
+        }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.config.id
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.rng.next_u64()
+    }
+
+    pub fn random_secret(&mut self, len: usize) -> Secret {
+        let mut secret = Secret::zeroed(len);
+        self.rng.fill_bytes(secret.expose_mut());
+        secret
+    }
+
+    /// Whether `at` has come. If not, the node will be polled then.
+    pub fn reached(&mut self, at: Micros) -> bool {
+        if self.now < at {
+            self.wake = self.wake.min(at);
+        }
+        self.now >= at
+    }
+
+    pub fn send(&mut self, to: NodeId, packet: &Packet) {
+        self.send_bytes(to, packet.encode());
+    }
+
+    pub fn send_bytes(&mut self, to: NodeId, bytes: Vec<u8>) {
+        self.counters.messages_sent += 1;
+        self.counters.message_bytes_sent += bytes.len() as u64;
+        self.out.push(Output::Send { to, bytes });
+    }
+
+    pub fn refuse(&mut self, request: RequestId, refusal: Refusal) {
+        *self.counters.refusals.entry(refusal).or_default() += 1;
+        self.out.push(Output::Reply(request, Err(Denied::Refused(refusal))));
+    }
+
+    pub fn set_alarm(&mut self, kind: AlarmKind, about: AlarmSubject, raised: bool) {
+        let alarm = Alarm { kind, about };
+        let changed = if raised { self.alarms.insert(alarm) } else { self.alarms.remove(&alarm) };
+        if changed {
+            self.out.push(Output::Alarm(alarm, raised));
+        }
+    }
+}

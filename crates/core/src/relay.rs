@@ -1,0 +1,207 @@
+//! Moves shipments hop by hop: reserves pad along a path, then re-encrypts frames along it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::env::Env;
+use crate::link::{Incoming, Link};
+use crate::routing::{Prices, admission};
+use crate::wire::{Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Reservation, Ticket};
+use crate::{NodeId, Path, Secret};
+
+/// What the relay has for this node's own stocks.
+pub(crate) enum RelayEvent {
+    Declined(Ticket),
+    Landed(Ticket, Manifest, Secret),
+}
+
+pub(crate) struct Relay {
+    pub links: BTreeMap<NodeId, Link>,
+    pub prices: Prices,
+    pub events: Vec<RelayEvent>,
+    /// The neighbours that have been sent everything in `prices` since their link was last down.
+    briefed: BTreeSet<NodeId>,
+}
+
+/// The nodes before and after `me` on `path`.
+fn neighbours_on(path: &[NodeId], me: NodeId) -> (Option<NodeId>, Option<NodeId>) {
+    match path.iter().position(|node| *node == me) {
+        Some(index) => (index.checked_sub(1).map(|before| path[before]), path.get(index + 1).copied()),
+        None => (None, None),
+    }
+}
+
+impl Relay {
+    pub fn new(env: &mut Env) -> Self {
+        let prices = Prices::new(env.config.topology.clone());
+        let mut relay = Self { links: BTreeMap::new(), prices, events: Vec::new(), briefed: BTreeSet::new() };
+        relay.reconfigure(env);
+        relay
+    }
+
+    pub fn reconfigure(&mut self, env: &mut Env) {
+        let topology = env.config.topology.clone();
+        let mut retired = std::mem::take(&mut self.links);
+        for &(peer, index) in topology.neighbours(env.me()) {
+            let spec = topology.links()[index];
+            let mut link = retired.remove(&peer).unwrap_or_else(|| Link::new(env, spec));
+            link.spec = spec;
+            self.links.insert(peer, link);
+        }
+        retired.into_values().for_each(|link| link.retire(env));
+        self.prices.reconfigure(topology);
+        // Reports about a new link may have come before this node knew of it.
+        self.links.values_mut().for_each(Link::ask_for_gossip);
+    }
+
+    /// The link to `peer`, marked as needing attention.
+    pub fn link(&mut self, peer: NodeId) -> Option<&mut Link> {
+        let link = self.links.get_mut(&peer)?;
+        link.stirred = true;
+        Some(link)
+    }
+
+    pub fn on_envelope(&mut self, env: &mut Env, from: NodeId, envelope: Envelope, sealed: &[u8]) {
+        let Some(link) = self.link(from) else { return };
+        for incoming in link.on_envelope(env, envelope, sealed) {
+            match incoming {
+                Incoming::Relay(message) => self.on_message(env, from, message),
+                Incoming::WantsGossip => _ = self.briefed.remove(&from),
+                Incoming::Gossip(reports) => {
+                    for report in reports {
+                        let me = env.me();
+                        if let Some((report, urgent)) = self.prices.learn(me, report, env.now) {
+                            self.spread(report, urgent, Some(from).filter(|_| report.reporter != me));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn on_message(&mut self, env: &mut Env, from: NodeId, message: RelayMessage) {
+        match message {
+            RelayMessage::Reserve(reservation) => {
+                if neighbours_on(&reservation.path, env.me()).0 == Some(from) {
+                    self.reserve(env, reservation);
+                }
+            }
+            RelayMessage::Declined { ticket, path, levels } => {
+                if neighbours_on(&path, env.me()).1 == Some(from) {
+                    self.link(from).map(|link| link.release(ticket));
+                    self.decline(env, ticket, path, levels);
+                }
+            }
+            RelayMessage::Release(ticket) => self.release(ticket),
+            RelayMessage::Frame(frame) => {
+                let plain = self.link(from).and_then(|link| link.decrypt(&frame.pad, &frame.ciphertext));
+                if let Some(plain) = plain
+                    && neighbours_on(&frame.path, env.me()).0 == Some(from)
+                {
+                    self.forward(env, frame.ticket, frame.path, frame.manifest, plain);
+                }
+            }
+        }
+    }
+
+    /// Reserves pad on the next hop, or tells the first node that the whole lane is ready.
+    pub fn reserve(&mut self, env: &mut Env, mut reservation: Reservation) {
+        let Some(next) = neighbours_on(&reservation.path, env.me()).1 else {
+            let Reservation { ticket, levels, path, .. } = reservation;
+            return env.send(path[0], &Packet::Reserved { ticket, levels });
+        };
+        let link = self.link(next).filter(|link| link.is_usable(env.now));
+        let level = link.as_ref().map_or(0, |link| link.level(env));
+        let left = level.checked_sub(reservation.bytes);
+        match link.zip(left) {
+            Some((link, left)) if left >= admission::floor(&link.spec, reservation.claim) => {
+                reservation.levels.push(left);
+                link.reserve(env.now, reservation);
+            }
+            _ => {
+                reservation.levels.push(level);
+                self.decline(env, reservation.ticket, reservation.path, reservation.levels);
+            }
+        }
+    }
+
+    fn decline(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>) {
+        match neighbours_on(&path, env.me()).0 {
+            Some(previous) => self.send(previous, RelayMessage::Declined { ticket, path, levels }),
+            None => {
+                self.prices.sight_path(&path, &levels, env.now);
+                self.events.push(RelayEvent::Declined(ticket));
+            }
+        }
+    }
+
+    /// Frees the pad held for `ticket`, here and on every later hop.
+    pub fn release(&mut self, ticket: Ticket) {
+        for link in self.links.values_mut() {
+            if link.release(ticket) {
+                link.stirred = true;
+                link.send(RelayMessage::Release(ticket));
+            }
+        }
+    }
+
+    /// Sends a lane's bytes over the next hop, or hands them over if this is the last node.
+    pub fn forward(&mut self, env: &Env, ticket: Ticket, path: Path, manifest: Manifest, plain: Secret) {
+        let Some(next) = neighbours_on(&path, env.me()).1 else {
+            return self.events.push(RelayEvent::Landed(ticket, manifest, plain));
+        };
+        if let Some(link) = self.link(next)
+            && let Some((pad, ciphertext)) = link.encrypt(env.now, ticket, &plain)
+        {
+            link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext }));
+        }
+    }
+
+    fn send(&mut self, peer: NodeId, message: RelayMessage) {
+        if let Some(link) = self.link(peer) {
+            link.send(message);
+        }
+    }
+
+    fn spread(&mut self, report: LinkReport, urgent: bool, except: Option<NodeId>) {
+        for (peer, link) in &mut self.links {
+            if Some(*peer) != except && self.briefed.contains(peer) {
+                link.gossip.push(report);
+                if urgent {
+                    link.send_now();
+                }
+            }
+        }
+    }
+
+    /// Moves on every link that has had news.
+    pub fn advance(&mut self, env: &mut Env) {
+        while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.stirred) {
+            link.stirred = false;
+            let mut declined = Vec::new();
+            while let Some((reservation, held)) = link.next_settled(env.now) {
+                match held {
+                    true => link.send(RelayMessage::Reserve(reservation)),
+                    false => declined.push(reservation),
+                }
+            }
+            link.advance(env);
+            let level = link.is_usable(env.now).then(|| link.level(env));
+            let news = self.prices.observe_own((env.me(), peer), level, env.now, env.unix_ms);
+            if level.is_none() {
+                self.briefed.remove(&peer);
+            } else if self.briefed.insert(peer) {
+                link.gossip = self.prices.all_reports();
+                link.send_now();
+            }
+            if let Some((report, urgent)) = news {
+                self.spread(report, urgent, None);
+            }
+            for Reservation { ticket, path, mut levels, .. } in declined {
+                // The key is there but out of reach, so the source should look elsewhere.
+                levels.pop();
+                levels.push(0);
+                self.decline(env, ticket, path, levels);
+            }
+        }
+    }
+}

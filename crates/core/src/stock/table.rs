@@ -1,0 +1,89 @@
+//! All of a node's stocks, and which of them need attention.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Stock;
+use crate::NodeId;
+use crate::env::Env;
+use crate::node::Site;
+use crate::wire::{StockId, Ticket};
+
+#[derive(Default)]
+pub(crate) struct Stocks {
+    stocks: BTreeMap<StockId, Stock>,
+    /// Those that have had news since they last ran.
+    stirred: BTreeSet<StockId>,
+    /// Those that wait for a sync, the witnesses or a timer.
+    waiting: BTreeSet<StockId>,
+    /// Those with shipments on their way out.
+    shipping: BTreeSet<StockId>,
+}
+
+impl Stocks {
+    pub fn get(&self, id: StockId) -> Option<&Stock> {
+        self.stocks.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Stock> {
+        self.stocks.values()
+    }
+
+    /// The stock, made if need be and marked as needing attention.
+    pub fn stir(&mut self, env: &mut Env, id: StockId) -> &mut Stock {
+        self.stirred.insert(id);
+        self.stocks.entry(id).or_insert_with(|| Stock::new(env, id))
+    }
+
+    pub fn stir_waiting(&mut self) {
+        self.stirred.extend(&self.waiting);
+    }
+
+    /// Runs `action` on each stock, and marks those for which it returns true.
+    pub fn stir_where(&mut self, mut action: impl FnMut(StockId, &mut Stock) -> bool) {
+        for (id, stock) in &mut self.stocks {
+            if action(*id, stock) {
+                self.stirred.insert(*id);
+            }
+        }
+    }
+
+    /// The stock with a shipment under this ticket, marked as needing attention.
+    pub fn stir_shipper(&mut self, ticket: Ticket) -> Option<&mut Stock> {
+        let ships = |id: &&StockId| self.stocks.get(id).is_some_and(|stock| stock.ships(ticket));
+        let id = *self.shipping.iter().find(ships)?;
+        self.stirred.insert(id);
+        self.stocks.get_mut(&id)
+    }
+
+    pub fn on_connected(&mut self, env: &mut Env, peer: NodeId) {
+        self.stir_where(|id, stock| {
+            let shared = id.source == peer || id.destination == peer;
+            if shared {
+                stock.probe(env);
+            }
+            shared
+        });
+    }
+
+    pub fn expire(&mut self, site: &mut Site) {
+        self.stocks.retain(|_, stock| stock.expire(site));
+    }
+
+    /// Runs every stock that has had news. Returns whether there were any.
+    pub fn advance(&mut self, site: &mut Site) -> bool {
+        let any = !self.stirred.is_empty();
+        while let Some(id) = self.stirred.pop_first() {
+            let Some(stock) = self.stocks.get_mut(&id) else { continue };
+            let is_waiting = stock.advance(site);
+            for (set, is_member) in
+                [(&mut self.waiting, is_waiting), (&mut self.shipping, stock.is_shipping())]
+            {
+                match is_member {
+                    true => set.insert(id),
+                    false => set.remove(&id),
+                };
+            }
+        }
+        any
+    }
+}

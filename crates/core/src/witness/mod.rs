@@ -1,0 +1,251 @@
+//! Finds out whether this node's disk is current, and keeps its witnesses told.
+//!
+//! The disk carries a stamp, which moves on only after a quorum of witnesses has noted the last
+//! one. A disk is old if any witness knows a later stamp, or a different one with the same count.
+
+mod notary;
+mod serials;
+
+use std::collections::BTreeMap;
+
+pub(crate) use notary::Notary;
+pub(crate) use serials::Serials;
+
+use crate::env::Env;
+use crate::journal::{Fence, Record};
+use crate::planted::{self, Bug};
+use crate::wire::{Note, Packet, RunId, Stamp, WitnessMessage};
+use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND};
+
+/// How long to wait for every witness before settling for a quorum.
+const GRACE: Micros = 150 * MILLISECOND;
+const RESEND: Micros = 200 * MILLISECOND;
+/// A rollback by less than this may go unseen, but only if no reserve was spent meanwhile.
+const STAMP_EVERY: Micros = 4 * SECOND;
+const SILENT_AFTER: Micros = SECOND;
+/// Reserves that nobody has vouched for in this long are given up.
+const GIVE_UP_AFTER: Micros = 120 * SECOND;
+const ROLLBACK_ALARM: Micros = 60 * SECOND;
+
+/// What is known of the disk that this node started from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Unknown,
+    /// No witness that has answered objects, but too few have vouched for it.
+    Plausible,
+    Current,
+    Old,
+}
+
+pub(crate) struct Witnesses {
+    pub serials: Serials,
+    pub standing: Standing,
+    run: RunId,
+    started: Micros,
+    /// What the disk holds, and the write that put it there.
+    note: Note,
+    written: Fence,
+    stamp_written: Fence,
+    stamped_at: Micros,
+    /// Everything in the reserves is known to be unused, so the stamp may move on.
+    settled: bool,
+    leasing: bool,
+    answers: BTreeMap<NodeId, (Option<Note>, bool)>,
+    recorded: BTreeMap<NodeId, Note>,
+    /// The highest count of any stamp that shows the disk to be old.
+    conflict: Option<u64>,
+    next_send: Micros,
+    alarm_until: Micros,
+}
+
+impl Witnesses {
+    pub fn new(env: &mut Env) -> Self {
+        Self {
+            serials: Serials::default(),
+            standing: Standing::Unknown,
+            run: env.random(),
+            started: env.now,
+            note: Note::default(),
+            written: Fence::default(),
+            stamp_written: Fence::default(),
+            stamped_at: env.now,
+            settled: false,
+            leasing: false,
+            answers: BTreeMap::new(),
+            recorded: BTreeMap::new(),
+            conflict: None,
+            next_send: 0,
+            alarm_until: 0,
+        }
+    }
+
+    pub fn load(&mut self, note: Note) {
+        self.note = note;
+        self.serials.raise(note.serial_ceiling);
+    }
+
+    pub fn on_answer(&mut self, env: &Env, from: NodeId, run: RunId, note: Option<Note>, first_hand: bool) {
+        // Only the first answer can be about the last run alone.
+        if run == self.run && env.config.witnesses.contains(&from) && !self.answers.contains_key(&from) {
+            self.answers.insert(from, (note, first_hand));
+            if self.leasing {
+                self.next_send = 0;
+            }
+            self.compare(note.unwrap_or_default());
+        }
+    }
+
+    pub fn on_recorded(&mut self, env: &Env, from: NodeId, run: RunId, note: Note) {
+        if run == self.run && env.config.witnesses.contains(&from) {
+            self.recorded.insert(from, note);
+            self.compare(note);
+        }
+    }
+
+    pub fn on_connected(&mut self, env: &Env, peer: NodeId) {
+        if env.config.witnesses.contains(&peer) {
+            self.next_send = 0;
+        }
+    }
+
+    fn compare(&mut self, theirs: Note) {
+        if theirs.serial_ceiling > self.note.serial_ceiling {
+            self.serials.raise(theirs.serial_ceiling);
+        }
+        let (ours, theirs) = (self.note.stamp, theirs.stamp);
+        if theirs.count >= ours.count && theirs != ours && !planted::has(Bug::TrustOldDisk) {
+            self.conflict = self.conflict.max(Some(theirs.count));
+        }
+    }
+
+    /// Returns true if the reserves that this node leads may have been used. The caller must
+    /// discard them before the next commit, so that they go in the same write as the new stamp.
+    #[must_use]
+    pub fn judge(&mut self, env: &mut Env) -> bool {
+        if let Some(count) = self.conflict.take() {
+            self.standing = Standing::Old;
+            self.alarm_until = env.now + ROLLBACK_ALARM;
+            self.restamp(env, count.max(self.note.stamp.count));
+            return true;
+        }
+        if self.settled {
+            return false;
+        }
+        let all = env.config.witnesses.len();
+        let read_quorum = (all + 1 - write_quorum(env)).min(all);
+        let holding =
+            self.answers.values().filter(|(note, _)| note.is_some_and(|note| note.stamp.count > 0)).count();
+        let first_hand = self.answers.values().filter(|(_, first_hand)| *first_hand).count();
+        let all_answered = self.all_answered(env);
+        // A witness that has restarted may have an old disk too, so then all of them must agree.
+        if first_hand >= read_quorum || (all_answered && holding >= read_quorum) {
+            self.standing = Standing::Current;
+            self.settled = true;
+            self.next_send = 0;
+            self.stamped_at = env.now;
+            return false;
+        }
+        if holding > 0 && env.reached(self.started + GRACE) {
+            self.standing = Standing::Plausible;
+        }
+        let nothing_to_lose = self.leasing && self.note.stamp.count == 0;
+        if all_answered || nothing_to_lose || env.now >= self.started + GIVE_UP_AFTER {
+            self.standing = Standing::Plausible;
+            self.restamp(env, self.note.stamp.count);
+            return true;
+        }
+        false
+    }
+
+    pub fn advance(&mut self, env: &mut Env) {
+        let quorum = write_quorum(env);
+        if !self.leasing
+            && (self.all_answered(env) || (self.answers.len() >= quorum && env.reached(self.started + GRACE)))
+        {
+            self.leasing = true;
+            self.serials.raise_to_clock(env.unix_ms);
+        }
+        if self.leasing
+            && let Some(ceiling) = self.serials.renewal(self.note.serial_ceiling)
+        {
+            self.note.serial_ceiling = ceiling;
+            self.write(env);
+        }
+
+        let noted_by_quorum = |holds: &dyn Fn(&Note) -> bool| {
+            env.config
+                .witnesses
+                .iter()
+                .filter_map(|node| self.recorded.get(node))
+                .filter(|note| holds(note))
+                .count()
+                >= quorum
+        };
+        let durable = env.journal.is_durable(self.written);
+        if self.leasing && durable && noted_by_quorum(&|note| note.serial_ceiling >= self.note.serial_ceiling)
+        {
+            self.serials.leased = self.note.serial_ceiling;
+        }
+        let stamp_noted = self.settled && durable && noted_by_quorum(&|note| note.stamp == self.note.stamp);
+        if stamp_noted {
+            env.journal.witnessed = self.stamp_written;
+            if env.journal.wanted_witnessed > self.stamp_written || env.now >= self.stamped_at + STAMP_EVERY {
+                self.restamp(env, self.note.stamp.count);
+            }
+        }
+        env.may_grant = stamp_noted || (self.settled && env.now < self.stamped_at + SILENT_AFTER);
+        if env.journal.is_durable(self.written) && env.now >= self.next_send {
+            self.send(env);
+        }
+    }
+
+    pub fn tick(&self, env: &mut Env) {
+        let me = AlarmSubject::Node(env.me());
+        env.set_alarm(AlarmKind::RolledBack, me, env.now < self.alarm_until);
+        env.set_alarm(
+            AlarmKind::NoWitnesses,
+            me,
+            !env.may_grant && env.now >= self.stamped_at + 5 * SILENT_AFTER,
+        );
+    }
+
+    fn all_answered(&self, env: &Env) -> bool {
+        env.config.witnesses.iter().all(|node| self.answers.contains_key(node))
+    }
+
+    fn restamp(&mut self, env: &mut Env, after: u64) {
+        self.settled = true;
+        self.note.stamp = Stamp { count: after.saturating_add(1), nonce: env.random() };
+        self.write(env);
+        self.stamp_written = self.written;
+        self.stamped_at = env.now;
+    }
+
+    fn write(&mut self, env: &mut Env) {
+        env.journal.put(Record::OwnNote, &self.note);
+        self.written = env.journal.fence();
+        self.next_send = 0;
+    }
+
+    fn send(&mut self, env: &mut Env) {
+        self.next_send = env.now + RESEND;
+        let stamp = if self.settled { self.note.stamp } else { Stamp::default() };
+        let (run, note) = (self.run, Note { stamp, ..self.note });
+        for index in 0..env.config.witnesses.len() {
+            let witness = env.config.witnesses[index];
+            let behind = |theirs: &Note| {
+                theirs.stamp.count < stamp.count || theirs.serial_ceiling < note.serial_ceiling
+            };
+            if !self.answers.contains_key(&witness) {
+                env.send(witness, &Packet::Witness(WitnessMessage::Ask { run }));
+            } else if (self.leasing || self.settled) && self.recorded.get(&witness).is_none_or(behind) {
+                env.send(witness, &Packet::Witness(WitnessMessage::Record { run, note }));
+            }
+        }
+    }
+}
+
+/// Half, rounded up. A read quorum is any set that must overlap every one of these.
+fn write_quorum(env: &Env) -> usize {
+    env.config.witnesses.len().div_ceil(2)
+}
