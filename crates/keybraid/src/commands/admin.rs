@@ -15,8 +15,8 @@ use super::setup::OwnAuthority;
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's directory, from `up` or `bundle`
-    #[arg(long, env = "KEYBRAID_DIR")]
-    dir: PathBuf,
+    #[arg(long, global = true, env = "KEYBRAID_DIR")]
+    dir: Option<PathBuf>,
 
     /// Only change the directory, because the network is not running
     #[arg(long, global = true)]
@@ -136,6 +136,7 @@ enum Change {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let Args { dir, offline, action } = args;
+    let dir = dir.context("name the network's directory with --dir or KEYBRAID_DIR")?;
     match action {
         Action::Change(change) => return make(change, &dir, offline).await,
         Action::Backup { file } => {

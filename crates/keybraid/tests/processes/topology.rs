@@ -37,6 +37,29 @@ async fn an_added_link_gives_a_second_path_and_a_retired_one_takes_it_away() {
 }
 
 #[tokio::test]
+async fn an_added_link_may_have_devices_with_their_own_ca_and_names() {
+    // Another network's simulator, run alone, stands in for a vendor's devices.
+    let vendor = "node = [{ name = 'sa1' }, { name = 'sa2' }]\nlink = [{ ends = ['sa1', 'sa2'], kbps = 20 }]";
+    let vendor = Net::prepare(vendor, Default::default());
+    let simulator = vendor.layout().simulator("localhost");
+    let _devices = Daemon::start(&simulator.start_command(KEYBRAID.as_ref()), &simulator.log());
+    let url = vendor.cluster.settings("sa1").unwrap().devices.remove(0).url;
+    let end = |id| {
+        format!(
+            "{{ url = '{url}', sae_id = '{id}', cert = 'nodes/{id}/node.pem', key = 'nodes/{id}/node.key' }}"
+        )
+    };
+    let file = vendor.dir().join("device.toml");
+    std::fs::write(&file, format!("ca = 'ca.pem'\nends = [{}, {}]", end("sa1"), end("sa2"))).unwrap();
+
+    let net = Net::start(&chain(3, 20.0)).await;
+    net.run(&format!("admin add-link n2 n0 --kbps 20 --device {}", file.display())).succeeds();
+    let mut pair = net.pair();
+    until("keys take two paths", async || !pair.rekey().await.single_path).await;
+    net.run("fault link-cut n0 n2").fails(2, "has real devices");
+}
+
+#[tokio::test]
 async fn a_new_relay_takes_over_from_one_that_is_drained_and_then_retired() {
     let scratch = Scratch::new();
     let up = Up::start(scratch.path(), SMALL).await;

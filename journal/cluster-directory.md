@@ -1,0 +1,37 @@
+# One directory, and changes as edit-then-sync
+
+## Problem
+
+A network must start on one machine, deploy to many, and change while it runs. There is no controller,
+and a node may be down when a change is made.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| An admin call for each kind of change, applied by the node | Rejected on paper. A node that was down needs a log of the calls it missed, and every change is written twice: for files and for running nodes. |
+| Keep changes in the node's data folder | Rejected on paper. An old or empty disk would undo a revocation. |
+| Edit the operator's files, then send each node the files that differ | Chosen. |
+
+A new network is an empty one to which every node, link and application is added, so `up`, `bundle` and
+`admin` share one code path, and `up` runs the very bundles that a deployment copies. Catching up is the
+same `sync` as making a change.
+
+The costs: any enrolment sends the whole application directory (4.2 MB for 100,000 names) to every node,
+a node that was down stays out of date until the operator runs `sync`, and the operator's directory holds
+a copy of every private key.
+
+## Size
+
+With 1,000 nodes and 100,000 applications, a copy of the map and directory in each bundle would be 4.6 GB,
+and two files for each identity 800 MB. Bundles hard-link the shared files, and a scenario's identities
+are lines of one file. Measured: 136 MB, made in 1.6 s (22 s of CPU on 32 cores).
+
+## Ports and orphans
+
+Binding port 0 and closing it is unsafe twice over: the port lies in the range of outgoing connections,
+of which a drill makes thousands, and it is free for anyone while its node is dead. Ports come from below
+that range, and a cluster holds the UDP port of the same number as its claim.
+
+A pipe that closes when the parent dies cannot end a child that is paused. The kernel's parent-death
+signal can. The child sets it itself, which needs no `unsafe` and no `fork` of a large load generator.
