@@ -1,0 +1,28 @@
+//! Runs scenarios on real processes, sockets and disks.
+//!
+//! A [`Drill`] starts a cluster, plays the scenario's pairs against it, injects its faults from
+//! outside, and hands all that it sees to the checker. [`play`] is the load generator alone, for a
+//! cluster that is already running.
+
+mod clock;
+mod drill;
+mod faults;
+mod folder;
+mod journal;
+mod link_record;
+mod load;
+pub mod pin;
+mod play;
+mod proxy;
+mod recorder;
+mod report;
+mod resources;
+mod rig;
+mod workers;
+
+pub use clock::unix_now_s;
+pub use drill::{Drill, Settings};
+pub use load::{Cause, Conduct, GeneratorReport};
+pub use play::{Share, play};
+pub use report::{DrillReport, Restart};
+pub use resources::{Resources, Sample, Spread, Usage};

@@ -1,0 +1,151 @@
+//! The load generator: every pair is two applications with certificates and connections of their own.
+
+mod application;
+mod pair;
+mod tally;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_cluster::LoadKit;
+use keybraid_core::NodeId;
+use keybraid_etsi::Endpoint;
+use keybraid_model::{Network, Pair};
+use keybraid_tls::Role;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::clock::Clock;
+use crate::journal::Journal;
+use crate::workers::{Workers, cores};
+use application::Application;
+use pair::PairTask;
+pub use tally::{Cause, GeneratorReport};
+pub(crate) use tally::Tally;
+
+/// How long after the end a slave keeps trying for a key, before it counts as lost.
+pub(crate) const COLLECTION_PATIENCE_S: f64 = 30.0;
+/// Loads that keep a thread about a third busy.
+const REKEYS_PER_THREAD_S: f64 = 8000.0;
+const HANDSHAKING_REKEYS_PER_THREAD_S: f64 = 400.0;
+/// More would only queue at the nodes, ahead of their own work.
+const CONNECTING_PER_THREAD: usize = 4;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
+/// Open files that the process needs for everything but applications.
+const SPARE_FILES: u64 = 256;
+
+/// How the applications behave. The default is a scenario as written.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conduct {
+    /// Every call has a connection of its own.
+    pub handshake_per_call: bool,
+    /// Masters do not call `status` before their first rekey, so nodes have no warning of it.
+    pub cold: bool,
+    /// Each pair rekeys again as soon as it can.
+    pub closed_loop: bool,
+    /// By default, enough for the scheduled load.
+    pub threads: Option<usize>,
+}
+
+/// Each running pair, and each slave that is still trying for a key, holds one reference to this.
+struct Shared {
+    journal: Journal,
+}
+
+pub(crate) struct Generator {
+    /// One thread each, so that a rekey never passes between threads.
+    workers: Vec<Workers>,
+    waiting: Vec<PairTask>,
+    conduct: Conduct,
+    shared: Arc<Shared>,
+}
+
+impl Generator {
+    pub fn new(network: &Network, pairs: &[Pair], kit: &LoadKit, conduct: Conduct, journal: Journal) -> Result<Self> {
+        let (files, _) = rlimit::Resource::NOFILE.get()?;
+        let needed = 2 * pairs.len() as u64 + SPARE_FILES;
+        ensure!(
+            needed <= files,
+            "{} pairs need {needed} open files, and the limit is {files}: raise it, or share the pairs among \
+             several `keybraid load` processes",
+            pairs.len()
+        );
+
+        let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, &node.url)).collect();
+        let application = |name: String, node: NodeId| -> Result<Application> {
+            let node = &network.node(node).name;
+            let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
+            let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
+            Ok(Application::new(Endpoint::new(url, tls)?, !conduct.handshake_per_call))
+        };
+        let (shared, wrong_slaves) = (Arc::new(Shared { journal }), wrong_slaves(pairs));
+        let task = |pair: &Pair| {
+            let ends = [application(pair.master_name(), pair.from)?, application(pair.slave_name(), pair.to)?];
+            let wrong_slave = wrong_slaves.get(&pair.index).map(|other| application(other.slave_name(), other.to));
+            Ok(PairTask::new(*pair, ends, wrong_slave.transpose()?, shared.clone()))
+        };
+        let waiting = pairs.iter().map(task).collect::<Result<_>>()?;
+        let workers = (0..threads(pairs, conduct)).map(|_| Workers::new("load", 1)).collect::<Result<_, _>>()?;
+        Ok(Self { workers, waiting, conduct, shared })
+    }
+
+    pub fn threads(&self) -> usize {
+        self.workers.len()
+    }
+
+    /// Connects every application, and says so if some could not. Those try again at each rekey.
+    pub async fn connect(&mut self) -> Result<Option<String>> {
+        let (turns, conduct) = (Arc::new(Semaphore::new(CONNECTING_PER_THREAD * self.threads())), self.conduct);
+        let connect = |(mut task, workers): (PairTask, &Workers)| {
+            let turns = turns.clone();
+            workers.spawn(async move {
+                let turn = turns.acquire().await;
+                let connected = Box::pin(timeout(CONNECT_PATIENCE, task.connect(conduct))).await;
+                drop(turn);
+                (task, connected.unwrap_or_else(|elapsed| Err(elapsed.into())))
+            })
+        };
+        let connecting: Vec<_> = self.waiting.drain(..).zip(self.workers.iter().cycle()).map(connect).collect();
+        let mut errors = Vec::new();
+        for handle in connecting {
+            let (task, connected) = handle.await?;
+            self.waiting.push(task);
+            errors.extend(connected.err());
+        }
+        Ok(errors.first().map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len())))
+    }
+
+    pub fn start(&mut self, clock: Clock, end_s: f64) {
+        let closed_loop = self.conduct.closed_loop;
+        for (mut task, workers) in self.waiting.drain(..).zip(self.workers.iter().cycle()) {
+            workers.spawn(async move {
+                match closed_loop {
+                    true => task.rekey_until(clock, end_s).await,
+                    false => task.follow_schedule(clock).await,
+                }
+                // Closing thousands of connections would delay the last rekeys of other pairs.
+                clock.reach(end_s + keybraid_check::FAILED_MS / 1e3).await;
+            });
+        }
+    }
+
+    /// No pair runs, and every acknowledged key has been collected.
+    pub fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.shared) == 1
+    }
+}
+
+fn threads(pairs: &[Pair], conduct: Conduct) -> usize {
+    let rekeys_per_s: f64 = pairs.iter().map(|pair| 1.0 / pair.period_s).sum();
+    let per_thread = if conduct.handshake_per_call { HANDSHAKING_REKEYS_PER_THREAD_S } else { REKEYS_PER_THREAD_S };
+    conduct.threads.unwrap_or(((rekeys_per_s / per_thread).ceil() as usize).min(cores())).max(1)
+}
+
+/// At each node with two slaves or more, the second pair's key is tried by the first pair's slave.
+fn wrong_slaves(pairs: &[Pair]) -> HashMap<u32, &Pair> {
+    let mut by_node = HashMap::<_, Vec<_>>::new();
+    pairs.iter().for_each(|pair| by_node.entry(pair.to).or_default().push(pair));
+    by_node.into_values().filter_map(|pairs| Some((pairs.get(1)?.index, pairs[0]))).collect()
+}

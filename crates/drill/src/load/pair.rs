@@ -1,0 +1,218 @@
+//! A master and a slave that rekey on schedule.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keybraid_check::{Digest, FAILED_MS, Outcome, Rekey};
+use keybraid_core::{KeyId, NodeId};
+use keybraid_etsi::{ClientError, KeyContainer, Reply, Request, StatusCode};
+use keybraid_model::Pair;
+use tokio::time::{sleep, timeout, timeout_at};
+
+use super::application::Application;
+use super::{Conduct, Shared};
+use crate::clock::Clock;
+use crate::journal::Event;
+
+/// The time between one pair's wrong-slave probes.
+const PROBE_PERIOD_S: f64 = 15.0;
+/// The rekey waits for its probe, so the probe cannot have long.
+const PROBE_PATIENCE: Duration = Duration::from_millis(20);
+const RETRY_PERIOD: Duration = Duration::from_millis(250);
+
+pub(super) struct PairTask {
+    pair: Pair,
+    master: Application,
+    slave: Application,
+    /// Another pair's slave at the same node, which now and then asks for this pair's key.
+    wrong_slave: Option<Application>,
+    next_probe_s: f64,
+    master_name: String,
+    enc_keys: Request,
+    shared: Arc<Shared>,
+}
+
+/// Why a rekey did not get its key to the slave.
+enum Trouble {
+    Refused(String),
+    Failed(String),
+}
+
+type Attempt = (Application, Request, Result<Digest, ClientError>);
+
+impl PairTask {
+    pub fn new(
+        pair: Pair,
+        [master, slave]: [Application; 2],
+        wrong_slave: Option<Application>,
+        shared: Arc<Shared>,
+    ) -> Self {
+        let enc_keys = Request::enc_keys(&pair.slave_name(), 1, pair.key_bits);
+        let next_probe_s = pair.first_due_s + f64::from(pair.to.0) % PROBE_PERIOD_S;
+        Self { pair, master, slave, wrong_slave, next_probe_s, master_name: pair.master_name(), enc_keys, shared }
+    }
+
+    /// What applications do when they start. A pair that begins later than its first period gives
+    /// its node no warning.
+    pub async fn connect(&mut self, conduct: Conduct) -> Result<(), ClientError> {
+        for application in [&mut self.master, &mut self.slave].into_iter().chain(&mut self.wrong_slave) {
+            application.connect().await?;
+        }
+        if !conduct.cold && self.pair.first_due_s < self.pair.period_s {
+            self.master.call(&Request::status(&self.pair.slave_name())).await?.success()?;
+        }
+        Ok(())
+    }
+
+    pub async fn follow_schedule(&mut self, clock: Clock) {
+        let pair = self.pair;
+        for due_s in (0..).map_while(|rekey| pair.due_s(rekey)) {
+            let free_s = clock.now_s().max(due_s);
+            clock.reach(due_s).await;
+            self.rekey(clock, due_s, free_s).await;
+        }
+    }
+
+    /// Each rekey falls due as the last one ends.
+    pub async fn rekey_until(&mut self, clock: Clock, end_s: f64) {
+        clock.reach(self.pair.first_due_s).await;
+        while let now_s = clock.now_s()
+            && now_s < end_s
+        {
+            if !self.rekey(clock, now_s, now_s).await {
+                sleep(PROBE_PATIENCE).await;
+            }
+        }
+    }
+
+    async fn rekey(&mut self, clock: Clock, due_s: f64, free_s: f64) -> bool {
+        let lag_ms = (clock.now_s() - free_s) * 1e3;
+        let mut rekey = Rekey {
+            due_s,
+            pair: self.pair.index,
+            outcome: Outcome::Failed,
+            wait_ms: 0.0,
+            key_id: None,
+            master: None,
+            slave: None,
+            single_path: false,
+        };
+        let exchanged = self.exchange(clock, &mut rekey).await;
+        rekey.wait_ms = (clock.now_s() - due_s) * 1e3;
+        let cause;
+        (rekey.outcome, cause) = match exchanged {
+            Ok(()) => (Outcome::of_wait(rekey.wait_ms), None),
+            Err(Trouble::Refused(cause)) => (Outcome::Refused, Some(cause)),
+            Err(Trouble::Failed(cause)) => (Outcome::Failed, Some(cause)),
+        };
+        self.shared.journal.push(Event::Rekey { rekey, lag_ms, cause });
+        rekey.slave.is_some()
+    }
+
+    async fn exchange(&mut self, clock: Clock, rekey: &mut Rekey) -> Result<(), Trouble> {
+        let deadline_s = rekey.due_s + FAILED_MS / 1e3;
+        let (deadline, sent_s) = (clock.instant(deadline_s), clock.now_s());
+        if sent_s >= deadline_s {
+            return Err(Trouble::Failed("its second was over before it began".into()));
+        }
+        let Ok(reply) = timeout_at(deadline, self.master.call(&self.enc_keys)).await else {
+            return Err(self.unanswered(clock, "enc_keys", self.pair.from, sent_s));
+        };
+        let container = reply.and_then(one_key).map_err(|error| match error {
+            ClientError::Api(api) if api.status == StatusCode::SERVICE_UNAVAILABLE => {
+                Trouble::Refused(describe("enc_keys", &api.into()))
+            }
+            _ => Trouble::Failed(describe("enc_keys", &error)),
+        })?;
+        let id = KeyId(container.keys[0].id);
+        (rekey.key_id, rekey.master) = (Some(id), Some(digest(&container)));
+        rekey.single_path = container.extension.single_path;
+
+        let request = Request::dec_keys(&self.master_name, &[id.0]);
+        if sent_s >= self.next_probe_s {
+            self.next_probe_s = sent_s + PROBE_PERIOD_S;
+            self.probe(id, &request, sent_s).await;
+        }
+
+        // The call owns its connection, so that it can go on after the deadline. Hanging up on it
+        // could lose the one reply that holds the key.
+        let (twin, sent_s) = (self.slave.twin(), clock.now_s());
+        let mut attempt = Box::pin(collect(std::mem::replace(&mut self.slave, twin), request));
+        match timeout_at(deadline, &mut attempt).await {
+            Ok((slave, _, Ok(digest))) => {
+                (self.slave, rekey.slave) = (slave, Some(digest));
+                Ok(())
+            }
+            Ok((slave, request, Err(error))) => {
+                let cause = describe("dec_keys", &error);
+                self.keep_trying(id, Box::pin(async { (slave, request, Err(error)) }));
+                Err(Trouble::Failed(cause))
+            }
+            Err(_) => {
+                self.keep_trying(id, attempt);
+                Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s))
+            }
+        }
+    }
+
+    async fn probe(&mut self, id: KeyId, request: &Request, at_s: f64) {
+        if let Some(wrong_slave) = &mut self.wrong_slave
+            && let Ok(Ok(reply)) = timeout(PROBE_PATIENCE, wrong_slave.call(request)).await
+        {
+            self.shared.journal.push(Event::WrongSlave { at_s, id, handed_over: reply.status.is_success() });
+        }
+    }
+
+    /// The task shares this one's only thread, so its event follows that of the failed rekey.
+    fn keep_trying(&self, id: KeyId, first: Pin<Box<dyn Future<Output = Attempt> + Send>>) {
+        let shared = self.shared.clone();
+        tokio::spawn(async move {
+            let mut attempt = first.await;
+            let digest = loop {
+                match attempt {
+                    (_, _, Ok(digest)) => break digest,
+                    (slave, request, Err(_)) => {
+                        sleep(RETRY_PERIOD).await;
+                        attempt = collect(slave, request).await;
+                    }
+                }
+            };
+            shared.journal.push(Event::Collected(id, digest));
+        });
+    }
+
+    fn unanswered(&self, clock: Clock, call: &str, node: NodeId, sent_s: f64) -> Trouble {
+        self.shared.journal.push(Event::Unanswered { node, sent_s, gave_up_s: clock.now_s() });
+        Trouble::Failed(format!("{call}: no answer"))
+    }
+}
+
+async fn collect(mut slave: Application, request: Request) -> Attempt {
+    let container = slave.call(&request).await.and_then(one_key);
+    (slave, request, container.map(|container| digest(&container)))
+}
+
+fn one_key(reply: Reply) -> Result<KeyContainer, ClientError> {
+    let container = reply.keys()?;
+    match container.keys.len() {
+        1 => Ok(container),
+        count => Err(ClientError::Malformed(format!("it has {count} keys, not one"))),
+    }
+}
+
+fn digest(container: &KeyContainer) -> Digest {
+    Digest::of(container.keys[0].bytes.expose())
+}
+
+/// Names no key or application, so that like causes can be counted together.
+fn describe(call: &str, error: &ClientError) -> String {
+    match error {
+        ClientError::Api(api) => {
+            let reason = serde_json::to_value(api.reason).unwrap_or_default();
+            format!("{call}: {} {}", api.status.as_u16(), reason.as_str().unwrap_or_default()).trim_end().into()
+        }
+        ClientError::Io(io) => format!("{call}: {}", io.kind()),
+        _ => format!("{call}: {error}"),
+    }
+}

@@ -1,0 +1,176 @@
+//! Sits between the nodes with their own certificates, as someone who has broken TLS would. It
+//! records every packet, and loses or alters those that a fault calls for.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
+use keybraid_core::{LinkEnds, NodeId};
+use keybraid_node::framing::{agree_version, push_frame, read_frame};
+use keybraid_tls::{Credentials, Identity, ServerName, Trust};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::journal::{Event, Journal};
+use crate::workers::{Workers, cores};
+
+const READ_BUFFER_BYTES: usize = 2048;
+const CORES_PER_THREAD: usize = 4;
+const MAX_THREADS: usize = 4;
+
+/// What is being done to the traffic at the moment.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Interference {
+    /// Each group is cut off from all other nodes.
+    pub partitions: Vec<Vec<NodeId>>,
+    pub corrupted: Vec<LinkEnds>,
+}
+
+impl Interference {
+    fn separates(&self, a: NodeId, b: NodeId) -> bool {
+        self.partitions.iter().any(|group| group.contains(&a) != group.contains(&b))
+    }
+}
+
+/// A node, as the proxy needs it to pose as that node and to reach it.
+pub(crate) struct Peer {
+    pub credentials: Credentials,
+    pub listen: SocketAddr,
+}
+
+/// One port for each node, opened before the nodes are told where to dial.
+pub(crate) struct Ports(Vec<std::net::TcpListener>);
+
+impl Ports {
+    pub fn open(nodes: usize) -> std::io::Result<Self> {
+        (0..nodes).map(|_| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn addresses(&self) -> std::io::Result<Vec<SocketAddr>> {
+        self.0.iter().map(std::net::TcpListener::local_addr).collect()
+    }
+}
+
+pub(crate) struct Proxy {
+    interference: watch::Sender<Interference>,
+    _workers: Vec<Workers>,
+}
+
+struct Shared {
+    peers: Vec<Peer>,
+    ids: HashMap<Arc<str>, NodeId>,
+    trust: Trust,
+    interference: watch::Receiver<Interference>,
+    journal: Journal,
+}
+
+impl Proxy {
+    /// `peers` is in the order of the nodes' numbers.
+    pub fn start(ports: Ports, peers: Vec<Peer>, trust: Trust, journal: Journal) -> Result<Self> {
+        let threads = (cores() / CORES_PER_THREAD).clamp(1, MAX_THREADS);
+        let workers: Vec<_> = (0..threads).map(|_| Workers::new("proxy", 1)).collect::<Result<_, _>>()?;
+        let ids = peers.iter().zip(0..).map(|(peer, id)| (peer.credentials.identity.name.clone(), NodeId(id))).collect();
+        let (sender, interference) = watch::channel(Interference::default());
+        let shared = Arc::new(Shared { peers, ids, trust, interference, journal });
+        for ((listener, node), workers) in ports.0.into_iter().zip(0..).zip(workers.iter().cycle()) {
+            listener.set_nonblocking(true)?;
+            let tls = keybraid_tls::peer_server(&shared.peers[usize::from(node)].credentials, &shared.trust)?;
+            let accepting = shared.clone().accept(listener, tls.into(), NodeId(node));
+            workers.spawn(async { accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}")) });
+        }
+        Ok(Self { interference: sender, _workers: workers })
+    }
+
+    pub fn interfere(&self, interference: Interference) {
+        self.interference.send_replace(interference);
+    }
+}
+
+impl Shared {
+    async fn accept(self: Arc<Self>, listener: std::net::TcpListener, tls: TlsAcceptor, node: NodeId) -> Result<()> {
+        let listener = TcpListener::from_std(listener)?;
+        loop {
+            // A connection's error just closes it, which is how its other end learns of a death.
+            tokio::spawn(self.clone().bridge(listener.accept().await?.0, tls.clone(), node));
+        }
+    }
+
+    async fn bridge(self: Arc<Self>, near: TcpStream, tls: TlsAcceptor, callee: NodeId) -> Result<()> {
+        let Peer { credentials, listen } = &self.peers[callee.index()];
+        let far = TcpStream::connect(listen).await?;
+        near.set_nodelay(true)?;
+        far.set_nodelay(true)?;
+        let mut near = Box::pin(tls.accept(near)).await?;
+        let dialler = *self.ids.get(&Identity::of_peer(near.get_ref().1)?.name).context("unknown dialler")?;
+        self.joined(dialler, callee).await?;
+
+        let posing = &self.peers[dialler.index()].credentials;
+        let tls = TlsConnector::from(keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?);
+        let mut far = Box::pin(tls.connect(ServerName::from(listen.ip()), far)).await?;
+        agree_version(&mut far).await?;
+        agree_version(&mut near).await?;
+
+        let ((near_in, near_out), (far_in, far_out)) = (tokio::io::split(&mut near), tokio::io::split(&mut far));
+        let ended = tokio::select! {
+            ended = self.carry(near_in, far_out, dialler, callee) => ended,
+            ended = self.carry(far_in, near_out, callee, dialler) => ended,
+        };
+        // Not even the end of a connection crosses a partition.
+        self.joined(dialler, callee).await?;
+        ended
+    }
+
+    async fn joined(&self, a: NodeId, b: NodeId) -> Result<()> {
+        self.interference.clone().wait_for(|interference| !interference.separates(a, b)).await?;
+        Ok(())
+    }
+
+    async fn carry(
+        &self,
+        input: impl AsyncRead + Unpin,
+        mut output: impl AsyncWrite + Unpin,
+        from: NodeId,
+        to: NodeId,
+    ) -> Result<()> {
+        let (mut input, mut batch) = (BufReader::with_capacity(READ_BUFFER_BYTES, input), Vec::new());
+        loop {
+            let bytes = read_frame(&mut input).await?;
+            self.pass(&bytes, from, to, &mut batch);
+            self.journal.push(Event::Packet { at: Instant::now(), from, to, bytes });
+            if input.buffer().is_empty() {
+                output.write_all(&batch).await?;
+                output.flush().await?;
+                batch.clear();
+            }
+        }
+    }
+
+    fn pass(&self, bytes: &[u8], from: NodeId, to: NodeId, batch: &mut Vec<u8>) {
+        let interference = self.interference.borrow();
+        if !interference.separates(from, to) {
+            let altered = interference.corrupted.contains(&LinkEnds::new(from, to)).then(|| corrupt(bytes));
+            push_frame(batch, altered.flatten().as_deref().unwrap_or(bytes));
+        }
+    }
+}
+
+/// Flips a bit of each relay frame's ciphertext, and keeps the tag. `None` if there is no frame.
+fn corrupt(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (mut packet, tag) = Packet::decode(bytes)?;
+    let Packet::Sealed(Envelope { body: Body::Stream(segment), .. }) = &mut packet else { return None };
+    let mut altered = false;
+    for message in &mut segment.messages {
+        if let Message::Relay(RelayMessage::Frame(frame)) = message
+            && let Some(byte) = frame.ciphertext.last_mut()
+        {
+            *byte ^= 1;
+            altered = true;
+        }
+    }
+    altered.then(|| [&packet.encode(), tag].concat())
+}

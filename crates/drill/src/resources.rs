@@ -1,0 +1,192 @@
+//! CPU, memory and disk, as the operating system counts them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+
+use keybraid_core::NodeId;
+use serde::Serialize;
+use sysinfo::{CpuRefreshKind, Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
+
+use crate::folder::files_under;
+use crate::workers::cores;
+
+/// From time 0 to the end of the scenario.
+#[derive(Clone, Debug, Serialize)]
+pub struct Resources {
+    /// From nothing, through issuing certificates, until every node could issue keys.
+    pub ready_s: f64,
+    /// The cores that the drill was allowed, and those that the machine has.
+    pub cores_allowed: usize,
+    pub machine_cores: usize,
+    /// Cores kept busy by anything else on the machine, the kernel's own threads included.
+    pub others_cores: f64,
+    pub nodes: Usage,
+    pub link_simulator: Usage,
+    /// The drill's own process, which also holds the checker and any proxy.
+    pub generator: Usage,
+    pub node_cores: Spread,
+    /// Each node's highest resident size.
+    pub node_memory_mb: Spread,
+    pub samples: Vec<Sample>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Usage {
+    pub cores: f64,
+    pub memory_mb: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Spread {
+    pub median: f64,
+    pub max: f64,
+}
+
+/// All nodes together.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Sample {
+    pub at_s: f64,
+    pub memory_mb: f64,
+    pub disk_mb: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    Node(NodeId),
+    LinkSimulator,
+    Generator,
+}
+
+/// One part, over all the processes that have played it.
+#[derive(Default)]
+struct Account {
+    pid: u32,
+    /// That process's own count at the last reading.
+    pid_cpu_ms: u64,
+    cpu_ms: u64,
+    memory_mb: f64,
+    peak_memory_mb: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    system: System,
+    accounts: BTreeMap<Part, Account>,
+    started_s: Option<f64>,
+    samples: Vec<Sample>,
+}
+
+impl Meter {
+    /// Counts what each process has used since it was last read.
+    pub fn read(&mut self, processes: &[(Part, u32)]) {
+        let pids: Vec<_> = processes.iter().map(|(_, pid)| Pid::from_u32(*pid)).collect();
+        let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, wanted);
+        for &(part, pid) in processes {
+            let account = self.accounts.entry(part).or_default();
+            account.memory_mb = 0.0;
+            let Some(process) = self.system.process(Pid::from_u32(pid)) else { continue };
+            let before_ms = if account.pid == pid { account.pid_cpu_ms } else { 0 };
+            (account.pid, account.pid_cpu_ms) = (pid, process.accumulated_cpu_time());
+            account.cpu_ms += account.pid_cpu_ms.saturating_sub(before_ms);
+            account.memory_mb = process.memory() as f64 / 1e6;
+            account.peak_memory_mb = account.peak_memory_mb.max(account.memory_mb);
+        }
+    }
+
+    /// The first sample starts the count.
+    pub fn sample(&mut self, at_s: f64, processes: &[(Part, u32)], data_folders: &[PathBuf]) {
+        self.read(processes);
+        if self.started_s.is_none() {
+            self.started_s = Some(at_s);
+            self.accounts.values_mut().for_each(|account| account.cpu_ms = 0);
+        }
+        let files = data_folders.iter().flat_map(|folder| files_under(folder));
+        let disk_bytes: u64 = files.flat_map(|path| path.metadata()).map(|file| file.len()).sum();
+        let memory_mb = self.nodes().map(|account| account.memory_mb).sum();
+        self.samples.push(Sample { at_s, memory_mb, disk_mb: disk_bytes as f64 / 1e6 });
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &Account> {
+        self.accounts.range(..Part::LinkSimulator).map(|(_, account)| account)
+    }
+
+    /// `machine` was made at the first sample.
+    pub fn finish(&self, ready_s: f64, machine: &mut Machine) -> Resources {
+        let span_ms = 1e3 * (self.samples.last().map_or(0.0, |last| last.at_s) - self.started_s.unwrap_or(0.0));
+        let usage = |account: &Account| Usage {
+            cores: account.cpu_ms as f64 / span_ms.max(1.0),
+            memory_mb: account.peak_memory_mb,
+        };
+        let of = |part| self.accounts.get(&part).map(usage).unwrap_or_default();
+        let (node_cores, node_memory_mb): (Vec<_>, Vec<_>) =
+            self.nodes().map(usage).map(|usage| (usage.cores, usage.memory_mb)).unzip();
+        let own_cores: f64 = self.accounts.values().map(|account| usage(account).cores).sum();
+        Resources {
+            ready_s,
+            cores_allowed: cores(),
+            machine_cores: machine.0.cpus().len(),
+            others_cores: (machine.busy_cores() - own_cores).max(0.0),
+            nodes: Usage { cores: node_cores.iter().sum(), memory_mb: node_memory_mb.iter().sum() },
+            link_simulator: of(Part::LinkSimulator),
+            generator: of(Part::Generator),
+            node_cores: Spread::of(node_cores),
+            node_memory_mb: Spread::of(node_memory_mb),
+            samples: self.samples.clone(),
+        }
+    }
+}
+
+/// The whole machine's CPU, counted from when this was made.
+pub(crate) struct Machine(System);
+
+impl Machine {
+    pub fn new() -> Self {
+        let mut machine = Self(System::new());
+        machine.busy_cores();
+        machine
+    }
+
+    fn busy_cores(&mut self) -> f64 {
+        self.0.refresh_cpu_specifics(CpuRefreshKind::nothing().with_cpu_usage());
+        self.0.cpus().iter().map(|cpu| f64::from(cpu.cpu_usage()) / 100.0).sum()
+    }
+}
+
+/// Whether SIGSTOP has yet to take effect.
+pub(crate) fn is_running(pid: u32) -> bool {
+    let (mut system, pid) = (System::new(), Pid::from_u32(pid));
+    let wanted = ProcessRefreshKind::nothing().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
+    system.process(pid).is_some_and(|process| !matches!(process.status(), ProcessStatus::Stop | ProcessStatus::Zombie))
+}
+
+impl Spread {
+    fn of(mut values: Vec<f64>) -> Self {
+        values.sort_by(f64::total_cmp);
+        values.last().map(|max| Self { median: values[values.len() / 2], max: *max }).unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Resources {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { ready_s, cores_allowed, machine_cores, others_cores, nodes, .. } = self;
+        let Self { link_simulator: links, generator, node_cores, node_memory_mb, .. } = self;
+        writeln!(
+            f,
+            "Machine       {cores_allowed} of {machine_cores} cores allowed; other work kept {others_cores:.1} busy; \
+             cluster ready in {ready_s:.1} s"
+        )?;
+        writeln!(
+            f,
+            "CPU (cores)   nodes {:.2} (busiest {:.2}), link simulator {:.2}, generator and checker {:.2}",
+            nodes.cores, node_cores.max, links.cores, generator.cores
+        )?;
+        writeln!(
+            f,
+            "Memory (MB)   median node {:.0} (largest {:.0}), link simulator {:.0}, generator and checker {:.0}",
+            node_memory_mb.median, node_memory_mb.max, links.memory_mb, generator.memory_mb
+        )
+    }
+}
