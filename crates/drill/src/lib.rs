@@ -4,6 +4,7 @@
 //! outside, and hands all that it sees to the checker. [`play`] is the load generator alone, for a
 //! cluster that is already running.
 
+pub mod bench;
 mod clock;
 mod drill;
 mod faults;

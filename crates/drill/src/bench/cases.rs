@@ -1,0 +1,43 @@
+//! What the benchmark measures.
+
+#[derive(Clone, Copy)]
+pub struct Case {
+    pub name: &'static str,
+    pub(super) workload: Workload,
+    pub(super) duration_s: f64,
+    /// Further options of `keybraid drill`.
+    pub(super) options: &'static [&'static str],
+    /// The least time that a sync takes.
+    pub(super) sync_ms: Option<u32>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Workload {
+    /// A built-in scenario, with everything sharing this many cores.
+    Tidewater { scenario: &'static str, cores: usize },
+    /// Two sites joined by two paths of fast links. The sites' nodes have four cores each.
+    TwoPaths { hops: u16, pairs: u32, rekeys_per_s: f64 },
+}
+
+const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> Case {
+    Case { name, workload: Workload::Tidewater { scenario, cores }, duration_s: 60.0, options: &[], sync_ms: None }
+}
+
+const fn two_paths(name: &'static str, hops: u16, pairs: u32, options: &'static [&'static str]) -> Case {
+    let workload = Workload::TwoPaths { hops, pairs, rekeys_per_s: 50_000.0 };
+    Case { name, workload, duration_s: 20.0, options, sync_ms: None }
+}
+
+pub const CASES: [Case; 11] = [
+    tidewater("steady", "steady", 8),
+    Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
+    Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 8) },
+    Case { duration_s: 30.0, sync_ms: Some(10), ..tidewater("slow-sync", "steady", 8) },
+    tidewater("two-cores", "steady", 2),
+    Case { duration_s: 350.0, ..tidewater("crashes", "crashes", 8) },
+    two_paths("50000-2-hops", 2, 1000, &[]),
+    two_paths("flat-out-2-hops", 2, 256, &["--closed-loop"]),
+    two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
+    two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
+    two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
+];

@@ -1,0 +1,34 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::builder::PossibleValuesParser;
+use keybraid_drill::bench::{Bench, CASES, Row};
+
+use super::scenario::within;
+
+/// Measure waits, cost and throughput on this machine, with one drill for each case
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cases to run [default: all, which takes about 20 minutes]
+    #[arg(value_name = "CASE", value_parser = PossibleValuesParser::new(CASES.map(|case| case.name)))]
+    cases: Vec<String>,
+    /// Run each case's load for this long, in place of its own duration
+    #[arg(long, value_name = "SECONDS", value_parser = within(1.0, 1e7))]
+    duration: Option<f64>,
+    /// Keep each drill's JSON report in this folder
+    #[arg(long, value_name = "DIR")]
+    reports: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let bench = Bench::new(std::env::current_exe()?, args.duration, args.reports)?;
+    println!("{}", Row::HEADER);
+    let mut passed = true;
+    for case in CASES.iter().filter(|case| args.cases.is_empty() || args.cases.iter().any(|name| name == case.name)) {
+        let row = bench.run(case)?;
+        println!("{row}");
+        passed &= row.passed();
+    }
+    Ok(u8::from(!passed).into())
+}

@@ -1,0 +1,30 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use keybraid_check::{Checker, Options};
+
+use super::scenario::{ReportArgs, ScenarioArgs};
+
+/// Check the histories of a run together. The scenario's faults say what is excused
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    /// What `load`, `drill` or `simulate` wrote with --history
+    #[arg(required = true, value_name = "HISTORY")]
+    histories: Vec<PathBuf>,
+    /// Count refusals in a shortage as misses, which saves solving the bound
+    #[arg(long)]
+    no_shed: bool,
+    #[command(flatten)]
+    report: ReportArgs,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let scenario = args.scenario.load()?;
+    let mut checker = Checker::new(&scenario, Options { wire: false, solve: !args.no_shed });
+    args.histories.iter().try_for_each(|history| checker.read_history(history))?;
+    let report = checker.finish(scenario.duration_s)?;
+    args.report.deliver(&report, &report)
+}

@@ -1,0 +1,140 @@
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use keybraid_core::{AlarmSubject, AuditEvent, LinkEnds, NodeId};
+use keybraid_drill::{Drill, DrillReport, Settings};
+use keybraid_etsi::Request;
+use keybraid_model::{LinkFault, Network, Scenario};
+use keybraid_node::admin_api::AUDIT_PATH;
+use keybraid_store::{AuditPage, AuditQuery};
+
+use super::drill::until_interrupted;
+
+const HEAD_START_S: f64 = 20.0;
+const CUT_S: f64 = 20.0;
+const DURATION_S: f64 = 60.0;
+const ROW_S: f64 = 4.0;
+
+/// Run Tidewater on real processes at full load, and cut its busiest link. It takes 90 s
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_: Args) -> Result<ExitCode> {
+    let steady = Scenario::load("steady")?;
+    let scenario = Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
+    let outcome = until_interrupted(show(scenario))?;
+    println!("\n{outcome}");
+    Ok(outcome.report.exit_code())
+}
+
+async fn show(scenario: Scenario) -> Result<DrillReport> {
+    let (network, pairs) = (scenario.network.clone(), scenario.pairs());
+    println!(
+        "Tidewater Clearing has {} nodes, joined by {} links that each make a few kbit/s of shared secret bits.\n\
+         {} pairs of applications each need a fresh AES-256 key every second. Nodes relay every key over\n\
+         several paths, under a one-time pad of link key on each hop.\n",
+        network.nodes.len(),
+        network.links.len(),
+        pairs.len()
+    );
+    println!("Starting a process for each node, and connecting {} applications over mutual TLS...", 2 * pairs.len());
+    let settings = Settings { program: std::env::current_exe()?, ..Settings::default() };
+    let mut drill = Drill::start(scenario, settings).await?;
+    println!("The pools start empty, and fill for {HEAD_START_S} s before the first rekey.\n");
+
+    let mut table = Table::start(&network, &drill);
+    table.follow(&mut drill, CUT_S).await?;
+    let (link, bytes) = busiest_link(&drill).context("no node has given its status")?;
+    let [a, b] = [link.leader, link.follower].map(|end| network.node(end).name.as_str());
+    println!("\nThe busiest link is {a}-{b}, which has carried {:.0} kbit/s. Cutting it now.\n", kbit(bytes) / CUT_S);
+    drill.operator().start_fault([a, b], LinkFault::Cut, None).await?;
+    let before = *drill.counts();
+    table.cut = Some(link);
+    table.follow(&mut drill, DURATION_S).await?;
+
+    let (asked, served) = (drill.counts().asked - before.asked, drill.counts().served - before.served);
+    println!("\nSince the cut, {served} of {asked} rekeys were served within 200 ms.");
+    let rekey = drill.last_served().context("no rekey was served")?;
+    let pair = pairs[rekey.pair as usize];
+    let query = AuditQuery { id: rekey.key_id, ..AuditQuery::default() };
+    let page: AuditPage =
+        drill.operator().call(pair.from, &Request::post(AUDIT_PATH, serde_json::to_vec(&query)?)).await?.json()?;
+    let issued = page.entries.into_iter().find(|(_, entry)| entry.event == AuditEvent::Issued);
+    let (_, entry) = issued.context("the audit trail lacks a key that was served")?;
+    println!("The last key, {}, reached both its applications in {:.1} ms.", entry.id, rekey.wait_ms);
+    println!("The audit trail says that its {} bits took these paths:", entry.key_bits);
+    for path in &entry.paths {
+        let names: Vec<_> = path.iter().map(|node| network.node(*node).name.as_str()).collect();
+        println!("    {}", names.join(" -> "));
+    }
+    drill.finish().await
+}
+
+/// The link that has carried the most pad, and how many bytes that was.
+fn busiest_link(drill: &Drill) -> Option<(LinkEnds, u64)> {
+    links(drill).map(|(ends, link)| (ends, link.sent_bytes + link.received_bytes)).max_by_key(|(_, bytes)| *bytes)
+}
+
+/// Each link as its leader sees it.
+fn links(drill: &Drill) -> impl Iterator<Item = (LinkEnds, &keybraid_core::LinkStatus)> {
+    drill.statuses().iter().flat_map(|(node, status)| {
+        status.links.iter().filter(|link| *node < link.peer).map(|link| (LinkEnds::new(*node, link.peer), link))
+    })
+}
+
+fn kbit(bytes: u64) -> f64 {
+    bytes as f64 / 125.0
+}
+
+/// Prints a row every few seconds, and each alarm about a link as it is raised.
+struct Table<'a> {
+    network: &'a Network,
+    cut: Option<LinkEnds>,
+    alarms: Vec<keybraid_core::Alarm>,
+    /// The time, rekeys served and pad spent at the last row.
+    last: (f64, u64, u64),
+}
+
+impl<'a> Table<'a> {
+    fn start(network: &'a Network, drill: &Drill) -> Self {
+        println!("   time   rekeys/s   missed   link key spent   left in all links   left in the cut link");
+        Self { network, cut: None, alarms: Vec::new(), last: (drill.now_s(), 0, 0) }
+    }
+
+    async fn follow(&mut self, drill: &mut Drill, until_s: f64) -> Result<()> {
+        while self.last.0 < until_s {
+            drill.run_until(((self.last.0 / ROW_S).floor() + 1.0) * ROW_S).await?;
+            self.print_row(drill);
+            self.print_alarms(drill);
+        }
+        Ok(())
+    }
+
+    fn print_row(&mut self, drill: &Drill) {
+        let spent = links(drill).map(|(_, link)| link.sent_bytes + link.received_bytes).sum::<u64>();
+        let left = |wanted: Option<LinkEnds>| {
+            let links = links(drill).filter(|(ends, _)| wanted.is_none_or(|wanted| wanted == *ends));
+            kbit(links.map(|(_, link)| link.reserve_bytes + link.working_bytes).sum())
+        };
+        let (now_s, counts) = (drill.now_s(), drill.counts());
+        let (last_s, last_served, last_spent) = std::mem::replace(&mut self.last, (now_s, counts.served, spent));
+        let served_per_s = (counts.served - last_served) as f64 / (now_s - last_s);
+        let spent_kbps = kbit(spent.saturating_sub(last_spent)) / (now_s - last_s);
+        let in_cut = self.cut.map(|cut| format!("{:>18.0} kbit", left(Some(cut)))).unwrap_or_default();
+        let (missed, in_all) = (counts.missed, left(None));
+        println!("{now_s:>5.0} s{served_per_s:>11.0}{missed:>9}{spent_kbps:>10.0} kbit/s{in_all:>15.0} kbit{in_cut}");
+    }
+
+    fn print_alarms(&mut self, drill: &Drill) {
+        let name = |node: NodeId| &self.network.node(node).name;
+        for alarm in drill.statuses().values().flat_map(|status| &status.alarms) {
+            if let AlarmSubject::Link(LinkEnds { leader, follower }) = alarm.about
+                && !self.alarms.contains(alarm)
+            {
+                let kind = serde_json::to_value(alarm.kind).unwrap_or_default();
+                println!("          alarm: {} on {}-{}", kind.as_str().unwrap_or_default(), name(leader), name(follower));
+                self.alarms.push(*alarm);
+            }
+        }
+    }
+}

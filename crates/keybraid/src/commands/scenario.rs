@@ -1,0 +1,74 @@
+//! Options shared by the commands that run a scenario.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_check::Report;
+use keybraid_model::Scenario;
+
+#[derive(clap::Args)]
+pub struct ScenarioArgs {
+    /// A scenario file, or the name of a built-in one such as steady
+    scenario: PathBuf,
+    /// Multiply every rekey_hz
+    #[arg(long, default_value_t = 1.0, value_name = "X")]
+    load: f64,
+    /// Replace the scenario's seed
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Replace the scenario's duration_s
+    #[arg(long, value_name = "SECONDS", value_parser = within(0.001, 1e7))]
+    duration: Option<f64>,
+    /// Replace the scenario's head_start_s
+    #[arg(long, value_name = "SECONDS", value_parser = within(0.0, 1e7))]
+    head_start: Option<f64>,
+}
+
+impl ScenarioArgs {
+    pub fn load(&self) -> Result<Scenario> {
+        let mut scenario = Scenario::load(&self.scenario)?.with_load(self.load)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.duration_s = self.duration.unwrap_or(scenario.duration_s);
+        scenario.head_start_s = self.head_start.unwrap_or(scenario.head_start_s);
+        Ok(scenario)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ReportArgs {
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    /// Write the report, with plots, as HTML
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Write the report's plots to this folder, as SVG
+    #[arg(long, value_name = "DIR")]
+    plots: Option<PathBuf>,
+}
+
+impl ReportArgs {
+    /// Prints `whole`, which is `report` with whatever the command adds to it.
+    pub fn deliver(&self, whole: &(impl serde::Serialize + std::fmt::Display), report: &Report) -> Result<ExitCode> {
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(whole)?),
+            false => println!("{}", whole.to_string().trim_end()),
+        }
+        if let Some(path) = &self.html {
+            std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        if let Some(path) = &self.plots {
+            report.plots.write_svg(path).with_context(|| format!("cannot write to {}", path.display()))?;
+        }
+        Ok(report.exit_code())
+    }
+}
+
+pub fn within(least: f64, most: f64) -> impl Fn(&str) -> Result<f64> + Clone {
+    move |text| {
+        let value = text.parse()?;
+        ensure!((least..=most).contains(&value), "it must be from {least} to {most}");
+        Ok(value)
+    }
+}
