@@ -66,7 +66,9 @@ impl Drill {
         let rig = Rig::start(&scenario, &settings, &journal).await?;
         let ready_s = began.elapsed().as_secs_f64();
         if rig.folder.is_in_memory() {
-            recorder.checker.note("The nodes' data was on tmpfs, so syncs cost nothing. Set TMPDIR to a disk.");
+            recorder
+                .checker
+                .note("The nodes' data was on tmpfs, so syncs cost nothing. Set TMPDIR to a disk.");
         }
 
         rig.start_links().await?;
@@ -78,11 +80,14 @@ impl Drill {
         let clock = Clock::starting_at(planned_zero.max(Instant::now() + SETTLE));
         if clock.time_of(planned_zero) < -2.0 * SETTLE.as_secs_f64() {
             let longer_s = -clock.time_of(planned_zero);
-            recorder.checker.note(format!("Connecting the applications made the head start {longer_s:.1} s longer."));
+            recorder
+                .checker
+                .note(format!("Connecting the applications made the head start {longer_s:.1} s longer."));
         }
         generator.start(clock, scenario.duration_s);
 
-        let (injector, link_record) = (Injector::new(&scenario), LinkRecord::open(&rig.link_record(), &scenario.network)?);
+        let (injector, link_record) =
+            (Injector::new(&scenario), LinkRecord::open(&rig.link_record(), &scenario.network)?);
         let (next_sample_s, machine, resources) = (0.0, None, None);
         Ok(Self {
             scenario,
@@ -148,7 +153,9 @@ impl Drill {
                 self.recorder.restarted(node, &self.scenario.network.node(node).name, began_s);
             }
             if let late_s @ FAULT_TOLERANCE_S.. = self.now_s() - due_s {
-                self.recorder.checker.note(format!("A fault's step at {due_s} s was taken {late_s:.1} s late."));
+                self.recorder
+                    .checker
+                    .note(format!("A fault's step at {due_s} s was taken {late_s:.1} s late."));
             }
         }
         Ok(())

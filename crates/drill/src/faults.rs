@@ -70,7 +70,9 @@ impl Injector {
             Stage::End => drop(self.active.remove(&index)),
         }
         let active = || self.active.iter().map(|index| &scenario.faults[*index].kind);
-        let is_dead = |node| active().any(|kind| matches!(kind, FaultKind::NodeKill { node: dead, .. } if *dead == node));
+        let is_dead = |node| {
+            active().any(|kind| matches!(kind, FaultKind::NodeKill { node: dead, .. } if *dead == node))
+        };
         let is_paused = |node| active().any(|kind| *kind == FaultKind::NodePause { node });
 
         match (stage, &fault.kind) {
@@ -92,7 +94,10 @@ impl Injector {
             }
             (_, &FaultKind::NodePause { node }) => set_paused(rig, node, is_paused(node))?,
             (_, FaultKind::Partition { .. } | FaultKind::Link { fault: LinkFault::Corrupt, .. }) => {
-                rig.proxy.as_ref().context("this fault needs the proxy")?.interfere(interference(scenario, active()));
+                rig.proxy
+                    .as_ref()
+                    .context("this fault needs the proxy")?
+                    .interfere(interference(scenario, active()));
             }
             (Stage::Begin, &FaultKind::Link { link, fault: kind }) => {
                 let ends = scenario.network.link_names(&scenario.network.links[link]);
@@ -150,6 +155,9 @@ mod tests {
         let injector = Injector::new(&Scenario::parse_on(network, text).unwrap());
         let steps: Vec<_> = injector.steps.iter().map(|step| (step.at_s, step.stage, step.fault)).collect();
         let (copy, begin, end) = (Stage::CopyDisk, Stage::Begin, Stage::End);
-        assert_eq!(steps, [(9.5, copy, 1), (20.0, begin, 1), (30.0, begin, 0), (35.0, end, 1), (61.0, end, 0)]);
+        assert_eq!(
+            steps,
+            [(9.5, copy, 1), (20.0, begin, 1), (30.0, begin, 0), (35.0, end, 1), (61.0, end, 0)]
+        );
     }
 }

@@ -16,11 +16,28 @@ pub(crate) enum Event {
     },
     /// The slave got a key after its rekey had failed.
     Collected(KeyId, Digest),
-    Unanswered { node: NodeId, sent_s: f64, gave_up_s: f64 },
+    Unanswered {
+        node: NodeId,
+        sent_s: f64,
+        gave_up_s: f64,
+    },
     /// Another pair's slave asked for a key that was waiting to be collected.
-    WrongSlave { at_s: f64, id: KeyId, handed_over: bool },
-    Packet { at: Instant, from: NodeId, to: NodeId, bytes: Vec<u8> },
-    Status { at: Instant, node: NodeId, status: Box<NodeStatus> },
+    WrongSlave {
+        at_s: f64,
+        id: KeyId,
+        handed_over: bool,
+    },
+    Packet {
+        at: Instant,
+        from: NodeId,
+        to: NodeId,
+        bytes: Vec<u8>,
+    },
+    Status {
+        at: Instant,
+        node: NodeId,
+        status: Box<NodeStatus>,
+    },
 }
 
 /// The reader takes events in batches on its own timer, so that writing one wakes no thread.

@@ -33,12 +33,15 @@ impl LinkRecord {
         let whole = self.unread.iter().rposition(|byte| *byte == b'\n').unwrap_or(0);
         for entry in serde_json::Deserializer::from_slice(&self.unread[..whole]).into_iter() {
             let Entry { unix_s, ends, event } = entry.context("the link simulator's record is damaged")?;
-            let [a, b] = ends.map(|name| self.ids.get(&name).context("the link simulator has an unknown node"));
+            let [a, b] =
+                ends.map(|name| self.ids.get(&name).context("the link simulator has an unknown node"));
             let link = LinkEnds::new(*a?, *b?);
             match event {
                 Event::Generated { bytes } => checker.link_generated(unix_s - zero_unix_s, link, bytes),
                 Event::Dropped { bytes } => checker.link_dropped(link, bytes),
-                Event::Key { id, bytes, far_bytes } => checker.link_key(link, id, &bytes, !far_bytes.is_empty()),
+                Event::Key { id, bytes, far_bytes } => {
+                    checker.link_key(link, id, &bytes, !far_bytes.is_empty())
+                }
             }
         }
         self.unread.drain(..whole);

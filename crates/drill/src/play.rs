@@ -28,9 +28,12 @@ pub struct Share {
 
 impl Share {
     fn pairs(&self, scenario: &Scenario) -> Result<Vec<Pair>> {
-        let find = |name: &String| scenario.network.node_id(name).with_context(|| format!("there is no node named {name:?}"));
+        let find = |name: &String| {
+            scenario.network.node_id(name).with_context(|| format!("there is no node named {name:?}"))
+        };
         let nodes = self.masters_at.iter().map(find).collect::<Result<std::collections::HashSet<_>>>()?;
-        let pairs = scenario.pairs().into_iter().filter(|pair| nodes.is_empty() || nodes.contains(&pair.from));
+        let pairs =
+            scenario.pairs().into_iter().filter(|pair| nodes.is_empty() || nodes.contains(&pair.from));
         Ok(pairs.skip(self.shard).step_by(self.shards).collect())
     }
 }
@@ -51,7 +54,8 @@ pub async fn play(
     // One share cannot tell what is shed, which depends on all the traffic.
     let mut recorder = Recorder::new(scenario, Options { wire: false, solve: false }, history)?;
     let journal = Journal::default();
-    let mut generator = Generator::new(&scenario.network, &share.pairs(scenario)?, &kit, conduct, journal.clone())?;
+    let mut generator =
+        Generator::new(&scenario.network, &share.pairs(scenario)?, &kit, conduct, journal.clone())?;
     drop(kit);
     generator.connect().await?.into_iter().for_each(|trouble| recorder.checker.note(trouble));
 
@@ -78,10 +82,13 @@ mod tests {
     #[test]
     fn shards_hold_each_pair_once() {
         let scenario = Scenario::load("steady").unwrap();
-        let shard = |shard| Share { masters_at: vec!["s01".into(), "s15".into()], shard, shards: 7 }.pairs(&scenario).unwrap();
+        let shard = |shard| {
+            Share { masters_at: vec!["s01".into(), "s15".into()], shard, shards: 7 }.pairs(&scenario).unwrap()
+        };
         let mut shared: Vec<_> = (0..7).flat_map(shard).collect();
         shared.sort_by_key(|pair| pair.index);
-        let is_chosen = |pair: &Pair| ["s01", "s15"].contains(&scenario.network.node(pair.from).name.as_str());
+        let is_chosen =
+            |pair: &Pair| ["s01", "s15"].contains(&scenario.network.node(pair.from).name.as_str());
         assert_eq!(shared, scenario.pairs().into_iter().filter(is_chosen).collect::<Vec<_>>());
     }
 }

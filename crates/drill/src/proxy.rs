@@ -48,7 +48,10 @@ pub(crate) struct Ports(Vec<std::net::TcpListener>);
 
 impl Ports {
     pub fn open(nodes: usize) -> std::io::Result<Self> {
-        (0..nodes).map(|_| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).collect::<Result<_, _>>().map(Self)
+        (0..nodes)
+            .map(|_| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))
+            .collect::<Result<_, _>>()
+            .map(Self)
     }
 
     pub fn addresses(&self) -> std::io::Result<Vec<SocketAddr>> {
@@ -74,14 +77,20 @@ impl Proxy {
     pub fn start(ports: Ports, peers: Vec<Peer>, trust: Trust, journal: Journal) -> Result<Self> {
         let threads = (cores() / CORES_PER_THREAD).clamp(1, MAX_THREADS);
         let workers: Vec<_> = (0..threads).map(|_| Workers::new("proxy", 1)).collect::<Result<_, _>>()?;
-        let ids = peers.iter().zip(0..).map(|(peer, id)| (peer.credentials.identity.name.clone(), NodeId(id))).collect();
+        let ids = peers
+            .iter()
+            .zip(0..)
+            .map(|(peer, id)| (peer.credentials.identity.name.clone(), NodeId(id)))
+            .collect();
         let (sender, interference) = watch::channel(Interference::default());
         let shared = Arc::new(Shared { peers, ids, trust, interference, journal });
         for ((listener, node), workers) in ports.0.into_iter().zip(0..).zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
             let tls = keybraid_tls::peer_server(&shared.peers[usize::from(node)].credentials, &shared.trust)?;
             let accepting = shared.clone().accept(listener, tls.into(), NodeId(node));
-            workers.spawn(async { accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}")) });
+            workers.spawn(async {
+                accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))
+            });
         }
         Ok(Self { interference: sender, _workers: workers })
     }
@@ -92,7 +101,12 @@ impl Proxy {
 }
 
 impl Shared {
-    async fn accept(self: Arc<Self>, listener: std::net::TcpListener, tls: TlsAcceptor, node: NodeId) -> Result<()> {
+    async fn accept(
+        self: Arc<Self>,
+        listener: std::net::TcpListener,
+        tls: TlsAcceptor,
+        node: NodeId,
+    ) -> Result<()> {
         let listener = TcpListener::from_std(listener)?;
         loop {
             // A connection's error just closes it, which is how its other end learns of a death.
@@ -110,12 +124,14 @@ impl Shared {
         self.joined(dialler, callee).await?;
 
         let posing = &self.peers[dialler.index()].credentials;
-        let tls = TlsConnector::from(keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?);
+        let tls =
+            TlsConnector::from(keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?);
         let mut far = Box::pin(tls.connect(ServerName::from(listen.ip()), far)).await?;
         agree_version(&mut far).await?;
         agree_version(&mut near).await?;
 
-        let ((near_in, near_out), (far_in, far_out)) = (tokio::io::split(&mut near), tokio::io::split(&mut far));
+        let ((near_in, near_out), (far_in, far_out)) =
+            (tokio::io::split(&mut near), tokio::io::split(&mut far));
         let ended = tokio::select! {
             ended = self.carry(near_in, far_out, dialler, callee) => ended,
             ended = self.carry(far_in, near_out, callee, dialler) => ended,

@@ -32,7 +32,14 @@ impl Recorder {
         let mut checker = Checker::new(scenario, options);
         history.map(|path| checker.write_history(path)).transpose()?;
         let (statuses, restarts) = Default::default();
-        Ok(Self { checker, statuses, last_served: None, pairs: scenario.pairs(), tally: Tally::new(), restarts })
+        Ok(Self {
+            checker,
+            statuses,
+            last_served: None,
+            pairs: scenario.pairs(),
+            tally: Tally::new(),
+            restarts,
+        })
     }
 
     pub fn record(&mut self, clock: Clock, events: Vec<Event>) {
@@ -46,9 +53,13 @@ impl Recorder {
                     }
                 }
                 Event::Collected(id, digest) => self.checker.collected(id, digest),
-                Event::Unanswered { node, sent_s, gave_up_s } => self.checker.unanswered(node, sent_s, gave_up_s),
+                Event::Unanswered { node, sent_s, gave_up_s } => {
+                    self.checker.unanswered(node, sent_s, gave_up_s)
+                }
                 Event::WrongSlave { at_s, id, handed_over } => self.checker.wrong_pair(at_s, id, handed_over),
-                Event::Packet { at, from, to, bytes } => self.checker.packet(clock.time_of(at), from, to, &bytes),
+                Event::Packet { at, from, to, bytes } => {
+                    self.checker.packet(clock.time_of(at), from, to, &bytes)
+                }
                 Event::Status { at, node, status } => self.status(clock.time_of(at), node, *status),
             }
         }

@@ -114,7 +114,8 @@ impl Meter {
 
     /// `machine` was made at the first sample.
     pub fn finish(&self, ready_s: f64, machine: &mut Machine) -> Resources {
-        let span_ms = 1e3 * (self.samples.last().map_or(0.0, |last| last.at_s) - self.started_s.unwrap_or(0.0));
+        let span_ms =
+            1e3 * (self.samples.last().map_or(0.0, |last| last.at_s) - self.started_s.unwrap_or(0.0));
         let usage = |account: &Account| Usage {
             cores: account.cpu_ms as f64 / span_ms.max(1.0),
             memory_mb: account.peak_memory_mb,
@@ -159,7 +160,9 @@ pub(crate) fn is_running(pid: u32) -> bool {
     let (mut system, pid) = (System::new(), Pid::from_u32(pid));
     let wanted = ProcessRefreshKind::nothing().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
-    system.process(pid).is_some_and(|process| !matches!(process.status(), ProcessStatus::Stop | ProcessStatus::Zombie))
+    system
+        .process(pid)
+        .is_some_and(|process| !matches!(process.status(), ProcessStatus::Stop | ProcessStatus::Zombie))
 }
 
 impl Spread {

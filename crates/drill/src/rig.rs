@@ -39,10 +39,14 @@ impl Rig {
     pub async fn start(scenario: &Scenario, settings: &Settings, journal: &Journal) -> Result<Self> {
         let (network, folder) = (&scenario.network, Folder::new(settings.dir.as_deref())?);
         let is_simulated = network.links.iter().all(|link| link.device.is_none());
-        ensure!(is_simulated, "a drill needs simulated links; use `keybraid load` on a network with real devices");
+        ensure!(
+            is_simulated,
+            "a drill needs simulated links; use `keybraid load` on a network with real devices"
+        );
         let ports = settings.proxy.then(|| Ports::open(network.nodes.len())).transpose()?;
         let mut options = Options::for_scenario(scenario);
-        options.dial = network.node_ids().zip(ports.as_ref().map_or(Ok(Vec::new()), Ports::addresses)?).collect();
+        options.dial =
+            network.node_ids().zip(ports.as_ref().map_or(Ok(Vec::new()), Ports::addresses)?).collect();
         options.simulation.wait_for_start = true;
         options.simulation.record = Some(std::path::absolute(folder.path().join(LINK_RECORD))?);
         options.simulation.record_keys = settings.proxy;
@@ -55,13 +59,15 @@ impl Rig {
         for (name, cores) in &settings.pins {
             let pid = network.node_id(name).and_then(|node| cluster.pid(node));
             let pid = pid.with_context(|| format!("there is no node named {name:?}"))?;
-            crate::pin::pin_process(pid, cores).with_context(|| format!("cannot pin {name:?} to cores {cores:?}"))?;
+            crate::pin::pin_process(pid, cores)
+                .with_context(|| format!("cannot pin {name:?} to cores {cores:?}"))?;
         }
 
         let operator = Arc::new(cluster.operator()?);
         let watch = |node| watch(operator.clone(), node, network.nodes.len(), journal.clone());
         let _watchers = network.node_ids().map(watch).collect();
-        let data_folders = network.nodes.iter().map(|node| cluster.layout().node(&node.name).data()).collect();
+        let data_folders =
+            network.nodes.iter().map(|node| cluster.layout().node(&node.name).data()).collect();
         Ok(Self { cluster, operator, proxy, meter: Meter::default(), data_folders, _watchers, folder })
     }
 
@@ -84,7 +90,10 @@ impl Rig {
 
     pub fn sample(&mut self, at_s: f64) {
         let nodes = self.operator.node_ids().map(|node| (Part::Node(node), self.cluster.pid(node)));
-        let others = [(Part::LinkSimulator, self.cluster.simulator_pid()), (Part::Generator, Some(std::process::id()))];
+        let others = [
+            (Part::LinkSimulator, self.cluster.simulator_pid()),
+            (Part::Generator, Some(std::process::id())),
+        ];
         let processes: Vec<_> = nodes.chain(others).filter_map(|(part, pid)| Some((part, pid?))).collect();
         self.meter.sample(at_s, &processes, &self.data_folders);
     }

@@ -26,10 +26,15 @@ struct Cli {
 /// A command's help is the comment on its `Args`.
 #[derive(Subcommand)]
 enum Command {
+    Demo(commands::demo::Args),
+    Drill(commands::drill::Args),
     Up(commands::up::Args),
     Fault(commands::fault::Args),
     Bundle(commands::bundle::Args),
     Admin(commands::admin::Args),
+    Load(commands::load::Args),
+    Check(commands::check::Args),
+    Bench(commands::bench::Args),
     Links(commands::links::Args),
     Key(commands::key::Args),
     Node(commands::node::Args),
@@ -51,6 +56,11 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     keybraid_cluster::die_with_parent()?;
     match cli.command {
+        Command::Demo(args) => commands::demo::run(args),
+        Command::Drill(args) => commands::drill::run(args),
+        Command::Load(args) => commands::load::run(args),
+        Command::Check(args) => commands::check::run(args),
+        Command::Bench(args) => commands::bench::run(args),
         Command::Up(args) => commands::up::run(args),
         Command::Fault(args) => commands::fault::run(args),
         Command::Bundle(args) => commands::bundle::run(args),

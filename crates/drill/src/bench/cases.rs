@@ -20,7 +20,13 @@ pub(super) enum Workload {
 }
 
 const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> Case {
-    Case { name, workload: Workload::Tidewater { scenario, cores }, duration_s: 60.0, options: &[], sync_ms: None }
+    Case {
+        name,
+        workload: Workload::Tidewater { scenario, cores },
+        duration_s: 60.0,
+        options: &[],
+        sync_ms: None,
+    }
 }
 
 const fn two_paths(name: &'static str, hops: u16, pairs: u32, options: &'static [&'static str]) -> Case {

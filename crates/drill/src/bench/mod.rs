@@ -90,7 +90,8 @@ fn two_paths(hops: u16, pairs: u32, rekeys_per_s: f64, duration_s: f64) -> Scena
     };
     let link = |place| Link::simulated(NodeId(place), NodeId((place + 1) % (2 * hops)), FAST_LINK_KBPS, 0.0);
     let (nodes, links) = (0..2 * hops).map(|place| (node(place), link(place))).unzip();
-    let traffic = Traffic { rekey_hz: rekeys_per_s / f64::from(pairs), ..Traffic::new(NodeId(0), NodeId(hops), pairs) };
+    let traffic =
+        Traffic { rekey_hz: rekeys_per_s / f64::from(pairs), ..Traffic::new(NodeId(0), NodeId(hops), pairs) };
     let empty = Scenario::new(Network { name: format!("ring-{hops}"), nodes, links }, duration_s);
     Scenario { traffic: vec![traffic], head_start_s: TWO_PATHS_HEAD_START_S, ..empty }
 }

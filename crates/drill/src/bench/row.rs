@@ -25,7 +25,8 @@ impl Row {
     }
 
     fn numbers(&self, pointers: impl IntoIterator<Item = String>, decimals: usize) -> String {
-        let texts: Vec<_> = pointers.into_iter().map(|pointer| format!("{:.decimals$}", self.number(&pointer))).collect();
+        let texts: Vec<_> =
+            pointers.into_iter().map(|pointer| format!("{:.decimals$}", self.number(&pointer))).collect();
         texts.join(" / ")
     }
 
@@ -39,7 +40,8 @@ impl Row {
 
     fn remarks(&self) -> String {
         let worst = self.largest("faults", "/worst_second/max_wait_ms");
-        let (restart, behind) = (self.largest("restarts", "/served_after_s"), self.number("/generator/behind"));
+        let (restart, behind) =
+            (self.largest("restarts", "/served_after_s"), self.number("/generator/behind"));
         let remarks = [
             worst.map(|wait_ms| format!("worst wait after a fault {wait_ms:.0} ms")),
             restart.map(|after_s| format!("restarted nodes served within {after_s:.2} s")),
@@ -59,7 +61,10 @@ impl fmt::Display for Row {
             self.list("violations").len().to_string(),
             self.numbers(["p50", "p99", "p999", "max"].map(|name| format!("/wait_ms/{name}")), 2),
             format!("{:.1}", self.number("/first_wait_ms/max")),
-            self.numbers(["nodes", "link_simulator", "generator"].map(|part| format!("/resources/{part}/cores")), 2),
+            self.numbers(
+                ["nodes", "link_simulator", "generator"].map(|part| format!("/resources/{part}/cores")),
+                2,
+            ),
             format!("{:.0}", resource("node_memory_mb/median")),
             format!("{:.1}", resource("ready_s")),
             format!("{} of {}", resource("cores_allowed"), resource("machine_cores")),

@@ -22,8 +22,8 @@ use crate::journal::Journal;
 use crate::workers::{Workers, cores};
 use application::Application;
 use pair::PairTask;
-pub use tally::{Cause, GeneratorReport};
 pub(crate) use tally::Tally;
+pub use tally::{Cause, GeneratorReport};
 
 /// How long after the end a slave keeps trying for a key, before it counts as lost.
 pub(crate) const COLLECTION_PATIENCE_S: f64 = 30.0;
@@ -63,7 +63,13 @@ pub(crate) struct Generator {
 }
 
 impl Generator {
-    pub fn new(network: &Network, pairs: &[Pair], kit: &LoadKit, conduct: Conduct, journal: Journal) -> Result<Self> {
+    pub fn new(
+        network: &Network,
+        pairs: &[Pair],
+        kit: &LoadKit,
+        conduct: Conduct,
+        journal: Journal,
+    ) -> Result<Self> {
         let (files, _) = rlimit::Resource::NOFILE.get()?;
         let needed = 2 * pairs.len() as u64 + SPARE_FILES;
         ensure!(
@@ -82,12 +88,15 @@ impl Generator {
         };
         let (shared, wrong_slaves) = (Arc::new(Shared { journal }), wrong_slaves(pairs));
         let task = |pair: &Pair| {
-            let ends = [application(pair.master_name(), pair.from)?, application(pair.slave_name(), pair.to)?];
-            let wrong_slave = wrong_slaves.get(&pair.index).map(|other| application(other.slave_name(), other.to));
+            let ends =
+                [application(pair.master_name(), pair.from)?, application(pair.slave_name(), pair.to)?];
+            let wrong_slave =
+                wrong_slaves.get(&pair.index).map(|other| application(other.slave_name(), other.to));
             Ok(PairTask::new(*pair, ends, wrong_slave.transpose()?, shared.clone()))
         };
         let waiting = pairs.iter().map(task).collect::<Result<_>>()?;
-        let workers = (0..threads(pairs, conduct)).map(|_| Workers::new("load", 1)).collect::<Result<_, _>>()?;
+        let workers =
+            (0..threads(pairs, conduct)).map(|_| Workers::new("load", 1)).collect::<Result<_, _>>()?;
         Ok(Self { workers, waiting, conduct, shared })
     }
 
@@ -97,7 +106,8 @@ impl Generator {
 
     /// Connects every application, and says so if some could not. Those try again at each rekey.
     pub async fn connect(&mut self) -> Result<Option<String>> {
-        let (turns, conduct) = (Arc::new(Semaphore::new(CONNECTING_PER_THREAD * self.threads())), self.conduct);
+        let (turns, conduct) =
+            (Arc::new(Semaphore::new(CONNECTING_PER_THREAD * self.threads())), self.conduct);
         let connect = |(mut task, workers): (PairTask, &Workers)| {
             let turns = turns.clone();
             workers.spawn(async move {
@@ -107,14 +117,17 @@ impl Generator {
                 (task, connected.unwrap_or_else(|elapsed| Err(elapsed.into())))
             })
         };
-        let connecting: Vec<_> = self.waiting.drain(..).zip(self.workers.iter().cycle()).map(connect).collect();
+        let connecting: Vec<_> =
+            self.waiting.drain(..).zip(self.workers.iter().cycle()).map(connect).collect();
         let mut errors = Vec::new();
         for handle in connecting {
             let (task, connected) = handle.await?;
             self.waiting.push(task);
             errors.extend(connected.err());
         }
-        Ok(errors.first().map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len())))
+        Ok(errors
+            .first()
+            .map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len())))
     }
 
     pub fn start(&mut self, clock: Clock, end_s: f64) {
@@ -139,7 +152,8 @@ impl Generator {
 
 fn threads(pairs: &[Pair], conduct: Conduct) -> usize {
     let rekeys_per_s: f64 = pairs.iter().map(|pair| 1.0 / pair.period_s).sum();
-    let per_thread = if conduct.handshake_per_call { HANDSHAKING_REKEYS_PER_THREAD_S } else { REKEYS_PER_THREAD_S };
+    let per_thread =
+        if conduct.handshake_per_call { HANDSHAKING_REKEYS_PER_THREAD_S } else { REKEYS_PER_THREAD_S };
     conduct.threads.unwrap_or(((rekeys_per_s / per_thread).ceil() as usize).min(cores())).max(1)
 }
 

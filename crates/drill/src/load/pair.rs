@@ -19,6 +19,8 @@ use crate::journal::Event;
 const PROBE_PERIOD_S: f64 = 15.0;
 /// The rekey waits for its probe, so the probe cannot have long.
 const PROBE_PATIENCE: Duration = Duration::from_millis(20);
+/// A call that had less than this before its rekey's deadline is no sign of a hang.
+const HANG_S: f64 = 0.5;
 const RETRY_PERIOD: Duration = Duration::from_millis(250);
 
 pub(super) struct PairTask {
@@ -50,7 +52,16 @@ impl PairTask {
     ) -> Self {
         let enc_keys = Request::enc_keys(&pair.slave_name(), 1, pair.key_bits);
         let next_probe_s = pair.first_due_s + f64::from(pair.to.0) % PROBE_PERIOD_S;
-        Self { pair, master, slave, wrong_slave, next_probe_s, master_name: pair.master_name(), enc_keys, shared }
+        Self {
+            pair,
+            master,
+            slave,
+            wrong_slave,
+            next_probe_s,
+            master_name: pair.master_name(),
+            enc_keys,
+            shared,
+        }
     }
 
     /// What applications do when they start. A pair that begins later than its first period gives
@@ -81,7 +92,7 @@ impl PairTask {
             && now_s < end_s
         {
             if !self.rekey(clock, now_s, now_s).await {
-                sleep(PROBE_PATIENCE).await;
+                sleep(RETRY_PERIOD).await;
             }
         }
     }
@@ -183,7 +194,10 @@ impl PairTask {
     }
 
     fn unanswered(&self, clock: Clock, call: &str, node: NodeId, sent_s: f64) -> Trouble {
-        self.shared.journal.push(Event::Unanswered { node, sent_s, gave_up_s: clock.now_s() });
+        let gave_up_s = clock.now_s();
+        if gave_up_s - sent_s > HANG_S {
+            self.shared.journal.push(Event::Unanswered { node, sent_s, gave_up_s });
+        }
         Trouble::Failed(format!("{call}: no answer"))
     }
 }
@@ -210,7 +224,9 @@ fn describe(call: &str, error: &ClientError) -> String {
     match error {
         ClientError::Api(api) => {
             let reason = serde_json::to_value(api.reason).unwrap_or_default();
-            format!("{call}: {} {}", api.status.as_u16(), reason.as_str().unwrap_or_default()).trim_end().into()
+            format!("{call}: {} {}", api.status.as_u16(), reason.as_str().unwrap_or_default())
+                .trim_end()
+                .into()
         }
         ClientError::Io(io) => format!("{call}: {}", io.kind()),
         _ => format!("{call}: {error}"),

@@ -39,14 +39,18 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn new() -> Self {
-        Self { lags_us: Histogram::new(2).expect("2 digits is a valid precision"), report: GeneratorReport::default() }
+        Self {
+            lags_us: Histogram::new(2).expect("2 digits is a valid precision"),
+            report: GeneratorReport::default(),
+        }
     }
 
     pub fn add(&mut self, rekey: &Rekey, lag_ms: f64, cause: Option<String>) {
         self.lags_us += (lag_ms * 1e3) as u64;
         if lag_ms > BEHIND_MS {
             self.report.behind += 1;
-            self.report.behind_and_slow += u64::from(matches!(rekey.outcome, Outcome::Late | Outcome::Failed));
+            self.report.behind_and_slow +=
+                u64::from(matches!(rekey.outcome, Outcome::Late | Outcome::Failed));
         }
         if let Some(cause) = cause {
             let first = Cause { rekeys: 0, first_s: rekey.due_s, last_s: rekey.due_s };
@@ -77,7 +81,10 @@ impl GeneratorReport {
 impl fmt::Display for GeneratorReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { lag_p50_ms, lag_p999_ms, lag_max_ms, .. } = self;
-        writeln!(f, "Generator     its part of a wait: p50 {lag_p50_ms:.1} ms, p99.9 {lag_p999_ms:.1} ms, max {lag_max_ms:.1} ms")?;
+        writeln!(
+            f,
+            "Generator     its part of a wait: p50 {lag_p50_ms:.1} ms, p99.9 {lag_p999_ms:.1} ms, max {lag_max_ms:.1} ms"
+        )?;
         self.causes.iter().try_for_each(|(text, Cause { rekeys, first_s, last_s })| {
             writeln!(f, "              {rekeys} times {text} (from {first_s:.1} s to {last_s:.1} s)")
         })

@@ -25,7 +25,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let bench = Bench::new(std::env::current_exe()?, args.duration, args.reports)?;
     println!("{}", Row::HEADER);
     let mut passed = true;
-    for case in CASES.iter().filter(|case| args.cases.is_empty() || args.cases.iter().any(|name| name == case.name)) {
+    for case in
+        CASES.iter().filter(|case| args.cases.is_empty() || args.cases.iter().any(|name| name == case.name))
+    {
         let row = bench.run(case)?;
         println!("{row}");
         passed &= row.passed();

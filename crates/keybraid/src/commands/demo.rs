@@ -21,7 +21,8 @@ pub struct Args {}
 
 pub fn run(_: Args) -> Result<ExitCode> {
     let steady = Scenario::load("steady")?;
-    let scenario = Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
+    let scenario =
+        Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
     let outcome = until_interrupted(show(scenario))?;
     println!("\n{outcome}");
     Ok(outcome.report.exit_code())
@@ -37,16 +38,23 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
         network.links.len(),
         pairs.len()
     );
-    println!("Starting a process for each node, and connecting {} applications over mutual TLS...", 2 * pairs.len());
+    println!(
+        "Starting a process for each node, and connecting {} applications over mutual TLS...",
+        2 * pairs.len()
+    );
     let settings = Settings { program: std::env::current_exe()?, ..Settings::default() };
     let mut drill = Drill::start(scenario, settings).await?;
+    println!("Watch the network, or cut more links, at {}", super::dashboard::spawn(drill.dir())?);
     println!("The pools start empty, and fill for {HEAD_START_S} s before the first rekey.\n");
 
     let mut table = Table::start(&network, &drill);
     table.follow(&mut drill, CUT_S).await?;
     let (link, bytes) = busiest_link(&drill).context("no node has given its status")?;
     let [a, b] = [link.leader, link.follower].map(|end| network.node(end).name.as_str());
-    println!("\nThe busiest link is {a}-{b}, which has carried {:.0} kbit/s. Cutting it now.\n", kbit(bytes) / CUT_S);
+    println!(
+        "\nThe busiest link is {a}-{b}, which has carried {:.0} kbit/s. Cutting it now.\n",
+        kbit(bytes) / CUT_S
+    );
     drill.operator().start_fault([a, b], LinkFault::Cut, None).await?;
     let before = *drill.counts();
     table.cut = Some(link);
@@ -57,8 +65,11 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
     let rekey = drill.last_served().context("no rekey was served")?;
     let pair = pairs[rekey.pair as usize];
     let query = AuditQuery { id: rekey.key_id, ..AuditQuery::default() };
-    let page: AuditPage =
-        drill.operator().call(pair.from, &Request::post(AUDIT_PATH, serde_json::to_vec(&query)?)).await?.json()?;
+    let page: AuditPage = drill
+        .operator()
+        .call(pair.from, &Request::post(AUDIT_PATH, serde_json::to_vec(&query)?))
+        .await?
+        .json()?;
     let issued = page.entries.into_iter().find(|(_, entry)| entry.event == AuditEvent::Issued);
     let (_, entry) = issued.context("the audit trail lacks a key that was served")?;
     println!("The last key, {}, reached both its applications in {:.1} ms.", entry.id, rekey.wait_ms);
@@ -72,13 +83,19 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
 
 /// The link that has carried the most pad, and how many bytes that was.
 fn busiest_link(drill: &Drill) -> Option<(LinkEnds, u64)> {
-    links(drill).map(|(ends, link)| (ends, link.sent_bytes + link.received_bytes)).max_by_key(|(_, bytes)| *bytes)
+    links(drill)
+        .map(|(ends, link)| (ends, link.sent_bytes + link.received_bytes))
+        .max_by_key(|(_, bytes)| *bytes)
 }
 
 /// Each link as its leader sees it.
 fn links(drill: &Drill) -> impl Iterator<Item = (LinkEnds, &keybraid_core::LinkStatus)> {
     drill.statuses().iter().flat_map(|(node, status)| {
-        status.links.iter().filter(|link| *node < link.peer).map(|link| (LinkEnds::new(*node, link.peer), link))
+        status
+            .links
+            .iter()
+            .filter(|link| *node < link.peer)
+            .map(|link| (LinkEnds::new(*node, link.peer), link))
     })
 }
 
@@ -117,12 +134,15 @@ impl<'a> Table<'a> {
             kbit(links.map(|(_, link)| link.reserve_bytes + link.working_bytes).sum())
         };
         let (now_s, counts) = (drill.now_s(), drill.counts());
-        let (last_s, last_served, last_spent) = std::mem::replace(&mut self.last, (now_s, counts.served, spent));
+        let (last_s, last_served, last_spent) =
+            std::mem::replace(&mut self.last, (now_s, counts.served, spent));
         let served_per_s = (counts.served - last_served) as f64 / (now_s - last_s);
         let spent_kbps = kbit(spent.saturating_sub(last_spent)) / (now_s - last_s);
         let in_cut = self.cut.map(|cut| format!("{:>18.0} kbit", left(Some(cut)))).unwrap_or_default();
         let (missed, in_all) = (counts.missed, left(None));
-        println!("{now_s:>5.0} s{served_per_s:>11.0}{missed:>9}{spent_kbps:>10.0} kbit/s{in_all:>15.0} kbit{in_cut}");
+        println!(
+            "{now_s:>5.0} s{served_per_s:>11.0}{missed:>9}{spent_kbps:>10.0} kbit/s{in_all:>15.0} kbit{in_cut}"
+        );
     }
 
     fn print_alarms(&mut self, drill: &Drill) {
@@ -132,7 +152,12 @@ impl<'a> Table<'a> {
                 && !self.alarms.contains(alarm)
             {
                 let kind = serde_json::to_value(alarm.kind).unwrap_or_default();
-                println!("          alarm: {} on {}-{}", kind.as_str().unwrap_or_default(), name(leader), name(follower));
+                println!(
+                    "          alarm: {} on {}-{}",
+                    kind.as_str().unwrap_or_default(),
+                    name(leader),
+                    name(follower)
+                );
                 self.alarms.push(*alarm);
             }
         }

@@ -46,6 +46,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let share = Share { masters_at: args.masters_at, shard: args.shard.0, shards: args.shard.1 };
     let (progress, history) = (Progress::new(&scenario)?, args.history.as_deref());
     let show = move |now_s, counts: &_| progress.show(now_s, counts);
-    let outcome = until_interrupted(play(&scenario, kit, &share, args.conduct.into(), args.start_at, history, show))?;
+    let outcome =
+        until_interrupted(play(&scenario, kit, &share, args.conduct.into(), args.start_at, history, show))?;
     args.report.deliver(&outcome, &outcome.report)
 }

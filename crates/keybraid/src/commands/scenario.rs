@@ -50,13 +50,18 @@ pub struct ReportArgs {
 
 impl ReportArgs {
     /// Prints `whole`, which is `report` with whatever the command adds to it.
-    pub fn deliver(&self, whole: &(impl serde::Serialize + std::fmt::Display), report: &Report) -> Result<ExitCode> {
+    pub fn deliver(
+        &self,
+        whole: &(impl serde::Serialize + std::fmt::Display),
+        report: &Report,
+    ) -> Result<ExitCode> {
         match self.json {
             true => println!("{}", serde_json::to_string_pretty(whole)?),
             false => println!("{}", whole.to_string().trim_end()),
         }
         if let Some(path) = &self.html {
-            std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
+            std::fs::write(path, report.html())
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         if let Some(path) = &self.plots {
             report.plots.write_svg(path).with_context(|| format!("cannot write to {}", path.display()))?;
