@@ -26,6 +26,8 @@ struct Cli {
 /// A command's help is the comment on its `Args`.
 #[derive(Subcommand)]
 enum Command {
+    Generate(commands::generate::Args),
+    Plan(commands::plan::Args),
     Demo(commands::demo::Args),
     Drill(commands::drill::Args),
     Up(commands::up::Args),
@@ -56,6 +58,8 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     keybraid_cluster::die_with_parent()?;
     match cli.command {
+        Command::Generate(args) => commands::generate::run(args),
+        Command::Plan(args) => commands::plan::run(args),
         Command::Demo(args) => commands::demo::run(args),
         Command::Drill(args) => commands::drill::run(args),
         Command::Load(args) => commands::load::run(args),

@@ -1,12 +1,19 @@
 //! The bound: the most traffic that any routing could carry on a network's link key.
 //!
 //! It is a maximum concurrent flow, with both directions sharing a link. [`bound`] solves one,
-//! and [`phases`] splits a scenario into the stretches that each have their own.
+//! [`phases`] splits a scenario into the stretches that each have their own, and [`Plan`] says
+//! what limits each, what could break it and what would help.
 
+mod explain;
 mod flow;
+mod losses;
 mod phase;
+mod render;
+mod report;
 mod shortage;
+mod what_if;
 
 pub use flow::{Bound, bound};
 pub use phase::{Phase, phases};
+pub use report::{Loss, Lost, Options, PhasePlan, Plan, SecondPath, ShortagePlan, Study, Upgrade};
 pub use shortage::Shortage;

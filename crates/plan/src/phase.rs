@@ -1,7 +1,7 @@
 //! The stretches of a scenario between changes of traffic or faults.
 
 use keybraid_core::{LinkEnds, NodeId};
-use keybraid_model::{FaultKind, Scenario, Traffic};
+use keybraid_model::{Fault, FaultKind, Scenario, Traffic};
 
 use crate::flow::{Bound, Flow, Need, Routing};
 
@@ -68,6 +68,18 @@ impl<'a> Phase<'a> {
     /// The bound over the demand.
     pub fn supply(&self) -> Bound {
         self.flow().solve().bound
+    }
+
+    pub(crate) fn faults(&self) -> impl Iterator<Item = &'a Fault> {
+        self.scenario.faults.iter().filter(|fault| fault.is_active(self.from_s))
+    }
+
+    pub(crate) fn demand_bits_per_s(&self) -> f64 {
+        self.entries().fold(0.0, |sum, traffic| sum + traffic.bits_per_s())
+    }
+
+    pub(crate) fn link_names(&self, link: usize) -> [&'a str; 2] {
+        self.scenario.network.link_names(&self.scenario.network.links[link])
     }
 
     pub(crate) fn entries(&self) -> impl Iterator<Item = &'a Traffic> {

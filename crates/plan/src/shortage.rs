@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::flow::Flow;
+use crate::flow::{FINE_GAP, Flow};
 use crate::phase::{Phase, need};
 
 /// Traffic that needs scarce links is cut to this much of what they can carry, which takes them
@@ -31,7 +31,7 @@ impl Phase<'_> {
     pub(crate) fn shortage_of(&self, mut flow: Flow) -> Option<Shortage> {
         let (mut supply, mut links, mut needy) = (None, BTreeSet::new(), BTreeSet::new());
         for _ in 0..MAX_SHORTAGES {
-            let solution = flow.solve_below(1.0);
+            let solution = flow.solve_to(FINE_GAP, 1.0);
             if solution.bound.upper >= 1.0 {
                 break;
             }

@@ -2,20 +2,22 @@
 
 pub mod admin;
 pub mod audit;
+pub mod bench;
 pub mod bundle;
+pub mod check;
 pub mod completions;
 pub mod dashboard;
+pub mod demo;
+pub mod drill;
 pub mod fault;
+pub mod generate;
 pub mod key;
 pub mod links;
+pub mod load;
 pub mod manual;
 pub mod node;
+pub mod plan;
+mod scenario;
 mod setup;
 pub mod status;
 pub mod up;
-pub mod bench;
-pub mod check;
-pub mod demo;
-pub mod drill;
-pub mod load;
-mod scenario;

@@ -8,22 +8,26 @@ use super::{Commodity, Flow, Solution};
 
 /// If the gap has not closed by then, the answer states the wider one.
 const MAX_SEARCHES: usize = 300;
+/// The typical price, as a share of the level. Lower prices react more sharply to overload.
+const TYPICAL_PRICE: f64 = 0.05;
+const SETTLES_PER_SEARCH: usize = 4;
+const SWEEPS_PER_SETTLE: usize = 4;
 
 pub(super) fn balance(flow: &mut Flow, gap: f64, enough: f64) -> Solution {
     let mut best = flow.unpriced();
     let mut market = Market::new(flow, 0.99 / enough);
-    let (settles, sweeps) = (4, 4);
-    for search in 0..MAX_SEARCHES {
+    for _ in 0..MAX_SEARCHES {
         if best.bound.lower >= enough || best.bound.is_within(gap) {
             break;
         }
         best.absorb(flow.price(market.settled.clone()));
         let mut split: Vec<_> = flow.commodities.iter_mut().filter(|each| each.routes.len() > 1).collect();
-        for _ in 0..settles {
-            for _ in 0..sweeps {
+        for _ in 0..SETTLES_PER_SEARCH {
+            for _ in 0..SWEEPS_PER_SETTLE {
                 market.find_level();
                 split.iter_mut().for_each(|commodity| market.rebalance(commodity));
             }
+            market.find_level();
             market.settle();
         }
         split.iter_mut().for_each(|commodity| commodity.routes.retain(|route| route.share > 0.0));
@@ -39,8 +43,7 @@ struct Market {
     level: f64,
     /// There is no point in pushing utilisation below this.
     lowest_level: f64,
-    typical: f64,
-    /// Scratch: the links that a move unloads (-1) and loads (+1), per unit of their capacity.
+    /// The links that the move in hand affects, and what moving the whole demand adds to their utilisation.
     moved: Vec<(usize, f64)>,
 }
 
@@ -49,8 +52,7 @@ impl Market {
         let utilisations = flow.utilisations();
         let level = (0.5 * flow.peak_utilisation()).max(lowest_level);
         let (capacities, settled) = (flow.capacities.clone(), vec![0.0; utilisations.len()]);
-        let mut market =
-            Self { capacities, utilisations, settled, level, lowest_level, moved: Vec::new(), typical: 0.1 };
+        let mut market = Self { capacities, utilisations, settled, level, lowest_level, moved: Vec::new() };
         market.settle();
         market
     }
@@ -81,14 +83,13 @@ impl Market {
         }
     }
 
+    /// Takes the present prices as settled, scaled to the typical price. At the lowest level they are
+    /// left to fade, since the demand may simply fit.
     fn settle(&mut self) {
-        if self.settled.iter().any(|p| *p > 0.0) {
-            self.find_level();
-        }
         self.settled = (0..self.settled.len()).map(|link| self.price(link)).collect();
         let moment =
             |power| self.settled.iter().zip(&self.capacities).map(|(p, c)| p.powi(power) * c).sum::<f64>();
-        let scale = self.typical * self.level * moment(1) / moment(2);
+        let scale = TYPICAL_PRICE * self.level * moment(1) / moment(2);
         if scale < 1.0 || scale.is_finite() && self.level > self.lowest_level {
             self.settled.iter_mut().for_each(|price| *price *= scale);
         }

@@ -203,13 +203,14 @@ impl Flow {
 
     /// The best answer that the network's size allows.
     pub fn solve(&mut self) -> Solution {
-        self.solve_below(f64::INFINITY)
+        self.solve_to(FINE_GAP, f64::INFINITY)
     }
 
-    /// The same, but stops as soon as λ is shown to be at least `enough`.
-    pub fn solve_below(&mut self, enough: f64) -> Solution {
+    /// Exact in a small network and within `gap` in a large one, but stops as soon as λ is shown to
+    /// be at least `enough`.
+    pub fn solve_to(&mut self, gap: f64, enough: f64) -> Solution {
         if self.capacities.len() > MAX_EXACT_LINKS {
-            return self.approximate(FINE_GAP, enough);
+            return self.approximate(gap, enough);
         }
         let rough = self.approximate(10.0 * FINE_GAP, enough);
         if rough.bound.lower == 0.0 || rough.bound.lower >= enough {
