@@ -61,7 +61,9 @@ export function addSample(totals) {
   const now = performance.now();
   samples = [...samples.filter(({ at }) => now - at < SPAN_MS), { at: now, totals }];
   const cards = CHARTS.map(({ title, unit, series }) => {
-    const top = roundUp(Math.max(1, ...samples.flatMap(({ totals }) => series.map(([, , of]) => of(totals) ?? 0))));
+    const top = roundUp(
+      Math.max(1, ...samples.flatMap(({ totals }) => series.map(([, , of]) => of(totals) ?? 0))),
+    );
     const latest = figures(
       series.map(([label, tone, of]) => {
         const value = of(totals);
@@ -70,7 +72,12 @@ export function addSample(totals) {
     );
     const traces = series.map((one) => trace(one, now, top));
     const plot = svg("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, ...traces);
-    const axes = html("footer", "", html("span", "", "Last 2 min"), html("span", "", `0 to ${top.toLocaleString("en")}`));
+    const axes = html(
+      "footer",
+      "",
+      html("span", "", "Last 2 min"),
+      html("span", "", `0 to ${top.toLocaleString("en")}`),
+    );
     return html("section", "card chart", heading(title, unit), latest, plot, axes);
   });
   show(byId("charts"), cards);
@@ -90,7 +97,10 @@ function trace([, tone, of], now, top) {
   }
   const lines = runs.map((run) => `M${run.join("L")}`);
   const areas = runs.map((run, index) => `${lines[index]}V100H${run[0][0]}Z`);
-  const [area, line] = [svg("path", { class: "area", d: areas.join("") }), svg("path", { class: "trace", d: lines.join("") })];
+  const [area, line] = [
+    svg("path", { class: "area", d: areas.join("") }),
+    svg("path", { class: "trace", d: lines.join("") }),
+  ];
   return svg("g", { class: tone }, area, line);
 }
 

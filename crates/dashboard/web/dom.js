@@ -52,7 +52,8 @@ export function show(parent, children) {
   children.forEach((fresh, index) => {
     const old = parent.childNodes[index];
     if (!old) parent.append(fresh);
-    else if (old instanceof Element && fresh instanceof Element && old.tagName === fresh.tagName) adopt(old, fresh);
+    else if (old instanceof Element && fresh instanceof Element && old.tagName === fresh.tagName)
+      adopt(old, fresh);
     else if (!old.isEqualNode(fresh)) old.replaceWith(fresh);
   });
   while (parent.childNodes.length > children.length) parent.lastChild?.remove();
@@ -73,9 +74,12 @@ function adopt(old, fresh) {
 
 /** @param {[label: string, value: string, className?: string][]} items */
 export function figures(items) {
-  const figure = items.map(([label, value, tone]) => html("div", "", html("dt", "", label), html("dd", tone ?? "", value)));
+  const figure = items.map(([label, value, tone]) =>
+    html("div", "", html("dt", "", label), html("dd", tone ?? "", value)),
+  );
   return html("dl", "", ...figure);
 }
 
 /** @param {string} title @param {string} [aside] */
-export const heading = (title, aside = "") => html("h2", "", html("span", "", title), html("span", "", aside));
+export const heading = (title, aside = "") =>
+  html("h2", "", html("span", "", title), html("span", "", aside));

@@ -30,4 +30,5 @@ export const secondsOf = (size, rateKbps) => size / 125 / rateKbps;
 export const isSame = (a, b) => a.length === b.length && a.every((name) => b.includes(name));
 
 /** @param {Totals} totals */
-export const refusedPerS = (totals) => Object.values(totals.refused_per_s).reduce((sum, rate) => sum + rate, 0);
+export const refusedPerS = (totals) =>
+  Object.values(totals.refused_per_s).reduce((sum, rate) => sum + rate, 0);

@@ -43,7 +43,9 @@ const actions = {
 
 /** @param {Subject} subject */
 function idsOf(subject) {
-  return subject.map((name) => overview?.nodes.findIndex((node) => node.name === name) ?? -1).filter((id) => id >= 0);
+  return subject
+    .map((name) => overview?.nodes.findIndex((node) => node.name === name) ?? -1)
+    .filter((id) => id >= 0);
 }
 
 /** @param {Subject} subject */

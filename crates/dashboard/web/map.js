@@ -52,7 +52,8 @@ export class NetworkMap {
   constructor(onSelect) {
     this.#onSelect = onSelect;
     byId("ramp").style.background = `linear-gradient(to right, ${RAMP})`;
-    const zoomCentre = (/** @type {number} */ factor) => this.#zoom(factor, this.#box.clientWidth / 2, this.#box.clientHeight / 2);
+    const zoomCentre = (/** @type {number} */ factor) =>
+      this.#zoom(factor, this.#box.clientWidth / 2, this.#box.clientHeight / 2);
     byId("zoom-in").onclick = () => zoomCentre(1.6);
     byId("zoom-out").onclick = () => zoomCentre(1 / 1.6);
     byId("zoom-fit").onclick = () => this.#fit();
@@ -75,7 +76,10 @@ export class NetworkMap {
 
   /** @param {Overview} overview @param {Subject} selected @param {Route | undefined} route */
   update({ nodes, links }, selected, route) {
-    const shape = JSON.stringify([nodes.map((node) => [node.name, node.at_km]), links.map((link) => link.ends)]);
+    const shape = JSON.stringify([
+      nodes.map((node) => [node.name, node.at_km]),
+      links.map((link) => link.ends),
+    ]);
     if (shape !== this.#shape) this.#build(nodes, links);
     [this.#shape, this.#selected, this.#route] = [shape, selected, route];
     for (const [index, node] of this.#nodes.entries()) node.view = nodes[index];
@@ -98,7 +102,13 @@ export class NetworkMap {
     this.#ids = new Map(nodes.map((node, id) => [node.name, id]));
     this.#nodes = places(nodes).map((at, id) => {
       const view = nodes[id];
-      const element = svg("g", {}, svg("circle", {}), svg("text", {}, view.name), svg("title", {}, view.name));
+      const element = svg(
+        "g",
+        {},
+        svg("circle", {}),
+        svg("text", {}, view.name),
+        svg("title", {}, view.name),
+      );
       element.onclick = () => this.#clicked([view.name]);
       return { view, at, element };
     });
@@ -176,8 +186,16 @@ export class NetworkMap {
       const isAiling = view.state === "catching-up" || view.refused_per_s > 0;
       const stands = isSelected || isAiling || view.state === "unreachable";
       const radius = Math.max(stands ? 4 : 0, size * (4 + 4 * Math.sqrt(view.issued_per_s / busiest)));
-      const classes = [view.state, isSelected && "selected", isAiling && "ailing", !view.issued_per_s && "quiet"];
-      setAttributes(element, { class: ["node", ...classes.filter(Boolean)].join(" "), transform: `translate(${pixels[id]})` });
+      const classes = [
+        view.state,
+        isSelected && "selected",
+        isAiling && "ailing",
+        !view.issued_per_s && "quiet",
+      ];
+      setAttributes(element, {
+        class: ["node", ...classes.filter(Boolean)].join(" "),
+        transform: `translate(${pixels[id]})`,
+      });
       setAttributes(element.children[0], { r: radius.toFixed(1), "stroke-width": (1.5 * size).toFixed(1) });
       return { view, id, radius, rank: Number(isSelected) + Number(stands), label: element.children[1] };
     });
@@ -212,7 +230,10 @@ export class NetworkMap {
     const lines = paths.flatMap(([path, bytes]) => {
       const points = path.flatMap((id) => pixels[id] ?? []).join(" ");
       const width = 3 + size * (2 + (5 * bytes) / total);
-      return [svg("polyline", { class: "bed", points, "stroke-width": width }), svg("polyline", { class: "keys", points })];
+      return [
+        svg("polyline", { class: "bed", points, "stroke-width": width }),
+        svg("polyline", { class: "keys", points }),
+      ];
     });
     show(byId("path-layer"), lines);
   }

@@ -20,7 +20,8 @@ const span = (text, className = "") => html("span", className, text);
 /** @param {string} text */
 const hint = (text) => html("p", "hint", text);
 /** @param {HTMLElement[]} rows @param {string} otherwise */
-const list = (rows, otherwise) => (rows.length ? html("ul", "", ...rows.map((row) => html("li", "", row))) : hint(otherwise));
+const list = (rows, otherwise) =>
+  rows.length ? html("ul", "", ...rows.map((row) => html("li", "", row))) : hint(otherwise);
 /** @param {string} name @param {string} state @param {string} tone */
 const title = (name, state, tone) => html("h3", "", name, html("small", tone, state));
 /** @param {Overview} overview @param {number[]} ids */
@@ -56,7 +57,8 @@ export function showHeader(overview) {
   const [refused, alarms] = [format.refusedPerS(totals), troubles(overview).length];
   const flow = totals.issued_per_s > 0 ? "Keys are flowing" : "No requests";
   if (refused > 0) showVerdict(`Refusing ${format.number(refused)} requests a second`, "bad");
-  else showVerdict(`${flow}, ${alarms ? format.count(alarms, "alarm") : "no alarms"}`, alarms ? "warn" : "good");
+  else
+    showVerdict(`${flow}, ${alarms ? format.count(alarms, "alarm") : "no alarms"}`, alarms ? "warn" : "good");
 
   document.title = `${alarms ? `(${alarms}) ` : ""}${name} · Keybraid`;
   byId("network").textContent = name;
@@ -67,7 +69,10 @@ export function showHeader(overview) {
     `${working.toLocaleString("en")} of ${format.count(links.length, "link")} healthy`,
     `applications use ${format.kbps(totals.demand_kbps)}`,
   ].join(" · ");
-  show(byId("names"), nodes.map((node) => new Option(node.name, node.name)));
+  show(
+    byId("names"),
+    nodes.map((node) => new Option(node.name, node.name)),
+  );
 }
 
 /** @param {Overview} overview @param {Actions} actions */
@@ -83,13 +88,22 @@ export function showAlarms(overview, actions) {
 
 /** @param {Overview} overview @param {Actions} actions */
 export function showDraining({ links }, actions) {
-  const draining = links.flatMap(({ ends, dry_in_s }) => (dry_in_s === null ? [] : [{ ends, seconds: dry_in_s }]));
+  const draining = links.flatMap(({ ends, dry_in_s }) =>
+    dry_in_s === null ? [] : [{ ends, seconds: dry_in_s }],
+  );
   draining.sort((a, b) => a.seconds - b.seconds);
   const rows = draining.slice(0, MAX_ROWS).map(({ ends, seconds }) => {
-    const cells = [span(format.subject(ends)), bar(seconds / 300, urgency(seconds)), span(format.duration(seconds))];
+    const cells = [
+      span(format.subject(ends)),
+      bar(seconds / 300, urgency(seconds)),
+      span(format.duration(seconds)),
+    ];
     return button(() => actions.reveal(ends), "", ...cells);
   });
-  show(byId("draining"), [heading("Time until dry", format.count(draining.length, "pool")), list(rows, "No pool is draining.")]);
+  show(byId("draining"), [
+    heading("Time until dry", format.count(draining.length, "pool")),
+    list(rows, "No pool is draining."),
+  ]);
 }
 
 /** @param {Overview} overview @param {Subject} selected @param {Routes} routes @param {Actions} actions */
@@ -103,7 +117,12 @@ export function showSelection(overview, selected, routes, actions) {
   });
   const caption = link ? "Pairs that cross it" : node ? "Pairs that start here" : "Busiest pairs";
   const advice = details.length ? [] : [hint("Click a node or a link on the map to inspect it.")];
-  show(byId("selection"), [...details, heading(caption, routes.count.toLocaleString("en")), list(rows, "None yet."), ...advice]);
+  show(byId("selection"), [
+    ...details,
+    heading(caption, routes.count.toLocaleString("en")),
+    list(rows, "None yet."),
+    ...advice,
+  ]);
 }
 
 /** @param {LinkView} link @param {boolean} simulated @param {Actions} actions */
@@ -119,7 +138,9 @@ function linkDetails(link, simulated, actions) {
       ["Pool", format.bytes(link.pool_bytes)],
       ["Supplied", format.kbps(link.supply_kbps)],
       ["Spent", format.kbps(link.spent_kbps)],
-      link.dry_in_s === null ? ["Dry in", "–"] : ["Dry in", format.duration(link.dry_in_s), urgency(link.dry_in_s)],
+      link.dry_in_s === null
+        ? ["Dry in", "–"]
+        : ["Dry in", format.duration(link.dry_in_s), urgency(link.dry_in_s)],
     ]),
     ...(simulated ? [html("div", "actions", ...faults)] : []),
   ];
@@ -147,12 +168,23 @@ export function showPair(overview, route) {
   const total = route.paths.reduce((sum, [, bytes]) => sum + bytes, 0);
   const rows = route.paths.map(([path, bytes]) => {
     const share = bytes / total;
-    return html("div", "", span(names(overview, path).join(" › ")), bar(share, "path"), span(`${Math.round(100 * share)}%`));
+    return html(
+      "div",
+      "",
+      span(names(overview, path).join(" › ")),
+      bar(share, "path"),
+      span(`${Math.round(100 * share)}%`),
+    );
   });
-  const lasts = route.demand_kbps > 0.001 && format.duration(format.secondsOf(route.stock_bytes, route.demand_kbps));
+  const lasts =
+    route.demand_kbps > 0.001 && format.duration(format.secondsOf(route.stock_bytes, route.demand_kbps));
   show(byId("pair"), [
     heading("Paths of the latest keys", gradeOf(route)),
-    title(names(overview, [route.from, route.to]).join(" → "), `${lasts || format.bytes(route.stock_bytes)} in stock`, "muted"),
+    title(
+      names(overview, [route.from, route.to]).join(" → "),
+      `${lasts || format.bytes(route.stock_bytes)} in stock`,
+      "muted",
+    ),
     list(rows, "Nothing has been relayed yet."),
   ]);
 }

@@ -2,7 +2,11 @@
 
 type Point = [number, number];
 
-interface Waits { p50: number; p99: number; p999: number }
+interface Waits {
+  p50: number;
+  p99: number;
+  p999: number;
+}
 
 interface Totals {
   capacity_kbps: number;
@@ -38,9 +42,20 @@ interface LinkView {
   alarms: string[];
 }
 
-interface AlarmView { kind: string; about: string[]; raised_by: string[] }
+interface AlarmView {
+  kind: string;
+  about: string[];
+  raised_by: string[];
+}
 
-interface Overview { name: string; simulated: boolean; totals: Totals; alarms: AlarmView[]; nodes: NodeView[]; links: LinkView[] }
+interface Overview {
+  name: string;
+  simulated: boolean;
+  totals: Totals;
+  alarms: AlarmView[];
+  nodes: NodeView[];
+  links: LinkView[];
+}
 
 interface Route {
   from: number;
@@ -51,7 +66,10 @@ interface Route {
   paths: [number[], number][];
 }
 
-interface Routes { count: number; busiest: Route[] }
+interface Routes {
+  count: number;
+  busiest: Route[];
+}
 
 type Fault = "cut" | "eavesdrop" | "diverge" | { slow: number } | null;
 
