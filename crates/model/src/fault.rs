@@ -130,7 +130,7 @@ impl LinkFault {
 pub(crate) struct FaultEntry {
     at_s: f64,
     kind: String,
-    link: Option<[String; 2]>,
+    link: Option<Vec<String>>,
     node: Option<String>,
     nodes: Option<Vec<String>>,
     factor: Option<f64>,
@@ -145,7 +145,7 @@ impl FaultEntry {
         let entry = Self { at_s, for_s, kind, ..Self::default() };
         match &fault.kind {
             FaultKind::Link { link, fault } => Self {
-                link: Some(network.links[*link].ends.each_ref().map(name)),
+                link: Some(network.links[*link].ends.iter().map(name).collect()),
                 factor: matches!(fault, LinkFault::Slow(_)).then(|| fault.yield_factor()),
                 ..entry
             },
@@ -199,8 +199,9 @@ impl FaultEntry {
                     *factor = self.factor.take().ok_or_else(|| missing("factor"))?;
                     in_range("factor", *factor, 0.0..=LinkFault::MAX_FACTOR)?;
                 }
-                let [a, b] = self.link.take().ok_or_else(|| missing("link"))?;
-                let link = topology.link_index(names.id("link", &a)?, names.id("link", &b)?);
+                let ends = self.link.take().ok_or_else(|| missing("link"))?;
+                let [a, b] = &ends[..] else { return Err(Mistake::at("link", "`link` must name two nodes")) };
+                let link = topology.link_index(names.id("link", a)?, names.id("link", b)?);
                 let link =
                     link.ok_or_else(|| Mistake::at("link", format!("no link joins {a:?} and {b:?}")))?;
                 Ok(FaultKind::Link { link, fault })

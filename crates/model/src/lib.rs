@@ -5,6 +5,7 @@
 //! from the start of the cluster.
 
 mod builtin;
+mod device;
 mod fault;
 mod link_yield;
 mod network;
@@ -16,9 +17,10 @@ mod traffic;
 mod write;
 
 pub use builtin::scenario_names as builtin_scenarios;
+pub use device::{Device, DeviceEnd};
 pub use fault::{Disk, Fault, FaultKind, LinkFault};
 pub use link_yield::LinkYield;
-pub use network::{App, Device, DeviceEnd, Link, Network, Node};
+pub use network::{App, Link, Network, Node, check_name};
 pub use scenario::{DEFAULT_BURST_S, Scenario};
 pub use schedule::Pair;
 pub use source::{FileError, load_toml};

@@ -1,13 +1,14 @@
 //! The network file: nodes, their applications, and links.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use keybraid_core::{Grade, LinkEnds, LinkSpec, NodeId, Priority, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::builtin::Kind;
-use crate::source::{FileError, Mistake, Source, each, in_range, require};
+use crate::device::Device;
+use crate::source::{FileError, Mistake, Source, each, exactly_two, in_range, require};
 use crate::write::{is_default, write_key, write_list};
 
 const MAX_NAME_BYTES: usize = 256;
@@ -26,7 +27,7 @@ pub struct Network {
 #[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "exactly_two")]
     pub at_km: [f64; 2],
     #[serde(default, skip_serializing_if = "is_default")]
     pub relay_only: bool,
@@ -57,39 +58,13 @@ pub struct App {
 #[serde(deny_unknown_fields)]
 pub struct Link<N = NodeId> {
     /// In the file's order.
+    #[serde(deserialize_with = "exactly_two", bound(deserialize = "N: Deserialize<'de>"))]
     pub ends: [N; 2],
     pub kbps: f64,
     #[serde(default)]
     pub swing: f64,
     /// Real equipment. Without it, the link is simulated.
     pub device: Option<Device>,
-}
-
-/// A pair of ETSI 014 devices. Loading makes its paths absolute.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Device {
-    /// The CA that signed the devices' server certificates.
-    pub ca: PathBuf,
-    /// In the order of the link's `ends`.
-    pub ends: [DeviceEnd; 2],
-    /// Overrides the key size in the device's status.
-    pub key_bits: Option<u32>,
-    /// Overrides the batch limit in the device's status.
-    pub max_keys_per_request: Option<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct DeviceEnd {
-    pub url: String,
-    /// What the device calls the node at this end.
-    pub sae_id: String,
-    /// The node's client certificate and key for the device.
-    pub cert: PathBuf,
-    pub key: PathBuf,
-    /// The name in the device's certificate, if not the URL's host.
-    pub server_name: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -209,6 +184,16 @@ impl<N> Link<N> {
         Link { ends, kbps: self.kbps, swing: self.swing, device: self.device }
     }
 
+    /// Checks `kbps` and `swing` as a file's are.
+    pub fn check(&self) -> Result<(), String> {
+        self.check_rate().map_err(|mistake| mistake.cause)
+    }
+
+    fn check_rate(&self) -> Result<(), Mistake> {
+        in_range("kbps", self.kbps, 0.001..=MAX_KBPS)?;
+        in_range("swing", self.swing, 0.0..=1.0)
+    }
+
     pub fn bits_per_s(&self) -> f64 {
         self.kbps * 1000.0
     }
@@ -249,7 +234,7 @@ impl NetworkFile {
         })?;
         let (mut node_names, mut app_names) = (HashSet::new(), HashSet::new());
         each("node", &self.node, |node| {
-            check_name(&node.name, "node", &mut node_names)?;
+            claim_name(&node.name, "node", &mut node_names)?;
             node.at_km.iter().try_for_each(|km| in_range("at_km", *km, -1e6..=1e6))?;
             require(node.host.as_ref().is_none_or(|host| is_host(host)), "host", || {
                 "`host` must be a DNS name or an IP address, without a port".into()
@@ -257,7 +242,7 @@ impl NetworkFile {
             require(!node.relay_only || node.apps.is_empty(), "apps", || {
                 format!("{:?} is `relay_only`, so it cannot have applications", node.name)
             })?;
-            each("apps", &node.apps, |app| check_name(&app.name, "application", &mut app_names))
+            each("apps", &node.apps, |app| claim_name(&app.name, "application", &mut app_names))
         })?;
         each("node", &self.node, |node| {
             each("apps", &node.apps, |app| {
@@ -275,39 +260,26 @@ impl NetworkFile {
             require(joined.insert(LinkEnds::new(ends[0], ends[1])), "ends", || {
                 format!("{a:?} and {b:?} already have a link, and two nodes have at most one")
             })?;
-            in_range("kbps", link.kbps, 0.001..=MAX_KBPS)?;
-            in_range("swing", link.swing, 0.0..=1.0)?;
-            link.device.as_mut().map_or(Ok(()), |device| device.resolve(folder))?;
+            link.check_rate()?;
+            if let Some(device) = &mut link.device {
+                device.resolve(folder).map_err(|mistake| mistake.under("device"))?;
+            }
             Ok(link.with_ends(ends))
         })?;
         Ok(Network { name: self.name, nodes: self.node, links })
     }
 }
 
-impl Device {
-    fn resolve(&mut self, folder: &Path) -> Result<(), Mistake> {
-        require(self.key_bits.is_none_or(|bits| bits > 0 && bits % 8 == 0), "device", || {
-            "`key_bits` must be a whole number of bytes".into()
-        })?;
-        require(self.max_keys_per_request != Some(0), "device", || {
-            "`max_keys_per_request` must be at least 1".into()
-        })?;
-        for DeviceEnd { url, .. } in &self.ends {
-            require(url.starts_with("https://"), "device", || format!("{url:?} must start with https://"))?;
-        }
-        let identities = self.ends.iter_mut().flat_map(|end| [&mut end.cert, &mut end.key]);
-        for path in identities.chain([&mut self.ca]) {
-            *path = std::path::absolute(folder.join(&path))
-                .map_err(|cause| Mistake::at("device", format!("bad path {path:?}: {cause}")))?;
-        }
-        Ok(())
+/// Checks the name of a node or an application. Any text will do, within limits.
+pub fn check_name(name: &str) -> Result<(), String> {
+    if (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control) {
+        return Ok(());
     }
+    Err(format!("a name has 1 to {MAX_NAME_BYTES} bytes and no control characters"))
 }
 
-fn check_name<'a>(name: &'a str, what: &str, taken: &mut HashSet<&'a str>) -> Result<(), Mistake> {
-    require((1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control), "name", || {
-        format!("{what} names have 1 to {MAX_NAME_BYTES} bytes and no control characters")
-    })?;
+fn claim_name<'a>(name: &'a str, what: &str, taken: &mut HashSet<&'a str>) -> Result<(), Mistake> {
+    check_name(name).map_err(|cause| Mistake::at("name", cause))?;
     require(taken.insert(name), "name", || format!("another {what} is already named {name:?}"))
 }
 

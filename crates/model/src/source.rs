@@ -5,7 +5,7 @@ use std::io::Read;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use serde::de::DeserializeOwned;
+use serde::de::{Deserialize, DeserializeOwned, Deserializer, Error};
 use toml::de::{DeTable, DeValue};
 
 use crate::builtin::{self, Kind};
@@ -27,11 +27,20 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     Source::read(path)?.parse()
 }
 
+/// Left to itself, `toml` fills a fixed array and silently drops any further items.
+pub(crate) fn exactly_two<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    list: D,
+) -> Result<[T; 2], D::Error> {
+    Vec::deserialize(list)?
+        .try_into()
+        .map_err(|items: Vec<T>| Error::invalid_length(items.len(), &"two items"))
+}
+
 /// A mistake found after parsing, with the keys and indices that lead to it.
 #[derive(Debug)]
 pub(crate) struct Mistake {
     place: Vec<Step>,
-    cause: String,
+    pub cause: String,
 }
 
 #[derive(Debug)]
@@ -47,7 +56,13 @@ impl Mistake {
 
     /// Places the mistake inside entry `index` of the list `key`.
     pub fn within(mut self, key: &'static str, index: usize) -> Self {
-        self.place.splice(..0, [Step::Key(key), Step::Index(index)]);
+        self.place.insert(0, Step::Index(index));
+        self.under(key)
+    }
+
+    /// Places the mistake inside the table `key`.
+    pub fn under(mut self, key: &'static str) -> Self {
+        self.place.insert(0, Step::Key(key));
         self
     }
 
@@ -93,7 +108,7 @@ impl Source {
         Self { path: path.into(), text: text.trim_start_matches('\u{feff}').into(), builtin: false }
     }
 
-    fn read(path: &Path) -> Result<Self, FileError> {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
         let error = |line, cause| FileError { file: path.into(), line, cause };
         let mut bytes = Vec::new();
         File::open(path)

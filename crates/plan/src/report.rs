@@ -1,6 +1,7 @@
 //! Everything that `keybraid plan` finds. Serialised, it is the output of `--json`.
 
 use keybraid_model::Scenario;
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::explain::explain;
@@ -108,7 +109,7 @@ impl<'a> Plan<'a> {
         let original = |phase: &Phase| {
             phases
                 .iter()
-                .position(|other| other.capacities == phase.capacities && other.traffic == phase.traffic)
+                .position(|other| other.traffic == phase.traffic && other.capacities == phase.capacities)
         };
         let originals: Vec<usize> = phases.iter().filter_map(original).collect();
 
@@ -122,16 +123,17 @@ impl<'a> Plan<'a> {
             studied.truncate((STUDIED_LINKS / network.links.len().max(1)).max(1));
         }
 
-        let mut plans: Vec<PhasePlan> = Vec::new();
-        for (index, phase) in phases.iter().enumerate() {
+        let solve = |(index, phase): (usize, &Phase<'a>)| {
             let reserve_s = studied.contains(&index).then_some(options.reserve_s);
-            let plan =
-                plans.get(originals[index]).cloned().unwrap_or_else(|| PhasePlan::new(phase, reserve_s));
+            (originals[index] == index).then(|| PhasePlan::new(phase, reserve_s))
+        };
+        let solved: Vec<_> = phases.par_iter().enumerate().map(solve).collect();
+        let plans = phases.iter().zip(originals).filter_map(|(phase, original)| {
             let faults = phase.faults().map(|fault| fault.kind.describe(network)).collect();
-            plans.push(PhasePlan { from_s: phase.from_s, to_s: phase.to_s, faults, ..plan });
-        }
+            Some(PhasePlan { from_s: phase.from_s, to_s: phase.to_s, faults, ..solved[original].clone()? })
+        });
         let (nodes, links) = (network.nodes.len(), network.links.len());
-        Self { scenario: &scenario.name, nodes, links, reserve_s: options.reserve_s, phases: plans }
+        Self { scenario: &scenario.name, nodes, links, reserve_s: options.reserve_s, phases: plans.collect() }
     }
 }
 

@@ -75,7 +75,7 @@ impl Deployment {
             cert: Some(cert),
             key: Some(key),
             key_bits: device.key_bits,
-            store_keys: None,
+            store_keys: device.store_keys,
             max_keys_per_request: device.max_keys_per_request,
         })
     }
