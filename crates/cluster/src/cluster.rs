@@ -21,6 +21,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Seconds of each link's nominal rate. Nodes refuse requests well before a link is empty.
+const FIRST_KEY_S: u64 = 2;
 /// How long a process has to obey SIGTERM.
 const STOP_GRACE: Duration = Duration::from_secs(3);
 
@@ -111,13 +113,19 @@ impl Cluster {
 
     /// Waits until every node can issue keys. Fails at once if a process ends.
     pub async fn wait_ready(&mut self, limit: Duration) -> Result<()> {
-        self.wait_until(limit, "ready", |status| status.ready).await
+        self.wait_until(limit, "ready", |_, status| status.ready).await
     }
 
-    /// Waits until every link has key at both ends.
+    /// Waits until every link holds enough key that a first request is not refused.
     pub async fn wait_for_key(&mut self, limit: Duration) -> Result<()> {
-        let has_key =
-            |status: &NodeStatus| status.links.iter().all(|link| link.usable && link.working_bytes > 0);
+        let topology = self.operator()?.map.topology()?;
+        let has_key = |node, status: &NodeStatus| {
+            status.links.iter().all(|link| {
+                let rate =
+                    topology.link_index(node, link.peer).map_or(0, |at| topology.links()[at].bytes_per_s);
+                link.usable && link.reserve_bytes + link.working_bytes >= u64::from(rate) * FIRST_KEY_S
+            })
+        };
         self.wait_until(limit, "holding key for each of its links", has_key).await
     }
 
@@ -125,14 +133,14 @@ impl Cluster {
         &mut self,
         limit: Duration,
         state: &str,
-        holds: fn(&NodeStatus) -> bool,
+        holds: impl Fn(NodeId, &NodeStatus) -> bool,
     ) -> Result<()> {
         let (operator, started) = (self.operator()?, Instant::now());
         // One node at a time: they get there together, and polling them all would slow them down.
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             loop {
                 let trouble = match operator.status(id).await {
-                    Ok(report) if holds(&report.status) => break,
+                    Ok(report) if holds(id, &report.status) => break,
                     Ok(_) => String::new(),
                     Err(error) => format!(": {error:#}"),
                 };

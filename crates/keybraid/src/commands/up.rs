@@ -1,3 +1,4 @@
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use super::setup::Setup;
 /// A loaded machine may take this long to start a big network.
 const READY_LIMIT: Duration = Duration::from_secs(120);
 /// Slow or broken links do not hold up `cluster.json` beyond this.
-const FIRST_KEY_LIMIT: Duration = Duration::from_secs(4);
+const FIRST_KEY_LIMIT: Duration = Duration::from_secs(3);
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Run a whole network on this machine, until interrupted
@@ -47,8 +48,8 @@ async fn supervise(cluster: &mut Cluster, started: Instant) -> Result<()> {
     let mut followed = cluster.layout().last_edit();
     cluster.start()?;
     cluster.wait_ready(READY_LIMIT).await?;
-    if let Err(slow) = cluster.wait_for_key(FIRST_KEY_LIMIT.saturating_sub(started.elapsed())).await {
-        tracing::warn!("{slow:#}");
+    if let Err(slow) = cluster.wait_for_key(FIRST_KEY_LIMIT).await {
+        tracing::debug!("{slow:#}");
     }
     announce(cluster, &cluster.publish()?, started)?;
 
@@ -68,8 +69,15 @@ async fn supervise(cluster: &mut Cluster, started: Instant) -> Result<()> {
 
 fn announce(cluster: &Cluster, file: &ClusterFile, started: Instant) -> Result<()> {
     let (nodes, apps, seconds) = (file.nodes.len(), file.apps.len(), started.elapsed().as_secs_f64());
-    println!("{nodes} nodes and {apps} applications are ready after {seconds:.1} s. Ctrl-C stops them.");
-    println!("Addresses and certificates: {}", cluster.layout().cluster_file().display());
-    println!("Dashboard: {}", super::dashboard::spawn(cluster.layout().root())?);
+    let (path, dashboard) =
+        (cluster.layout().cluster_file(), super::dashboard::spawn(cluster.layout().root())?);
+    // The cluster stays up even if nothing reads our output.
+    let _ = writeln!(
+        std::io::stdout(),
+        "{nodes} nodes and {apps} applications are ready after {seconds:.1} s. Ctrl-C stops them.\n\
+         Addresses and certificates: {}\n\
+         Dashboard: {dashboard}",
+        path.display()
+    );
     Ok(())
 }
