@@ -5,7 +5,7 @@ use std::path::Path;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    PublicKeyData,
+    PKCS_ECDSA_P256_SHA256, PublicKeyData,
 };
 use time::{Duration, OffsetDateTime};
 
@@ -27,7 +27,7 @@ pub struct Authority {
 impl Authority {
     /// A new root CA.
     pub fn create(network_name: &str) -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let mut params = params(&[], CA_VALID_DAYS)?;
         // Two CAs trusted side by side, as during a change of CA, need different subjects.
         let tag = hex::encode(&key.der_bytes()[1..5]);
@@ -78,7 +78,7 @@ impl Authority {
         if name.is_empty() {
             return Err(Error::invalid("a certificate needs a name"));
         }
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let mut params = params(hosts, self.valid_days)?;
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.mark());
         params.distinguished_name.push(DnType::CommonName, name);

@@ -166,6 +166,7 @@ fn files_survive_windows_and_mistakes_are_named() {
     let (cert, key) = (dir.path().join("alice.pem"), dir.path().join("alice.key"));
     let alice = ca.issue(Role::Application, "alice", &[]).unwrap();
     assert!(alice.key.starts_with("-----BEGIN PRIVATE KEY-----"));
+    assert_eq!(KeyPair::from_pem(&alice.key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
 
     let windows = |text: &str| format!("\u{feff}{}", text.replace('\n', "\r\n"));
     Pem { cert: windows(&alice.cert), key: windows(&alice.key).into() }.write(&cert, &key).unwrap();

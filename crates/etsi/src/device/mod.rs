@@ -110,10 +110,11 @@ impl Device {
         keys: &mut Vec<DeviceKey>,
         max_bytes: u64,
     ) -> Result<(), ClientError> {
-        // A count of zero is not believed without asking for one key: some devices never update it.
-        let mut wanted =
-            profile.stored_bytes.filter(|&stored| stored > 0).unwrap_or(max_bytes).min(max_bytes);
-        let mut batch_bytes = if profile.stored_bytes == Some(0) { 0 } else { wanted };
+        // An empty or full store is not taken at its word: some devices never count, and some stop
+        // counting at their batch limit.
+        let credible = profile.stored_bytes.filter(|stored| (1..profile.store_bytes).contains(stored));
+        let mut wanted = credible.unwrap_or(max_bytes).min(max_bytes);
+        let mut batch_bytes = profile.stored_bytes.unwrap_or(wanted);
         let started = Instant::now();
         // The bytes of the last refused batch that smaller ones have not yet made up.
         let mut refused = None;

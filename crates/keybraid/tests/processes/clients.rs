@@ -5,7 +5,6 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use keybraid_cluster::Operator;
-use keybraid_etsi::Request;
 
 use crate::harness::*;
 
@@ -55,7 +54,7 @@ async fn a_shell_script_can_rekey() {
 /// One of the two example programs, which `cargo test` builds unless it is told which tests to build.
 fn settlement(net: &Net, program: &str, app: &str, peer: &str) -> Command {
     let path = Path::new(KEYBRAID).with_file_name("examples").join(format!("settlement-{program}"));
-    assert!(path.exists(), "add --examples to the test command");
+    assert!(path.exists(), "run `cargo build --examples` first");
     let mut command = Command::new(path);
     command.args(options(net, app)).args(["--peer", peer]).stdout(Stdio::piped());
     command
@@ -129,11 +128,13 @@ async fn the_settlement_stream_sends_nothing_without_a_key() {
     assert!(received.ends_with("under 5 keys"), "{received}");
 }
 
-/// Runs one of the programs in `interop`. They do not retry, so this first waits until keys flow.
+/// Runs one of the programs in `interop`. They do not retry, so this first lets the links fill.
 async fn outside_client_works(command: &mut Command) {
     let net = Net::start(SMALL).await;
-    let alice = net.app("alice");
-    eventually(async || alice.send(&Request::enc_keys("bob", 8, 512)).await?.keys()).await;
+    for relay in ["north", "south"] {
+        let stocked = async || net.status(relay).await.links.iter().all(|link| link.intake_bytes > 8000);
+        until("the links hold a few seconds of key", stocked).await;
+    }
     command.arg(net.layout().ca());
     for [url, _, cert, key] in ["alice", "bob"].map(|app| access(&net, app)) {
         command.args([url.rsplit(':').next().unwrap(), &cert, &key]);
