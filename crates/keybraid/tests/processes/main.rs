@@ -6,6 +6,7 @@ mod applications;
 mod bundles;
 mod certificates;
 mod clients;
+mod daemon;
 mod devices;
 mod erasure;
 mod harness;

@@ -1,0 +1,101 @@
+//! One node as its callers, its peers and its disk see it.
+
+mod abuse;
+mod admin;
+mod disk;
+mod keys;
+mod peers;
+
+use keybraid_cluster::IdentityFiles;
+use keybraid_etsi::{KeyContainer, Reply, Request, StatusCode};
+use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
+use keybraid_node::config::{Application, NetworkMap, NodeSettings, directory_text, parse_directory};
+use keybraid_tls::{Authority, Credentials, Trust};
+
+use crate::harness::{App, Net, PATIENCE, eventually};
+
+/// A triangle, and a spur that only one path reaches.
+const NETWORK: &str = r#"
+node = [
+  { name = "west", apps = ["alice", "anna", "mallory"] },
+  { name = "east", apps = ["bob", "CN=Zoë, O=a/b"] },
+  { name = "relay" },
+  { name = "spur", apps = ["sam"] },
+]
+link = [
+  { ends = ["west", "east"], kbps = 400 },
+  { ends = ["west", "relay"], kbps = 400 },
+  { ends = ["relay", "east"], kbps = 400 },
+  { ends = ["east", "spur"], kbps = 400 },
+]
+"#;
+
+fn load(files: IdentityFiles) -> Credentials {
+    Credentials::load(&files.cert, &files.key).unwrap()
+}
+
+fn trust(net: &Net) -> Trust {
+    Trust::load([net.layout().ca()]).unwrap()
+}
+
+fn authority(net: &Net) -> Authority {
+    Authority::load(&net.layout().authority().cert, &net.layout().authority().key).unwrap()
+}
+
+fn map(net: &Net) -> NetworkMap {
+    net.cluster.operator().unwrap().map
+}
+
+fn calling(net: &Net, node: &str, identity: IdentityFiles) -> App {
+    App::calling(&map(net).nodes[net.id(node).index()].url, net.layout(), load(identity))
+}
+
+fn operator(net: &Net, node: &str) -> App {
+    calling(net, node, net.layout().operator())
+}
+
+async fn push(net: &Net, node: &str, update: Update) -> Reply {
+    send(&operator(net, node), &Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update).unwrap())).await
+}
+
+async fn amend_settings(net: &Net, node: &str, change: impl FnOnce(&mut NodeSettings)) {
+    let mut settings = net.cluster.settings(node).unwrap();
+    change(&mut settings);
+    push(net, node, Update { settings: settings.to_text().ok(), ..Update::default() }).await.success().unwrap();
+}
+
+async fn amend_application(net: &Net, name: &str, change: impl FnOnce(&mut Application)) {
+    let text = std::fs::read_to_string(net.layout().applications()).unwrap();
+    let mut all: Vec<_> = parse_directory(&text).map(|line| line.unwrap().1).collect();
+    change(all.iter_mut().find(|application| application.name == name).unwrap());
+    for node in map(net).nodes {
+        let update = Update { directory: Some(directory_text(&all)), ..Update::default() };
+        push(net, &node.name, update).await.success().unwrap();
+    }
+}
+
+async fn wait_for_log(net: &Net, node: &str, words: &str) -> String {
+    let read = || std::fs::read_to_string(net.layout().node(node).log()).unwrap();
+    eventually(async || Some(read()).filter(|log| log.contains(words)).ok_or(words)).await
+}
+
+async fn send(app: &App, request: &Request) -> Reply {
+    app.send(request).await.unwrap()
+}
+
+async fn status_of(app: &App, request: &Request) -> u16 {
+    send(app, request).await.status.as_u16()
+}
+
+/// Asks again after a 503, which a node on a busy machine may rightly give.
+async fn settled(app: &App, request: &Request) -> Reply {
+    eventually(async || match send(app, request).await {
+        reply if reply.status == StatusCode::SERVICE_UNAVAILABLE => Err(reply.success().err()),
+        reply => Ok(reply),
+    })
+    .await
+}
+
+async fn served(app: &App, request: &Request) -> KeyContainer {
+    settled(app, request).await.keys().unwrap()
+}

@@ -1,0 +1,71 @@
+use keybraid_node::admin_api::Update;
+use keybraid_node::framing::{agree_version, read_frame};
+use keybraid_tls::{Authority, Credentials, Role, ServerName, peer_client};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use super::*;
+
+async fn dial_west(net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
+    let socket = TcpStream::connect(net.cluster.settings("west").unwrap().peer_listen).await.unwrap();
+    let connector = TlsConnector::from(peer_client(caller, &trust(&net), "west").unwrap());
+    connector.connect(ServerName::try_from("west").unwrap(), socket).await.unwrap()
+}
+
+async fn wait_until_closed(stream: &mut TlsStream<TcpStream>) {
+    tokio::time::timeout(PATIENCE, async { while read_frame(stream).await.is_ok() {} }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stranger_is_refused_and_the_log_says_why_once() {
+    let net = Net::start(NETWORK).await;
+    for (authority, role, name, cause) in [
+        (Authority::create("other").unwrap(), Role::Node, "east", "not from a CA that this node trusts"),
+        (authority(&net), Role::Application, "east", "this needs the node role"),
+        (authority(&net), Role::Node, "north", "is not another node in the map"),
+    ] {
+        let caller = authority.issue(role, name, &[]).unwrap().credentials().unwrap();
+        for _ in 0..3 {
+            assert!(agree_version(&mut dial_west(&net, &caller).await).await.is_err());
+        }
+        assert_eq!(wait_for_log(&net, "west", cause).await.matches(cause).count(), 1);
+    }
+    net.pair().rekey().await;
+}
+
+#[tokio::test]
+async fn a_peer_must_share_a_version_and_keep_to_the_size_limit() {
+    let net = Net::start(NETWORK).await;
+    let spur = load(net.layout().node("spur").identity());
+    let greet = async |oldest: u32, newest: u32| {
+        let mut stream = dial_west(&net, &spur).await;
+        stream.write_all(&[*b"KBRD", oldest.to_le_bytes(), newest.to_le_bytes()].concat()).await.unwrap();
+        stream.read_exact(&mut [0; 12]).await.unwrap();
+        stream
+    };
+    wait_until_closed(&mut greet(900, 901).await).await;
+    wait_for_log(&net, "west", "no common protocol version").await;
+
+    // A newer node that still speaks our version gets as far as its first message.
+    let mut stream = greet(1, 901).await;
+    stream.write_u32_le(u32::MAX).await.unwrap();
+    wait_until_closed(&mut stream).await;
+    wait_for_log(&net, "west", "bytes is too long").await;
+    net.pair().rekey().await;
+}
+
+#[tokio::test]
+async fn revoking_a_nodes_certificate_ends_its_connection() {
+    let net = Net::start(NETWORK).await;
+    let stolen = authority(&net).issue(Role::Node, "spur", &[]).unwrap().credentials().unwrap();
+    let mut stream = dial_west(&net, &stolen).await;
+    agree_version(&mut stream).await.unwrap();
+
+    let mut map = map(&net);
+    map.revoked_certs.insert(stolen.identity.fingerprint.clone());
+    push(&net, "west", Update { map: Some(map.to_text()), ..Update::default() }).await.success().unwrap();
+    wait_until_closed(&mut stream).await;
+    assert!(agree_version(&mut dial_west(&net, &stolen).await).await.is_err());
+}
