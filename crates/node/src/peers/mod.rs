@@ -123,13 +123,13 @@ impl Peers {
     }
 
     fn lost(&mut self, id: NodeId, cause: Option<String>) -> Option<Input> {
-        if !self.peers[&id].connections.is_empty() {
-            // What was sent on the lost connection has to go again on the other.
-            return cause.map(|_| Input::Connected(id));
-        }
-        let config = self.config.borrow();
-        self.log.warn(format!("no connection to node {:?}: {}", config.name(id), cause?));
-        Some(Input::Disconnected(id))
+        self.log.warn(format!("connection to node {:?}: {}", self.config.borrow().name(id), cause?));
+        // If there is another connection, what was sent on the lost one has to go again on that.
+        Some(if self.peers[&id].connections.is_empty() {
+            Input::Disconnected(id)
+        } else {
+            Input::Connected(id)
+        })
     }
 
     /// Call before `new` is in force. Closes each connection whose certificate it does not accept.

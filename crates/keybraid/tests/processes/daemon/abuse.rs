@@ -13,8 +13,7 @@ const ENC_KEYS: &str = "/api/v1/keys/bob/enc_keys";
 const MEMORY_LIMIT_KB: u64 = 100_000;
 
 async fn mallory_sends(net: &Net, bytes: &str) -> TlsStream<TcpStream> {
-    let tls =
-        api_client(&load(net.layout().application("mallory")), &trust(&net), Role::Node).unwrap();
+    let tls = api_client(&load(net.layout().application("mallory")), &trust(net), Role::Node).unwrap();
     let socket = TcpStream::connect(net.cluster.settings("west").unwrap().api_listen).await.unwrap();
     let name = ServerName::try_from("localhost").unwrap();
     let mut stream = TlsConnector::from(tls).connect(name, socket).await.unwrap();
@@ -24,7 +23,8 @@ async fn mallory_sends(net: &Net, bytes: &str) -> TlsStream<TcpStream> {
 
 fn peak_memory_kb(net: &Net) -> u64 {
     let status =
-        std::fs::read_to_string(format!("/proc/{}/status", net.cluster.pid(net.id("west")).unwrap())).unwrap();
+        std::fs::read_to_string(format!("/proc/{}/status", net.cluster.pid(net.id("west")).unwrap()))
+            .unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim_end_matches("kB").trim().parse().unwrap()
 }
@@ -36,8 +36,7 @@ async fn oversized_and_deeply_nested_requests_are_refused() {
     assert_eq!(Reply::read(mallory_sends(&net, &promises_a_gigabyte).await).await.unwrap().status, 413);
 
     let mut endless =
-        mallory_sends(&net, &format!("POST {ENC_KEYS} HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n"))
-            .await;
+        mallory_sends(&net, &format!("POST {ENC_KEYS} HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n")).await;
     let chunk = format!("10000\r\n{}\r\n", " ".repeat(0x10000));
     timeout(PATIENCE, async { while endless.write_all(chunk.as_bytes()).await.is_ok() {} }).await.unwrap();
 
@@ -72,7 +71,10 @@ async fn stalled_callers_are_cut_off_while_others_are_served() {
 #[tokio::test]
 async fn a_flood_hurts_only_its_sender() {
     let mut net = Net::start(NETWORK).await;
-    amend_settings(&net, "west", |west| (west.server.connections_per_application, west.limits.quota_keys) = (64, 500)).await;
+    amend_settings(&net, "west", |west| {
+        (west.server.connections_per_application, west.limits.quota_keys) = (64, 500)
+    })
+    .await;
     net.restart("west");
     net.cluster.wait_ready(PATIENCE).await.unwrap();
 

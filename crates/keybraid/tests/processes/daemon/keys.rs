@@ -32,7 +32,11 @@ async fn a_key_goes_only_to_its_slave_and_only_once() {
 
     assert_eq!(settled(&net.app("CN=Zoë, O=a/b"), &collect).await.status, 401);
     assert_eq!(settled(&bob, &Request::dec_keys("anna", &[id])).await.status, 401);
-    assert_eq!(status_of(&calling(&net, "west", net.layout().application("bob")), &collect).await, 401, "bob is not enrolled at west");
+    assert_eq!(
+        status_of(&calling(&net, "west", net.layout().application("bob")), &collect).await,
+        401,
+        "bob is not enrolled at west"
+    );
     assert_eq!(status_of(&operator(&net, "east"), &collect).await, 401);
     assert!(settled(&alice, &Request::dec_keys("bob", &[id])).await.status.is_client_error());
     assert_eq!(status_of(&alice, &Request::enc_keys("nobody", 1, 256)).await, 400);

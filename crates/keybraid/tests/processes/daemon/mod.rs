@@ -61,7 +61,10 @@ async fn push(net: &Net, node: &str, update: Update) -> Reply {
 async fn amend_settings(net: &Net, node: &str, change: impl FnOnce(&mut NodeSettings)) {
     let mut settings = net.cluster.settings(node).unwrap();
     change(&mut settings);
-    push(net, node, Update { settings: settings.to_text().ok(), ..Update::default() }).await.success().unwrap();
+    push(net, node, Update { settings: settings.to_text().ok(), ..Update::default() })
+        .await
+        .success()
+        .unwrap();
 }
 
 async fn amend_application(net: &Net, name: &str, change: impl FnOnce(&mut Application)) {

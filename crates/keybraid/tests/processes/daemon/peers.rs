@@ -10,7 +10,7 @@ use super::*;
 
 async fn dial_west(net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(net.cluster.settings("west").unwrap().peer_listen).await.unwrap();
-    let connector = TlsConnector::from(peer_client(caller, &trust(&net), "west").unwrap());
+    let connector = TlsConnector::from(peer_client(caller, &trust(net), "west").unwrap());
     connector.connect(ServerName::try_from("west").unwrap(), socket).await.unwrap()
 }
 
