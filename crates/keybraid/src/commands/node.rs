@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use keybraid_node::DiskFailure;
 
-/// Runs one node, until SIGTERM or SIGINT. SIGHUP reads its configuration again.
+/// Run one node, until SIGTERM or SIGINT. SIGHUP reads its configuration again
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's node.toml

@@ -93,6 +93,7 @@ async fn a_flood_hurts_only_its_sender() {
         net.pair().rekey().await;
     }
     let status = net.status("west").await;
-    assert!(!flood.is_empty() && status.uncollected_keys <= 500 + 20);
+    assert!(!flood.is_empty());
+    assert!(status.uncollected_keys <= 500 + 20, "{} keys are uncollected", status.uncollected_keys);
     assert!(peak_memory_kb(&net) < MEMORY_LIMIT_KB);
 }
