@@ -18,7 +18,6 @@ struct Script {
     /// Serve keys of this size, whatever is asked.
     only_key_bytes: Option<u32>,
     gives_fewer_when_short: bool,
-    repeats_ids: bool,
     served: u32,
     requests: u32,
 }
@@ -48,7 +47,7 @@ impl Script {
                     return Err(ApiError::new(StatusCode::NOT_FOUND, "none"));
                 }
                 self.stored_bytes -= count * len;
-                let first = if self.repeats_ids { 0 } else { self.served };
+                let first = self.served;
                 self.served += count;
                 (first..first + count)
                     .map(|number| Uuid::from_u64_pair(number.into(), len.into()))
@@ -158,11 +157,10 @@ async fn keys_of_the_wrong_size_are_dropped_until_the_operator_says_which_size()
 }
 
 #[tokio::test]
-async fn neither_end_takes_a_key_twice() {
-    let script = Script { stored_bytes: 3200, max_per_request: 1, repeats_ids: true, ..Script::default() };
-    let mut bench = Bench::new(script, DeviceLimits::default()).await;
-    assert_eq!(bench.drain().await, 32);
-    assert_eq!(bench.ends[1].fetch(&[Uuid::from_u64_pair(0, 32)]).await, None);
+async fn a_count_that_stops_at_the_batch_limit_does_not_end_a_draw() {
+    let status = status(256, [256, 256], 10, 10, 10);
+    let script = Script { status, stored_bytes: 3200, max_per_request: 10, ..Script::default() };
+    assert_eq!(Bench::new(script, DeviceLimits::default()).await.draw(640).await, (640, 3));
 }
 
 #[tokio::test]

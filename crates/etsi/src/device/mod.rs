@@ -1,12 +1,13 @@
 //! A node's client for the key-generating device at its end of a link.
 //!
 //! Devices disagree on limits and on error codes, so no code or message is given a meaning: a
-//! refused batch is halved until one key is refused, and that means "no key now".
+//! refused batch is halved until one key is refused, and that means "no key now". A device
+//! may also serve a key twice. The core catches that, since it takes a durable record.
 
 mod limits;
 mod task;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use keybraid_core::{DeviceKey, Secret};
@@ -30,7 +31,6 @@ const STATUS_AGE_FETCHING: Duration = Duration::from_secs(60);
 /// Refusals are normal between bursts. They are logged once they have lasted this long.
 const QUIET_REFUSALS: Duration = Duration::from_secs(15);
 const LOG_INTERVAL: Duration = Duration::from_secs(30);
-const REMEMBERED_IDS: usize = 1024;
 
 #[derive(Debug, Default)]
 pub struct Drawn {
@@ -44,7 +44,6 @@ pub struct Device {
     peer: String,
     limits: DeviceLimits,
     profile: Option<(Profile, Instant)>,
-    recent: RecentIds,
     last_key: Instant,
     last_complaint: Option<Instant>,
 }
@@ -56,7 +55,6 @@ impl Device {
             peer: peer_sae_id.into(),
             limits,
             profile: None,
-            recent: RecentIds::default(),
             last_key: Instant::now(),
             last_complaint: None,
         }
@@ -67,21 +65,21 @@ impl Device {
         let mut keys = Vec::new();
         let outcome = self.draw_into(&mut keys, max_bytes.into()).await;
         if !keys.is_empty() {
-            self.note_key();
+            self.last_key = Instant::now();
         }
         match outcome {
             Err(ClientError::Api(_)) if self.last_key.elapsed() < QUIET_REFUSALS => {}
             Err(cause) => self.complain("draw", &cause),
             Ok(()) => {}
         }
-        Drawn { keys, eavesdropping: self.profile.is_some_and(|(profile, _)| profile.eavesdropping) }
+        Drawn { keys, eavesdropping: self.eavesdropping() }
     }
 
     /// The keys with these IDs, joined in this order. Failures are logged.
     pub async fn fetch(&mut self, ids: &[Uuid]) -> Option<Secret> {
         let outcome =
             timeout(FETCH_TIMEOUT, self.try_fetch(ids)).await.unwrap_or_else(|late| Err(late.into()));
-        outcome.inspect(|_| self.note_key()).inspect_err(|cause| self.complain("fetch", cause)).ok()
+        outcome.inspect_err(|cause| self.complain("fetch", cause)).ok()
     }
 
     async fn draw_into(&mut self, keys: &mut Vec<DeviceKey>, max_bytes: u64) -> Result<(), ClientError> {
@@ -160,10 +158,7 @@ impl Device {
             return Err(ClientError::Malformed("it has more keys than were asked for".into()));
         }
         let got = batch.len() as u32;
-        for Key { id, bytes } in batch {
-            self.recent.admit(id)?;
-            keys.push(DeviceKey { id, bytes });
-        }
+        keys.extend(batch.into_iter().map(|Key { id, bytes }| DeviceKey { id, bytes }));
         Ok(got)
     }
 
@@ -185,12 +180,15 @@ impl Device {
         self.learn_batch_limit(batch_len as u32);
         let mut parts = Vec::new();
         for id in ids {
-            self.recent.admit(*id)?;
             parts.push(
                 found.get(id).ok_or_else(|| ClientError::Malformed(format!("key {id} is missing")))?.expose(),
             );
         }
         Ok(Secret::concat(&parts))
+    }
+
+    fn eavesdropping(&self) -> bool {
+        self.profile.is_some_and(|(profile, _)| profile.eavesdropping)
     }
 
     /// The device had the key but refused the batch. This holds until the status is next read.
@@ -217,36 +215,10 @@ impl Device {
         timeout(REQUEST_TIMEOUT, self.http.send(request)).await?
     }
 
-    fn note_key(&mut self) {
-        self.last_key = Instant::now();
-    }
-
     fn complain(&mut self, action: &str, cause: &ClientError) {
         if self.last_complaint.is_none_or(|last| last.elapsed() >= LOG_INTERVAL) {
             self.last_complaint = Some(Instant::now());
             tracing::warn!(device = %self.http.endpoint, peer = self.peer, "device {action} failed: {cause}");
         }
-    }
-}
-
-/// Some devices never remove a key, and would serve it again. Pad must not be used twice.
-#[derive(Default)]
-struct RecentIds {
-    set: HashSet<Uuid>,
-    order: VecDeque<Uuid>,
-}
-
-impl RecentIds {
-    fn admit(&mut self, id: Uuid) -> Result<(), ClientError> {
-        if !self.set.insert(id) {
-            return Err(ClientError::Malformed(format!("key {id} was served twice")));
-        }
-        if self.order.len() == REMEMBERED_IDS
-            && let Some(oldest) = self.order.pop_front()
-        {
-            self.set.remove(&oldest);
-        }
-        self.order.push_back(id);
-        Ok(())
     }
 }

@@ -82,8 +82,8 @@ impl Device {
                         if held.is_empty() {
                             held = self.draw(max_bytes).await.keys;
                         }
-                        let eavesdropping = self.profile.is_some_and(|(profile, _)| profile.eavesdropping);
-                        answer(Input::Drawn { peer, keys: std::mem::take(&mut held), eavesdropping });
+                        let keys = take_oldest(&mut held, max_bytes);
+                        answer(Input::Drawn { peer, keys, eavesdropping: self.eavesdropping() });
                     }
                     Some(Order::Fetch(ids)) => answer(Input::Fetched { peer, bytes: self.fetch(&ids).await }),
                     Some(Order::Redirect(endpoint)) => self.http = crate::KeepAlive::new(endpoint),
@@ -112,4 +112,14 @@ fn room(held: &[DeviceKey], max_bytes: u32) -> Option<u32> {
     let held_bytes: usize = held.iter().map(|key| key.bytes.len()).sum();
     let room = (max_bytes as usize).saturating_sub(held_bytes);
     (room > 0 && held.len() < MAX_KEYS_PER_DRAW).then_some(room as u32)
+}
+
+/// Just enough keys to reach `max_bytes`, or all.
+fn take_oldest(held: &mut Vec<DeviceKey>, max_bytes: u32) -> Vec<DeviceKey> {
+    let mut bytes = 0;
+    let last = held.iter().position(|key| {
+        bytes += key.bytes.len();
+        bytes >= max_bytes as usize
+    });
+    held.drain(..last.map_or(held.len(), |last| last + 1)).collect()
 }
