@@ -8,6 +8,7 @@ mod certificates;
 mod clients;
 mod daemon;
 mod devices;
+mod drills;
 mod erasure;
 mod harness;
 mod recovery;

@@ -1,0 +1,133 @@
+//! `drill`, `load` and `check`. A busy machine makes rekeys late, so these do not count misses.
+
+use std::path::{Path, PathBuf};
+
+use keybraid_cluster::ClusterFile;
+use rustix::process::{Pid, Signal, test_kill_process};
+use serde_json::Value;
+
+use crate::harness::{Daemon, KEYBRAID, Outcome, SMALL, Scratch, eventually, keybraid};
+
+/// Ten pairs from `west` to `east`, with these further keys.
+fn scenario(scratch: &Scratch, rest: &str) -> String {
+    std::fs::write(scratch.path().join("network.toml"), SMALL).unwrap();
+    let traffic = "traffic = [{ from = 'west', to = 'east', pairs = 10 }]";
+    let path = text(&scratch.path().join("scenario.toml"));
+    std::fs::write(&path, format!("network = 'network.toml'\nhead_start_s = 3\n{traffic}\n{rest}")).unwrap();
+    path
+}
+
+fn text(path: &Path) -> String {
+    path.to_str().unwrap().into()
+}
+
+fn report(outcome: &Outcome) -> Value {
+    let report: Value = serde_json::from_str(&outcome.stdout).unwrap_or_else(|_| panic!("{outcome:?}"));
+    let passed = report["violations"] == Value::Array(vec![]) && report["rekeys"]["missed"] == 0;
+    assert_eq!(outcome.code, Some(i32::from(!passed)), "{outcome:?}");
+    report
+}
+
+fn count(report: &Value, outcome: &str) -> u64 {
+    report["rekeys"][outcome].as_u64().unwrap()
+}
+
+/// The history's rows, each split into its fields.
+fn rows(history: &str) -> Vec<Vec<String>> {
+    let history = std::fs::read_to_string(history).unwrap();
+    history.lines().skip(1).map(|line| line.split(',').map(Into::into).collect()).collect()
+}
+
+#[test]
+fn each_fault_of_a_node_stops_its_pairs_for_a_while_and_breaks_no_promise() {
+    let faults = [
+        "kind = 'node-kill', node = 'east'",
+        "kind = 'node-kill', node = 'west', disk = 'old'",
+        "kind = 'node-kill', node = 'east', disk = 'empty'",
+        "kind = 'node-pause', node = 'east'",
+        "kind = 'partition', nodes = ['west']",
+    ];
+    std::thread::scope(|threads| {
+        for fault in faults {
+            threads.spawn(move || {
+                let scratch = Scratch::new();
+                let rest = format!("duration_s = 24\nfault = [{{ at_s = 11, for_s = 4, {fault} }}]");
+                let [history, dir] = ["history.csv", "net"].map(|name| text(&scratch.path().join(name)));
+                let scenario = scenario(&scratch, &rest);
+                let report =
+                    report(&keybraid(&["drill", &scenario, "--json", "--history", &history, "--dir", &dir]));
+                assert_eq!(report["violations"], Value::Array(vec![]), "{fault}");
+                assert_eq!((count(&report, "asked"), &report["link_bits"]["source"]), (240, &"wire".into()));
+
+                let rows = rows(&history);
+                let served = |from_s: f64, to_s: f64| {
+                    let during = rows.iter().filter(|row| (from_s..to_s).contains(&row[0].parse().unwrap()));
+                    during.filter(|row| ["served", "late"].contains(&row[5].as_str())).count()
+                };
+                assert!(served(0.0, 11.0) > 0 && served(15.0, 24.0) > 0, "{fault}: {report}");
+                assert_eq!(served(12.5, 13.9), 0, "{fault}");
+            });
+        }
+    });
+}
+
+#[test]
+fn corrupted_frames_raise_an_alarm_that_names_the_link() {
+    let scratch = Scratch::new();
+    let fault = "fault = [{ at_s = 1, kind = 'link-corrupt', link = ['west', 'north'] }]";
+    let report =
+        report(&keybraid(&["drill", &scenario(&scratch, &format!("duration_s = 15\n{fault}")), "--json"]));
+    assert_eq!(report["violations"], Value::Array(vec![]));
+    let bad_frames: Vec<_> =
+        report["alarms"].as_array().unwrap().iter().filter(|alarm| alarm["kind"] == "bad-frame").collect();
+    assert!(!bad_frames.is_empty(), "{report}");
+    assert!(bad_frames.iter().all(|alarm| alarm["link"] == serde_json::json!(["west", "north"])), "{report}");
+}
+
+#[tokio::test]
+async fn an_interrupted_drill_leaves_no_process() {
+    let scratch = Scratch::new();
+    let (scenario, dir) = (scenario(&scratch, "duration_s = 600"), scratch.path().join("net"));
+    let drill = Daemon::start(
+        &[KEYBRAID, "drill", &scenario, "--dir", &text(&dir)],
+        &scratch.path().join("drill.log"),
+    );
+    let file = eventually(async || ClusterFile::read(&dir)).await;
+    assert_eq!(drill.end(Signal::INT).await.code(), Some(2));
+    for pid in file.nodes.values().map(|node| node.pid).chain(file.links.map(|links| links.pid)) {
+        assert!(test_kill_process(Pid::from_raw(pid as i32).unwrap()).is_err());
+    }
+}
+
+#[tokio::test]
+async fn the_histories_of_two_generators_are_checked_together() {
+    let scratch = Scratch::new();
+    let (scenario, dir) = (scenario(&scratch, "duration_s = 5"), scratch.path().join("net"));
+    let _up = Daemon::start(
+        &[KEYBRAID, "up", "--scenario", &scenario, "--dir", &text(&dir)],
+        &scratch.path().join("up.log"),
+    );
+    eventually(async || ClusterFile::read(&dir)).await;
+
+    let kit = text(&dir.join("load"));
+    let histories: [PathBuf; 2] = ["0.csv", "1.csv"].map(|name| scratch.path().join(name));
+    let [first, second] = histories.map(|path| text(&path));
+    for (shard, history) in [("0/2", &first), ("1/2", &second)] {
+        let load =
+            keybraid(&["load", &scenario, "--kit", &kit, "--shard", shard, "--history", history, "--json"]);
+        assert_eq!(count(&report(&load), "asked"), 25);
+    }
+    let together = report(&keybraid(&["check", &scenario, &first, &second, "--json"]));
+    assert_eq!((count(&together, "asked"), &together["violations"]), (50, &Value::Array(vec![])));
+
+    // One generator's key turns up at the other's pair.
+    let with_key = |history| rows(history).into_iter().rfind(|row| !row[9].is_empty()).unwrap();
+    let forged =
+        std::fs::read_to_string(&second).unwrap().replace(&with_key(&second)[8], &with_key(&first)[8]);
+    std::fs::write(&second, forged).unwrap();
+    let forged = report(&keybraid(&["check", &scenario, &first, &second, "--json"]));
+    assert_ne!(forged["violations"], Value::Array(vec![]));
+
+    keybraid(&["load", &scenario, "--kit", &kit, "--start-at", "1000"]).fails(2, "the start was");
+    keybraid(&["load", &scenario, "--kit", &kit, "--shard", "2/2"]).fails(2, "shards count from 0");
+}
