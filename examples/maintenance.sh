@@ -22,7 +22,7 @@ time_zero=$(($(date +%s) + 30))
 load=$!
 
 sleep_until 10 && "$keybraid" admin --dir "$net" add-link s01 s02 --kbps 20
-sleep_until 20 && "$keybraid" admin --dir "$net" drain r01
+sleep_until 20 && "$keybraid" admin --dir "$net" drain r05
 sleep_until 30 && "$keybraid" admin --dir "$net" renew
 
 # A node's own pairs are excused while it is down, so the checker is told when that was.
