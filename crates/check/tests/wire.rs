@@ -11,6 +11,7 @@ use keybraid_model::{Link, Network, Node, Scenario, Traffic};
 use uuid::Uuid;
 
 const BLOCK_BYTES: u32 = 400;
+const PAD_BYTES: u32 = BLOCK_BYTES - DIGEST_BYTES;
 const CHECK_BYTES: usize = 4;
 const UPPER: &[u16] = &[0, 1, 3];
 const LOWER: &[u16] = &[0, 2, 3];
@@ -41,7 +42,7 @@ fn id(number: u128) -> KeyId {
 
 fn offer(block: BlockId, device_key: u128) -> Message {
     let device_ids = vec![Uuid::from_u128(device_key)];
-    Message::Link(LinkMessage::Offer(Offer { block, device_ids, hidden_digest: [0; 8], has_secret: false }))
+    Message::Link(LinkMessage::Offer(Offer { block, device_ids, hidden_digest: [0; _], has_secret: false }))
 }
 
 impl Script {
@@ -189,8 +190,11 @@ fn a_sound_run_passes_and_every_link_bit_is_accounted_for() {
     assert_eq!(bits.payload, bytes(32 * 2 + 36 * 3));
     assert_eq!(bits.payload_in_keys, bytes(16 * 2 + 16 * 3));
     assert_eq!(bits.payload_in_stock, bytes(16 * 2 + 20 * 3));
-    assert_eq!(bits.tags, bytes(10 * 8 + 4 * 2));
-    assert_eq!((bits.burnt_for_nothing, bits.dropped_by_nodes), (bytes(10 * 2), bytes(30 + 92)));
+    assert_eq!(bits.tags, bytes(10 * u64::from(DIGEST_BYTES) + 4 * 2));
+    assert_eq!(
+        (bits.burnt_for_nothing, bits.dropped_by_nodes),
+        (bytes(10 * 2), bytes(30 + 100 - u64::from(DIGEST_BYTES)))
+    );
     assert_eq!(bits.in_devices, bytes(10 * 50 - 5));
     let parts = [bits.payload, bits.tags, bits.wasted, bits.in_pools, bits.in_devices];
     assert_eq!(parts.into_iter().sum::<Option<u64>>(), bits.generated);
@@ -201,14 +205,14 @@ fn a_sound_run_passes_and_every_link_bit_is_accounted_for() {
 #[test]
 fn resends_are_free_even_long_after_their_block_is_used_up() {
     let mut script = Script::new(false);
-    let frame = script.frame((7, 0), UPPER, 0, &noise(1, (BLOCK_BYTES - DIGEST_BYTES) as usize));
+    let frame = script.frame((7, 0), UPPER, 0, &noise(1, PAD_BYTES as usize));
     script.send_frame(0, 1, &frame);
     script.at_s = 500.0;
     script.send_frame(0, 1, &frame);
     script.on_link(0, 1, offer(1, 1));
     let report = script.report();
     assert_eq!(report.violations, []);
-    assert_eq!(report.link_bits.burnt_for_nothing, Some(8 * 392));
+    assert_eq!(report.link_bits.burnt_for_nothing, Some(8 * u64::from(PAD_BYTES)));
 
     let mut script = Script::new(false);
     let block = script.ship(UPPER, LOWER);
@@ -219,7 +223,7 @@ fn resends_are_free_even_long_after_their_block_is_used_up() {
 
 #[test]
 fn pad_under_two_frames_is_caught() {
-    for (len, overlap, from, to) in [(20, 20, 0, 1), (20, 1, 1, 0), (392, 392, 0, 1)] {
+    for (len, overlap, from, to) in [(20, 20, 0, 1), (20, 1, 1, 0), (PAD_BYTES as usize, PAD_BYTES, 0, 1)] {
         let mut script = Script::new(false);
         let first = script.frame((7, 0), UPPER, 0, &noise(1, len));
         script.send_frame(0, 1, &first);

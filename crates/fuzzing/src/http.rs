@@ -1,0 +1,116 @@
+//! What arrives over a connection.
+
+use std::collections::HashSet;
+
+use futures_executor::block_on;
+use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
+use keybraid_etsi::{Action, Call, KeyLimits, Method, Reply, Status};
+use keybraid_node::framing::{agree_version, push_frame, read_frame};
+use keybraid_tls::{Authority, Identity, Role};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::{Target, texts};
+
+/// A line with the path and query, and then the body. The core relies on the limits checked here.
+pub const ETSI_REQUEST: Target = Target {
+    name: "etsi_request",
+    run: |input| {
+        let (line, body) =
+            input.split_at(input.iter().position(|&byte| byte == b'\n').unwrap_or(input.len()));
+        let line = String::from_utf8_lossy(line);
+        let (path, query) = line.split_once('?').unwrap_or((&line, ""));
+        let Ok(call) = Call::parse(&Method::POST, path, query, body, &KeyLimits::NODE) else { return false };
+        match call.action {
+            Action::Status => {}
+            Action::EncKeys(request) => {
+                assert!((1..=MAX_KEYS_PER_REQUEST).contains(&request.count));
+                assert!((MIN_KEY_BYTES..=MAX_KEY_BYTES).contains(&request.key_bytes));
+            }
+            Action::DecKeys(ids) => {
+                assert!((1..=MAX_KEYS_PER_REQUEST as usize).contains(&ids.len()));
+                assert_eq!(HashSet::<_>::from_iter(&ids).len(), ids.len());
+            }
+        }
+        true
+    },
+    examples: || {
+        texts(&[
+            "/api/v1/keys/b%C3%B6b/status",
+            "/api/v1/keys/bob/enc_keys?number=128&size=8192",
+            "/api/v1/keys/bob/dec_keys?key_ID=0a1b2c3d-0000-8000-8000-00000000000f",
+            concat!(
+                "/api/v1/keys/bob/enc_keys\n",
+                r#"{"number": 3, "size": 16, "additional_slave_SAE_IDs": [],
+                "extension_mandatory": [{"keybraid_shielded": true}], "extension_optional": {"x": null}}"#
+            ),
+            concat!(
+                "/api/v1/keys/bob/dec_keys\n",
+                r#"{"key_IDs": [{"key_ID": "0a1b2c3d-0000-8000-8000-00000000000e"},
+                {"key_ID": "0a1b2c3d-0000-8000-8000-00000000000f"}]}"#
+            ),
+        ])
+    },
+    test_inputs: 20_000,
+};
+
+/// However the bytes are split into reads, the reply is the same.
+pub const DEVICE_REPLY: Target = Target {
+    name: "device_reply",
+    run: |input| {
+        let (first, rest) = input.split_at(input.len() / 3);
+        let Ok(reply) = block_on(Reply::read(input)) else { return false };
+        if let Ok(split) = block_on(Reply::read(tokio::io::AsyncReadExt::chain(first, rest))) {
+            assert_eq!((reply.status, reply.body()), (split.status, split.body()));
+        }
+        reply.keys().is_ok() | reply.json::<Status>().is_ok() | reply.success().is_err()
+    },
+    examples: || {
+        texts(&[
+            concat!(
+                "HTTP/1.0 200 OK\r\n\r\n",
+                r#"{"keys": [{"key_ID": "0a1b2c3d-0000-8000-8000-00000000000f", "key": "AAECAwQFBg=="}],
+                "key_container_extension": {"keybraid_single_path": true}}"#
+            ),
+            "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n\
+             b\r\n{\"key_size\"\r\n5;x\r\n:256}\r\n0\r\nTrailer: 1\r\n\r\n",
+            "HTTP/1.1 503 Busy\r\nRetry-After: 1\r\nContent-Length: 58\r\n\r\n\
+             {\"message\":\"x\",\"details\":[{\"keybraid_reason\":\"shortage\"}]}",
+        ])
+    },
+    test_inputs: 10_000,
+};
+
+/// Messages that are read and framed again give the same bytes.
+pub const PEER_FRAMING: Target = Target {
+    name: "peer_framing",
+    run: |mut input| {
+        if block_on(agree_version(&mut tokio::io::join(&mut input, Vec::new()))).is_err() {
+            return false;
+        }
+        let (frames, mut again) = (input, Vec::new());
+        while let Ok(message) = block_on(read_frame(&mut input)) {
+            push_frame(&mut again, &message);
+        }
+        assert!(frames.starts_with(&again));
+        frames == again
+    },
+    examples: || texts(&["KBRD\x01\0\0\0\x09\0\0\0\x03\0\0\0abc\0\0\0\0\x01\0\0\0d"]),
+    test_inputs: 5000,
+};
+
+pub const CERTIFICATE: Target = Target {
+    name: "certificate",
+    run: |input| {
+        Identity::from_der(input).is_ok() | Identity::from_pem(&String::from_utf8_lossy(input)).is_ok()
+    },
+    examples: || {
+        let authority = Authority::create("example").expect("a new CA");
+        let issue = |role| authority.issue(role, "ålice", &["localhost"]).expect("a certificate").cert;
+        let pems = [Role::Application, Role::Node].map(issue);
+        let der =
+            |pem: &String| CertificateDer::from_pem_slice(pem.as_bytes()).expect("just issued").to_vec();
+        pems.iter().map(der).chain([pems[0].clone().into()]).collect()
+    },
+    test_inputs: 5000,
+};

@@ -1,0 +1,50 @@
+//! Feeds arbitrary bytes to each of Keybraid's parsers. A target panics if its parser does, or if
+//! it accepts something that it should not. `fuzz/` runs the targets under libFuzzer, and this
+//! crate's tests run them on seeded changes to their examples.
+
+mod edit;
+mod files;
+mod http;
+mod storage;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Returns whether the input was accepted.
+    pub run: fn(&[u8]) -> bool,
+    /// Inputs that are accepted, for a fuzzer to start from.
+    pub examples: fn() -> Vec<Vec<u8>>,
+    /// How many inputs the seeded test tries.
+    pub test_inputs: u32,
+}
+
+pub const TARGETS: [Target; 14] = [
+    storage::STORE_FILES,
+    storage::AUDIT_EXPORT,
+    http::ETSI_REQUEST,
+    http::DEVICE_REPLY,
+    http::PEER_FRAMING,
+    http::CERTIFICATE,
+    files::NETWORK_FILE,
+    files::SCENARIO_FILE,
+    files::HISTORY,
+    files::NODE_SETTINGS,
+    files::NETWORK_MAP,
+    files::DIRECTORY,
+    files::LINKS_CONFIG,
+    files::LINK_RECORD,
+];
+
+pub fn target(name: &str) -> &'static Target {
+    TARGETS.iter().find(|target| target.name == name).unwrap_or_else(|| panic!("no target is named {name}"))
+}
+
+fn texts(examples: &[&str]) -> Vec<Vec<u8>> {
+    examples.iter().map(|&text| text.into()).collect()
+}
+
+/// For parsers that take a path.
+fn in_file<T>(bytes: &[u8], read: impl FnOnce(&std::path::Path) -> T) -> T {
+    let file = tempfile::NamedTempFile::new().expect("a temporary file");
+    std::fs::write(&file, bytes).expect("room for the input");
+    read(file.path())
+}
