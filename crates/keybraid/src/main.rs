@@ -43,6 +43,8 @@ enum Command {
     Audit(commands::audit::Args),
     Dashboard(commands::dashboard::Args),
     Status(commands::status::Args),
+    Simulate(commands::simulate::Args),
+    Search(commands::search::Args),
     Completions(commands::completions::Args),
     Manual(commands::manual::Args),
 }
@@ -75,6 +77,8 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Audit(args) => commands::audit::run(args),
         Command::Dashboard(args) => commands::dashboard::run(args),
         Command::Status(args) => commands::status::run(args),
+        Command::Simulate(args) => commands::simulate::run(args),
+        Command::Search(args) => commands::search::run(args),
         Command::Completions(args) => commands::completions::run(args),
         Command::Manual(args) => commands::manual::run(args),
     }

@@ -1,5 +1,7 @@
 //! One module for each command: its options as `Args`, and `run`, which builds any runtime it needs.
 
+mod scenario;
+mod setup;
 pub mod admin;
 pub mod audit;
 pub mod bench;
@@ -17,7 +19,7 @@ pub mod load;
 pub mod manual;
 pub mod node;
 pub mod plan;
-mod scenario;
-mod setup;
+pub mod search;
+pub mod simulate;
 pub mod status;
 pub mod up;

@@ -1,0 +1,197 @@
+//! Runs a scenario, and shows the checker all that can be seen from outside the nodes.
+
+mod levels;
+mod pairs;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+
+use keybraid_check::{Checker, Options, Report, ViolationKind};
+use keybraid_core::{Limits, Micros, Refusal, SECOND};
+use keybraid_model::{Disk, FaultKind, Scenario};
+use serde::Serialize;
+
+pub use self::levels::Levels;
+use self::pairs::Pairs;
+pub use self::traffic::{Traffic, TrafficSummary};
+use crate::world::{Crash, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, World};
+use crate::{micros, seconds};
+
+/// How old the copy is that a node restarts from, if its disk is `old`.
+const OLD_DISK_AGE: Micros = 10 * SECOND;
+/// How long slaves may go on trying once the run is over and its faults have ended.
+const LAST_CHANCE: Micros = 60 * SECOND;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub sync_time: Micros,
+    /// Applies throughout.
+    pub noise: Noise,
+    pub history: Option<PathBuf>,
+    /// How often to sample the links' pools.
+    pub levels_every: Option<Micros>,
+    /// Sort traffic by kind of message, which takes longer.
+    pub itemise_traffic: bool,
+    pub trace: Option<Trace>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let (history, levels_every, trace) = (None, None, None);
+        Self {
+            sync_time: DEFAULT_SYNC,
+            noise: Noise::default(),
+            history,
+            levels_every,
+            itemise_traffic: false,
+            trace,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Run {
+    #[serde(flatten)]
+    pub report: Report,
+    /// Why `enc_keys` was refused.
+    pub refusal_reasons: BTreeMap<Refusal, u64>,
+    pub traffic_per_node: TrafficSummary,
+    #[serde(skip)]
+    pub traffic: Traffic,
+    #[serde(skip)]
+    pub levels: Levels,
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let TrafficSummary { packets_per_s: packets, bytes_per_s: bytes } = self.traffic_per_node;
+        writeln!(
+            f,
+            "The median node sent {:.0} packets and {:.0} bytes a second, and the busiest {:.0} and {:.0}.",
+            packets.median, bytes.median, packets.max, bytes.max,
+        )?;
+        if !self.refusal_reasons.is_empty() {
+            writeln!(f, "Reasons for refusal: {:?}", self.refusal_reasons)?;
+        }
+        writeln!(f, "{}", self.report.to_string().trim_end())
+    }
+}
+
+/// `progress` is told of each second of the run as it passes, head start included.
+pub fn simulate(
+    scenario: &Scenario,
+    settings: Settings,
+    mut progress: impl FnMut(Micros),
+) -> anyhow::Result<Run> {
+    let origin = micros(scenario.head_start_s);
+    let end = origin + micros(scenario.duration_s);
+    let mut checker = Checker::new(scenario, Options { wire: true, solve: true });
+    if let Some(path) = &settings.history {
+        checker.write_history(path)?;
+    }
+    let mut world = World::new(scenario, Limits::default());
+    (world.sync_time, world.trace) = (settings.sync_time, settings.trace);
+    if settings.noise != Noise::default() {
+        world.begin(Fault::Noise(settings.noise));
+    }
+    plan_faults(scenario, &mut world, origin, end + SECOND);
+    let mut run = Runner {
+        world,
+        checker,
+        pairs: Pairs::new(scenario, origin),
+        traffic: Traffic::new(&scenario.network, settings.itemise_traffic),
+        origin,
+        end,
+    };
+
+    let mut levels = Levels::new(&scenario.network);
+    let step = settings.levels_every.unwrap_or(SECOND);
+    for until in (0..end).step_by(step as usize).chain([end]) {
+        run.until(until);
+        if settings.levels_every.is_some() {
+            levels.sample(seconds(until) - scenario.head_start_s, &run.world);
+        }
+        progress(until);
+    }
+    run.world.flush_devices();
+    run.until(end);
+    while run.pairs.is_busy() && run.world.now() < end + LAST_CHANCE {
+        run.until(run.world.now() + SECOND / 100);
+    }
+
+    let Runner { world, checker, pairs, traffic, .. } = run;
+    let traffic = traffic.over(scenario.duration_s);
+    let report = checker.finish(seconds(world.now() - origin))?;
+    Ok(Run { report, refusal_reasons: pairs.refusals, traffic_per_node: traffic.summary(), traffic, levels })
+}
+
+/// Every fault ends by `healed`, so that slaves can collect what they are owed.
+fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: Micros) {
+    for planned in scenario.faults.iter().filter(|fault| fault.at_s < scenario.duration_s) {
+        let at = origin + micros(planned.at_s);
+        let fault = match planned.kind.clone() {
+            FaultKind::Link { link, fault } => Fault::Link { link, fault },
+            FaultKind::NodeKill { node, disk } => {
+                let disk = match disk {
+                    Disk::Kept => DiskFate::Kept,
+                    Disk::Old => DiskFate::CopyFrom(at.saturating_sub(OLD_DISK_AGE)),
+                    Disk::Empty => DiskFate::Empty,
+                };
+                Fault::Kill(node, Crash { disk, ..Crash::default() })
+            }
+            FaultKind::NodePause { node } => Fault::Pause(node),
+            FaultKind::Partition { nodes } => Fault::Partition(Partition::of(nodes)),
+        };
+        world.plan(at, planned.for_s.map_or(Micros::MAX, micros).min(healed - at), fault);
+    }
+}
+
+struct Runner {
+    world: World,
+    checker: Checker,
+    pairs: Pairs,
+    traffic: Traffic,
+    /// The scenario's time 0.
+    origin: Micros,
+    end: Micros,
+}
+
+impl Runner {
+    fn until(&mut self, until: Micros) {
+        loop {
+            match self.world.run_until(until.min(self.pairs.next_at())) {
+                Some(notice) => self.observe(notice),
+                None if self.pairs.next_at() <= until => self.pairs.act(&mut self.world, &mut self.checker),
+                None => return,
+            }
+        }
+    }
+
+    fn observe(&mut self, notice: Notice) {
+        let (checker, now) = (&mut self.checker, self.world.now());
+        let at_s = seconds(now) - seconds(self.origin);
+        match notice {
+            Notice::Sent { from, to, bytes } => {
+                checker.packet(at_s, from, to, &bytes);
+                if (self.origin..self.end).contains(&now) {
+                    self.traffic.count(from, &bytes);
+                }
+            }
+            Notice::Generated { link, bytes } if now <= self.end => checker.link_generated(at_s, link, bytes),
+            Notice::Dropped { link, bytes } => checker.link_dropped(link, bytes),
+            Notice::Drawn { link, key, diverged } => {
+                checker.link_key(link, key.id, key.bytes.expose(), diverged)
+            }
+            Notice::Answered(call, answer) => self.pairs.answered(call, answer, &mut self.world, checker),
+            Notice::Alarm { node, alarm, raised: true } if now <= self.end => {
+                checker.alarm(at_s, node, alarm)
+            }
+            Notice::Misbehaved(node, what) => {
+                checker.violation(at_s, ViolationKind::Driver, format!("node {}: {what}", node.0));
+            }
+            _ => {}
+        }
+    }
+}

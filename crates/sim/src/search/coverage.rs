@@ -1,0 +1,235 @@
+//! Which faults and recovery cases a seed reached, as seen from outside the nodes.
+
+use keybraid_core::wire::{
+    Body, Confirmation, Envelope, LinkMessage, Message, Packet, PoolMessage, RelayMessage, StockMessage,
+};
+use keybraid_core::{AlarmKind, Denied, MILLISECOND, Micros, NodeId, Refusal};
+use keybraid_model::LinkFault;
+use serde::Serialize;
+use strum::{Display, EnumIter, IntoEnumIterator};
+
+use crate::world::{Answer, Crash, DiskFate, Fault, Notice};
+
+/// A node that dies this soon after it started was still recovering.
+const RECOVERY_TIME: Micros = 100 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, EnumIter, Serialize)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Reached {
+    LinkCut,
+    LinkSlow,
+    LinkEavesdrop,
+    LinkDiverge,
+    LinkCorrupt,
+    DevicesRestarted,
+    KilledDiskKept,
+    KilledDiskOld,
+    KilledDiskEmpty,
+    KilledSilently,
+    KilledInSyncWriteLost,
+    KilledInSyncWriteKept,
+    KilledWhileRecovering,
+    TwoDisksLostAtOnce,
+    EveryNodeDown,
+    DiskFull,
+    DiskSlow,
+    Paused,
+    ClockJumped,
+    PartitionTwoWay,
+    PartitionOneWay,
+    PartitionStalling,
+    PacketsLost,
+    PacketsDuplicated,
+    PacketsReordered,
+    PacketsReplayed,
+    PacketsForged,
+
+    ReserveGranted,
+    ReserveKeptOverRestart,
+    KeyDiscarded,
+    SeedRefused,
+    BlockDiverged,
+    BlockUnavailable,
+    ReservationDeclined,
+    ReservationReleased,
+    StreamProbed,
+    LedgerListedHeldKeys,
+    LedgerListedMissingKeys,
+    KeyRestored,
+
+    AlarmNoKey,
+    AlarmEavesdropping,
+    AlarmDivergence,
+    AlarmBadFrame,
+    AlarmPeerDown,
+    AlarmSinglePath,
+    AlarmShortage,
+    AlarmRolledBack,
+    AlarmNoWitnesses,
+
+    RefusedShortage,
+    RefusedPeerUnreachable,
+    RefusedCatchingUp,
+    RefusedQuota,
+    ServedSinglePath,
+    ServedShielded,
+    ServedWithinOneNode,
+    ServedPossibleRepeat,
+    RetryGotSameKeys,
+    RepeatTurnedAway,
+    WrongSlaveTurnedAway,
+    CollectedWhileMasterNodeDown,
+    CollectedAfterSlaveNodeRestarted,
+    CollectedAfterSlaveNodeLostIt,
+    KeyExpired,
+    KeyLostWithBothDisks,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReachedSet(u128);
+
+impl ReachedSet {
+    pub fn iter(self) -> impl Iterator<Item = Reached> {
+        Reached::iter().filter(move |case| self.0 >> *case as u32 & 1 == 1)
+    }
+}
+
+pub(super) struct Coverage {
+    pub reached: ReachedSet,
+    /// When each node started. `None` while it is down.
+    started_at: Vec<Option<Micros>>,
+    last_disk_loss: Option<(Micros, NodeId)>,
+}
+
+impl Coverage {
+    pub fn new(nodes: usize) -> Self {
+        Self { reached: ReachedSet::default(), started_at: vec![None; nodes], last_disk_loss: None }
+    }
+
+    pub fn add(&mut self, case: Reached) {
+        self.add_if(true, case);
+    }
+
+    pub fn add_if(&mut self, happened: bool, case: Reached) {
+        self.reached.0 |= u128::from(happened) << case as u32;
+    }
+
+    pub fn notice(&mut self, now: Micros, notice: &Notice) {
+        match notice {
+            Notice::Began(fault) => self.fault(now, fault),
+            Notice::Started(node) => self.started_at[node.index()] = Some(now),
+            Notice::DiedInSync { write_kept: true } => self.add(Reached::KilledInSyncWriteKept),
+            Notice::DiedInSync { write_kept: false } => self.add(Reached::KilledInSyncWriteLost),
+            Notice::Alarm { alarm, raised: true, .. } => self.add(match alarm.kind {
+                AlarmKind::NoKey => Reached::AlarmNoKey,
+                AlarmKind::Eavesdropping => Reached::AlarmEavesdropping,
+                AlarmKind::Divergence => Reached::AlarmDivergence,
+                AlarmKind::BadFrame => Reached::AlarmBadFrame,
+                AlarmKind::PeerDown => Reached::AlarmPeerDown,
+                AlarmKind::SinglePath => Reached::AlarmSinglePath,
+                AlarmKind::Shortage => Reached::AlarmShortage,
+                AlarmKind::RolledBack => Reached::AlarmRolledBack,
+                AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
+            }),
+            _ => {}
+        }
+    }
+
+    pub fn answer(&mut self, answer: &Answer) {
+        match answer {
+            Some(Ok(served)) => {
+                self.add_if(served.single_path, Reached::ServedSinglePath);
+                self.add_if(served.possible_repeat, Reached::ServedPossibleRepeat);
+            }
+            Some(Err(Denied::Refused(Refusal::Shortage))) => self.add(Reached::RefusedShortage),
+            Some(Err(Denied::Refused(Refusal::PeerUnreachable))) => self.add(Reached::RefusedPeerUnreachable),
+            Some(Err(Denied::Refused(Refusal::CatchingUp))) => self.add(Reached::RefusedCatchingUp),
+            Some(Err(Denied::Refused(Refusal::Quota))) => self.add(Reached::RefusedQuota),
+            _ => {}
+        }
+    }
+
+    pub fn packet(&mut self, packet: &Packet) {
+        match packet {
+            Packet::SeedRefused { .. } => self.add(Reached::SeedRefused),
+            Packet::Sealed(Envelope { body: Body::Stream(segment), .. }) => {
+                self.add_if(segment.probe, Reached::StreamProbed)
+            }
+            _ => {}
+        }
+        packet.messages().iter().for_each(|message| self.message(message));
+    }
+
+    fn message(&mut self, message: &Message) {
+        match message {
+            Message::Pool(PoolMessage::Grant(_)) => self.add(Reached::ReserveGranted),
+            Message::Pool(PoolMessage::Holdings(held)) => {
+                self.add_if(!held.is_empty(), Reached::ReserveKeptOverRestart)
+            }
+            Message::Pool(PoolMessage::Discard(_)) => self.add(Reached::KeyDiscarded),
+            Message::Link(LinkMessage::Confirm { outcome, .. }) => {
+                self.add_if(*outcome == Confirmation::Diverged, Reached::BlockDiverged);
+                self.add_if(*outcome == Confirmation::Unavailable, Reached::BlockUnavailable);
+            }
+            Message::Relay(RelayMessage::Declined { .. }) => self.add(Reached::ReservationDeclined),
+            Message::Relay(RelayMessage::Release(_)) => self.add(Reached::ReservationReleased),
+            Message::Stock(StockMessage::Ledger { held, missing, .. }) => {
+                self.add_if(!held.is_empty(), Reached::LedgerListedHeldKeys);
+                self.add_if(!missing.is_empty(), Reached::LedgerListedMissingKeys);
+            }
+            Message::Stock(StockMessage::Restore(_)) => self.add(Reached::KeyRestored),
+            _ => {}
+        }
+    }
+
+    fn fault(&mut self, now: Micros, fault: &Fault) {
+        match fault {
+            Fault::Link { fault, .. } => self.add(match fault {
+                LinkFault::Cut => Reached::LinkCut,
+                LinkFault::Slow(_) => Reached::LinkSlow,
+                LinkFault::Eavesdrop => Reached::LinkEavesdrop,
+                LinkFault::Diverge => Reached::LinkDiverge,
+                LinkFault::Corrupt => Reached::LinkCorrupt,
+            }),
+            Fault::DevicesDown => self.add(Reached::DevicesRestarted),
+            Fault::Kill(node, crash) => self.kill(now, *node, *crash),
+            // It counts as a kill if it strikes.
+            Fault::KillAtWrite { .. } => {}
+            Fault::DiskFull(_) => self.add(Reached::DiskFull),
+            Fault::SlowDisk { .. } => self.add(Reached::DiskSlow),
+            Fault::Pause(_) => self.add(Reached::Paused),
+            Fault::ClockJump { .. } => self.add(Reached::ClockJumped),
+            Fault::Partition(partition) => {
+                self.add(if partition.one_way { Reached::PartitionOneWay } else { Reached::PartitionTwoWay });
+                self.add_if(partition.stalls, Reached::PartitionStalling);
+            }
+            Fault::Noise(noise) => {
+                self.add_if(noise.loss > 0.0, Reached::PacketsLost);
+                self.add_if(noise.duplicate > 0.0, Reached::PacketsDuplicated);
+                self.add_if(noise.reorder > 0.0, Reached::PacketsReordered);
+                self.add_if(noise.replay > 0.0, Reached::PacketsReplayed);
+                self.add_if(noise.forge > 0.0, Reached::PacketsForged);
+            }
+        }
+    }
+
+    fn kill(&mut self, now: Micros, node: NodeId, crash: Crash) {
+        self.add(match crash.disk {
+            DiskFate::Kept => Reached::KilledDiskKept,
+            DiskFate::CopyFrom(_) => Reached::KilledDiskOld,
+            DiskFate::Empty => Reached::KilledDiskEmpty,
+        });
+        self.add_if(crash.silent, Reached::KilledSilently);
+        let started_at = self.started_at[node.index()].take();
+        self.add_if(started_at.is_some_and(|at| now < at + RECOVERY_TIME), Reached::KilledWhileRecovering);
+        self.add_if(self.started_at.iter().all(Option::is_none), Reached::EveryNodeDown);
+        if crash.disk != DiskFate::Kept {
+            let last = self.last_disk_loss.replace((now, node));
+            self.add_if(
+                last.is_some_and(|(at, other)| at == now && other != node),
+                Reached::TwoDisksLostAtOnce,
+            );
+        }
+    }
+}

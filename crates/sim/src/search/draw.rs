@@ -1,0 +1,177 @@
+//! Draws a network and its applications from a seed.
+
+use std::fmt;
+use std::ops::Range;
+
+use keybraid_core::{Grade, IssueRequest, Limits, MILLISECOND, Micros, NodeId, Priority, SECOND};
+use keybraid_model::{Link, Network, Node, Scenario};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::mishaps::{Mishaps, Planned};
+use crate::seconds;
+
+/// Keeps a request within what a slow link makes in a few seconds.
+const MAX_REQUEST_BYTES: u32 = 1536;
+
+/// All that a seed decides before the run.
+pub struct Trial {
+    /// Holds the network and the seed. The traffic is in `pairs`.
+    pub scenario: Scenario,
+    pub(super) limits: Limits,
+    pub(super) sync_time: Micros,
+    pub(super) pairs: Vec<Habits>,
+    pub(super) faults: Vec<Planned>,
+    /// Every fault has ended by this time.
+    pub(super) healed_at: Micros,
+    /// Goes on to make the applications' choices.
+    pub(super) rng: ChaCha8Rng,
+}
+
+/// How one pair of applications behaves.
+#[derive(Clone, Debug)]
+pub(super) struct Habits {
+    pub node: NodeId,
+    pub request: IssueRequest,
+    /// The network has the paths that this request needs.
+    pub servable: bool,
+    pub starts_at: Micros,
+    /// The mean time between requests.
+    pub gap: Micros,
+    /// The longest that the slave waits before it collects.
+    pub dawdle: Micros,
+    pub sends_idempotency_key: bool,
+    /// The chance that a reply goes astray.
+    pub flakiness: f64,
+}
+
+impl Trial {
+    pub fn draw(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(1);
+        let (network, ring) = draw_network(&mut rng);
+        let mut scenario = Scenario::new(network, 0.0);
+        (scenario.seed, scenario.burst_s) = (seed, pick(&mut rng, &[0.1, 0.25, 0.5, 0.5]));
+
+        let quiet_until = pick(&mut rng, &[200, 1000, 1500, 3000]) * MILLISECOND;
+        let window = quiet_until..quiet_until + pick(&mut rng, &[1, 2, 3, 5]) * SECOND;
+        let pair_count = rng.random_range(2..=6);
+        let mut pairs: Vec<Habits> = Vec::new();
+        for index in 0..pair_count {
+            pairs.push(draw_pair(index, &scenario.network, &ring, &pairs, &window, &mut rng));
+        }
+        let limits = match rng.random_range(0..12) {
+            0 => Limits { key_lifetime_s: rng.random_range(3..6), quota_keys: 40, ..Limits::default() },
+            1 => Limits { reserve_s: rng.random_range(2..6), ..Limits::default() },
+            2 => Limits { reserve_age_s: rng.random_range(2..6), ..Limits::default() },
+            _ => Limits::default(),
+        };
+        let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
+        let faults = Mishaps::draw(&scenario.network, &pairs, window, &mut rng);
+        let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
+        Self { scenario, limits, sync_time, pairs, faults, healed_at, rng }
+    }
+}
+
+pub(super) fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is something to choose from")
+}
+
+/// A ring with chords, and sometimes spurs. Any two nodes of the ring have two disjoint paths.
+fn draw_network(rng: &mut impl Rng) -> (Network, Vec<NodeId>) {
+    // Most bugs need few nodes, and small networks are cheap.
+    let most = pick(rng, &[5, 5, 7, 7, 7, 10, 10, 20]);
+    let size = rng.random_range(4..=most);
+    let span_km = pick(rng, &[20.0, 20.0, 400.0]);
+    let node = |index| Node {
+        name: format!("{index}"),
+        at_km: [(); 2].map(|()| rng.random_range(0.0..span_km)),
+        ..Node::default()
+    };
+    let mut network =
+        Network { name: "search".into(), nodes: (0..size).map(node).collect(), links: Vec::new() };
+    let mut order: Vec<_> = network.node_ids().collect();
+    order.shuffle(rng);
+
+    let ring = if rng.random_ratio(1, 5) { rng.random_range(3..size) } else { size };
+    let mut ends: Vec<_> = (0..ring).map(|at| (at, (at + 1) % ring)).collect();
+    ends.extend((ring..size).map(|spur| (spur, rng.random_range(0..spur))));
+    let chords = rng.random_range(0..=ring / 2);
+    ends.extend((0..chords).map(|_| (rng.random_range(0..ring), rng.random_range(0..ring))));
+    for (a, b) in ends.into_iter().map(|(a, b)| (order[a], order[b])) {
+        if a != b && network.link_index(a, b).is_none() {
+            network.links.push(Link::simulated(a, b, rng.random_range(10.0..40.0), 0.15));
+        }
+    }
+    order.truncate(ring);
+    (network, order)
+}
+
+fn draw_pair(
+    index: usize,
+    network: &Network,
+    ring: &[NodeId],
+    earlier: &[Habits],
+    faults: &Range<Micros>,
+    rng: &mut impl Rng,
+) -> Habits {
+    let nodes: Vec<_> = network.node_ids().collect();
+    // Pairs that share a stock, or face each other, disturb one another most.
+    let (node, slave_node) = match (earlier.choose(rng), rng.random_range(0..10)) {
+        (Some(other), 0 | 1) => (other.node, other.request.slave_node),
+        (Some(other), 2) => (other.request.slave_node, other.node),
+        (Some(other), 3) => (other.node, other.node),
+        _ => nodes.choose_multiple_array(rng).map(|[a, b]| (a, b)).expect("there are four nodes"),
+    };
+    let odd_size = rng.random_range(2..=1024);
+    let key_bytes = pick(rng, &[32, 32, 32, 32, 16, 64, 2, 3, 1024, odd_size]);
+    let count = pick(rng, &[1, 1, 1, 2, 3, 8, 20]).min(MAX_REQUEST_BYTES / key_bytes);
+    let priority = pick(rng, &[Priority::Critical, Priority::Normal, Priority::Normal, Priority::Bulk]);
+    let grade = Grade { priority, shielded: rng.random_ratio(1, 6) };
+    let refuse_single_path = rng.random_ratio(1, 8);
+    let has_two_paths = node == slave_node || (ring.contains(&node) && ring.contains(&slave_node));
+    // Now and then a pair asks for more than its links make.
+    let bytes_per_s = pick(rng, &[300, 600, 600, 1200, 5000]);
+    Habits {
+        node,
+        request: IssueRequest {
+            master: format!("master-{index}").into(),
+            slave: format!("slave-{index}").into(),
+            slave_node,
+            grade,
+            count,
+            key_bytes,
+            refuse_single_path,
+            retry: None,
+        },
+        servable: has_two_paths || !(grade.shielded || refuse_single_path),
+        starts_at: if rng.random_ratio(1, 4) { rng.random_range(0..faults.end) } else { faults.start / 2 },
+        gap: (u64::from(count * key_bytes) * SECOND / bytes_per_s).clamp(40 * MILLISECOND, SECOND),
+        dawdle: pick(rng, &[0, 0, 100 * MILLISECOND, SECOND, 2 * SECOND]),
+        sends_idempotency_key: rng.random_ratio(1, 3),
+        flakiness: pick(rng, &[0.0, 0.0, 0.1, 0.3]),
+    }
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let network = &self.scenario.network;
+        let (seed, nodes, burst_s) = (self.scenario.seed, network.nodes.len(), self.scenario.burst_s);
+        writeln!(
+            f,
+            "seed {seed}: {nodes} nodes, bursts every {burst_s} s, syncs of {} µs, {:?}",
+            self.sync_time, self.limits
+        )?;
+        for (index, link) in network.links.iter().enumerate() {
+            writeln!(f, "link {index}: {}, {:.1} kbit/s", network.link_names(link).join("-"), link.kbps)?;
+        }
+        for (index, pair) in self.pairs.iter().enumerate() {
+            writeln!(f, "pair {index}: {pair:?}")?;
+        }
+        for Planned { at, lasts, fault } in &self.faults {
+            writeln!(f, "{:.3} to {:.3} s: {fault:?}", seconds(*at), seconds(at + lasts))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! Draws a seed's faults. They aim at the nodes that applications use, and often overlap.
+
+use std::ops::Range;
+
+use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND, Topology};
+use keybraid_model::{LinkFault, Network};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::draw::{Habits, pick};
+use crate::world::{Crash, DiskFate, Fault, Noise, Partition};
+
+pub(super) struct Planned {
+    pub at: Micros,
+    pub lasts: Micros,
+    pub fault: Fault,
+}
+
+impl Planned {
+    pub fn over_by(&self) -> Micros {
+        let down_for = if let Fault::KillAtWrite { down_for, .. } = self.fault { down_for } else { 0 };
+        self.at + self.lasts + down_for
+    }
+}
+
+pub(super) struct Mishaps<'a> {
+    nodes: Vec<NodeId>,
+    topology: Topology,
+    pairs: &'a [Habits],
+    rng: &'a mut ChaCha8Rng,
+    /// Nodes that will lose or roll back a disk.
+    losers: Vec<NodeId>,
+    planned: Vec<Planned>,
+}
+
+impl<'a> Mishaps<'a> {
+    /// Faults begin within `window`, apart from those that strike during a recovery.
+    pub fn draw(
+        network: &Network,
+        pairs: &'a [Habits],
+        window: Range<Micros>,
+        rng: &'a mut ChaCha8Rng,
+    ) -> Vec<Planned> {
+        let (nodes, topology) = (network.node_ids().collect(), network.topology());
+        let mut all = Self { nodes, topology, pairs, rng, losers: Vec::new(), planned: Vec::new() };
+        for _ in 0..all.rng.random_range(3..=8) {
+            // Two faults a moment apart find what two a second apart do not.
+            let at = match all.planned.choose(all.rng).filter(|_| all.rng.random_ratio(1, 3)) {
+                Some(other) => {
+                    (other.at + pick(all.rng, &[0, other.lasts]) + all.rng.random_range(0..20 * MILLISECOND))
+                        .min(window.end)
+                }
+                None => all.rng.random_range(window.clone()),
+            };
+            all.add_one(at);
+        }
+        all.planned.sort_by_key(|planned| planned.at);
+        all.planned
+    }
+
+    fn add_one(&mut self, at: Micros) {
+        let (lasts, node) = (self.length(), self.node());
+        let fault = match self.rng.random_range(0..26) {
+            0..=5 => return self.kill(at, lasts, &[node], true),
+            6 | 7 => {
+                let partner = self.partner(node);
+                return self.kill(at, lasts, &[node, partner], true);
+            }
+            8 => return self.kill(at, lasts, &self.nodes.clone(), false),
+            9..=11 => self.kill_at_write(node, at, 30),
+            12 => Fault::DiskFull(node),
+            13 => Fault::SlowDisk { node, sync_time: pick(self.rng, &[20, 60, 400]) * MILLISECOND },
+            14 | 15 => Fault::Pause(node),
+            16 => Fault::ClockJump {
+                node,
+                by_ms: pick(self.rng, &[1_500, 600_000, 200_000_000]) * pick(self.rng, &[-1, 1]),
+            },
+            17..=19 => Fault::Partition(self.partition(node)),
+            20 => Fault::DevicesDown,
+            21 | 22 => {
+                let [loss, duplicate, reorder, replay, forge] =
+                    [(); 5].map(|()| pick(self.rng, &[0.0, 0.02, 0.2]));
+                Fault::Noise(Noise { loss, duplicate, reorder, replay, forge })
+            }
+            _ => {
+                let (_, link) = pick(self.rng, self.topology.neighbours(node));
+                let factor = self.rng.random_range(0.0..0.5);
+                let fault = pick(self.rng, &LinkFault::all(factor));
+                // A device's alarm takes this long.
+                let lasts = if fault == LinkFault::Eavesdrop { lasts + 2 * SECOND } else { lasts };
+                return self.planned.push(Planned { at, lasts, fault: Fault::Link { link, fault } });
+            }
+        };
+        self.planned.push(Planned { at, lasts, fault });
+    }
+
+    /// Kills `nodes` at one instant, and perhaps another node at one of the writes that recovery takes.
+    fn kill(&mut self, at: Micros, lasts: Micros, nodes: &[NodeId], may_lose_disks: bool) {
+        let disk = if may_lose_disks { self.disk_fate(at) } else { DiskFate::Kept };
+        let staggered = self.rng.random();
+        for &node in nodes {
+            let crash = self.crash(node, disk);
+            let lasts = if staggered { self.rng.random_range(1..=lasts) } else { lasts };
+            self.planned.push(Planned { at, lasts, fault: Fault::Kill(node, crash) });
+        }
+        if self.rng.random_ratio(1, 3) {
+            let restarted = pick(self.rng, nodes);
+            let victim = if self.rng.random() { restarted } else { self.partner(restarted) };
+            let fault = self.kill_at_write(victim, at + lasts, 8);
+            self.planned.push(Planned { at: at + lasts, lasts: SECOND / 2, fault });
+        }
+    }
+
+    fn kill_at_write(&mut self, node: NodeId, at: Micros, within_writes: u32) -> Fault {
+        let disk = if self.rng.random_ratio(1, 4) { self.disk_fate(at) } else { DiskFate::Kept };
+        let (crash, down_for) = (self.crash(node, disk), self.length().min(SECOND));
+        Fault::KillAtWrite { node, after_writes: self.rng.random_range(0..within_writes), crash, down_for }
+    }
+
+    fn disk_fate(&mut self, at: Micros) -> DiskFate {
+        let age = pick(self.rng, &[50 * MILLISECOND, SECOND, at]).min(at);
+        let copy = DiskFate::CopyFrom(at - self.rng.random_range(1..=age));
+        pick(self.rng, &[DiskFate::Kept, DiskFate::Kept, copy, copy, DiskFate::Empty])
+    }
+
+    fn crash(&mut self, node: NodeId, disk: DiskFate) -> Crash {
+        let disk = if disk == DiskFate::Kept || self.may_lose_disk(node) { disk } else { DiskFate::Kept };
+        Crash { disk, unsynced_survives: self.rng.random(), silent: self.rng.random_ratio(1, 3) }
+    }
+
+    /// Keeps to the stated limit: no node loses its disk along with most of its witnesses.
+    fn may_lose_disk(&mut self, node: NodeId) -> bool {
+        self.losers.push(node);
+        let within_limit = self.losers.iter().all(|loser| {
+            let witnesses = self.topology.choose_witnesses(*loser);
+            2 * witnesses.iter().filter(|witness| self.losers.contains(witness)).count() < witnesses.len()
+        });
+        if !within_limit {
+            self.losers.pop();
+        }
+        within_limit
+    }
+
+    fn partition(&mut self, node: NodeId) -> Partition {
+        let mut inside = vec![node];
+        if self.rng.random() {
+            inside.extend(self.nodes.iter().filter(|other| **other != node && self.rng.random_ratio(1, 3)));
+        }
+        let one_way = self.rng.random_ratio(2, 5);
+        if self.rng.random() && inside.len() < self.nodes.len() {
+            inside = self.nodes.iter().copied().filter(|other| !inside.contains(other)).collect();
+        }
+        Partition { nodes: inside, one_way, stalls: self.rng.random_ratio(1, 3) }
+    }
+
+    fn length(&mut self) -> Micros {
+        let most = pick(self.rng, &[20, 300, 1000, 1000, 2500]) * MILLISECOND;
+        self.rng.random_range(most / 4..most)
+    }
+
+    fn node(&mut self) -> NodeId {
+        let pair = &self.pairs[self.rng.random_range(0..self.pairs.len())];
+        let any = pick(self.rng, &self.nodes);
+        pick(self.rng, &[pair.node, pair.request.slave_node, any])
+    }
+
+    /// The other end of one of `node`'s links or pairs.
+    fn partner(&mut self, node: NodeId) -> NodeId {
+        let ends = self
+            .pairs
+            .iter()
+            .flat_map(|pair| [(pair.node, pair.request.slave_node), (pair.request.slave_node, pair.node)]);
+        let mut partners: Vec<_> =
+            ends.filter(|&(near, far)| near == node && far != node).map(|(_, far)| far).collect();
+        partners.push(pick(self.rng, self.topology.neighbours(node)).0);
+        pick(self.rng, &partners)
+    }
+}

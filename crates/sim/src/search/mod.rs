@@ -1,0 +1,128 @@
+//! The fault search. Each seed draws a network, its traffic and several overlapping faults. Safety is
+//! checked throughout. Then the faults end, and the network must recover by itself.
+
+mod clients;
+mod coverage;
+mod draw;
+mod mishaps;
+mod record;
+mod trial;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::{Mutex, PoisonError};
+
+use keybraid_check::{Violation, ViolationKind};
+use serde::Serialize;
+use strum::IntoEnumIterator;
+
+pub use self::coverage::Reached;
+pub use self::draw::Trial;
+pub use self::trial::Verdict;
+
+/// How many failing seeds a printed summary describes.
+const FAILURES_SHOWN: usize = 20;
+
+thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
+
+/// The seed that this thread is running, for a panic hook to name.
+pub fn current_seed() -> Option<u64> {
+    SEED.get()
+}
+
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    pub seeds: u64,
+    pub keys: u64,
+    pub virtual_s: f64,
+    /// The longest that any seed took to recover once its faults had ended.
+    pub slowest_recovery_s: f64,
+    /// In how many seeds each fault and recovery case came up.
+    pub reached: BTreeMap<Reached, u64>,
+    pub failures: BTreeMap<u64, Vec<Violation>>,
+}
+
+/// Runs `seeds` on `jobs` threads. The result does not depend on their number.
+pub fn search(seeds: Range<u64>, jobs: NonZeroUsize, progress: impl Fn() + Sync) -> Summary {
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let next_seed = || seeds.lock().unwrap_or_else(PoisonError::into_inner).next();
+    std::thread::scope(|scope| {
+        for _ in 0..jobs.get() {
+            scope.spawn(|| {
+                while let Some(seed) = next_seed() {
+                    let verdict = run_catching_panics(seed);
+                    summary.lock().unwrap_or_else(PoisonError::into_inner).add(seed, verdict);
+                    progress();
+                }
+            });
+        }
+    });
+    summary.into_inner().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn run_catching_panics(seed: u64) -> Verdict {
+    SEED.set(Some(seed));
+    catch_unwind(|| Trial::draw(seed).run(None)).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let detail = format!("panicked: {}", text.unwrap_or_default());
+        Verdict {
+            violations: vec![Violation { at_s: 0.0, kind: ViolationKind::Driver, detail }],
+            ..Verdict::default()
+        }
+    })
+}
+
+impl Default for Summary {
+    fn default() -> Self {
+        let reached = Reached::iter().map(|case| (case, 0)).collect();
+        Self {
+            seeds: 0,
+            keys: 0,
+            virtual_s: 0.0,
+            slowest_recovery_s: 0.0,
+            reached,
+            failures: BTreeMap::new(),
+        }
+    }
+}
+
+impl Summary {
+    pub fn add(&mut self, seed: u64, verdict: Verdict) {
+        self.seeds += 1;
+        self.keys += verdict.keys;
+        // Whole seconds add up to the same in any order.
+        self.virtual_s += crate::seconds(verdict.ran_for).round();
+        self.slowest_recovery_s = self.slowest_recovery_s.max(crate::seconds(verdict.recovered_in));
+        verdict.reached.iter().for_each(|case| *self.reached.entry(case).or_default() += 1);
+        if !verdict.violations.is_empty() {
+            self.failures.insert(seed, verdict.violations);
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Seeds that reached each fault and recovery case:")?;
+        for (case, seeds) in &self.reached {
+            writeln!(f, "{seeds:>8}  {case}")?;
+        }
+        for (seed, violations) in self.failures.iter().take(FAILURES_SHOWN) {
+            let shown = if self.seeds == 1 { violations.len() } else { 1 };
+            for violation in &violations[..shown] {
+                writeln!(f, "seed {seed}: {:?} {violation}", violation.kind)?;
+            }
+        }
+        let Self { seeds, keys, virtual_s, slowest_recovery_s, .. } = self;
+        writeln!(
+            f,
+            "{} of {seeds} seeds failed. They covered {keys} keys and {virtual_s} s of virtual time, \
+             and the slowest recovery took {slowest_recovery_s:.1} s.",
+            self.failures.len(),
+        )
+    }
+}

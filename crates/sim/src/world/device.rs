@@ -1,0 +1,139 @@
+//! The link devices: what each yields, and its ETSI 014 store.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use keybraid_core::{DeviceKey, Input, LinkEnds, Micros, NodeId, SECOND, Secret};
+use keybraid_model::{LinkFault, LinkYield, Scenario};
+use rand::{Rng, RngCore};
+use uuid::Uuid;
+
+use super::{Fault, LOCAL_DELAY, Notice, Process, World};
+use crate::seconds;
+
+/// A device keeps this many seconds of its mean yield, or a few bursts if they are longer.
+const STORE_S: f64 = 300.0;
+/// The latest that a device's eavesdropping alarm may come.
+const ALARM_DELAY: Micros = 2 * SECOND;
+
+pub(super) struct Device {
+    link: LinkEnds,
+    source: LinkYield,
+    capacity: u64,
+    /// Oldest first. The bits themselves are drawn when the leader takes them.
+    store: VecDeque<Stored>,
+    /// The follower's copies of keys that the leader has taken.
+    unfetched: HashMap<Uuid, Secret>,
+    diverging: bool,
+    eavesdropped_since: Option<Micros>,
+    down: bool,
+}
+
+struct Stored {
+    bytes: u64,
+    diverged: bool,
+}
+
+impl Device {
+    pub fn new(scenario: &Scenario, index: usize) -> Self {
+        let link = &scenario.network.links[index];
+        let store_bytes = link.bits_per_s() / 8.0 * STORE_S.max(8.0 * scenario.burst_s);
+        Self {
+            link: link.link_ends(),
+            source: scenario.link_yield(index),
+            capacity: store_bytes.ceil() as u64,
+            store: VecDeque::new(),
+            unfetched: HashMap::default(),
+            diverging: false,
+            eavesdropped_since: None,
+            down: false,
+        }
+    }
+
+    fn generate(&mut self, now: Micros, notices: &mut VecDeque<Notice>) {
+        let made = self.source.release(seconds(now));
+        let kept = made.min(self.capacity - self.store.iter().map(|stored| stored.bytes).sum::<u64>());
+        if made > 0 && !self.diverging {
+            notices.push_back(Notice::Generated { link: self.link, bytes: made });
+            notices.extend((kept < made).then_some(Notice::Dropped { link: self.link, bytes: made - kept }));
+        }
+        match self.store.back_mut() {
+            Some(last) if last.diverged == self.diverging => last.bytes += kept,
+            _ if kept > 0 => self.store.push_back(Stored { bytes: kept, diverged: self.diverging }),
+            _ => {}
+        }
+    }
+
+    fn lose_all(&mut self, notices: &mut VecDeque<Notice>) {
+        let bytes = self.store.drain(..).filter(|stored| !stored.diverged).map(|stored| stored.bytes).sum();
+        notices.push_back(Notice::Dropped { link: self.link, bytes });
+        self.unfetched.clear();
+    }
+}
+
+impl World {
+    /// Gives notice of the key that devices have made since they were last asked.
+    pub fn flush_devices(&mut self) {
+        self.devices.iter_mut().for_each(|device| device.generate(self.now, &mut self.notices));
+    }
+
+    /// Brings a device into line with the faults now active.
+    pub(super) fn refresh_device(&mut self, index: usize) {
+        let faults = self.faults.values().filter_map(|fault| match fault {
+            Fault::Link { link, fault } if *link == index => Some(*fault),
+            _ => None,
+        });
+        let faults: Vec<_> = faults.collect();
+        let device = &mut self.devices[index];
+        device.generate(self.now, &mut self.notices);
+        device.down = self.faults.values().any(|fault| *fault == Fault::DevicesDown);
+        device.diverging = faults.contains(&LinkFault::Diverge);
+        device.eavesdropped_since =
+            faults.contains(&LinkFault::Eavesdrop).then(|| device.eavesdropped_since.unwrap_or(self.now));
+        let factor: f64 = faults.iter().map(|fault| fault.yield_factor()).product();
+        device.source.set_factor(seconds(self.now), if device.down { 0.0 } else { factor });
+        if device.down {
+            device.lose_all(&mut self.notices);
+        }
+    }
+
+    pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32) {
+        let Some(index) = self.topology.link_index(process.node, peer).filter(|_| process.node < peer) else {
+            return self
+                .misbehaved(process.node, format!("it drew from a link to {peer:?} that it does not lead"));
+        };
+        let device = &mut self.devices[index];
+        device.generate(self.now, &mut self.notices);
+        let (mut keys, mut wanted) = (Vec::new(), u64::from(max_bytes));
+        while let Some(stored) = device.store.front_mut().filter(|_| wanted > 0) {
+            let (taken, diverged) = (stored.bytes.min(wanted), stored.diverged);
+            (stored.bytes, wanted) = (stored.bytes - taken, wanted - taken);
+            device.store.pop_front_if(|stored| stored.bytes == 0);
+            let mut key =
+                DeviceKey { id: Uuid::from_u128(self.rng.random()), bytes: Secret::zeroed(taken as usize) };
+            self.rng.fill_bytes(key.bytes.expose_mut());
+            let mut far_copy = key.bytes.clone();
+            if diverged {
+                super::tamper::flip_a_bit(far_copy.expose_mut(), &mut self.rng);
+            }
+            device.unfetched.insert(key.id, far_copy);
+            self.notices.push_back(Notice::Drawn { link: device.link, key: key.clone(), diverged });
+            keys.push(key);
+        }
+        let alarmed = device.eavesdropped_since.is_some_and(|since| self.now >= since + ALARM_DELAY);
+        let eavesdropping = alarmed && !device.down;
+        self.give(2 * LOCAL_DELAY, process, Input::Drawn { peer, keys, eavesdropping });
+    }
+
+    pub(super) fn fetch(&mut self, process: Process, peer: NodeId, ids: &[Uuid]) {
+        let Some(index) = self.topology.link_index(process.node, peer).filter(|_| process.node > peer) else {
+            return self.misbehaved(
+                process.node,
+                format!("it fetched from a link to {peer:?} that it does not follow"),
+            );
+        };
+        let keys: Option<Vec<_>> = ids.iter().map(|id| self.devices[index].unfetched.remove(id)).collect();
+        let bytes = keys.map(|keys| Secret::concat(&keys.iter().map(Secret::expose).collect::<Vec<_>>()));
+        self.give(2 * LOCAL_DELAY, process, Input::Fetched { peer, bytes });
+    }
+}

@@ -1,0 +1,203 @@
+//! Everything that can be made to go wrong. Faults may overlap in any way.
+
+use keybraid_core::{MILLISECOND, Micros, NodeId};
+use keybraid_model::LinkFault;
+
+use super::{Event, Notice, World};
+
+/// How long a supervisor takes to restart a node that stopped itself.
+const RESTART_DELAY: Micros = 200 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FaultId(u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fault {
+    /// `link` indexes the network's links.
+    Link {
+        link: usize,
+        fault: LinkFault,
+    },
+    /// The link simulator is down, and loses the key that it held.
+    DevicesDown,
+    /// The node restarts when no kill is left on it.
+    Kill(NodeId, Crash),
+    /// The node syncs `after_writes` more batches, and dies during the next.
+    KillAtWrite {
+        node: NodeId,
+        after_writes: u32,
+        crash: Crash,
+        down_for: Micros,
+    },
+    /// Every write fails, so the node stops again each time that it is restarted.
+    DiskFull(NodeId),
+    SlowDisk {
+        node: NodeId,
+        sync_time: Micros,
+    },
+    Pause(NodeId),
+    /// The wall clock jumps by this much, and back at the end.
+    ClockJump {
+        node: NodeId,
+        by_ms: i64,
+    },
+    Partition(Partition),
+    Noise(Noise),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crash {
+    pub disk: DiskFate,
+    /// A batch that was being synced turns out to be whole. A torn one counts as lost.
+    pub unsynced_survives: bool,
+    /// Its connections are left open, as when the power fails.
+    pub silent: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskFate {
+    #[default]
+    Kept,
+    /// Replaced by a copy taken at this time.
+    CopyFrom(Micros),
+    Empty,
+}
+
+/// Traffic between `nodes` and all others vanishes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Partition {
+    pub nodes: Vec<NodeId>,
+    /// Only what `nodes` send is affected.
+    pub one_way: bool,
+    /// It is all delivered at the end, as TCP would after a short outage.
+    pub stalls: bool,
+}
+
+impl Partition {
+    pub fn of(nodes: Vec<NodeId>) -> Self {
+        Self { nodes, ..Self::default() }
+    }
+
+    pub(super) fn blocks(&self, from: NodeId, to: NodeId) -> bool {
+        let (from_inside, to_inside) = (self.nodes.contains(&from), self.nodes.contains(&to));
+        from_inside != to_inside && (from_inside || !self.one_way)
+    }
+}
+
+/// The chance of each mishap, for every packet sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Noise {
+    pub loss: f64,
+    pub duplicate: f64,
+    pub reorder: f64,
+    /// An old packet is delivered again.
+    pub replay: f64,
+    /// An old packet is delivered altered, or to its own sender.
+    pub forge: f64,
+}
+
+impl World {
+    /// Plans a fault, with any copy of a disk that it needs. `Micros::MAX` lasts for ever.
+    pub fn plan(&mut self, at: Micros, lasts: Micros, fault: Fault) {
+        let id = self.prepare(&fault);
+        self.agenda.add(at, Event::Begin(id, fault));
+        if let Some(end) = at.checked_add(lasts).filter(|end| *end < Micros::MAX) {
+            self.agenda.add(end, Event::End(id));
+        }
+    }
+
+    /// Starts a fault now, to last until [`end`](Self::end).
+    pub fn begin(&mut self, fault: Fault) -> FaultId {
+        let id = self.prepare(&fault);
+        self.begin_planned(id, fault);
+        id
+    }
+
+    pub fn end(&mut self, id: FaultId) {
+        let Some(fault) = self.faults.remove(&id) else { return };
+        if let Some(trace) = &self.trace {
+            trace.fault(self.now, "ends", &fault);
+        }
+        self.refresh(&fault);
+    }
+
+    pub(super) fn begin_planned(&mut self, id: FaultId, fault: Fault) {
+        if let Some(trace) = &self.trace {
+            trace.fault(self.now, "begins", &fault);
+        }
+        self.notices.push_back(Notice::Began(fault.clone()));
+        self.faults.insert(id, fault.clone());
+        if let Fault::Kill(node, crash) = fault {
+            self.stop(node, crash);
+        }
+        self.refresh(&fault);
+    }
+
+    /// Called as a sync ends. If a fault takes this write, the node is dead on return.
+    pub(super) fn write_fails(&mut self, writer: NodeId) -> bool {
+        let struck = self.faults.iter_mut().find_map(|(id, fault)| match fault {
+            Fault::DiskFull(node) if *node == writer => Some((None, Crash::default(), RESTART_DELAY)),
+            Fault::KillAtWrite { node, after_writes: 0, crash, down_for } if *node == writer => {
+                Some((Some(*id), *crash, *down_for))
+            }
+            Fault::KillAtWrite { node, after_writes, .. } if *node == writer => {
+                *after_writes -= 1;
+                None
+            }
+            _ => None,
+        });
+        let Some((spent, crash, down_for)) = struck else { return false };
+        spent.into_iter().for_each(|id| self.end(id));
+        let kill = self.begin(Fault::Kill(writer, crash));
+        self.agenda.add(self.now + down_for, Event::End(kill));
+        true
+    }
+
+    fn prepare(&mut self, fault: &Fault) -> FaultId {
+        match *fault {
+            Fault::Kill(node, Crash { disk: DiskFate::CopyFrom(at), .. })
+            | Fault::KillAtWrite { node, crash: Crash { disk: DiskFate::CopyFrom(at), .. }, .. }
+                if at >= self.now =>
+            {
+                self.agenda.add(at, Event::CopyDisk(node));
+            }
+            Fault::Noise(noise) => self.network.recording |= noise.replay + noise.forge > 0.0,
+            _ => {}
+        }
+        self.faults_planned += 1;
+        FaultId(self.faults_planned)
+    }
+
+    /// Brings whatever `changed` touches into line with the faults now active.
+    fn refresh(&mut self, changed: &Fault) {
+        let mut killed = vec![false; self.hosts.len()];
+        let was_paused: Vec<_> = self.hosts.iter().map(|host| host.paused).collect();
+        for host in &mut self.hosts {
+            (host.paused, host.clock_error_ms, host.sync_time) = (false, 0, None);
+        }
+        let network = &mut self.network;
+        (network.partitions, network.corrupted, network.noise) = Default::default();
+        for fault in self.faults.values() {
+            match *fault {
+                Fault::Link { link, fault: LinkFault::Corrupt } => {
+                    network.corrupted.push(self.topology.links()[link].ends)
+                }
+                Fault::Kill(node, _) => killed[node.index()] = true,
+                Fault::SlowDisk { node, sync_time } => self.hosts[node.index()].sync_time = Some(sync_time),
+                Fault::Pause(node) => self.hosts[node.index()].paused = true,
+                Fault::ClockJump { node, by_ms } => self.hosts[node.index()].clock_error_ms += by_ms,
+                Fault::Partition(ref partition) => network.partitions.push(partition.clone()),
+                Fault::Noise(noise) => network.noise = Some(noise),
+                Fault::Link { .. } | Fault::DevicesDown | Fault::KillAtWrite { .. } | Fault::DiskFull(_) => {}
+            }
+        }
+        match *changed {
+            Fault::Link { link, .. } => self.refresh_device(link),
+            Fault::DevicesDown => (0..self.devices.len()).for_each(|link| self.refresh_device(link)),
+            Fault::Kill(node, _) if !killed[node.index()] => self.start(node),
+            Fault::Pause(node) if was_paused[node.index()] => self.resume(node),
+            Fault::Partition(_) => self.release_stalled(),
+            _ => {}
+        }
+    }
+}
