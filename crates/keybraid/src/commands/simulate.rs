@@ -91,10 +91,15 @@ impl TraceArgs {
 
     pub fn resolve(&self, network: &Network, head_start_s: f64) -> anyhow::Result<Option<Trace>> {
         let Some(names) = &self.trace else { return Ok(None) };
-        let find = |name: &String| network.node_id(name).with_context(|| format!("there is no node named {name:?}"));
+        let find =
+            |name: &String| network.node_id(name).with_context(|| format!("there is no node named {name:?}"));
         let time = |at_s: f64| micros(head_start_s + at_s);
         let during = self.trace_from.map_or(0, time)..self.trace_to.map_or(Micros::MAX, time);
-        Ok(Some(Trace { nodes: names.iter().map(find).collect::<Result<_, _>>()?, during, origin: time(0.0) }))
+        Ok(Some(Trace {
+            nodes: names.iter().map(find).collect::<Result<_, _>>()?,
+            during,
+            origin: time(0.0),
+        }))
     }
 }
 
@@ -105,7 +110,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
         history: files.history.clone(),
-        levels_every: files.levels.as_ref().or(files.levels_plot.as_ref()).map(|_| micros(files.levels_every)),
+        levels_every: files
+            .levels
+            .as_ref()
+            .or(files.levels_plot.as_ref())
+            .map(|_| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),
         trace: args.trace.resolve(&scenario.network, scenario.head_start_s)?,
     };
@@ -126,7 +135,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl FileArgs {
     fn write(&self, run: &Run, scenario: &Scenario) -> anyhow::Result<()> {
         let write = |path: &Option<PathBuf>, writer: &dyn Fn(&PathBuf) -> std::io::Result<()>| {
-            path.iter().try_for_each(|path| writer(path).with_context(|| format!("cannot write {}", path.display())))
+            path.iter()
+                .try_for_each(|path| writer(path).with_context(|| format!("cannot write {}", path.display())))
         };
         write(&self.traffic, &|path| Ok(run.traffic.write_csv(path)?))?;
         write(&self.levels, &|path| Ok(run.levels.write_csv(path)?))?;
