@@ -1,13 +1,11 @@
 //! Enrolling and revoking applications, and who may pair with whom.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use keybraid_core::NodeId;
-use keybraid_model::App;
+use keybraid_model::{App, check_name};
 use keybraid_node::config::Application;
 
 use super::Deployment;
-
-const MAX_NAME_BYTES: usize = 256;
 
 impl Deployment {
     /// A revoked name may be enrolled again, at any node. Its earlier certificates stay dead.
@@ -34,7 +32,7 @@ impl Deployment {
     /// Puts an application in the directory, and returns its place there.
     fn list(&mut self, node: NodeId, app: App) -> Result<usize> {
         let App { name, priority, shielded, refuse_single_path, peers } = app;
-        check_name(&name)?;
+        check_name(&name).map_err(Error::msg)?;
         let relay_only = self.inventory.nodes[node.index()].relay_only;
         let node = self.name(node).to_owned();
         ensure!(!relay_only, "{node:?} is `relay_only`, so it cannot have applications");
@@ -75,10 +73,4 @@ impl Deployment {
         let place = self.application_places.get(name).copied();
         place.with_context(|| format!("there is no application named {name:?}"))
     }
-}
-
-pub(super) fn check_name(name: &str) -> Result<()> {
-    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
-    ensure!(is_valid, "names have 1 to {MAX_NAME_BYTES} bytes and no control characters");
-    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result};
 use keybraid_core::NodeId;
 use keybraid_links::{Config, LinkConfig};
 use keybraid_model::{Device, Link};
@@ -17,8 +17,7 @@ use crate::{IdentityFiles, Placement};
 impl Deployment {
     /// [`save`](Self::save) refuses a second link between two nodes.
     pub fn add_link(&mut self, link: &Link) -> Result<()> {
-        ensure!((0.001..=1e7).contains(&link.kbps), "a link's rate must be 0.001 to 10,000,000 kbit/s");
-        ensure!((0.0..=1.0).contains(&link.swing), "a link's swing must be 0 to 1");
+        link.check().map_err(Error::msg)?;
         let ends = link.ends.map(|end| self.name(end).to_owned());
         let devices = match &link.device {
             Some(device) => [self.real_device(link, device, 0)?, self.real_device(link, device, 1)?],
@@ -57,7 +56,6 @@ impl Deployment {
     /// Copies one end's certificates into its bundle.
     fn real_device(&mut self, link: &Link, device: &Device, end: usize) -> Result<DeviceSettings> {
         let (near, peer) = (&device.ends[end], self.name(link.ends[1 - end]).to_owned());
-        ensure!(near.url.starts_with("https://"), "{:?} must start with https://", near.url);
         keybraid_tls::Credentials::load(&near.cert, &near.key)?;
         keybraid_tls::Trust::load([&device.ca])?;
         let folder = Path::new("devices").join(stem(&peer));

@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
-use keybraid_model::{Link, Node};
+use keybraid_model::{Link, Node, check_name};
 use keybraid_node::config::{MapNode, NodeSettings};
 use keybraid_tls::ServerName;
 
@@ -37,7 +37,7 @@ impl Deployment {
 
     pub(super) fn place_node(&mut self, node: &Node) -> Result<NodeId> {
         let (id, name) = (self.next_node_id(), node.name.clone());
-        super::applications::check_name(&name)?;
+        check_name(&name).map_err(Error::msg)?;
         ensure!(node.at_km.iter().all(|km| km.is_finite()), "a node's place must be two numbers");
         let is_new = self.node_ids.insert(name.clone(), id).is_none();
         ensure!(is_new, "there is or was a node named {name:?}, and a name is never used again");

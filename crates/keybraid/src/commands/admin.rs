@@ -193,9 +193,9 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<()> {
         Change::Restrict { name, peers } => deployment.restrict(&name, Some(peers)),
         Change::Unrestrict { name } => deployment.restrict(&name, None),
         Change::AddLink { a, b, kbps, swing, device } => {
-            let (ends, device) =
-                ([deployment.node_id(&a)?, deployment.node_id(&b)?], device.as_deref().map(load_device));
-            deployment.add_link(&Link { ends, kbps, swing, device: device.transpose()? })
+            let ends = [deployment.node_id(&a)?, deployment.node_id(&b)?];
+            let device = device.as_deref().map(Device::load).transpose()?;
+            deployment.add_link(&Link { ends, kbps, swing, device })
         }
         Change::RetireLink { a, b } => {
             deployment.retire_link(deployment.node_id(&a)?, deployment.node_id(&b)?)
@@ -240,15 +240,6 @@ async fn send(deployment: &Deployment, newcomer: Option<&str>) -> Result<bool> {
         );
     }
     Ok(failures.is_empty())
-}
-
-/// Its paths start from the file's folder.
-fn load_device(file: &Path) -> Result<Device> {
-    let mut device: Device = keybraid_model::load_toml(file)?;
-    for path in device.ends.iter_mut().flat_map(|end| [&mut end.cert, &mut end.key]).chain([&mut device.ca]) {
-        *path = file.with_file_name("").join(&path);
-    }
-    Ok(device)
 }
 
 fn parse_priority(text: &str) -> Result<Priority> {

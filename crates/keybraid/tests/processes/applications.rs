@@ -91,7 +91,7 @@ fn a_refused_change_is_explained_and_changes_nothing() {
         ("restrict alice nobody", "no application named"),
         ("add-link north west --kbps 10", "two links"),
         ("add-link west west --kbps 10", "itself"),
-        ("add-link west east --kbps NaN", "rate"),
+        ("add-link west east --kbps NaN", "kbps"),
         ("retire-link west east", "have no link"),
         ("add-node west", "never used again"),
         ("retire-node west", "revoke its applications first"),
