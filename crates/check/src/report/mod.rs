@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::{Violation, ViolationKind};
 pub use fault::{FaultReport, WorstSecond};
-pub use plots::{Plots, served_against_load};
+pub use plots::Plots;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {

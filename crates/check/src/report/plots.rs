@@ -109,14 +109,3 @@ fn thin(points: Vec<(f64, f64)>) -> Vec<(f64, f64)> {
     kept.sort_by(|a, b| a.0.total_cmp(&b.0));
     kept
 }
-
-/// Charts several runs of one scenario, each as rekeys asked and served per second, under the most
-/// per second that any routing could carry at that mix of traffic.
-pub fn served_against_load(mut runs: Vec<(f64, f64)>, bound_per_s: f64) -> Chart {
-    runs.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let asked = |value: &dyn Fn(f64) -> f64| runs.iter().map(|&(asked, _)| (asked, value(asked))).collect();
-    Chart::new("Keys served against load", "rekeys asked per second", "rekeys served per second")
-        .line("served", runs.clone())
-        .dashed("bound", asked(&|_| bound_per_s))
-        .dashed("asked", asked(&|asked| asked))
-}

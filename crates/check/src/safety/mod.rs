@@ -123,7 +123,7 @@ impl Safety {
         &self.log.kept
     }
 
-    /// The paths of the latest key on the wire.
+    /// The paths of the latest key that a master got, if the wire is recorded.
     pub fn sample_key(&self) -> Option<KeyPaths> {
         self.wire.stocks.latest_key()
     }

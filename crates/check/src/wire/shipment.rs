@@ -88,7 +88,7 @@ impl Shipment {
 
     /// The pad, over all hops, that hid a range of the block.
     pub fn pad_under(&self, range: (u32, u32)) -> u64 {
-        self.paths_of(range).map(|(path, bytes)| u64::from(bytes) * (path.len() as u64 - 1)).sum()
+        self.paths_of(range).map(|(path, bytes)| pad_along(path, bytes)).sum()
     }
 
     /// Whether each byte of the range has two shares that no one relay or link carried.
@@ -104,4 +104,8 @@ impl Shipment {
 pub(crate) fn link_disjoint(a: &[NodeId], b: &[NodeId]) -> bool {
     let link = |hop: &[NodeId]| LinkEnds::new(hop[0], hop[1]);
     !a.windows(2).any(|x| b.windows(2).any(|y| link(x) == link(y)))
+}
+
+pub(crate) fn pad_along(path: &[NodeId], bytes: u32) -> u64 {
+    u64::from(bytes) * (path.len() as u64 - 1)
 }

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Breach;
 use super::block::{Block, Holdings, Recent, bounds};
-use super::shipment::{Shipment, link_disjoint};
+use super::shipment::{Shipment, link_disjoint, pad_along};
 use crate::violation::Log;
 use crate::{Digest, Issued, ViolationKind as Kind};
 
@@ -21,9 +21,10 @@ pub struct KeyPaths {
 pub(crate) struct Stocks {
     stocks: FxHashMap<StockId, Stock>,
     /// Keys seen on the wire that no master has yet been seen to get.
-    bound: FxHashMap<KeyId, BoundKey>,
-    /// The last key that was cut. Its buffers are used again for the next.
-    latest: CutKey,
+    bound: FxHashMap<KeyId, CutKey>,
+    latest_issued: Option<(KeyId, CutKey)>,
+    /// A buffer for the key that is being cut.
+    bytes: Vec<u8>,
     pub pad: StockPad,
 }
 
@@ -33,7 +34,7 @@ pub(crate) struct StockPad {
     /// Check values and HMAC secrets.
     pub tag_bytes: u64,
     pub payload_bytes: u64,
-    /// The part of the payload that was cut into keys.
+    /// The part of the payload that masters got as keys.
     pub in_keys_bytes: u64,
 }
 
@@ -43,17 +44,22 @@ struct Stock {
     recent: Recent,
 }
 
-struct BoundKey {
+pub(crate) struct CutKey {
     stock: StockId,
     digest: Digest,
-    has_two_paths: bool,
+    /// With the bytes that each carried.
+    paths: Vec<(Path, u32)>,
 }
 
-#[derive(Default)]
-struct CutKey {
-    id: Option<KeyId>,
-    bytes: Vec<u8>,
-    paths: Vec<(Path, u32)>,
+impl CutKey {
+    fn has_two_paths(&self) -> bool {
+        let paths = &self.paths;
+        (1..paths.len()).any(|i| paths[..i].iter().any(|earlier| link_disjoint(&earlier.0, &paths[i].0)))
+    }
+
+    fn pad_bytes(&self) -> u64 {
+        self.paths.iter().map(|(path, bytes)| pad_along(path, *bytes)).sum()
+    }
 }
 
 impl Stocks {
@@ -71,25 +77,17 @@ impl Stocks {
     }
 
     pub fn bind(&mut self, at_s: f64, stock: StockId, cut: &Cut) -> Result<(), Breach> {
-        if !self.cut(at_s, stock, cut)? {
-            return Ok(());
-        }
-        let CutKey { bytes, paths, .. } = &self.latest;
-        let has_two_paths =
-            (1..paths.len()).any(|i| paths[..i].iter().any(|p| link_disjoint(&p.0, &paths[i].0)));
-        match self.bound.insert(cut.id, BoundKey { stock, digest: Digest::of(bytes), has_two_paths }) {
+        match self.cut(at_s, stock, cut)?.and_then(|key| self.bound.insert(cut.id, key)) {
             Some(_) => Err((Kind::RepeatedId, format!("bound two keys to {}", cut.id))),
             None => Ok(()),
         }
     }
 
-    /// Uses up a key's bytes and leaves it in `latest`. Returns false if it was sent before.
-    pub fn cut(&mut self, at_s: f64, id: StockId, cut: &Cut) -> Result<bool, Breach> {
+    /// Uses up a key's bytes. Returns `None` if it was sent before.
+    pub fn cut(&mut self, at_s: f64, id: StockId, cut: &Cut) -> Result<Option<CutKey>, Breach> {
         let Stock { shipments, recent } = self.stocks.entry(id).or_default();
-        let (key, message) = (&mut self.latest, (cut.id, &cut.spans));
-        key.id = None;
-        key.bytes.clear();
-        key.paths.clear();
+        let (mut paths, message) = (Vec::with_capacity(2), (cut.id, &cut.spans));
+        self.bytes.clear();
         let mut shielded = true;
         for &span in &cut.spans {
             let breach = |kind, why| {
@@ -105,32 +103,30 @@ impl Stocks {
                 }
             }
             let fresh = shipment.and_then(|shipment| {
-                key.bytes.extend_from_slice(shipment.block.as_mut()?.take(span)?);
+                self.bytes.extend_from_slice(shipment.block.as_mut()?.take(span)?);
                 Some(shipment)
             });
             let Some(shipment) = fresh else {
                 return if recent.has(message) {
-                    Ok(false)
+                    Ok(None)
                 } else {
                     breach(Kind::KeyBytesReused, "which are not fresh")
                 };
             };
-            key.paths.extend(shipment.paths_of(bounds(span)).map(|(path, bytes)| (path.clone(), bytes)));
-            self.pad.in_keys_bytes += shipment.pad_under(bounds(span));
+            paths.extend(shipment.paths_of(bounds(span)).map(|(path, bytes)| (path.clone(), bytes)));
             shielded = shielded && id.grade.shielded && shipment.shields(bounds(span));
             if shipment.block.as_ref().is_some_and(Block::is_used_up) {
                 shipments.remove(&span.block);
             }
         }
         recent.add(at_s, message);
-        key.id = Some(cut.id);
         if id.grade.shielded && !shielded {
             return Err((
                 Kind::ShieldBroken,
                 format!("sent all shares of {} over one relay or link", cut.id),
             ));
         }
-        Ok(true)
+        Ok(Some(CutKey { stock: id, digest: Digest::of(&self.bytes), paths }))
     }
 
     /// Compares what a master got with what the wire carried.
@@ -145,12 +141,14 @@ impl Stocks {
         if bound.digest != key.digest {
             report(Kind::KeyMismatch, "whose bytes are not those that were relayed");
         }
-        if !bound.has_two_paths && !key.single_path {
+        if !bound.has_two_paths() && !key.single_path {
             report(Kind::UnmarkedSinglePath, "which took no two link-disjoint paths and was not marked");
         }
         if key.shielded && !bound.stock.grade.shielded {
             report(Kind::ShieldBroken, "which was to be shielded and is not");
         }
+        self.pad.in_keys_bytes += bound.pad_bytes();
+        self.latest_issued = Some((key.id, bound));
     }
 
     pub fn discard(&mut self, stock: StockId, spans: &[Span]) {
@@ -170,16 +168,19 @@ impl Stocks {
         }
     }
 
-    /// The pad, over all hops, that hid the stock that is left.
+    /// The pad, over all hops, that hid the stock that is left, whether or not it is cut into keys.
     pub fn pad_in_stock(&self) -> u64 {
         let shipments = self.stocks.values().flat_map(|stock| stock.shipments.values());
-        shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range))).sum()
+        let uncut =
+            shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range)));
+        uncut.chain(self.bound.values().map(CutKey::pad_bytes)).sum()
     }
 
     pub fn latest_key(&self) -> Option<KeyPaths> {
+        let (id, key) = self.latest_issued.as_ref()?;
         let mut paths = std::collections::BTreeMap::new();
-        self.latest.paths.iter().for_each(|(path, bytes)| *paths.entry(path.to_vec()).or_default() += bytes);
-        Some(KeyPaths { id: self.latest.id?, paths: paths.into_iter().collect() })
+        key.paths.iter().for_each(|(path, bytes)| *paths.entry(path.to_vec()).or_default() += bytes);
+        Some(KeyPaths { id: *id, paths: paths.into_iter().collect() })
     }
 }
 
