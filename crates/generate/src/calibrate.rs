@@ -3,21 +3,21 @@
 use keybraid_model::Scenario;
 
 use crate::patterns::SLOW_HZ;
-use crate::rounded;
 use crate::shape::MIN_KBPS;
+use crate::{Error, rounded};
 
 const TOLERANCE: f64 = 0.002;
 /// Slow pairs keep their period, so one step falls a little short.
-const MAX_STEPS: usize = 8;
+const MAX_STEPS: usize = 20;
 
 /// Slower links are tried first, since they let pairs keep rekeying once a second. What the links'
 /// range cannot make up, the rekey rates do.
-pub(crate) fn set_supply(scenario: &mut Scenario, supply: f64) {
+pub(crate) fn set_supply(scenario: &mut Scenario, supply: f64) -> Result<(), Error> {
     for step in 0..MAX_STEPS {
         let phases = keybraid_plan::phases(scenario);
         let surplus = phases.iter().map(|phase| phase.supply().lower).fold(f64::INFINITY, f64::min) / supply;
         if (surplus - 1.0).abs() <= TOLERANCE {
-            return;
+            return Ok(());
         }
         if step == 0 && surplus > 1.0 {
             for link in &mut scenario.network.links {
@@ -29,4 +29,5 @@ pub(crate) fn set_supply(scenario: &mut Scenario, supply: f64) {
             }
         }
     }
+    Err(Error::SupplyOutOfReach)
 }

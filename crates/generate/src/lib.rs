@@ -16,6 +16,9 @@ pub use faults::Trouble;
 pub use patterns::Pattern;
 pub use shape::Shape;
 
+/// A failover may double the pairs, and a scenario file holds a million.
+const MAX_PAIRS: u32 = 400_000;
+
 /// What to generate. The same recipe always gives the same scenario.
 #[derive(Clone, Debug, Parser)]
 pub struct Recipe {
@@ -49,11 +52,11 @@ pub struct Recipe {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{option} must be from {least} to {most}")]
-pub struct OutOfRange {
-    option: &'static str,
-    least: f64,
-    most: f64,
+pub enum Error {
+    #[error("{option} must be from {least} to {most}")]
+    OutOfRange { option: &'static str, least: f64, most: f64 },
+    #[error("the pairs that rekey every 120 s leave no room for that supply; ask for fewer pairs")]
+    SupplyOutOfReach,
 }
 
 impl Recipe {
@@ -62,18 +65,18 @@ impl Recipe {
         Self::parse_from(["generate", &shape.name()])
     }
 
-    pub fn generate(&self) -> Result<Scenario, OutOfRange> {
-        let pairs = self.pairs.unwrap_or((self.nodes as u32).saturating_mul(50));
+    pub fn generate(&self) -> Result<Scenario, Error> {
+        let pairs = self.pairs.unwrap_or((self.nodes as u32).saturating_mul(50).min(MAX_PAIRS));
         let limits = [
             ("--nodes", self.nodes as f64, 12.0, f64::from(NodeId::MAX)),
-            ("--pairs", pairs.into(), 10.0, 900_000.0),
+            ("--pairs", pairs.into(), 10.0, MAX_PAIRS.into()),
             ("--supply", self.supply, 0.1, 100.0),
             ("--duration-s", self.duration_s, 10.0, 1e6),
             ("--head-start-s", self.head_start_s, 0.0, 1e6),
         ];
         if let Some((option, _, least, most)) = limits.into_iter().find(|(_, x, a, b)| !(a..=b).contains(&x))
         {
-            return Err(OutOfRange { option, least, most });
+            return Err(Error::OutOfRange { option, least, most });
         }
 
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed.into());
@@ -89,7 +92,7 @@ impl Recipe {
         let (floods, others): (Vec<_>, Vec<_>) =
             self.traffic.iter().partition(|kind| **kind == Pattern::BulkFlood);
         others.into_iter().for_each(|kind: Pattern| kind.apply(&mut scenario, &mut rng));
-        calibrate::set_supply(&mut scenario, self.supply);
+        calibrate::set_supply(&mut scenario, self.supply)?;
         floods.into_iter().for_each(|kind: Pattern| kind.apply(&mut scenario, &mut rng));
         scenario.faults = faults::schedule(&self.faults, &layout, &loads, self.duration_s, &mut rng);
         Ok(scenario)

@@ -59,7 +59,7 @@ impl Shape {
         let mut draft = Draft { layout, joined: HashSet::new(), digits: nodes.to_string().len(), rng };
         match self {
             Self::Mesh => drop(draft.mesh([0.0; 2], nodes)),
-            Self::Ring => drop(draft.ring(nodes)),
+            Self::Ring => draft.plain_ring(nodes),
             Self::Rings => draft.rings(nodes),
             Self::Grid => draft.grid(nodes),
             Self::Hub => draft.hub(nodes),
@@ -122,6 +122,12 @@ impl Draft<'_> {
         let ring: Vec<_> = (0..count).map(place).collect();
         (0..count).for_each(|index| self.link(ring[index], ring[(index + 1) % count]));
         ring
+    }
+
+    /// Every key's second path goes the long way round, so one poor link would throttle them all.
+    fn plain_ring(&mut self, count: usize) {
+        self.ring(count);
+        self.layout.network.links.iter_mut().for_each(|link| link.kbps = link.kbps.max(MAX_KBPS / 2.0));
     }
 
     fn rings(&mut self, mut left: usize) {

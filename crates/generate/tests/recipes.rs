@@ -104,4 +104,6 @@ fn options_out_of_range_are_refused() {
     let error = |recipe: Recipe| recipe.generate().unwrap_err().to_string();
     assert!(error(Recipe { nodes: 3, ..Recipe::new(Shape::Grid) }).starts_with("--nodes"));
     assert!(error(Recipe { supply: f64::NAN, ..Recipe::new(Shape::Grid) }).starts_with("--supply"));
+    let crowded = Recipe { nodes: 12, pairs: Some(100_000), supply: 100.0, ..Recipe::new(Shape::Ring) };
+    assert!(error(Recipe { traffic: vec![Pattern::Slow], ..crowded }).contains("fewer pairs"));
 }

@@ -86,7 +86,11 @@ impl FaultKind {
             Self::NodeKill { node, .. } | Self::NodePause { node } => std::slice::from_ref(node),
             Self::Partition { nodes } => nodes,
         };
-        nodes.iter().fold(self.name().into(), |text, node| text + " " + &network.node(*node).name)
+        let (shown, more) = nodes.split_at(nodes.len().min(4));
+        let text = shown
+            .iter()
+            .fold(self.name().into(), |text: String, node| text + " " + &network.node(*node).name);
+        if more.is_empty() { text } else { format!("{text} and {} more", more.len()) }
     }
 }
 

@@ -72,9 +72,12 @@ fn too_little_key(network: &Network, traffic: &[&Traffic], flow: &Flow, solution
         sentences
             .push(format!("The site with most of those pairs is {} ({pairs}).", network.node(site).name));
     }
+    // Extra key does most good on the dearest link.
+    let worth: f64 = scarce.iter().map(|link| solution.prices[*link] * flow.capacities()[*link]).sum();
+    let dearest = solution.prices.iter().copied().fold(0.0, f64::max);
     sentences.push(format!(
         "To fit, those links need at least {:.1} kbit/s more, or every pair must rekey at most {:.3} times as often.",
-        needed - given,
+        worth / dearest * (1.0 / solution.bound.upper - 1.0) / 1000.0,
         (supply * 1000.0).floor() / 1000.0,
     ));
     sentences

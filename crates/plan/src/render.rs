@@ -8,6 +8,8 @@ use crate::report::{Loss, Lost, PhasePlan, Plan, Study, Upgrade};
 
 /// In a terminal, longer tables are cut short.
 const MOST_ROWS: usize = 25;
+/// Fewer losses than this are clearer in their table alone.
+const LEAST_PLOTTED: usize = 8;
 
 enum Block {
     Heading(String),
@@ -70,18 +72,20 @@ impl Plan<'_> {
 
         let studies =
             self.phases.iter().filter_map(|phase| Some((phase.from_s, &phase.study.as_ref()?.losses)));
-        let losses = studies.into_iter().find(|(_, losses)| losses.len() > 1).map(|(from_s, losses)| {
-            let title = format!("Single losses that cause a shortage, in the phase from {from_s} s");
-            let points = losses.iter().zip(1..).map(|(loss, rank)| (f64::from(rank), loss.supply));
-            Chart::new(title, "losses, worst first", "supply")
-                .line("supply after the loss", points.collect())
-                .dashed("demand", vec![(1.0, 1.0), (losses.len() as f64, 1.0)])
-        });
+        let losses =
+            studies.into_iter().find(|(_, losses)| losses.len() >= LEAST_PLOTTED).map(|(from_s, losses)| {
+                let title = format!("Single losses that cause a shortage, in the phase from {from_s} s");
+                let points = losses.iter().zip(1..).map(|(loss, rank)| (f64::from(rank), loss.supply));
+                Chart::new(title, "losses, worst first", "supply")
+                    .line("supply after the loss", points.collect())
+                    .dashed("demand", vec![(1.0, 1.0), (losses.len() as f64, 1.0)])
+            });
         [over_time].into_iter().chain(losses).collect()
     }
 
     fn blocks(&self) -> Vec<Block> {
-        let mut blocks = Vec::new();
+        let legend = "Supply is the most that any routing could carry (the bound), over the demand.";
+        let mut blocks = vec![Block::Text(legend.into())];
         for (index, phase) in self.phases.iter().enumerate() {
             let faults = phase.faults.iter().map(|fault| format!(", {fault}")).collect::<String>();
             let supply = match phase.supply {
