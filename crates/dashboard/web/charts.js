@@ -67,7 +67,7 @@ export function addSample(totals) {
     const latest = figures(
       series.map(([label, tone, of]) => {
         const value = of(totals);
-        return [label, value === undefined ? "–" : format.number(value), tone];
+        return [label, value === undefined ? "–" : format.number(value), value ? tone : "zero"];
       }),
     );
     const traces = series.map((one) => trace(one, now, top));
@@ -101,7 +101,7 @@ function trace([, tone, of], now, top) {
     svg("path", { class: "area", d: areas.join("") }),
     svg("path", { class: "trace", d: lines.join("") }),
   ];
-  return svg("g", { class: tone }, area, line);
+  return svg("g", { class: samples.some(({ totals }) => of(totals)) ? tone : "zero" }, area, line);
 }
 
 /** The next round number with some room above `value`. @param {number} value */

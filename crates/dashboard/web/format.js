@@ -23,11 +23,20 @@ export const count = (value, noun) => `${WHOLE.format(value)} ${noun}${value ===
 /** @param {Subject} names */
 export const subject = (names) => names.join(" – ");
 
+/** A long path shows its ends; the map has the rest. @param {string[]} names */
+export const path = (names) =>
+  (names.length > 10 ? [...names.slice(0, 3), `${names.length - 6} more`, ...names.slice(-3)] : names).join(
+    " › ",
+  );
+
 /** How long so many bytes last at a rate. @param {number} size @param {number} rateKbps */
 export const secondsOf = (size, rateKbps) => size / 125 / rateKbps;
 
 /** @param {Subject} a @param {Subject} b */
 export const isSame = (a, b) => a.length === b.length && a.every((name) => b.includes(name));
+
+/** @param {LinkView} link */
+export const isBroken = (link) => !link.usable || link.alarms.length > 0;
 
 /** @param {Totals} totals */
 export const refusedPerS = (totals) =>

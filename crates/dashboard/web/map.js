@@ -119,7 +119,7 @@ export class NetworkMap {
       return { view, ends: view.ends.map((name) => this.#ids.get(name) ?? 0), element };
     });
     byId("node-layer").replaceChildren(...this.#nodes.map((node) => node.element));
-    byId("links").replaceChildren(...this.#links.map((link) => link.element));
+    byId("link-layer").replaceChildren(...this.#links.map((link) => link.element));
     const lengths = this.#links.map(({ ends }) => {
       const [a, b] = ends.map((id) => this.#nodes[id].at);
       return Math.hypot(a[0] - b[0], a[1] - b[1]);
@@ -158,11 +158,12 @@ export class NetworkMap {
     cancelAnimationFrame(this.#frame);
     this.#frame = requestAnimationFrame(() => {
       // Marks shrink with the links, so that a large network does not become a blot.
-      const size = Math.min(Math.max((camera.scale * this.#typicalLinkKm) / 60, 0.25), 1.2);
+      const size = Math.min(Math.max((camera.scale * this.#typicalLinkKm) / 60, 0.12), 1.2);
       const pixels = this.#nodes.map((_, id) => this.#pixel(id));
       this.#drawNodes(pixels, size);
       this.#drawLinks(pixels, size);
       this.#drawRoute(pixels, size);
+      this.#drawAlarms(pixels);
     });
   }
 
@@ -186,8 +187,11 @@ export class NetworkMap {
       const isAiling = view.state === "catching-up" || view.refused_per_s > 0;
       const stands = isSelected || isAiling || view.state === "unreachable";
       const radius = Math.max(stands ? 4 : 0, size * (4 + 4 * Math.sqrt(view.issued_per_s / busiest)));
+      // Later elements are drawn on top.
+      if (stands && !element.matches(".stands")) element.parentNode?.append(element);
       const classes = [
         view.state,
+        stands && "stands",
         isSelected && "selected",
         isAiling && "ailing",
         !view.issued_per_s && "quiet",
@@ -213,11 +217,14 @@ export class NetworkMap {
   #drawLinks(pixels, size) {
     const fastest = Math.max(...this.#links.map(({ view }) => Math.max(view.spent_kbps, view.nominal_kbps)));
     for (const { view, ends, element } of this.#links) {
-      const isBroken = !view.usable || view.alarms.length > 0;
-      const classes = ["link", isBroken && "broken", format.isSame(view.ends, this.#selected) && "selected"];
+      const classes = [
+        "link",
+        format.isBroken(view) && "broken",
+        format.isSame(view.ends, this.#selected) && "selected",
+      ];
       setAttributes(element, { class: classes.filter(Boolean).join(" "), color: poolColour(view) });
       const [[x1, y1], [x2, y2]] = ends.map((id) => pixels[id]);
-      const width = (0.5 + size * (0.4 + (4.5 * view.spent_kbps) / fastest)).toFixed(1);
+      const width = (0.6 + Math.max(size, 0.4) * (0.3 + (4.5 * view.spent_kbps) / fastest)).toFixed(1);
       setAttributes(element.children[0], { x1, y1, x2, y2 });
       setAttributes(element.children[1], { x1, y1, x2, y2, "stroke-width": width });
     }
@@ -236,6 +243,21 @@ export class NetworkMap {
       ];
     });
     show(byId("path-layer"), lines);
+  }
+
+  /** Above the paths and the same size at any zoom, so that nothing hides them. @param {Point[]} pixels */
+  #drawAlarms(pixels) {
+    const marks = this.#links.flatMap(({ view, ends }) => {
+      if (!format.isBroken(view)) return [];
+      const [[x1, y1], [x2, y2]] = ends.map((id) => pixels[id]);
+      const badge = [svg("circle", { r: 7 }), svg("path", { d: "M-2.5-2.5l5 5m0-5l-5 5" })];
+      const middle = `translate(${(x1 + x2) / 2},${(y1 + y2) / 2})`;
+      return [
+        svg("line", { x1, y1, x2, y2 }),
+        ...(view.alarms.length ? [svg("g", { transform: middle }, ...badge)] : []),
+      ];
+    });
+    show(byId("alarm-layer"), marks);
   }
 }
 

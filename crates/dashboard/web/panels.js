@@ -63,7 +63,7 @@ export function showHeader(overview) {
   document.title = `${alarms ? `(${alarms}) ` : ""}${name} · Keybraid`;
   byId("network").textContent = name;
   const answering = nodes.filter((node) => node.state !== "unreachable").length;
-  const working = links.filter((link) => link.usable && !link.alarms.length).length;
+  const working = links.filter((link) => !format.isBroken(link)).length;
   byId("counts").textContent = [
     `${answering.toLocaleString("en")} of ${format.count(nodes.length, "node")} up`,
     `${working.toLocaleString("en")} of ${format.count(links.length, "link")} healthy`,
@@ -171,7 +171,7 @@ export function showPair(overview, route) {
     return html(
       "div",
       "",
-      span(names(overview, path).join(" › ")),
+      span(format.path(names(overview, path))),
       bar(share, "path"),
       span(`${Math.round(100 * share)}%`),
     );
