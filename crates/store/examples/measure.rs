@@ -30,8 +30,8 @@ fn main() -> Outcome {
     println!("open with 15 MB of records: {:.0?}", start.elapsed());
 
     erasure(&store, dir.path())?;
-    for (commits_per_s, rekeys) in [(150, 1), (500, 1), (500, 100)] {
-        paced(&store, commits_per_s, rekeys)?;
+    for (commits_per_s, rekeys, life) in [(150, 1, 1), (150, 1, 150), (500, 100, 1), (500, 100, 500)] {
+        paced(&store, commits_per_s, rekeys, life)?;
     }
     search(&store)
 }
@@ -40,14 +40,14 @@ fn key(kind: u8, index: u64) -> Vec<u8> {
     [&[kind; 9][..], &index.to_be_bytes()].concat()
 }
 
-/// Each rekey writes a record twice, deletes an earlier one and adds an audit entry.
-fn batch(commit: u64, rekeys: u64) -> Outcome<Batch> {
+/// Each rekey writes a record twice, adds an audit entry, and deletes the record `2 * life` commits later.
+fn batch(commit: u64, rekeys: u64, life: u64) -> Outcome<Batch> {
     let mut batch = Batch::default();
     for index in commit * rekeys..(commit + 1) * rekeys {
         let record = || Some(Secret::zeroed(150));
         batch.writes.extend([
-            (key(1, index + 2 * rekeys), record()),
-            (key(1, index + rekeys), record()),
+            (key(1, index + 2 * life * rekeys), record()),
+            (key(1, index + life * rekeys), record()),
             (key(1, index), None),
         ]);
         batch.audit.push(AuditEntry {
@@ -69,10 +69,10 @@ fn cpu_micros() -> Outcome<i64> {
 }
 
 /// The CPU time includes folding, making the batches and sleeping between them.
-fn paced(store: &Store, commits_per_s: u32, rekeys: u64) -> Outcome {
+fn paced(store: &Store, commits_per_s: u32, rekeys: u64, life: u64) -> Outcome {
     let (start, cpu_before, mut waits) = (Instant::now(), cpu_micros()?, Vec::new());
     for commit in 0..commits_per_s * RUN.as_secs() as u32 {
-        let batch = batch(commit.into(), rekeys)?;
+        let batch = batch(commit.into(), rekeys, life)?;
         sleep((Duration::from_secs(commit.into()) / commits_per_s).saturating_sub(start.elapsed()));
         let began = Instant::now();
         store.commit(&batch)?;
@@ -80,8 +80,9 @@ fn paced(store: &Store, commits_per_s: u32, rekeys: u64) -> Outcome {
     }
     waits.sort();
     println!(
-        "{commits_per_s} commits/s, {:.0} writes/s: {} µs of CPU a commit, wait p50 {:.0?}, p99.9 {:.1?}",
+        "{commits_per_s} commits/s, {:.0} writes/s, records last {} ms: {} µs of CPU a commit, wait p50 {:.0?}, p99.9 {:.1?}",
         (waits.len() as u64 * rekeys * 3) as f64 / start.elapsed().as_secs_f64(),
+        2000 * life / u64::from(commits_per_s),
         (cpu_micros()? - cpu_before) / waits.len() as i64,
         waits[waits.len() / 2],
         waits[waits.len() * 999 / 1000],

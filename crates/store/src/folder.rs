@@ -103,7 +103,7 @@ impl Folder {
         let mut front = self.front.lock();
         self.unless_failed(|| {
             let commit = Commit { number: front.committed + 1, writes, audit };
-            front.journal.append(&self.sealer.seal_value(Context::Commit, &commit))?;
+            front.journal.append(&self.sealer.seal(Context::Commit, &commit))?;
             front.committed = commit.number;
             Ok(())
         })?;

@@ -9,6 +9,7 @@ mod database;
 mod error;
 mod folder;
 mod journal;
+mod packs;
 mod seal;
 #[cfg(test)]
 mod tests;

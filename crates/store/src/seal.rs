@@ -18,19 +18,15 @@ const MIN_IDENTITY_BYTES: usize = 32;
 
 /// What a text is. It opens only as the same thing.
 #[derive(Clone, Copy)]
-pub enum Context<'a> {
+pub enum Context {
     Commit,
     Summary,
-    Record(&'a [u8]),
+    Pack,
 }
 
-impl Context<'_> {
-    fn aad(self) -> Aad<Vec<u8>> {
-        Aad::from(match self {
-            Self::Commit => vec![0],
-            Self::Summary => vec![1],
-            Self::Record(key) => [&[2], key].concat(),
-        })
+impl Context {
+    fn aad(self) -> Aad<[u8; 1]> {
+        Aad::from([self as u8])
     }
 }
 
@@ -60,8 +56,10 @@ impl Sealer {
         LessSafeKey::new(key.expect("an HMAC-SHA-256 tag is as long as an AES-256 key"))
     }
 
-    /// Encrypts the `length` bytes that `fill` writes, in place, so no plain copy is left.
-    pub fn seal(&self, context: Context, length: usize, fill: impl FnOnce(&mut [u8])) -> Vec<u8> {
+    /// Serialises and encrypts in one buffer, so no plain copy is left.
+    pub fn seal(&self, context: Context, value: &impl serde::Serialize) -> Vec<u8> {
+        let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+        let length = length.expect("plain data serialises");
         let stated = u32::try_from(length).expect("a batch is under 4 GiB");
         let mut sealed = Vec::with_capacity(HEADER_BYTES + length + TAG_BYTES);
         sealed.extend(MAGIC);
@@ -69,18 +67,11 @@ impl Sealer {
         sealed.extend(rand::random::<[u8; SALT_BYTES]>());
         sealed.resize(HEADER_BYTES + length, 0);
         let (header, text) = sealed.split_at_mut(HEADER_BYTES);
-        fill(text);
+        postcard::to_slice(value, text).expect("the text was sized to fit");
         let nonce = Nonce::assume_unique_for_key(NONCE);
         let tag = self.cipher(header).seal_in_place_separate_tag(nonce, context.aad(), text);
         sealed.extend(tag.expect("the text is within AES-GCM's limit").as_ref());
         sealed
-    }
-
-    pub fn seal_value(&self, context: Context, value: &impl serde::Serialize) -> Vec<u8> {
-        let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-        self.seal(context, length.expect("plain data serialises"), |text| {
-            postcard::to_slice(value, text).expect("the text was sized to fit");
-        })
     }
 
     /// Decrypts the text at the start of `bytes`, unless it is incomplete or altered.

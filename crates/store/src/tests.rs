@@ -225,13 +225,18 @@ fn damage_to_the_database_never_changes_the_records_silently() {
 }
 
 #[test]
-fn a_value_opens_only_under_its_own_record_key() {
-    let dir = tempdir().unwrap();
-    let (folder, _) = open(dir.path()).unwrap();
-    put(&folder, b"a", b"value").unwrap();
-    folder.fold().unwrap().database.connection.execute_batch("UPDATE records SET key = x'62'").unwrap();
-    drop(folder);
-    assert!(keys(dir.path()).unwrap_err().to_string().contains("record 62 fails authentication"));
+fn a_pack_that_is_lost_or_comes_back_is_noticed() {
+    for change in ["DELETE FROM packs", "UPDATE packs SET sealed = (SELECT sealed FROM old)"] {
+        let dir = tempdir().unwrap();
+        let (folder, _) = open(dir.path()).unwrap();
+        let run = |sql| folder.fold().unwrap().database.connection.execute_batch(sql).unwrap();
+        put(&folder, b"reserve", b"spent").unwrap();
+        run("CREATE TABLE old AS SELECT sealed FROM packs");
+        put(&folder, b"reserve", b"fresh").unwrap();
+        run(change);
+        drop(folder);
+        assert!(keys(dir.path()).unwrap_err().to_string().contains("records are missing or out of date"));
+    }
 }
 
 #[test]

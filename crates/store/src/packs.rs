@@ -1,0 +1,128 @@
+//! Keeps records in the database many to a row, since SQLite's cost is by the row and the page.
+//!
+//! A pack is one sealed list of keys and values. It is never changed: when one of its records is,
+//! the pack is deleted and the rest move to a new one.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use keybraid_core::{RecordKey, Secret};
+use rusqlite::Connection;
+use serde_bytes::Bytes;
+use zeroize::Zeroizing;
+
+use crate::Records;
+use crate::database::{Failure, PAGE_BYTES};
+use crate::seal::{Context, Sealer};
+
+pub const SCHEMA: &str =
+    "CREATE TABLE packs (id INTEGER PRIMARY KEY, filler BLOB NOT NULL, sealed BLOB NOT NULL);";
+
+/// When SQLite rebalances a tree it leaves stale copies of rows, which `secure_delete` never finds.
+/// A page of filler pushes a pack onto overflow pages, which never move and are zeroed when freed.
+const INSERT: &str = "INSERT INTO packs VALUES (NULL, zeroblob(?), ?)";
+
+/// A pack is closed once it has this much. Larger ones cost more to rewrite, smaller ones more filler.
+const PACK_BYTES: usize = 14 << 10;
+
+type Record<'a> = (&'a Bytes, &'a Bytes);
+
+/// The latest change to each record. `None` deletes.
+pub type Changes<'a> = BTreeMap<&'a Bytes, Option<&'a Bytes>>;
+
+pub struct Packs {
+    sealer: Sealer,
+    /// The pack that holds each record.
+    places: HashMap<RecordKey, i64>,
+    /// The XOR of every pack's tag, which shows if one has gone or an old one has come back.
+    pub digest: u128,
+}
+
+impl Packs {
+    pub fn load(connection: &Connection, sealer: Sealer) -> Result<Self, Failure> {
+        let (mut places, mut digest) = (HashMap::new(), 0);
+        for_each(connection, |id, sealed| {
+            digest ^= tag(sealed);
+            places
+                .extend(parse(&unseal(&sealer, id, sealed)?)?.into_iter().map(|(key, _)| (key.to_vec(), id)));
+            Ok(())
+        })?;
+        Ok(Self { sealer, places, digest })
+    }
+
+    /// In the order of their keys.
+    pub fn records(&self, connection: &Connection) -> Result<Records, Failure> {
+        let mut records = Vec::with_capacity(self.places.len());
+        for_each(connection, |id, sealed| {
+            let text = unseal(&self.sealer, id, sealed)?;
+            records
+                .extend(parse(&text)?.into_iter().map(|(key, value)| (key.to_vec(), Secret::copy_of(value))));
+            Ok(())
+        })?;
+        records.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        Ok(records)
+    }
+
+    pub fn apply(&mut self, connection: &Connection, changes: &Changes) -> Result<(), Failure> {
+        let stale: BTreeSet<_> = changes.keys().filter_map(|key| self.places.remove(&key[..])).collect();
+        let mut delete = connection.prepare_cached("DELETE FROM packs WHERE id = ?")?;
+        let mut select = connection.prepare_cached("SELECT sealed FROM packs WHERE id = ?")?;
+        let mut texts = Vec::with_capacity(stale.len());
+        for id in stale {
+            let sealed: Vec<u8> = select.query_row([id], |row| row.get(0))?;
+            self.digest ^= tag(&sealed);
+            texts.push(unseal(&self.sealer, id, &sealed)?);
+            delete.execute([id])?;
+        }
+        let mut kept = Vec::new();
+        for text in &texts {
+            kept.extend(parse(text)?.into_iter().filter(|(key, _)| !changes.contains_key(key)));
+        }
+        // Records that have lasted, or whose keys are alike, tend to be deleted together.
+        kept.sort_unstable_by_key(|(key, _)| *key);
+        let fresh: Vec<_> = changes.iter().filter_map(|(key, value)| Some((*key, (*value)?))).collect();
+        self.insert(connection, &kept)?;
+        self.insert(connection, &fresh)
+    }
+
+    fn insert(&mut self, connection: &Connection, records: &[Record]) -> Result<(), Failure> {
+        let mut insert = connection.prepare_cached(INSERT)?;
+        let mut size = 0;
+        let fills_pack = |(key, value): &Record| {
+            size = if size >= PACK_BYTES { 0 } else { size } + key.len() + value.len();
+            size >= PACK_BYTES
+        };
+        for pack in records.split_inclusive(fills_pack) {
+            let sealed = self.sealer.seal(Context::Pack, &pack);
+            self.digest ^= tag(&sealed);
+            let id = insert.insert((PAGE_BYTES as i64, sealed))?;
+            self.places.extend(pack.iter().map(|(key, _)| (key.to_vec(), id)));
+        }
+        Ok(())
+    }
+}
+
+fn for_each(
+    connection: &Connection,
+    mut visit: impl FnMut(i64, &[u8]) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let mut select = connection.prepare("SELECT id, sealed FROM packs")?;
+    let mut rows = select.query([])?;
+    while let Some(row) = rows.next()? {
+        visit(row.get(0)?, &row.get::<_, Vec<u8>>(1)?)?;
+    }
+    Ok(())
+}
+
+fn unseal(sealer: &Sealer, id: i64, sealed: &[u8]) -> Result<Zeroizing<Vec<u8>>, Failure> {
+    sealer
+        .open(Context::Pack, sealed)
+        .ok_or_else(|| Failure::Damage(format!("pack {id} fails authentication")))
+}
+
+fn parse(text: &[u8]) -> Result<Vec<Record<'_>>, Failure> {
+    postcard::from_bytes(text).map_err(|error| Failure::Damage(error.to_string()))
+}
+
+fn tag(sealed: &[u8]) -> u128 {
+    sealed.last_chunk().map_or(0, |tag| u128::from_le_bytes(*tag))
+}
