@@ -29,7 +29,8 @@ pub use keybraid_etsi::{ApiError, ContainerExtension, Key, KeyContainer, Status}
 pub use uuid::Uuid;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);
-/// A running node answers well within this, so a longer silence means a dead connection.
+/// A longer silence means a dead connection. It is less than the 3 s for which a node keeps a
+/// collected key for a retry.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);

@@ -107,11 +107,16 @@ async fn the_settlement_stream_runs_through_a_link_failure_without_a_gap() {
     let through_south =
         async || net.status("south").await.links.iter().map(|link| link.sent_bytes).sum::<u64>();
     let before = through_south().await;
+    let mut pair = net.pair();
+    until("the stock from before the failure is used up", async || {
+        pair.rekey().await;
+        through_south().await > before + 1000
+    })
+    .await;
 
     let (sent, received) = (sender.last_line().await, receiver.last_line().await);
     assert!(sent.ends_with("under 12 keys with 0 gaps"), "{sent}");
     assert_eq!(received.replace("received", "sent") + " with 0 gaps", sent);
-    assert!(through_south().await > before, "the stream never needed the other path");
 }
 
 #[tokio::test]
