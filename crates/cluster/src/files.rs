@@ -20,6 +20,11 @@ pub(crate) fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// A certificate file from the user, which an editor may have begun with a byte-order mark.
+pub(crate) fn read_pem(path: &Path) -> Result<String> {
+    Ok(read(path)?.trim_start_matches('\u{feff}').into())
+}
+
 pub(crate) fn parse<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
     parse(&read(path)?).with_context(|| path.display().to_string())
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use keybraid_core::NodeId;
 use keybraid_node::config::Fingerprint;
-use keybraid_tls::{Authority, Identity, Pem, Role};
+use keybraid_tls::{Authority, Identity, Pem, Role, Trust};
 use rayon::prelude::*;
 
 use super::Deployment;
@@ -47,16 +47,15 @@ impl Deployment {
         self.certify_operator()
     }
 
-    /// Sets how long certificates last that are issued from now on.
+    /// Sets how long the certificates of this edit last.
     pub fn set_valid_days(&mut self, days: u32) -> Result<()> {
-        self.inventory.valid_days = days;
         self.authority = Authority::from_pem(self.authority.pem().clone())?.valid_for_days(days);
         Ok(())
     }
 
     /// Revokes one certificate of any role, such as a leaked operator's.
     pub fn revoke_certificate(&mut self, cert: &Path) -> Result<()> {
-        let revoked = fingerprint(&files::read(cert)?).with_context(|| cert.display().to_string())?;
+        let revoked = fingerprint(&files::read_pem(cert)?).with_context(|| cert.display().to_string())?;
         let nodes =
             self.nodes_in_service().into_iter().map(|node| self.layout.node(self.name(node)).identity());
         for own in nodes.chain([self.layout.operator()]) {
@@ -77,6 +76,19 @@ impl Deployment {
         self.authority = authority.valid_for_days(self.inventory.valid_days);
         self.inventory.renewal_due = true;
         self.stage_authority(trusted);
+        Ok(())
+    }
+
+    /// Trusts a CA whose key we do not have, so that applications can bring their own certificates.
+    pub fn trust_authority(&mut self, cert: &Path) -> Result<()> {
+        let text = files::read_pem(cert)?;
+        Trust::from_pem(&text).with_context(|| cert.display().to_string())?;
+        ensure!(
+            !text.contains("PRIVATE KEY"),
+            "{} holds a private key, and would go to every node",
+            cert.display()
+        );
+        self.stage_authority(files::read(&self.layout.ca())? + "\n" + &text);
         Ok(())
     }
 

@@ -119,7 +119,7 @@ enum Change {
         applications: Vec<String>,
         #[arg(long)]
         operator: bool,
-        /// How long these and later certificates last
+        /// How long they last [default: as when the network was made]
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
         days: Option<u32>,
     },
@@ -127,6 +127,8 @@ enum Change {
     RevokeCert { file: PathBuf },
     /// Trust a further CA, and issue certificates with it from now on
     AddCa(OwnAuthority),
+    /// Accept certificates from a further CA, without having its key
+    TrustCa { file: PathBuf },
     /// Stop trusting every CA but the one that issues
     DropOldCas,
     /// Bring every node and link simulator into line with the directory
@@ -220,6 +222,7 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<()> {
         }
         Change::RevokeCert { file } => deployment.revoke_certificate(&file),
         Change::AddCa(authority) => deployment.change_authority(authority.files().as_ref()),
+        Change::TrustCa { file } => deployment.trust_authority(&file),
         Change::DropOldCas => deployment.drop_old_authorities(),
         Change::Sync => Ok(()),
     }

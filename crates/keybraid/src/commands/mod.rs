@@ -1,7 +1,5 @@
 //! One module for each command: its options as `Args`, and `run`, which builds any runtime it needs.
 
-mod scenario;
-mod setup;
 pub mod admin;
 pub mod audit;
 pub mod bench;
@@ -19,7 +17,9 @@ pub mod load;
 pub mod manual;
 pub mod node;
 pub mod plan;
+mod scenario;
 pub mod search;
+mod setup;
 pub mod simulate;
 pub mod status;
 pub mod up;

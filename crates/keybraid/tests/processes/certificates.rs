@@ -3,7 +3,7 @@
 use keybraid_cluster::{IdentityFiles, Options};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::STATUS_PATH;
-use keybraid_tls::Authority;
+use keybraid_tls::{Authority, Role};
 
 use crate::harness::*;
 
@@ -66,6 +66,23 @@ async fn a_network_can_start_with_the_customers_ca() {
     let net = Net::start_with(SMALL, Options { authority: Some(own.clone()), ..Options::default() }).await;
     assert_eq!(std::fs::read(net.layout().ca()).unwrap(), std::fs::read(&own.cert).unwrap());
     net.pair().rekey().await;
+}
+
+#[tokio::test]
+async fn an_application_can_bring_a_certificate_from_a_ca_whose_key_we_lack() {
+    let (net, scratch) = (Net::start(SMALL).await, Scratch::new());
+    let IdentityFiles { cert, key } = customers_ca(&scratch);
+    let own = Authority::load(&cert, &key).unwrap().issue(Role::Application, "alice", &[]).unwrap();
+    let mut pair = net.pair();
+    pair.master = App::calling(&pair.master.endpoint.to_string(), net.layout(), own.credentials().unwrap());
+    assert_eq!(pair.master.enc_keys_status("bob").await, None);
+
+    let as_saved_on_windows =
+        format!("\u{feff}{}", std::fs::read_to_string(&cert).unwrap().replace('\n', "\r\n"));
+    std::fs::write(&cert, as_saved_on_windows).unwrap();
+    net.run(&format!("admin trust-ca {}", key.display())).fails(2, "no PEM certificate");
+    net.run(&format!("admin trust-ca {}", cert.display())).succeeds();
+    pair.rekey().await;
 }
 
 #[tokio::test]
