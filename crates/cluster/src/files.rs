@@ -5,7 +5,8 @@ use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use pem::{EncodeConfig, LineEnding};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
@@ -20,9 +21,12 @@ pub(crate) fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// A certificate file from the user, which an editor may have begun with a byte-order mark.
-pub(crate) fn read_pem(path: &Path) -> Result<String> {
-    Ok(read(path)?.trim_start_matches('\u{feff}').into())
+/// Only the certificates in a user's PEM file. It may hold their private key too, which must not travel.
+pub(crate) fn read_certificates(path: &Path) -> Result<String> {
+    let mut blocks = pem::parse_many(read(path)?).with_context(|| path.display().to_string())?;
+    blocks.retain(|block| block.tag() == "CERTIFICATE");
+    ensure!(!blocks.is_empty(), "{}: no PEM certificate found", path.display());
+    Ok(pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF)))
 }
 
 pub(crate) fn parse<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {

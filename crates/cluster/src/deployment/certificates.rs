@@ -55,7 +55,8 @@ impl Deployment {
 
     /// Revokes one certificate of any role, such as a leaked operator's.
     pub fn revoke_certificate(&mut self, cert: &Path) -> Result<()> {
-        let revoked = fingerprint(&files::read_pem(cert)?).with_context(|| cert.display().to_string())?;
+        let revoked =
+            fingerprint(&files::read_certificates(cert)?).with_context(|| cert.display().to_string())?;
         let nodes =
             self.nodes_in_service().into_iter().map(|node| self.layout.node(self.name(node)).identity());
         for own in nodes.chain([self.layout.operator()]) {
@@ -68,10 +69,7 @@ impl Deployment {
 
     /// Trusts a further CA, which issues all certificates from now on. Without files, it is created.
     pub fn change_authority(&mut self, own: Option<&IdentityFiles>) -> Result<()> {
-        let authority = match own {
-            Some(own) => Authority::load(&own.cert, &own.key)?,
-            None => Authority::create(&self.map.name)?,
-        };
+        let authority = load_or_create(own, &self.map.name)?;
         let trusted = files::read(&self.layout.ca())? + "\n" + &authority.pem().cert;
         self.authority = authority.valid_for_days(self.inventory.valid_days);
         self.inventory.renewal_due = true;
@@ -81,13 +79,8 @@ impl Deployment {
 
     /// Trusts a CA whose key we do not have, so that applications can bring their own certificates.
     pub fn trust_authority(&mut self, cert: &Path) -> Result<()> {
-        let text = files::read_pem(cert)?;
+        let text = files::read_certificates(cert)?;
         Trust::from_pem(&text).with_context(|| cert.display().to_string())?;
-        ensure!(
-            !text.contains("PRIVATE KEY"),
-            "{} holds a private key, and would go to every node",
-            cert.display()
-        );
         self.stage_authority(files::read(&self.layout.ca())? + "\n" + &text);
         Ok(())
     }
@@ -163,6 +156,12 @@ impl Deployment {
             .files
             .extend([(files.key, pem.key, durability), (files.cert, pem.cert.into(), durability)]);
     }
+}
+
+pub(super) fn load_or_create(own: Option<&IdentityFiles>, network_name: &str) -> Result<Authority> {
+    let Some(own) = own else { return Ok(Authority::create(network_name)?) };
+    let pem = Pem { cert: files::read_certificates(&own.cert)?, ..own.read()? };
+    Authority::from_pem(pem).with_context(|| format!("{} with {}", own.cert.display(), own.key.display()))
 }
 
 fn fingerprint(pem: &str) -> Result<Fingerprint> {

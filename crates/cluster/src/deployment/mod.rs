@@ -101,10 +101,7 @@ impl Deployment {
     /// Creates and saves the directory for a network.
     pub fn create(dir: &Path, network: &Network, options: Options) -> Result<Self> {
         let layout = Layout::new(dir)?;
-        let authority = match &options.authority {
-            Some(own) => Authority::load(&own.cert, &own.key)?,
-            None => Authority::create(&network.name)?,
-        };
+        let authority = certificates::load_or_create(options.authority.as_ref(), &network.name)?;
         let lock = lock(&layout)?;
         anyhow::ensure!(!layout.is_provisioned(), "{} already holds a network", dir.display());
         let inventory = Inventory {

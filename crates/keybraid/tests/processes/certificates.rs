@@ -63,8 +63,11 @@ async fn a_leaked_operator_certificate_can_be_revoked() {
 async fn a_network_can_start_with_the_customers_ca() {
     let scratch = Scratch::new();
     let own = customers_ca(&scratch);
-    let net = Net::start_with(SMALL, Options { authority: Some(own.clone()), ..Options::default() }).await;
-    assert_eq!(std::fs::read(net.layout().ca()).unwrap(), std::fs::read(&own.cert).unwrap());
+    // Its certificate file has its key too, which must not end up among the CAs that nodes are given.
+    let pem = own.read().unwrap();
+    std::fs::write(&own.cert, format!("{}{}", *pem.key, pem.cert)).unwrap();
+    let net = Net::start_with(SMALL, Options { authority: Some(own), ..Options::default() }).await;
+    assert_eq!(std::fs::read_to_string(net.layout().ca()).unwrap(), pem.cert);
     net.pair().rekey().await;
 }
 
