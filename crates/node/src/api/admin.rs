@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 
 use super::Api;
 use crate::admin_api::{AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, Revision, STATUS_PATH, Update};
-use crate::config::{Loaded, replace_files};
+use crate::config::{Loaded, finish_replacing, replace_files};
 
 impl Api {
     pub(super) async fn serve_operator(
@@ -58,6 +58,8 @@ impl Api {
         let (path, old) = (settings_path.clone(), self.config());
         let old_trust = old.trust_digest.clone();
         let new = blocking(move || {
+            // An earlier change may have failed half way, as on a full disk.
+            finish_replacing(&path).map_err(failed)?;
             let checked =
                 Loaded::read(&path, &update).and_then(|read| read.0.check_follows(&old).map(|()| read));
             let (new, files) = checked.map_err(|cause| ApiError::bad_request(format!("{cause:#}")))?;

@@ -73,7 +73,7 @@ type Established = (TlsStream<TcpStream>, NodeId, Identity);
 async fn connect(config: &Loaded, peer: NodeId) -> Result<TcpStream> {
     let address = config.dial_address(peer).context("it is retired, or not in the map")?;
     let socket = timeout(CONNECT_LIMIT, TcpStream::connect(address)).await;
-    let socket = socket.with_context(|| format!("no answer from {address}"))?;
+    let socket = socket.ok().with_context(|| format!("no answer from {address}"))?;
     socket.with_context(|| format!("cannot connect to {address}"))
 }
 
