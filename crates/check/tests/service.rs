@@ -81,7 +81,7 @@ fn shortage(refuse: &[u32], until_s: f64) -> ShortageReport {
 #[test]
 fn a_fair_shortage_measures_well() {
     let fair = shortage(&[2, 3, 5], 52.0);
-    assert_eq!((fair.first_refusal_s, fair.refused, fair.refused_elsewhere), (20.0, 90, 0));
+    assert_eq!((fair.first_refusal_s, fair.refused, fair.refused_elsewhere), (Some(20.0), 90, 0));
     assert_eq!((fair.common_end.as_deref(), fair.class_inversion_s), (Some("far"), 0.0));
     assert_eq!((fair.delivered_share, fair.recovery_s), (Some(1.0), Some(1.5)));
     let least = fair.least_fair_share.unwrap();

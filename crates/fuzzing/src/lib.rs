@@ -5,6 +5,7 @@
 mod edit;
 mod files;
 mod http;
+mod protocol;
 mod storage;
 
 pub struct Target {
@@ -17,7 +18,10 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 17] = [
+    protocol::FORGED_PACKETS,
+    protocol::FAULTY_PEER,
+    protocol::STORED_RECORDS,
     storage::STORE_FILES,
     storage::AUDIT_EXPORT,
     http::ETSI_REQUEST,

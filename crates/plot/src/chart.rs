@@ -11,6 +11,7 @@ const LEFT: f64 = 72.0;
 const RIGHT: f64 = 680.0;
 const TOP: f64 = 40.0;
 const BOTTOM: f64 = 294.0;
+const BAND_LABEL_WIDTH: f64 = 11.0;
 /// Okabe and Ito's palette, which colour-blind readers can tell apart.
 const COLOURS: [&str; 8] =
     ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#000000", "#999999"];
@@ -84,13 +85,7 @@ impl Chart {
                 title { (self.title) }
                 rect width=(WIDTH) height=(HEIGHT) fill="#fff" {}
                 text x=(LEFT) y="22" font-size="15" font-weight="bold" { (self.title) }
-                @for (from, to, label) in &self.bands {
-                    @let (left, right) = (x.pixel(*from), x.pixel(*to));
-                    rect x=(left) y=(TOP) width=((right - left).max(1.0)) height=(BOTTOM - TOP)
-                        fill="#d55e00" opacity="0.08" {}
-                    text transform={ "translate(" (left + 10.0) " " (BOTTOM - 4.0) ") rotate(-90)" }
-                        font-size="10" fill="#777" { (label) }
-                }
+                (self.shading(&x))
                 (self.grid(&x, &y))
                 @for (row, (series, colour)) in self.series.iter().zip(COLOURS.iter().cycle()).enumerate() {
                     @let legend_y = TOP + 8.0 + 18.0 * row as f64;
@@ -99,6 +94,27 @@ impl Chart {
                         line x1=(RIGHT + 14.0) x2=(RIGHT + 36.0) y1=(legend_y) y2=(legend_y) {}
                     }
                     text x=(RIGHT + 42.0) y=(legend_y + 4.0) { (series.name) }
+                }
+            }
+        }
+    }
+
+    fn shading(&self, x: &Axis) -> Markup {
+        let mut bands: Vec<_> =
+            self.bands.iter().map(|(from, to, label)| (x.pixel(*from), x.pixel(*to), label)).collect();
+        bands.sort_by(|a, b| a.0.total_cmp(&b.0));
+        // Labels of bands that start together stand side by side.
+        let label_xs = bands.iter().scan(0.0, |last: &mut f64, band| {
+            *last = band.0.max(*last) + BAND_LABEL_WIDTH;
+            Some(*last)
+        });
+        html! {
+            @for ((left, right, label), label_x) in bands.iter().zip(label_xs) {
+                rect x=(left) y=(TOP) width=((right - left).max(1.0)) height=(BOTTOM - TOP)
+                    fill="#d55e00" opacity="0.06" {}
+                @if label_x <= RIGHT {
+                    text transform={ "translate(" (label_x) " " (TOP + 4.0) ") rotate(-90)" } text-anchor="end"
+                        font-size="10" fill="#777" { (label) }
                 }
             }
         }

@@ -125,7 +125,8 @@ pub struct ShortageReport {
     pub to_s: f64,
     pub supply: f64,
     pub scarce_links: Vec<[String; 2]>,
-    pub first_refusal_s: f64,
+    /// `None` if the reserves lasted to its end.
+    pub first_refusal_s: Option<f64>,
     /// Rekeys of pairs that need the scarce links.
     pub refused: u64,
     /// Rekeys of pairs that do not.

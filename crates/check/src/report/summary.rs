@@ -153,8 +153,8 @@ fn fault_line(fault: &FaultReport) -> String {
         let raised = |after_s: f64| format!(", {kind} alarm after {after_s:.1} s");
         line += &fault.alarm_after_s.map_or_else(|| format!(", NO {kind} alarm"), raised);
     }
-    if let Some(after_s) = fault.frames_after_s {
-        line += &format!(", in use {after_s:.1} s after its end");
+    if let (Some(frames_s), Some(key_s)) = (fault.frames_after_s, fault.new_key_after_s) {
+        line += &format!(", back in use {:.1} s after its end", frames_s.max(key_s));
     }
     line
 }
@@ -166,12 +166,12 @@ fn shortage_lines(shortage: &ShortageReport) -> Vec<String> {
         shortage.common_end.as_ref().map_or(String::new(), |node| format!(", all with an end at {node}"));
     let sites = counted(shortage.refused_site_pairs as u64, "pair");
     let (refused, elsewhere) = (grouped(shortage.refused), grouped(shortage.refused_elsewhere));
-    let mut lines = vec![
-        format!("{from_s} to {to_s} s, supply {supply:.3} times demand, on {links}"),
-        format!("refusals from {first_refusal_s} s between {sites} of sites{common}"),
-        format!("{refused} refused that need these links, {elsewhere} that do not"),
-        format!("a class was refused before a lower one for {class_inversion_s} s"),
-    ];
+    let mut lines = vec![format!("{from_s} to {to_s} s, supply {supply:.3} times demand, on {links}")];
+    if let Some(first_s) = first_refusal_s {
+        lines.push(format!("refusals from {first_s} s between {sites} of sites{common}"));
+        lines.push(format!("{refused} refused that need these links, {elsewhere} that do not"));
+        lines.push(format!("a class was refused before a lower one for {class_inversion_s} s"));
+    }
     lines.extend(
         shortage.delivered_share.map(|share| format!("{:.1}% of their key delivered", 100.0 * share)),
     );

@@ -51,13 +51,13 @@ struct SitePair {
 }
 
 impl Service {
-    /// One for each phase of shortage in which a rekey was refused.
+    /// One for each phase of shortage in which, or just after which, a rekey was refused.
     pub fn shortage_reports(&self, scenario: &Scenario, supply: &Supply) -> Vec<ShortageReport> {
         let phases = phases(scenario);
         let reports =
             phases.iter().zip(&self.shortages.0).enumerate().filter_map(|(index, (phase, (_, solution)))| {
                 let shortage = solution.get()?.as_ref()?;
-                let report = self.shortage_report(scenario, supply, phase, shortage)?;
+                let report = self.shortage_report(scenario, supply, phase, shortage);
                 Some(ShortageReport { recovery_s: self.recovery_s(scenario, index + 1), ..report })
             });
         reports.collect()
@@ -69,7 +69,7 @@ impl Service {
         supply: &Supply,
         phase: &Phase,
         shortage: &Shortage,
-    ) -> Option<ShortageReport> {
+    ) -> ShortageReport {
         let (network, time_s) = (&scenario.network, phase.from_s..phase.to_s);
         let (mut first_refusal_s, mut refused, mut refused_elsewhere) = (None, 0, 0);
         let mut refused_sites = BTreeSet::new();
@@ -85,8 +85,9 @@ impl Service {
             }
         }
         // Until the first refusal the reserves hide the shortage, so only whole steps after it count.
-        let (first_refusal_s, step_s) = (first_refusal_s?, self.flows.step_s);
-        let dry_s = first_refusal_s + step_s..(phase.to_s / step_s).floor() * step_s;
+        let step_s = self.flows.step_s;
+        let end_s = (phase.to_s / step_s).floor() * step_s;
+        let dry_s = first_refusal_s.map_or(end_s, |at_s| end_s.min(at_s + step_s))..end_s;
         let nominal =
             || phase.capacities.iter().map(|&(ends, rate)| (ends, rate * (dry_s.end - dry_s.start)));
         let mut links = supply.generated_bits(dry_s.clone()).unwrap_or_else(|| nominal().collect());
@@ -102,7 +103,7 @@ impl Service {
         let delivered: f64 = pairs.values().map(|pair| pair.got * pair.route.len() as f64).sum();
         let name = |node: NodeId| network.node(node).name.clone();
         let is_common = |node: &&NodeId| refused_sites.iter().all(|ends| ends.contains(node));
-        Some(ShortageReport {
+        ShortageReport {
             from_s: phase.from_s,
             to_s: phase.to_s,
             supply: shortage.supply,
@@ -111,13 +112,13 @@ impl Service {
             refused,
             refused_elsewhere,
             refused_site_pairs: refused_sites.len(),
-            common_end: refused_sites.first()?.iter().find(is_common).map(|&node| name(node)),
+            common_end: refused_sites.first().into_iter().flatten().find(is_common).map(|&node| name(node)),
             class_inversion_s: self.class_inversion_s(scenario, shortage, &bundles, time_s),
             delivered_share: (capacity > 0.0).then(|| delivered / capacity),
             least_fair_share: least_fair_share(&pairs, bundles.capacities)
                 .map(|((priority, ends), fraction)| FairShare { fraction, priority, sites: ends.map(name) }),
             recovery_s: None,
-        })
+        }
     }
 
     fn site_pairs(
