@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 
 use crate::builtin::Kind;
-use crate::fault::{Fault, FaultEntry, FaultKind, LinkFault};
+use crate::fault::{Fault, FaultEntry};
 use crate::link_yield::LinkYield;
 use crate::network::{Names, Network};
 use crate::source::{FileError, Mistake, Source, each, in_range, require};
@@ -105,15 +105,6 @@ impl Scenario {
     pub fn link_yield(&self, link: usize) -> LinkYield {
         let spec = &self.network.links[link];
         LinkYield::new(self.seed, link as u64, spec.kbps, spec.swing, self.burst_s)
-    }
-
-    pub fn link_faults(&self, link: usize, at_s: f64) -> impl Iterator<Item = LinkFault> {
-        self.faults.iter().filter(move |fault| fault.is_active(at_s)).filter_map(move |fault| {
-            match fault.kind {
-                FaultKind::Link { link: faulty, fault } if faulty == link => Some(fault),
-                _ => None,
-            }
-        })
     }
 }
 
