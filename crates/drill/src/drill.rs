@@ -136,7 +136,7 @@ impl Drill {
             let next_s = (self.now_s() + RECORD_PERIOD_S).min(self.injector.next_s()).min(self.next_sample_s);
             self.clock.reach(next_s.min(until_s)).await;
             self.inject().await?;
-            self.measure();
+            self.measure()?;
             self.record()?;
             if self.now_s() >= until_s {
                 return Ok(());
@@ -161,17 +161,20 @@ impl Drill {
         Ok(())
     }
 
-    fn measure(&mut self) {
+    fn measure(&mut self) -> Result<()> {
         let (now_s, end_s) = (self.now_s(), self.scenario.duration_s);
         if now_s >= self.next_sample_s {
             self.rig.sample(now_s);
-            let machine = self.machine.get_or_insert_with(Machine::new);
             self.next_sample_s = (self.next_sample_s + SAMPLE_PERIOD_S).min(end_s);
-            if now_s >= end_s {
-                self.resources = Some(self.rig.meter.finish(self.ready_s, machine));
+            let machine = self.machine.take().map_or_else(|| Machine::watch(self.rig.folder.path()), Ok)?;
+            if now_s < end_s {
+                self.machine = Some(machine);
+            } else {
+                self.resources = Some(self.rig.meter.finish(self.ready_s, machine)?);
                 self.next_sample_s = f64::INFINITY;
             }
         }
+        Ok(())
     }
 
     fn record(&mut self) -> Result<()> {

@@ -19,6 +19,7 @@ mod recorder;
 mod report;
 mod resources;
 mod rig;
+mod sync_probe;
 mod workers;
 
 pub use clock::unix_now_s;

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::Result;
 use keybraid_core::NodeId;
 use serde::Serialize;
 use sysinfo::{CpuRefreshKind, Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
 
 use crate::folder::files_under;
+use crate::sync_probe::SyncProbe;
 use crate::workers::cores;
 
 /// From time 0 to the end of the scenario.
@@ -21,6 +23,8 @@ pub struct Resources {
     pub machine_cores: usize,
     /// Cores kept busy by anything else on the machine, the kernel's own threads included.
     pub others_cores: f64,
+    /// A small write and sync of the drill's own, ten times a second, on the nodes' disk.
+    pub sync_ms: Spread,
     pub nodes: Usage,
     pub link_simulator: Usage,
     /// The drill's own process, which also holds the checker and any proxy.
@@ -113,7 +117,7 @@ impl Meter {
     }
 
     /// `machine` was made at the first sample.
-    pub fn finish(&self, ready_s: f64, machine: &mut Machine) -> Resources {
+    pub fn finish(&self, ready_s: f64, mut machine: Machine) -> Result<Resources> {
         let span_ms =
             1e3 * (self.samples.last().map_or(0.0, |last| last.at_s) - self.started_s.unwrap_or(0.0));
         let usage = |account: &Account| Usage {
@@ -124,34 +128,38 @@ impl Meter {
         let (node_cores, node_memory_mb): (Vec<_>, Vec<_>) =
             self.nodes().map(usage).map(|usage| (usage.cores, usage.memory_mb)).unzip();
         let own_cores: f64 = self.accounts.values().map(|account| usage(account).cores).sum();
-        Resources {
+        Ok(Resources {
             ready_s,
             cores_allowed: cores(),
-            machine_cores: machine.0.cpus().len(),
+            machine_cores: machine.system.cpus().len(),
             others_cores: (machine.busy_cores() - own_cores).max(0.0),
+            sync_ms: machine.syncs.finish()?,
             nodes: Usage { cores: node_cores.iter().sum(), memory_mb: node_memory_mb.iter().sum() },
             link_simulator: of(Part::LinkSimulator),
             generator: of(Part::Generator),
             node_cores: Spread::of(node_cores),
             node_memory_mb: Spread::of(node_memory_mb),
             samples: self.samples.clone(),
-        }
+        })
     }
 }
 
-/// The whole machine's CPU, counted from when this was made.
-pub(crate) struct Machine(System);
+/// The whole machine's CPU and disk, watched from when this was made.
+pub(crate) struct Machine {
+    system: System,
+    syncs: SyncProbe,
+}
 
 impl Machine {
-    pub fn new() -> Self {
-        let mut machine = Self(System::new());
+    pub fn watch(folder: &Path) -> Result<Self> {
+        let mut machine = Self { system: System::new(), syncs: SyncProbe::start(folder)? };
         machine.busy_cores();
-        machine
+        Ok(machine)
     }
 
     fn busy_cores(&mut self) -> f64 {
-        self.0.refresh_cpu_specifics(CpuRefreshKind::nothing().with_cpu_usage());
-        self.0.cpus().iter().map(|cpu| f64::from(cpu.cpu_usage()) / 100.0).sum()
+        self.system.refresh_cpu_specifics(CpuRefreshKind::nothing().with_cpu_usage());
+        self.system.cpus().iter().map(|cpu| f64::from(cpu.cpu_usage()) / 100.0).sum()
     }
 }
 
@@ -166,7 +174,7 @@ pub(crate) fn is_running(pid: u32) -> bool {
 }
 
 impl Spread {
-    fn of(mut values: Vec<f64>) -> Self {
+    pub(crate) fn of(mut values: Vec<f64>) -> Self {
         values.sort_by(f64::total_cmp);
         values.last().map(|max| Self { median: values[values.len() / 2], max: *max }).unwrap_or_default()
     }
@@ -180,6 +188,11 @@ impl fmt::Display for Resources {
             f,
             "Machine       {cores_allowed} of {machine_cores} cores allowed; other work kept {others_cores:.1} busy; \
              cluster ready in {ready_s:.1} s"
+        )?;
+        writeln!(
+            f,
+            "Disk          a sync took {:.2} ms (longest {:.1} ms)",
+            self.sync_ms.median, self.sync_ms.max
         )?;
         writeln!(
             f,

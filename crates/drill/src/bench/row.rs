@@ -14,7 +14,7 @@ impl Row {
     pub const HEADER: &str = "\
         | Case | Rekeys/s | Missed | Violations | Wait p50 / p99 / p99.9 / max (ms) | First rekeys, max (ms) \
         | Cores used by nodes / links / generator | Median node (MB) | Ready (s) | Cores allowed \
-        | Cores busy with other work | Also |\n|---|---|---|---|---|---|---|---|---|---|---|---|";
+        | Cores busy with other work | Sync median / max (ms) | Also |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 
     pub fn passed(&self) -> bool {
         self.number("/rekeys/missed") == 0.0 && self.list("violations").is_empty()
@@ -69,6 +69,7 @@ impl fmt::Display for Row {
             format!("{:.1}", resource("ready_s")),
             format!("{} of {}", resource("cores_allowed"), resource("machine_cores")),
             format!("{:.1}", resource("others_cores")),
+            self.numbers(["median", "max"].map(|name| format!("/resources/sync_ms/{name}")), 1),
             self.remarks(),
         ];
         write!(f, "| {} |", cells.join(" | "))

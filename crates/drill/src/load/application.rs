@@ -2,8 +2,17 @@
 
 use std::io;
 
+use keybraid_check::Digest;
+use keybraid_core::KeyId;
 use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request};
 use tokio::task::JoinHandle;
+
+/// What a history records of a key.
+pub(super) struct Fetched {
+    pub id: KeyId,
+    pub digest: Digest,
+    pub single_path: bool,
+}
 
 pub(super) struct Application {
     endpoint: Endpoint,
@@ -44,6 +53,16 @@ impl Application {
         }
         let connection = self.new_connection().await?;
         self.call_on(connection, request).await
+    }
+
+    /// A call whose reply must hold one key.
+    pub async fn fetch(&mut self, request: &Request) -> Result<Fetched, ClientError> {
+        let container = self.call(request).await?.keys()?;
+        let [key] = &container.keys[..] else {
+            return Err(ClientError::Malformed(format!("it has {} keys, not one", container.keys.len())));
+        };
+        let single_path = container.extension.single_path;
+        Ok(Fetched { id: KeyId(key.id), digest: Digest::of(key.bytes.expose()), single_path })
     }
 
     async fn call_on(&mut self, mut connection: Connection, request: &Request) -> Result<Reply, ClientError> {

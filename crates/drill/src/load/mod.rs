@@ -1,6 +1,7 @@
 //! The load generator: every pair is two applications with certificates and connections of their own.
 
 mod application;
+mod backlog;
 mod pair;
 mod tally;
 

@@ -1,16 +1,16 @@
 //! A master and a slave that rekey on schedule.
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_check::{Digest, FAILED_MS, Outcome, Rekey};
 use keybraid_core::{KeyId, NodeId};
-use keybraid_etsi::{ClientError, KeyContainer, Reply, Request, StatusCode};
+use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_model::Pair;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::application::Application;
+use super::application::{Application, Fetched};
+use super::backlog::Backlog;
 use super::{Conduct, Shared};
 use crate::clock::Clock;
 use crate::journal::Event;
@@ -21,7 +21,8 @@ const PROBE_PERIOD_S: f64 = 15.0;
 const PROBE_PATIENCE: Duration = Duration::from_millis(20);
 /// A call that had less than this before its rekey's deadline is no sign of a hang.
 const HANG_S: f64 = 0.5;
-const RETRY_PERIOD: Duration = Duration::from_millis(250);
+/// Keeps a closed loop from spinning on a node that is dead or refuses.
+const PAUSE_AFTER_TROUBLE: Duration = Duration::from_millis(20);
 
 pub(super) struct PairTask {
     pair: Pair,
@@ -32,6 +33,7 @@ pub(super) struct PairTask {
     next_probe_s: f64,
     master_name: String,
     enc_keys: Request,
+    backlog: Option<Backlog>,
     shared: Arc<Shared>,
 }
 
@@ -40,8 +42,6 @@ enum Trouble {
     Refused(String),
     Failed(String),
 }
-
-type Attempt = (Application, Request, Result<Digest, ClientError>);
 
 impl PairTask {
     pub fn new(
@@ -60,6 +60,7 @@ impl PairTask {
             next_probe_s,
             master_name: pair.master_name(),
             enc_keys,
+            backlog: None,
             shared,
         }
     }
@@ -92,7 +93,7 @@ impl PairTask {
             && now_s < end_s
         {
             if !self.rekey(clock, now_s, now_s).await {
-                sleep(RETRY_PERIOD).await;
+                sleep(PAUSE_AFTER_TROUBLE).await;
             }
         }
     }
@@ -127,18 +128,16 @@ impl PairTask {
         if sent_s >= deadline_s {
             return Err(Trouble::Failed("its second was over before it began".into()));
         }
-        let Ok(reply) = timeout_at(deadline, self.master.call(&self.enc_keys)).await else {
+        let Ok(reply) = timeout_at(deadline, self.master.fetch(&self.enc_keys)).await else {
             return Err(self.unanswered(clock, "enc_keys", self.pair.from, sent_s));
         };
-        let container = reply.and_then(one_key).map_err(|error| match error {
+        let Fetched { id, digest, single_path } = reply.map_err(|error| match error {
             ClientError::Api(api) if api.status == StatusCode::SERVICE_UNAVAILABLE => {
                 Trouble::Refused(describe("enc_keys", &api.into()))
             }
             _ => Trouble::Failed(describe("enc_keys", &error)),
         })?;
-        let id = KeyId(container.keys[0].id);
-        (rekey.key_id, rekey.master) = (Some(id), Some(digest(&container)));
-        rekey.single_path = container.extension.single_path;
+        (rekey.key_id, rekey.master, rekey.single_path) = (Some(id), Some(digest), single_path);
 
         let request = Request::dec_keys(&self.master_name, &[id.0]);
         if sent_s >= self.next_probe_s {
@@ -146,25 +145,42 @@ impl PairTask {
             self.probe(id, &request, sent_s).await;
         }
 
-        // The call owns its connection, so that it can go on after the deadline. Hanging up on it
-        // could lose the one reply that holds the key.
-        let (twin, sent_s) = (self.slave.twin(), clock.now_s());
-        let mut attempt = Box::pin(collect(std::mem::replace(&mut self.slave, twin), request));
-        match timeout_at(deadline, &mut attempt).await {
-            Ok((slave, _, Ok(digest))) => {
-                (self.slave, rekey.slave) = (slave, Some(digest));
-                Ok(())
-            }
-            Ok((slave, request, Err(error))) => {
-                let cause = describe("dec_keys", &error);
-                self.keep_trying(id, Box::pin(async { (slave, request, Err(error)) }));
-                Err(Trouble::Failed(cause))
-            }
-            Err(_) => {
-                self.keep_trying(id, attempt);
-                Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s))
-            }
-        }
+        rekey.slave = Some(self.collect(clock, deadline, id, request).await?);
+        Ok(())
+    }
+
+    /// If this fails, the key is left with the backlog.
+    async fn collect(
+        &mut self,
+        clock: Clock,
+        deadline: Instant,
+        id: KeyId,
+        request: Request,
+    ) -> Result<Digest, Trouble> {
+        let sent_s = clock.now_s();
+        let Ok(connected) = timeout_at(deadline, self.slave.connect()).await else {
+            self.backlog().add(id, request);
+            return Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s));
+        };
+        let twin = self.slave.twin();
+        let mut slave = std::mem::replace(&mut self.slave, twin);
+        let mut call = Box::pin(async move {
+            let key = async { connected.map(|()| slave.fetch(&request))?.await }.await;
+            (slave, request, key.map(|key| key.digest))
+        });
+        let Ok((slave, request, digest)) = timeout_at(deadline, &mut call).await else {
+            self.backlog().follow(id, call);
+            return Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s));
+        };
+        self.slave = slave;
+        digest.map_err(|error| {
+            self.backlog().add(id, request);
+            Trouble::Failed(describe("dec_keys", &error))
+        })
+    }
+
+    fn backlog(&mut self) -> Backlog {
+        self.backlog.get_or_insert_with(|| Backlog::start(self.slave.twin(), self.shared.clone())).clone()
     }
 
     async fn probe(&mut self, id: KeyId, request: &Request, at_s: f64) {
@@ -175,24 +191,6 @@ impl PairTask {
         }
     }
 
-    /// The task shares this one's only thread, so its event follows that of the failed rekey.
-    fn keep_trying(&self, id: KeyId, first: Pin<Box<dyn Future<Output = Attempt> + Send>>) {
-        let shared = self.shared.clone();
-        tokio::spawn(async move {
-            let mut attempt = first.await;
-            let digest = loop {
-                match attempt {
-                    (_, _, Ok(digest)) => break digest,
-                    (slave, request, Err(_)) => {
-                        sleep(RETRY_PERIOD).await;
-                        attempt = collect(slave, request).await;
-                    }
-                }
-            };
-            shared.journal.push(Event::Collected(id, digest));
-        });
-    }
-
     fn unanswered(&self, clock: Clock, call: &str, node: NodeId, sent_s: f64) -> Trouble {
         let gave_up_s = clock.now_s();
         if gave_up_s - sent_s > HANG_S {
@@ -200,23 +198,6 @@ impl PairTask {
         }
         Trouble::Failed(format!("{call}: no answer"))
     }
-}
-
-async fn collect(mut slave: Application, request: Request) -> Attempt {
-    let container = slave.call(&request).await.and_then(one_key);
-    (slave, request, container.map(|container| digest(&container)))
-}
-
-fn one_key(reply: Reply) -> Result<KeyContainer, ClientError> {
-    let container = reply.keys()?;
-    match container.keys.len() {
-        1 => Ok(container),
-        count => Err(ClientError::Malformed(format!("it has {count} keys, not one"))),
-    }
-}
-
-fn digest(container: &KeyContainer) -> Digest {
-    Digest::of(container.keys[0].bytes.expose())
 }
 
 /// Names no key or application, so that like causes can be counted together.

@@ -71,8 +71,8 @@ impl GeneratorReport {
         let Self { behind, behind_and_slow, lag_max_ms, .. } = self;
         (*behind > 0).then(|| {
             format!(
-                "The load generator, not the cluster, fell behind: it began {behind} rekeys over {BEHIND_MS} ms \
-                 late (at worst {lag_max_ms:.0} ms), and {behind_and_slow} of those were late or failed."
+                "The load generator itself fell behind, for want of a core: it began {behind} rekeys over \
+                 {BEHIND_MS} ms late (at worst {lag_max_ms:.0} ms), and {behind_and_slow} of those were late or failed."
             )
         })
     }
