@@ -146,7 +146,7 @@ pub struct CollectRequest {
     pub retry: Option<RetryToken>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Served {
     pub keys: Vec<(KeyId, Secret)>,
     /// At least one of the keys took only one path.
@@ -239,10 +239,9 @@ pub type Path = Arc<[NodeId]>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AuditEvent {
-    /// Bound to the pair at the master's node.
+    /// Handed to the master.
     Issued,
-    /// Issued, but the master was refused and never saw it.
-    Aborted,
+    
     /// Handed to the slave.
     Delivered,
     Expired,

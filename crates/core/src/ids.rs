@@ -61,22 +61,32 @@ impl Grade {
 
 const NODE_BITS: u32 = 14;
 const GRADE_BITS: u32 = 3;
-const RANDOM_BITS: u32 = 43;
+const TAG_BITS: u32 = 43;
 
 /// An end-to-end key's ID: a version 8 UUID. From the top, its 122 free bits hold a serial number
-/// (62), the master's node (14), the grade (3) and random bits (43). It sorts as its text does.
+/// (62), the master's node (14), the grade (3) and a tag of the pair (43). It sorts as its text does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyId(pub Uuid);
 
 impl KeyId {
-    pub(crate) fn new(serial: u64, node: NodeId, grade: Grade, random: u64) -> Self {
+    /// A [slot](Self::slot).
+ pub(crate) fn new(serial: u64, node: NodeId, grade: Grade) -> Self {
         let mut bits = u128::from(serial);
         bits = bits << NODE_BITS | u128::from(node.0);
         bits = bits << GRADE_BITS | u128::from(grade.code());
-        bits = bits << RANDOM_BITS | low(random.into(), RANDOM_BITS);
+        bits <<= TAG_BITS;
         let (version, variant) = (8 << 76, 0b10 << 62);
         let spread = (bits >> 74) << 80 | low(bits >> 62, 12) << 64 | low(bits, 62);
         Self(Uuid::from_u128(spread | version | variant))
+    }
+
+    /// The ID without its tag. Nodes know a key by this, since they bind it before it has a pair.
+    pub fn slot(self) -> Self {
+        self.with_tag(0)
+    }
+
+    pub(crate) fn with_tag(self, tag: u64) -> Self {
+        Self(Uuid::from_u128(self.0.as_u128() >> TAG_BITS << TAG_BITS | low(tag.into(), TAG_BITS)))
     }
 
     fn free_bits(self) -> u128 {
@@ -85,12 +95,12 @@ impl KeyId {
     }
 
     pub(crate) fn serial(self) -> u64 {
-        (self.free_bits() >> (NODE_BITS + GRADE_BITS + RANDOM_BITS)) as u64
+        (self.free_bits() >> (NODE_BITS + GRADE_BITS + TAG_BITS)) as u64
     }
 
     /// The node and grade that issued this ID, or `None` if no node could have.
     pub fn origin(self) -> Option<(NodeId, Grade)> {
-        let bits = self.free_bits() >> RANDOM_BITS;
+        let bits = self.free_bits() >> TAG_BITS;
         let grade = Grade::from_code(low(bits, GRADE_BITS) as u8)?;
         let node = NodeId(low(bits >> GRADE_BITS, NODE_BITS) as u16);
         (self.0.get_version_num() == 8).then_some((node, grade))
@@ -120,8 +130,8 @@ mod tests {
             serial in 0..(1u64 << 61), step in 1..(1u64 << 61), node in 0..=NodeId::MAX, code in 0..6u8, random: [u64; 2],
         ) {
             let grade = Grade::from_code(code).unwrap();
-            let first = KeyId::new(serial, NodeId(node), grade, random[0]);
-            let later = KeyId::new(serial + step, NodeId(node), Grade::default(), random[1]);
+            let first = KeyId::new(serial, NodeId(node), grade).with_tag(random[0]);
+            let later = KeyId::new(serial + step, NodeId(node), Grade::default()).with_tag(random[1]);
             prop_assert_eq!(first.serial(), serial);
             prop_assert_eq!(first.origin(), Some((NodeId(node), grade)));
             prop_assert_eq!(first.0.get_variant(), uuid::Variant::RFC4122);

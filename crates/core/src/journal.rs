@@ -50,6 +50,7 @@ pub(crate) struct Journal {
     /// When the open batch was first seen to hold anything.
     open_since: Option<Micros>,
     committed: u64,
+ committed_at: Micros,
     durable: u64,
     wanted: Fence,
     /// Writes up to here are known to a quorum of witnesses, so no old disk can undo them unseen.
@@ -90,13 +91,18 @@ impl Journal {
         fence.0 <= self.durable || planted::has(Bug::SendBeforeSync)
     }
 
+    /// Whether a sync has been outstanding for long enough to hold up requests.
+    pub fn is_stalled(&self, now: Micros) -> bool {
+        self.durable < self.committed && now >= self.committed_at + 100 * MILLISECOND
+    }
+
     pub fn synced(&mut self) {
         self.durable = self.committed;
     }
 
     /// The next batch, if one is due and the last has been synced.
     pub fn take_batch(&mut self, now: Micros) -> Option<Batch> {
-        if !self.open.writes.is_empty() {
+        if !self.open.writes.is_empty() || !self.open.audit.is_empty() {
             self.open_since.get_or_insert(now);
         }
         let overdue = self.open_since.is_some_and(|since| now >= since + LAZY_DELAY);
@@ -104,6 +110,7 @@ impl Journal {
             return None;
         }
         self.committed += 1;
+self.committed_at = now;
         self.open_since = None;
         Some(std::mem::take(&mut self.open))
     }

@@ -12,6 +12,7 @@ mod ids;
 mod journal;
 mod ledger;
 mod link;
+mod mac;
 mod node;
 pub mod planted;
 mod pool;

@@ -1,13 +1,13 @@
 //! The node: passes each input to the part that handles it, and gathers what they decide.
 
-use crate::desk::{Collections, Issuance};
+use crate::desk::{Collections, Issuance, Replies};
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::ledger::{BoundKey, Ledger};
 use crate::relay::{Relay, RelayEvent};
 use crate::stock::Stocks;
 use crate::wire::{ChannelId, Packet, StockId, WitnessMessage};
-use crate::witness::{Notary, Standing, Witnesses};
+use crate::witness::{Notary, Witnesses};
 use crate::{
     Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId, NodeStatus, Now, Output, RecordKey,
     SECOND, Secret,
@@ -22,6 +22,7 @@ pub(crate) struct Site {
     pub relay: Relay,
     pub ledger: Ledger,
     pub witnesses: Witnesses,
+pub replies: Replies,
 }
 
 pub struct Node {
@@ -47,7 +48,7 @@ impl Node {
         let mut env = Env::new(config, rng, now);
         let (relay, witnesses) = (Relay::new(&mut env), Witnesses::new(&mut env));
         let mut node = Self {
-            site: Site { env, relay, ledger: Ledger::default(), witnesses },
+            site: Site { env, relay, ledger: Ledger::default(), witnesses, replies: Replies::default() },
             stocks: Stocks::default(),
             notary: Notary::default(),
             issuance: Issuance::default(),
@@ -78,7 +79,8 @@ impl Node {
                 self.progress = true;
             }
             Input::Disconnected(peer) => {
-                relay.link(peer).into_iter().for_each(|link| link.on_connection(env, false))
+                relay.link(peer).into_iter().for_each(|link| link.on_connection(env, false));
+stocks.on_disconnected(env.now, peer);
             }
             Input::Synced => {
                 env.journal.synced();
@@ -94,11 +96,11 @@ impl Node {
                     link.on_fetched(env, bytes);
                 }
             }
-            Input::Issue(id, request) => self.issuance.submit(site, stocks, id, request),
+            Input::Issue(id, request) => self.issuance.submit(env.now, id, request),
             Input::Collect(id, request) => self.collections.submit(site, stocks, id, request),
             Input::Replied { request, completed } => self.collections.on_replied(site, request, completed),
             Input::Expect { node, grade } if node != env.me() => {
-                stocks.stir(env, StockId { source: env.me(), destination: node, grade }).connect(env);
+                stocks.stir(env, StockId { source: env.me(), destination: node, grade }).expect(env);
             }
             Input::Expect { .. } => {}
             Input::Reconfigure(config) => {
@@ -181,13 +183,13 @@ impl Node {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let Site { env, relay, ledger, witnesses } = &self.site;
+        let Site { env, relay, ledger, witnesses, .. } = &self.site;
         NodeStatus {
             ready: witnesses.serials.has(1),
             links: relay.links.values().map(|link| link.status(env.now)).collect(),
             stocks: self.stocks.iter().filter_map(|stock| stock.status(env.now)).collect(),
             alarms: env.alarms.iter().copied().collect(),
-            uncollected_keys: ledger.len() as u64,
+            uncollected_keys: ledger.uncollected(),
             counters: env.counters.clone(),
         }
     }
@@ -198,7 +200,7 @@ impl Node {
     }
 
     fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
-        let Site { env, relay, ledger, witnesses } = &mut self.site;
+        let Site { env, relay, ledger, witnesses, .. } = &mut self.site;
         let link_peer = match record {
             Record::Secrets(ChannelId::Link(ends)) | Record::Reserve(ChannelId::Link(ends), _) => {
                 if ends.leader == env.me() { ends.follower } else { ends.leader }
@@ -289,22 +291,20 @@ impl Node {
             site.relay.links.values_mut().for_each(|link| link.expire(&mut site.env));
             site.ledger.expire(&mut site.env);
             stocks.expire(site);
+site.replies.expire(site.env.now);
             self.collections.expire(site.env.now);
         }
         stocks.stir_where(|_, stock| stock.tick(site));
     }
 
-    fn review_waiting(&mut self) {
-        let Site { env, relay, ledger, witnesses } = &mut self.site;
+    fn review_waiting(&mut self) { let Site { env, relay, witnesses, .. } = &mut self.site;
         if witnesses.judge(env) {
             relay.links.values_mut().for_each(|link| link.discard_reserve(env));
             self.stocks.stir_where(|_, stock| {
                 stock.discard_reserve(env);
                 true
             });
-            if witnesses.standing == Standing::Old {
-                ledger.doubt_loaded_keys(env);
-            }
+            
         }
         witnesses.advance(env);
         self.notary.advance(env);

@@ -14,6 +14,7 @@ pub struct NodeStatus {
     /// The stocks of which this node is the source.
     pub stocks: Vec<StockStatus>,
     pub alarms: Vec<Alarm>,
+    /// Keys that this node has issued, or may have before a restart, and has not heard the end of.
     pub uncollected_keys: u64,
     pub counters: Counters,
 }

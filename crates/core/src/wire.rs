@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{AppName, Grade, KeyId, LinkEnds, NodeId, Path, Priority};
+use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
 
 /// The version of these messages. Nodes agree on one when they connect.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -265,10 +265,11 @@ pub struct Manifest {
 pub enum StockMessage {
     /// A shipment's key has arrived whole.
     Arrived(Span),
-    Bind(Binding),
+    /// Both nodes are to store these keys, for the source to issue later.
+ Bind(Binding),
     /// Every bind up to and including this ID is durable at the destination.
     Bound(KeyId),
-    /// These were collected, aborted or have expired.
+    /// These were collected, discarded or have expired.
     Finished(Vec<KeyId>),
     /// Opens a session, in parts: the unfinished keys that the sender knows of.
     Ledger {
@@ -284,12 +285,15 @@ pub enum StockMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Binding {
-    pub master: AppName,
-    pub slave: AppName,
+    /// The HMAC secret from which the mask over `hidden_tag_key` is derived.
+    #[serde(with = "postcard::fixint::le")]
+    pub secret: SecretId,
+    /// Makes the tags in these keys' IDs.
+    pub hidden_tag_key: [u8; 16],
     pub keys: Vec<Cut>,
 }
 
-/// A key: these spans of shipped blocks, joined in order.
+/// A key: these spans of shipped blocks, joined in order. `id` is its [slot](KeyId::slot).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cut {
     pub id: KeyId,

@@ -1,10 +1,11 @@
 //! The HMAC secrets that the two ends of a channel took from their shared key.
 
-use hmac::{Hmac, Mac};
+
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
+use subtle::ConstantTimeEq;
 
 use crate::Secret;
+use crate::mac::mac;
 use crate::wire::{SecretId, TAG_BYTES};
 
 /// The one in use, and room for replacements that a crash left at only one end.
@@ -34,7 +35,7 @@ impl Keyring {
 
     /// Appends the tag, unless that secret is not held.
     pub fn seal(&self, id: SecretId, mut bytes: Vec<u8>) -> Option<Vec<u8>> {
-        let tag = self.mac(id, &bytes)?.finalize().into_bytes();
+        let tag = self.mac(id, &[&bytes])?;
         bytes.extend_from_slice(&tag[..TAG_BYTES]);
         Some(bytes)
     }
@@ -42,13 +43,10 @@ impl Keyring {
     /// Whether `sealed` ends in the right tag, or `None` if that secret is not held.
     pub fn verify(&self, id: SecretId, sealed: &[u8]) -> Option<bool> {
         let (text, tag) = sealed.split_at(sealed.len().saturating_sub(TAG_BYTES));
-        let mac = self.mac(id, text)?;
-        Some(tag.len() == TAG_BYTES && mac.verify_truncated_left(tag).is_ok())
+        Some(self.mac(id, &[text])?[..TAG_BYTES].ct_eq(tag).into())
     }
 
-    fn mac(&self, id: SecretId, text: &[u8]) -> Option<Hmac<Sha256>> {
-        let (_, secret) = &self.0[self.age(id)?];
-        let mac = Hmac::<Sha256>::new_from_slice(secret.expose()).expect("HMAC takes keys of any length");
-        Some(mac.chain_update(text))
+    pub fn mac(&self, id: SecretId, parts: &[&[u8]]) -> Option<[u8; 32]> {
+        Some(mac(self.0[self.age(id)?].1.expose(), parts))
     }
 }

@@ -97,11 +97,7 @@ impl Channel {
     }
 
     pub fn install_secret(&mut self, env: &mut Env, id: SecretId, secret: &[u8]) {
-        self.keyring.install(
-            id,
-            Secret::copy_of(secret),
-            self.session.as_ref().map(|session| session.secret),
-        );
+        self.keyring.install(id, Secret::copy_of(secret), self.secret_in_use());
         env.journal.put(Record::Secrets(self.id), &self.keyring);
     }
 
@@ -113,6 +109,17 @@ impl Channel {
         {
             session.secret = id;
         }
+    }
+
+    pub fn secret_in_use(&self) -> Option<SecretId> {
+        self.session.as_ref().map(|session| session.secret)
+    }
+
+    /// Hides or reveals a value that only authenticates. `context` must be unique to the value.
+    pub fn mask(&self, secret: SecretId, context: &[u8], value: [u8; 16]) -> Option<[u8; 16]> {
+        // No sealed packet starts with this byte, so the mask is never a tag.
+        let mask = self.keyring.mac(secret, &[&[0xff], context])?;
+        Some(std::array::from_fn(|index| value[index] ^ mask[index]))
     }
 
     /// Queues a message. Without a session it is dropped, as a new session would drop it.

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use crate::wire::{Beat, LinkMessage, Message, PoolMessage, RelayMessage, Segment, StockMessage};
 use crate::{MAX_MESSAGE_BYTES, MILLISECOND, Micros, SECOND};
 
-/// Long enough that a pair rekeying every second never needs a packet just to acknowledge.
-const ACK_DELAY: Micros = 1500 * MILLISECOND;
-const PROBE_AFTER: Micros = 2 * SECOND;
+/// Acknowledgements mostly ride on packets that are going anyway. Whoever is waiting for a message
+/// probes long before these.
+const ACK_DELAY: Micros = 4 * SECOND;
+const PROBE_AFTER: Micros = 5 * SECOND;
 /// Every segment behind a lost one shows the same gap. One probe is enough for them all.
 const PROBE_SPACING: Micros = 20 * MILLISECOND;
 

@@ -1,17 +1,16 @@
-//! `dec_keys`: records the delivery, then hands the slave its keys.
+//! `dec_keys`: checks that the keys are this pair's, and hands them over.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use super::Deferred;
 use crate::env::REQUEST_DEADLINE;
-use crate::journal::Fence;
-use crate::ledger::{Ending, LINGER};
+use crate::ledger::{self, Ending, Issued, LINGER};
 use crate::node::Site;
 use crate::planted::{self, Bug};
 use crate::stock::Stocks;
 use crate::wire::StockId;
 use crate::witness::Standing;
-use crate::{CollectRequest, Denied, KeyId, Micros, Output, Refusal, RequestId, RetryToken, Served};
+use crate::{AuditEvent, CollectRequest, Denied, KeyId, Micros, Output, Refusal, RequestId, RetryToken, Served};
 
 struct Delivery {
     id: RequestId,
@@ -29,7 +28,6 @@ enum Finding {
 #[derive(Default)]
 pub(crate) struct Collections {
     deferred: Deferred<Delivery>,
-    recording: VecDeque<(Fence, Delivery, Served)>,
     /// Replies that the driver is writing. One is kept whole if the request may be retried.
     replying: BTreeMap<RequestId, (CollectRequest, Option<Served>)>,
     replied: BTreeMap<RetryToken, (Served, Micros)>,
@@ -42,12 +40,15 @@ impl Collections {
 
     pub fn on_replied(&mut self, site: &mut Site, id: RequestId, completed: bool) {
         let Some((request, served)) = self.replying.remove(&id) else { return };
-        if !completed {
-            return request.ids.iter().for_each(|id| site.ledger.abandon_delivery(*id));
+        for slot in request.ids.iter().map(|id| id.slot()) {
+            if completed {
+                site.env.counters.keys_delivered += 1;
+                site.ledger.finish(&mut site.env, slot, Ending::Collected);
+            } else if let Some(entry) = site.ledger.get_mut(slot) {
+                (entry.delivering, entry.in_doubt) = (false, true);
+            }
         }
-        site.env.counters.keys_delivered += request.ids.len() as u64;
-        request.ids.iter().for_each(|id| site.ledger.finish(&mut site.env, *id, Ending::Collected));
-        if let Some((token, served)) = request.retry.zip(served) {
+        if let Some((token, served)) = request.retry.zip(served).filter(|_| completed) {
             self.replied.insert(token, (served, site.env.now + LINGER));
         }
     }
@@ -57,24 +58,9 @@ impl Collections {
     }
 
     pub fn advance(&mut self, site: &mut Site, stocks: &mut Stocks) {
-        while let Some((written, Delivery { id, request, .. }, served)) =
-            self.recording.pop_front_if(|(written, delivery, _)| {
-                site.env.journal.is_durable(*written) || site.env.reached(delivery.deadline)
-            })
-        {
-            if site.env.journal.is_durable(written) {
-                let kept = request.retry.map(|_| served.clone());
-                self.replying.insert(id, (request, kept));
-                site.env.out.push(Output::Reply(id, Ok(served)));
-            } else {
-                request.ids.iter().for_each(|id| site.ledger.abandon_delivery(*id));
-                site.env.refuse(id, Refusal::Overloaded);
-            }
+        for delivery in self.deferred.take_due(&mut site.env) {
+            self.consider(site, stocks, delivery);
         }
-        self.deferred
-            .take_due(&mut site.env)
-            .into_iter()
-            .for_each(|delivery| self.consider(site, stocks, delivery));
     }
 
     fn consider(&mut self, site: &mut Site, stocks: &mut Stocks, delivery: Delivery) {
@@ -91,17 +77,28 @@ impl Collections {
                 Finding::Denied(other) => denied = denied.or(Some(other)),
             }
         }
-        match (denied, unsure, site.ledger.served(&request.ids)) {
-            (None, None, Some(mut served)) => {
-                for &key in &request.ids {
-                    served.possible_repeat |=
-                        may_be_stale(site, key) | site.ledger.start_delivery(&mut site.env, key);
-                }
-                self.recording.push_back((site.env.journal.fence(), delivery, served));
-            }
-            (None, Some(refusal), _) => self.deferred.push(&mut site.env, (id, deadline), delivery, refusal),
-            (denied, ..) => site.env.out.push(Output::Reply(id, Err(denied.unwrap_or(Denied::NotFound)))),
+        match (denied, unsure) {
+            (Some(denied), _) => site.env.out.push(Output::Reply(id, Err(denied))),
+            (None, Some(refusal)) => self.deferred.push(&mut site.env, (id, deadline), delivery, refusal),
+            (None, None) => self.deliver(site, id, delivery.request),
         }
+    }
+
+    fn deliver(&mut self, site: &mut Site, request_id: RequestId, request: CollectRequest) {
+        let mut served = Served::default();
+        for &id in &request.ids {
+            let entry = site.ledger.get_mut(id.slot()).expect("the key was just found");
+            let key = entry.bound.key.clone().expect("the key was just found");
+            entry.delivering = true;
+            served.single_path |= entry.bound.single_path;
+            served.possible_repeat |= entry.in_doubt;
+            let to = Issued { id, master: request.master.clone(), slave: request.slave.clone(), retry: None };
+            ledger::audit(&mut site.env, AuditEvent::Delivered, &to, &key, Vec::new());
+            served.keys.push((id, key));
+        }
+        let kept = request.retry.map(|_| served.clone());
+        self.replying.insert(request_id, (request, kept));
+        site.env.out.push(Output::Reply(request_id, Ok(served)));
     }
 }
 
@@ -111,9 +108,9 @@ fn find(site: &mut Site, stocks: &mut Stocks, request: &CollectRequest, id: KeyI
     let stock = StockId { source, destination: me, grade };
     let account = site.ledger.find_account(stock);
     let caught_up = source == me || account.is_some_and(|account| account.reconciled);
-    let finding = match site.ledger.get(id) {
+    let finding = match site.ledger.get(id.slot()) {
         None if caught_up
-            || account.is_some_and(|account| id <= account.complete_to)
+            || account.is_some_and(|account| id.slot() <= account.complete_to)
             || site.env.config.topology.neighbours(source).is_empty() =>
         {
             Finding::Denied(Denied::NotFound)
@@ -122,15 +119,14 @@ fn find(site: &mut Site, stocks: &mut Stocks, request: &CollectRequest, id: KeyI
         Some(entry) if entry.bound.stock != stock => Finding::Denied(Denied::WrongPair),
         Some(entry) if entry.bound.key.is_none() => Finding::Unsure(Refusal::CatchingUp),
         Some(entry)
-            if (&entry.bound.master, &entry.bound.slave) != (&request.master, &request.slave)
+            if !entry.bound.tag_key.confirms(id, &request.master, &request.slave)
                 && !planted::has(Bug::WrongPair) =>
         {
             Finding::Denied(Denied::WrongPair)
         }
         Some(entry) if entry.delivering => Finding::Unsure(Refusal::Overloaded),
         Some(entry) => match site.witnesses.standing {
-            Standing::Unknown if entry.loaded => Finding::Unsure(Refusal::CatchingUp),
-            Standing::Old if entry.loaded && !caught_up => Finding::Unsure(Refusal::CatchingUp),
+            Standing::Unknown | Standing::Old if entry.loaded && !caught_up => Finding::Unsure(Refusal::CatchingUp),
             _ => Finding::Ready,
         },
     };
@@ -138,9 +134,4 @@ fn find(site: &mut Site, stocks: &mut Stocks, request: &CollectRequest, id: KeyI
         stocks.stir(&mut site.env, stock).connect(&mut site.env);
     }
     finding
-}
-
-/// The key is from a disk that too few witnesses have vouched for.
-fn may_be_stale(site: &Site, id: KeyId) -> bool {
-    site.witnesses.standing != Standing::Current && site.ledger.get(id).is_some_and(|entry| entry.loaded)
 }

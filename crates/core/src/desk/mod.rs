@@ -2,9 +2,11 @@
 
 mod collect;
 mod issue;
+mod replies;
 
 pub(crate) use collect::Collections;
 pub(crate) use issue::{Asking, Issuance};
+pub(crate) use replies::{Replies, Slot};
 
 use crate::env::{Env, MAX_WAITING};
 use crate::{MILLISECOND, Micros, Refusal, RequestId};

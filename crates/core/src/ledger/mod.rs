@@ -1,7 +1,11 @@
-//! The keys that are bound to a pair and not yet collected. Both of a pair's nodes hold each one.
+//! The keys that both of a stock's nodes hold durably, from their bind until they are finished.
+//!
+//! A bind spends a key: it is issued at most once, by the run of the source that bound it. After a
+//! restart the source takes every key here as issued, and keeps it until it is collected or expires.
 
 mod reconcile;
 mod retries;
+mod tag;
 
 use std::collections::BTreeMap;
 
@@ -9,23 +13,32 @@ pub(crate) use reconcile::Listing;
 use retries::Retries;
 pub(crate) use retries::{LINGER, Replay};
 use serde::{Deserialize, Serialize};
+pub(crate) use tag::TagKey;
 
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
-use crate::{AppName, AuditEntry, AuditEvent, KeyId, Micros, Path, RetryToken, SECOND, Secret, Served};
+use crate::{AppName, AuditEntry, AuditEvent, KeyId, Micros, Path, RetryToken, SECOND, Secret};
+
+/// A key that no pair has asked for in this long is discarded.
+pub(crate) const UNISSUED_LIFETIME: Micros = 600 * SECOND;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BoundKey {
     pub stock: StockId,
-    pub master: AppName,
-    pub slave: AppName,
     /// `None` if it was lost with a disk, until the other node has sent it again.
     pub key: Option<Secret>,
+    pub tag_key: TagKey,
     pub single_path: bool,
-    /// The slave may have had this key already.
-    pub in_doubt: bool,
-    /// The request that issued it.
+    /// Known only at the master's node, and stored only if the request may be retried.
+    pub issued: Option<Issued>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Issued {
+    pub id: KeyId,
+    pub master: AppName,
+    pub slave: AppName,
     pub retry: Option<RetryToken>,
 }
 
@@ -33,6 +46,8 @@ pub(crate) struct Entry {
     pub bound: BoundKey,
     /// It was read from the disk, so it is only as current as the disk is.
     pub loaded: bool,
+    /// The slave may have had this key already.
+    pub in_doubt: bool,
     /// A reply with this key is on its way to the slave.
     pub delivering: bool,
     expires: Micros,
@@ -45,6 +60,10 @@ pub(crate) struct Account {
     pub complete_to: KeyId,
     stored_complete_to: KeyId,
     pub keys: usize,
+    /// Those of `keys` that this node has issued, or may have.
+    pub issued: usize,
+    /// Those of `keys` that this node has lost.
+    pub missing: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub reconciled: bool,
     /// Finished here, which the other node has yet to be told.
@@ -54,12 +73,14 @@ pub(crate) struct Account {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
     Collected,
-    Aborted,
+    /// It was never issued.
+    Unused,
     Expired,
     /// The other node says that it is finished.
     Reported,
 }
 
+/// Keys are found by their [slot](KeyId::slot).
 #[derive(Default)]
 pub(crate) struct Ledger {
     entries: BTreeMap<KeyId, Entry>,
@@ -69,17 +90,12 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn len(&self) -> usize {
-        self.entries.len()
+    pub fn get(&self, slot: KeyId) -> Option<&Entry> {
+        self.entries.get(&slot)
     }
 
-    pub fn get(&self, id: KeyId) -> Option<&Entry> {
-        self.entries.get(&id)
-    }
-
-    /// A reply with these keys, if all of them are here.
-    pub fn served(&self, ids: &[KeyId]) -> Option<Served> {
-        reply_with(ids, |id| self.get(id).map(|entry| &entry.bound))
+    pub fn get_mut(&mut self, slot: KeyId) -> Option<&mut Entry> {
+        self.entries.get_mut(&slot)
     }
 
     pub fn account(&mut self, stock: StockId) -> &mut Account {
@@ -90,83 +106,85 @@ impl Ledger {
         self.accounts.get(&stock)
     }
 
+    pub fn uncollected(&self) -> u64 {
+        self.accounts.values().map(|account| account.issued as u64).sum()
+    }
+
     pub fn uncollected_by(&self, master: &str) -> u32 {
         self.uncollected.get(master).copied().unwrap_or(0)
     }
 
-    pub fn load_watermark(&mut self, stock: StockId, id: KeyId) {
+    pub fn load_watermark(&mut self, stock: StockId, slot: KeyId) {
         let account = self.account(stock);
-        account.stored_complete_to = id;
-        account.complete_to = account.complete_to.max(id);
+        account.stored_complete_to = slot;
+        account.complete_to = account.complete_to.max(slot);
     }
 
     /// A loaded key gets a whole lifetime again, since no clock is trusted across a restart.
-    pub fn load(&mut self, env: &Env, id: KeyId, bound: BoundKey) {
-        self.remember(env, id, bound, true);
+    pub fn load(&mut self, env: &Env, slot: KeyId, bound: BoundKey) {
+        let entry = Entry { bound, loaded: true, in_doubt: true, delivering: false, expires: expiry(env) };
+        self.insert(env, slot, entry);
     }
 
-    /// Enters a key, or fills in one that was lost. The caller fences the write.
-    pub fn enter(&mut self, env: &mut Env, id: KeyId, bound: BoundKey) {
-        env.journal.put(Record::Key(id), &bound);
-        self.remember(env, id, bound, false);
+    /// Enters a newly bound key. The caller fences the write.
+    pub fn bind(&mut self, env: &mut Env, slot: KeyId, bound: BoundKey) {
+        env.journal.put(Record::Key(slot), &bound);
+        let expires = expiry(env).saturating_add(UNISSUED_LIFETIME);
+        self.insert(env, slot, Entry { bound, loaded: false, in_doubt: false, delivering: false, expires });
     }
 
-    /// Enters a new key at the master's node.
-    pub fn issue(&mut self, env: &mut Env, id: KeyId, bound: BoundKey, paths: Vec<Path>) {
-        audit(env, AuditEvent::Issued, id, &bound, paths);
-        self.enter(env, id, bound);
+    /// Enters a key, or just its slot, that this node had lost.
+    pub fn restore(&mut self, env: &mut Env, slot: KeyId, bound: BoundKey) {
+        env.journal.put(Record::Key(slot), &bound);
+        self.remove(env, slot);
+        let entry = Entry { bound, loaded: false, in_doubt: true, delivering: false, expires: expiry(env) };
+        self.insert(env, slot, entry);
     }
 
-    /// Records that the slave is about to get this key. Returns whether it may have had it before.
-    pub fn start_delivery(&mut self, env: &mut Env, id: KeyId) -> bool {
-        let Some(entry) = self.entries.get_mut(&id) else { return false };
-        entry.delivering = true;
-        let was_in_doubt = std::mem::replace(&mut entry.bound.in_doubt, true);
-        env.journal.put(Record::Key(id), &entry.bound);
-        audit(env, AuditEvent::Delivered, id, &entry.bound, Vec::new());
-        was_in_doubt
-    }
-
-    pub fn abandon_delivery(&mut self, id: KeyId) {
-        if let Some(entry) = self.entries.get_mut(&id) {
-            entry.delivering = false;
+    /// Gives a bound key to a pair. If `retry` is set, the caller fences the write.
+    pub fn issue(
+        &mut self,
+        env: &mut Env,
+        slot: KeyId,
+        (master, slave): (&AppName, &AppName),
+        retry: Option<RetryToken>,
+        paths: Vec<Path>,
+    ) -> Option<(KeyId, Secret)> {
+        let entry = self.entries.get_mut(&slot)?;
+        assert!(!entry.in_doubt && entry.bound.issued.is_none(), "a key is issued once");
+        let key = entry.bound.key.clone()?;
+        let id = entry.bound.tag_key.id_for(slot, master, slave);
+        let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry };
+        audit(env, AuditEvent::Issued, &issued, &key, paths);
+        self.retries.remember(&issued);
+        *self.uncollected.entry(master.clone()).or_default() += 1;
+        self.accounts.entry(entry.bound.stock).or_default().issued += 1;
+        entry.bound.issued = Some(issued);
+        entry.expires = expiry(env);
+        if retry.is_some() {
+            env.journal.put(Record::Key(slot), &entry.bound);
         }
+        Some((id, key))
     }
 
-    /// The disk was old, so any key on it may since have been delivered.
-    pub fn doubt_loaded_keys(&mut self, env: &mut Env) {
-        for (id, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.loaded && !entry.bound.in_doubt)
-        {
-            entry.bound.in_doubt = true;
-            env.journal.put(Record::Key(*id), &entry.bound);
-        }
-    }
-
-    pub fn finish(&mut self, env: &mut Env, id: KeyId, ending: Ending) {
-        let Some(Entry { bound, loaded, .. }) = self.forget(env, id) else { return };
-        let confirmed = !loaded || self.account(bound.stock).reconciled;
-        env.journal.delete(Record::Key(id));
-        self.store_watermark(env, bound.stock, id);
+    pub fn finish(&mut self, env: &mut Env, slot: KeyId, ending: Ending) {
+        let Some(Entry { bound, .. }) = self.remove(env, slot) else { return };
+        env.journal.delete(Record::Key(slot));
+        self.store_watermark(env, bound.stock, slot);
         if ending != Ending::Reported && bound.stock.source != bound.stock.destination {
-            self.account(bound.stock).to_report.push(id);
+            self.account(bound.stock).to_report.push(slot);
         }
-        match ending {
-            Ending::Aborted => audit(env, AuditEvent::Aborted, id, &bound, Vec::new()),
-            Ending::Expired => {
-                env.counters.keys_expired += 1;
-                audit(env, AuditEvent::Expired, id, &bound, Vec::new());
-            }
-            Ending::Collected | Ending::Reported => {}
+        if let (Ending::Expired, Some(issued), Some(key)) = (ending, &bound.issued, &bound.key) {
+            env.counters.keys_expired += 1;
+            audit(env, AuditEvent::Expired, issued, key, Vec::new());
         }
-        // A loaded key that the other node reports finished may be one whose abort a crash undid.
-        let collected = ending == Ending::Collected || (ending == Ending::Reported && confirmed);
-        self.retries.finish(env.now, id, bound, collected);
+        self.retries.finish(env.now, bound, ending != Ending::Expired);
     }
 
     pub fn expire(&mut self, env: &mut Env) {
         let expired = self.entries.iter().filter(|(_, entry)| env.now >= entry.expires && !entry.delivering);
-        for id in expired.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.finish(env, id, Ending::Expired);
+        for slot in expired.map(|(slot, _)| *slot).collect::<Vec<_>>() {
+            self.finish(env, slot, Ending::Expired);
         }
         self.retries.expire(env.now);
     }
@@ -181,45 +199,43 @@ impl Ledger {
         }
     }
 
-    fn remember(&mut self, env: &Env, id: KeyId, bound: BoundKey, loaded: bool) {
-        self.forget(env, id);
-        let account = self.account(bound.stock);
+    fn insert(&mut self, env: &Env, slot: KeyId, entry: Entry) {
+        let account = self.account(entry.bound.stock);
+        account.complete_to = account.complete_to.max(slot);
         account.keys += 1;
-        account.complete_to = account.complete_to.max(id);
-        if bound.stock.source == env.me() {
-            *self.uncollected.entry(bound.master.clone()).or_default() += 1;
+        account.issued += usize::from(entry.counts_as_issued(env));
+        account.missing += usize::from(entry.bound.key.is_none());
+        if let Some(issued) = &entry.bound.issued {
+            *self.uncollected.entry(issued.master.clone()).or_default() += 1;
+            self.retries.remember(issued);
         }
-        self.retries.remember(id, &bound);
-        let expires = env.now.saturating_add(env.config.limits.key_lifetime_s.saturating_mul(SECOND));
-        self.entries.insert(id, Entry { bound, loaded, delivering: false, expires });
+        self.entries.insert(slot, entry);
     }
 
-    fn forget(&mut self, env: &Env, id: KeyId) -> Option<Entry> {
-        let entry = self.entries.remove(&id)?;
-        self.account(entry.bound.stock).keys -= 1;
-        if entry.bound.stock.source == env.me()
-            && let Some(count) = self.uncollected.get_mut(&entry.bound.master)
-        {
+    fn remove(&mut self, env: &Env, slot: KeyId) -> Option<Entry> {
+        let entry = self.entries.remove(&slot)?;
+        let account = self.account(entry.bound.stock);
+        account.keys -= 1;
+        account.issued -= usize::from(entry.counts_as_issued(env));
+        account.missing -= usize::from(entry.bound.key.is_none());
+        if let Some(count) = entry.bound.issued.as_ref().and_then(|issued| self.uncollected.get_mut(&issued.master)) {
             *count -= 1;
         }
         Some(entry)
     }
 }
 
-fn reply_with<'a>(ids: &[KeyId], find: impl Fn(KeyId) -> Option<&'a BoundKey>) -> Option<Served> {
-    let mut served =
-        Served { keys: Vec::with_capacity(ids.len()), single_path: false, possible_repeat: false };
-    for &id in ids {
-        let bound = find(id)?;
-        served.keys.push((id, bound.key.clone()?));
-        served.single_path |= bound.single_path;
+impl Entry {
+    fn counts_as_issued(&self, env: &Env) -> bool {
+        self.bound.stock.source == env.me() && (self.in_doubt || self.bound.issued.is_some())
     }
-    Some(served)
 }
 
-fn audit(env: &mut Env, event: AuditEvent, id: KeyId, bound: &BoundKey, paths: Vec<Path>) {
-    if let Some(key) = &bound.key {
-        let (master, slave, key_bits) = (bound.master.clone(), bound.slave.clone(), 8 * key.len() as u32);
-        env.journal.audit(AuditEntry { unix_ms: env.unix_ms, event, id, master, slave, key_bits, paths });
-    }
+fn expiry(env: &Env) -> Micros {
+    env.now.saturating_add(env.config.limits.key_lifetime_s.saturating_mul(SECOND))
+}
+
+pub(crate) fn audit(env: &mut Env, event: AuditEvent, to: &Issued, key: &Secret, paths: Vec<Path>) {
+    let (id, master, slave, key_bits) = (to.id, to.master.clone(), to.slave.clone(), 8 * key.len() as u32);
+    env.journal.audit(AuditEntry { unix_ms: env.unix_ms, event, id, master, slave, key_bits, paths });
 }

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{BoundKey, Ending, Ledger};
+use super::{BoundKey, Ending, Ledger, TagKey};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{StockId, StockMessage};
@@ -55,10 +55,8 @@ impl Ledger {
             }
         }
         for &id in theirs.held.iter().filter(|id| **id > ours_complete_to) {
-            let (master, slave) = ("".into(), "".into());
-            let awaited =
-                BoundKey { stock, master, slave, key: None, single_path: false, in_doubt: true, retry: None };
-            self.enter(env, id, awaited);
+            let awaited = BoundKey { stock, key: None, tag_key: TagKey::default(), single_path: false, issued: None };
+            self.restore(env, id, awaited);
         }
         self.store_watermark(env, stock, complete_to);
         self.account(stock).reconciled = true;

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::{BoundKey, Entry, Ledger, reply_with};
+use super::{BoundKey, Issued, Ledger};
 use crate::{KeyId, Micros, RetryToken, SECOND, Served};
 
-/// How long after collection a key stays in memory for a retry. It is off the disk by then.
+/// How long after collection a key stays in memory for a retry. It leaves the disk regardless.
 pub(crate) const LINGER: Micros = 3 * SECOND;
 
-struct Issued {
+#[derive(Default)]
+struct Reply {
     ids: Vec<KeyId>,
     /// How many of `ids` are still in the ledger or lingering.
     left: u32,
@@ -16,7 +17,7 @@ struct Issued {
 
 #[derive(Default)]
 pub(super) struct Retries {
-    issued: BTreeMap<RetryToken, Issued>,
+    replies: BTreeMap<RetryToken, Reply>,
     lingering: BTreeMap<KeyId, (BoundKey, Micros)>,
 }
 
@@ -24,39 +25,38 @@ pub(crate) enum Replay {
     /// No request with this token is remembered.
     New,
     Same(Served),
-    /// The keys are from before a restart, and the other node may not hold them.
-    Unsure,
     /// Some of the keys were collected too long ago.
     Gone,
 }
 
 impl Retries {
-    pub fn remember(&mut self, id: KeyId, bound: &BoundKey) {
-        if let Some(token) = bound.retry {
-            let issued = self.issued.entry(token).or_insert(Issued { ids: Vec::new(), left: 0 });
-            issued.ids.insert(issued.ids.partition_point(|earlier| *earlier < id), id);
-            issued.left += 1;
+    pub fn remember(&mut self, issued: &Issued) {
+        if let Some(token) = issued.retry {
+            let reply = self.replies.entry(token).or_default();
+            reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < issued.id), issued.id);
+            reply.left += 1;
         }
     }
 
-    pub fn finish(&mut self, now: Micros, id: KeyId, bound: BoundKey, collected: bool) {
-        match bound.retry {
-            Some(_) if collected => _ = self.lingering.insert(id, (bound, now + LINGER)),
-            Some(token) => self.drop_one(token),
-            None => {}
+    pub fn finish(&mut self, now: Micros, bound: BoundKey, linger: bool) {
+        match bound.issued {
+            Some(Issued { id, retry: Some(_), .. }) if linger => _ = self.lingering.insert(id, (bound, now + LINGER)),
+            _ => self.release(&bound),
         }
     }
 
     pub fn expire(&mut self, now: Micros) {
         let expired: Vec<_> = self.lingering.extract_if(.., |_, (_, until)| now >= *until).collect();
-        expired.into_iter().filter_map(|(_, (bound, _))| bound.retry).for_each(|token| self.drop_one(token));
+        expired.iter().for_each(|(_, (bound, _))| self.release(bound));
     }
 
-    fn drop_one(&mut self, token: RetryToken) {
-        if let Some(issued) = self.issued.get_mut(&token) {
-            issued.left -= 1;
-            if issued.left == 0 {
-                self.issued.remove(&token);
+    fn release(&mut self, bound: &BoundKey) {
+        if let Some(token) = bound.issued.as_ref().and_then(|issued| issued.retry)
+            && let Some(reply) = self.replies.get_mut(&token)
+        {
+            reply.left -= 1;
+            if reply.left == 0 {
+                self.replies.remove(&token);
             }
         }
     }
@@ -64,17 +64,15 @@ impl Retries {
 
 impl Ledger {
     pub fn replay(&self, token: RetryToken, count: u32) -> Replay {
-        let Some(issued) = self.retries.issued.get(&token) else { return Replay::New };
-        let unconfirmed = |entry: &Entry| {
-            let stock = entry.bound.stock;
-            let compared = self.find_account(stock).is_some_and(|account| account.reconciled);
-            entry.loaded && !compared && stock.source != stock.destination
-        };
-        if issued.ids.iter().filter_map(|id| self.get(*id)).any(unconfirmed) {
-            return Replay::Unsure;
+        let Some(reply) = self.retries.replies.get(&token) else { return Replay::New };
+        let mut served = Served::default();
+        for &id in &reply.ids {
+            let lingering = || self.retries.lingering.get(&id).map(|(bound, _)| bound);
+            if let Some(bound) = self.get(id.slot()).map(|entry| &entry.bound).or_else(lingering) {
+                served.keys.extend(bound.key.clone().map(|key| (id, key)));
+                served.single_path |= bound.single_path;
+            }
         }
-        let lingering = |id| self.retries.lingering.get(&id).map(|(bound, _)| bound);
-        let served = reply_with(&issued.ids, |id| self.get(id).map(|entry| &entry.bound).or(lingering(id)));
-        served.filter(|served| served.keys.len() == count as usize).map_or(Replay::Gone, Replay::Same)
+        if served.keys.len() == count as usize { Replay::Same(served) } else { Replay::Gone }
     }
 }

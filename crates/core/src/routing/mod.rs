@@ -18,8 +18,7 @@ const SPARE_FRACTION: u32 = 8;
 const OVERLAP_COST: f32 = 0.1;
 /// Far above any price, so that a drained or stalled relay is the last resort.
 const SHUNNED: f32 = 1.0;
-/// A path is rich if each link holds this many seconds of its rate.
-const RICH_SECONDS: u32 = 30;
+
 
 /// What a stock asks of the router.
 pub(crate) struct Order<'a> {
@@ -37,7 +36,8 @@ pub(crate) struct Route {
     pub bytes: u32,
     /// The fraction of the bytes that the second path's price merits. It may be 0.
     pub second_share: f32,
-    pub is_rich: bool,
+    /// The least that any link of the first path holds, in seconds of its rate.
+pub seconds_held: u32,
 }
 
 struct Router<'a> {
@@ -85,10 +85,9 @@ pub(crate) fn route(prices: &Prices, from: NodeId, order: &Order, now: Micros) -
         }
         _ => {}
     }
-    let is_rich = router
-        .links(&first)
-        .all(|(link, level)| level / RICH_SECONDS >= topology.links()[link].bytes_per_s.min(128 << 10));
-    Ok(Route { first: first.into(), second: second.map(Path::from), bytes, second_share, is_rich })
+    let seconds = |(link, level): (usize, u32)| level / topology.links()[link].bytes_per_s.clamp(1, 128 << 10);
+    let seconds_held = router.links(&first).map(seconds).min().unwrap_or(0);
+    Ok(Route { first: first.into(), second: second.map(Path::from), bytes, second_share, seconds_held })
 }
 
 /// A link's price: the less key it has left, the dearer each byte.

@@ -6,14 +6,15 @@ use std::collections::{BTreeSet, VecDeque};
 use super::Shared;
 use super::shipping::{self, Cargo, Purpose, Shipment};
 use crate::journal::Fence;
-use crate::ledger::{BoundKey, Ending, Listing};
+use crate::ledger::{BoundKey, Ending, Listing, TagKey};
 use crate::node::Site;
 use crate::routing::{self, Order};
 use crate::wire::{Binding, Claim, Cut, Message, PoolMessage, StockMessage};
 use crate::{KeyId, MILLISECOND, Micros, Secret};
 
-/// A report waits this long for a packet that is going anyway.
-const REPORT_DELAY: Micros = 1200 * MILLISECOND;
+/// Collected keys are reported together this often. The source erases its copies within a further
+/// 2.5 s, and takes the reports as signs of life.
+const REPORT_DELAY: Micros = 1700 * MILLISECOND;
 const REPORT_BATCH: usize = 256;
 const RESTORE_RETRY: Micros = 200 * MILLISECOND;
 const RESTORE_BYTES: usize = 2048;
@@ -70,11 +71,11 @@ impl Custody {
 
     pub fn on_bind(&mut self, site: &mut Site, shared: &mut Shared, binding: Binding) {
         let Some(last) = binding.keys.last().map(|cut| cut.id) else { return };
-        for cut in &binding.keys {
-            match take_key(shared, &binding, cut, false) {
+let tag_key = shared.tag_key(&binding);
+for cut in &binding.keys {
+            match take_key(shared, tag_key.as_ref(), cut) {
                 Some(bound) if site.ledger.get(cut.id).is_none() => {
-                    site.ledger.enter(&mut site.env, cut.id, bound)
-                }
+                    site.ledger.bind(&mut site.env, cut.id, bound) }
                 _ => shared.send(StockMessage::Finished(vec![cut.id])),
             }
         }
@@ -82,13 +83,13 @@ impl Custody {
     }
 
     pub fn on_restore(&mut self, site: &mut Site, shared: &mut Shared, binding: Binding) {
-        for cut in &binding.keys {
-            let awaited = site
+let tag_key = shared.tag_key(&binding);
+for cut in &binding.keys { let awaited = site
                 .ledger
                 .get(cut.id)
                 .is_some_and(|entry| entry.bound.stock == shared.id && entry.bound.key.is_none());
-            if let Some(bound) = take_key(shared, &binding, cut, true).filter(|_| awaited) {
-                site.ledger.enter(&mut site.env, cut.id, bound);
+            if let Some(bound) = take_key(shared, tag_key.as_ref(), cut).filter(|_| awaited) {
+                site.ledger.restore(&mut site.env, cut.id, bound);
                 site.env.journal.fence();
             }
         }
@@ -119,13 +120,10 @@ impl Custody {
             let spans = vec![heads.split_front(head), tails.split_front(tail)];
             match site.ledger.get(id).filter(|_| self.owed.remove(&id)) {
                 Some(entry) => {
-                    let BoundKey { master, slave, single_path, .. } = &entry.bound;
-                    let keys = vec![Cut { id, spans, single_path: *single_path || !braided }];
-                    shared.send(StockMessage::Restore(Binding {
-                        master: master.clone(),
-                        slave: slave.clone(),
-                        keys,
-                    }));
+                    let cut = Cut { id, spans, single_path: entry.bound.single_path || !braided };
+                    if let Some(binding) = shared.binding(vec![cut], &entry.bound.tag_key) {
+                        shared.send(StockMessage::Restore(binding));
+                    }
                 }
                 None => shared.channel.send(Message::Pool(PoolMessage::Discard(spans))),
             }
@@ -144,7 +142,8 @@ impl Custody {
         let finished = &mut site.ledger.account(shared.id).to_report;
         if !finished.is_empty() {
             let due = *self.report_at.get_or_insert(site.env.now + REPORT_DELAY);
-            if shared.channel.has_output() || finished.len() >= REPORT_BATCH || site.env.now >= due {
+            let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
+if is_going_anyway || finished.len() >= REPORT_BATCH || site.env.now >= due {
                 finished
                     .chunks(64 * REPORT_BATCH)
                     .for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
@@ -205,17 +204,8 @@ impl Custody {
     }
 }
 
-fn take_key(shared: &mut Shared, binding: &Binding, cut: &Cut, in_doubt: bool) -> Option<BoundKey> {
-    let key =
-        shared.pool.working.take(&cut.spans).filter(|key| key.len() >= crate::MIN_KEY_BYTES as usize)?;
-    let (master, slave) = (binding.master.clone(), binding.slave.clone());
-    Some(BoundKey {
-        stock: shared.id,
-        master,
-        slave,
-        key: Some(key),
-        single_path: cut.single_path,
-        in_doubt,
-        retry: None,
-    })
+fn take_key(shared: &mut Shared, tag_key: Option<&TagKey>, cut: &Cut) -> Option<BoundKey> {
+    let key = shared.pool.working.take(&cut.spans).filter(|key| key.len() >= crate::MIN_KEY_BYTES as usize)?;
+    let tag_key = tag_key?.clone();
+    Some(BoundKey { stock: shared.id, key: Some(key), tag_key, single_path: cut.single_path, issued: None })
 }

@@ -2,37 +2,69 @@
 //!
 //! Stock cannot be moved to another destination, so it is kept to seconds of demand.
 
-use crate::Micros;
 use crate::decay::Fading;
+use crate::ledger::UNISSUED_LIFETIME;
+use crate::{Micros, SECOND};
 
+const MEMORY_SECONDS: u64 = 10;
 /// A stock is topped up when it falls below this many seconds of demand.
 const LOW_SECONDS: f64 = 2.0;
-/// A shipment holds this many seconds of demand, to spread its messages and check value.
-const LOT_SECONDS: f64 = 8.0;
+/// A shipment holds this many seconds of demand, to spread its messages, syncs and check value.
+const LOT_SECONDS: f64 = 10.0;
 /// Large enough for those costs not to matter, small enough to follow prices.
-const USUAL_LOT: f64 = 1024.0;
+const USUAL_LOT: f64 = 1536.0;
 /// A shipment of this size spends under 1% on its check value.
 const WORTHWHILE_LOT: f64 = 128.0;
 const RESERVE_SECONDS: f64 = 4.0;
 pub(super) const MAX_LOT: u32 = 128 << 10;
 const MAX_LOW: f64 = (4 << 20) as f64;
+/// The size that ETSI `status` announces, and that most applications ask for.
+const DEFAULT_KEY_BYTES: u32 = 32;
+/// After sizes have varied, this many requests of one size make it worth binding ahead again.
+const STEADY_REQUESTS: u32 = 32;
+/// Each `status` call before the first request earns this many keys of stock, up to a limit.
+const KEYS_PER_HINT: u32 = 4;
+const MAX_HINTED_BYTES: u32 = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct Demand {
-    bytes: Fading<10>,
-    keys: Fading<10>,
+    bytes: Fading<MEMORY_SECONDS>,
+    keys: Fading<MEMORY_SECONDS>,
     /// Shows that a pair which asks only every few minutes does come back.
     bytes_ever: Fading<1200>,
-    served: Fading<10>,
-    last_request: u32,
+    served: Fading<MEMORY_SECONDS>,
+    /// When the current spell of requests began, and when its latest came.
+    spell: (Micros, Micros),
+    last_request: Option<(u32, u32)>,
+    until_steady: u32,
+    unpredictable_until: Micros,
+    hinted_bytes: u32,
 }
 
 impl Demand {
     pub fn asked(&mut self, now: Micros, count: u32, key_bytes: u32) {
-        self.last_request = count * key_bytes;
-        self.bytes.add(now, self.last_request);
-        self.bytes_ever.add(now, self.last_request);
+        self.until_steady = match self.last_request {
+            Some((_, last)) if last != key_bytes => STEADY_REQUESTS,
+            _ => self.until_steady.saturating_sub(1),
+        };
+        let continues = self.last_request.is_some() && now < self.spell.1 + MEMORY_SECONDS * SECOND;
+        self.spell = (if continues { self.spell.0 } else { now }, now);
+        self.last_request = Some((count, key_bytes));
+        self.hinted_bytes = 0;
+        self.bytes.add(now, count * key_bytes);
+        self.bytes_ever.add(now, count * key_bytes);
         self.keys.add(now, count);
+    }
+
+    /// An application has asked for `status`, so it will probably ask for keys.
+    pub fn hint(&mut self) {
+        if self.last_request.is_none() {
+            self.hinted_bytes = (self.hinted_bytes + KEYS_PER_HINT * DEFAULT_KEY_BYTES).min(MAX_HINTED_BYTES);
+        }
+    }
+
+    pub fn hinted_bytes(&self) -> u32 {
+        self.hinted_bytes
     }
 
     pub fn served(&mut self, now: Micros, bytes: u32) {
@@ -40,21 +72,40 @@ impl Demand {
     }
 
     pub fn per_second(&self, now: Micros) -> f64 {
-        self.bytes.per_second(now)
+        // A young spell has not filled the memory yet. One burst, though, is no evidence of a rate.
+        let seconds = (self.spell.1 - self.spell.0) as f64 / SECOND as f64;
+        let filled = if seconds < 0.9 { 1.0 } else { 1.0 - (-(seconds + 1.0) / MEMORY_SECONDS as f64).exp() };
+        self.bytes.per_second(now) / filled
     }
 
     pub fn served_per_second(&self, now: Micros) -> u32 {
         self.served.per_second(now) as u32
     }
 
+    pub fn last_key_bytes(&self) -> u32 {
+        self.last_request.map_or(DEFAULT_KEY_BYTES, |(_, key_bytes)| key_bytes)
+    }
+
     pub fn usual_key_bytes(&self, now: Micros) -> u32 {
-        ((self.bytes.total(now) / self.keys.total(now)).round() as u32).max(2)
+        match self.until_steady {
+            0 => self.last_key_bytes(),
+            _ => ((self.bytes.total(now) / self.keys.total(now)).round() as u32).max(2),
+        }
+    }
+
+    /// Whether more requests like the last are likely soon.
+    pub fn is_predictable(&self, now: Micros) -> bool {
+        self.until_steady == 0 && now >= self.unpredictable_until && self.low_water(now) + self.hinted_bytes > 0
+    }
+
+    pub fn stop_binding_ahead(&mut self, now: Micros) {
+        self.unpredictable_until = now + UNISSUED_LIFETIME;
     }
 
     /// Nothing is kept ahead for a destination until it has been asked for more than once.
     pub fn low_water(&self, now: Micros) -> u32 {
-        let last = f64::from(self.last_request);
-        match self.bytes.total(now) > 2.0 * last {
+        let last = self.last_request.map_or(0.0, |(count, key_bytes)| f64::from(count * key_bytes));
+        match self.bytes.total(now) > 1.5 * last {
             true => (LOW_SECONDS * self.per_second(now)).clamp(last, MAX_LOW) as u32,
             false => 0,
         }
@@ -69,6 +120,7 @@ impl Demand {
     }
 
     pub fn reserve(&self, now: Micros) -> u64 {
-        (RESERVE_SECONDS * self.per_second(now)).min(MAX_LOT.into()) as u64
+        let established = self.spell.1 - self.spell.0 >= MEMORY_SECONDS * SECOND;
+        if established { (RESERVE_SECONDS * self.per_second(now)).min(MAX_LOT.into()) as u64 } else { 0 }
     }
 }

@@ -65,7 +65,10 @@ impl Lots {
     }
 
     /// Uses up the oldest bytes first, but takes at least one from each lane of one lot.
-    fn cut(&mut self, len: u32, allow_single: bool) -> Option<Piece> {
+    pub fn cut(&mut self, len: u32, allow_single: bool) -> Option<Piece> {
+        if self.bytes < len {
+            return None;
+        }
         let braid = self.lots.iter().position(Lot::can_braid);
         if braid.is_none() && !allow_single {
             return None;

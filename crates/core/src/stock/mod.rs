@@ -5,6 +5,7 @@ mod demand;
 mod landing;
 mod lots;
 mod shipping;
+mod slots;
 mod source;
 mod supply;
 mod table;
@@ -20,16 +21,18 @@ use crate::channel::{Channel, Received};
 use crate::desk::Asking;
 use crate::env::Env;
 use crate::journal::{self, Record};
-use crate::ledger::Listing;
+use crate::ledger::{Listing, TagKey};
 use crate::node::Site;
 use crate::pool::Pool;
-use crate::wire::{
-    ChannelId, Envelope, Hello, Manifest, Message, PoolMessage, Span, StockId, StockMessage, Ticket,
+use crate::wire::{Binding, ChannelId, Cut, Envelope, Hello, Manifest, Message, PoolMessage, Span, StockId, StockMessage, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, Micros, SECOND, Secret, StockStatus};
 
-/// While keys are uncollected, a quiet peer is probed this often, in case it has lost them.
-const KEEP_ALIVE: Micros = 2 * SECOND;
+/// While issued keys are uncollected, a quiet peer is probed this often, in case it has lost them.
+const KEEP_ALIVE: Micros = 2800 * crate::MILLISECOND;
+/// The destination cannot tell which keys are issued, so it probes too, but less often.
+const SLOW_KEEP_ALIVE: Micros = 8 * SECOND;
+const RECONNECT: Micros = SECOND / 2;
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
 const BAD_FRAME_ALARM: Micros = 5 * SECOND;
@@ -46,6 +49,17 @@ struct Shared {
 impl Shared {
     fn send(&mut self, message: StockMessage) {
         self.channel.send(Message::Stock(message));
+    }
+
+    fn binding(&self, keys: Vec<Cut>, tag_key: &TagKey) -> Option<Binding> {
+        let secret = self.channel.secret_in_use()?;
+        let hidden_tag_key = self.channel.mask(secret, keys.first()?.id.0.as_bytes(), tag_key.0)?;
+        Some(Binding { secret, hidden_tag_key, keys })
+    }
+
+    fn tag_key(&self, binding: &Binding) -> Option<TagKey> {
+        let first = binding.keys.first()?.id;
+        self.channel.mask(binding.secret, first.0.as_bytes(), binding.hidden_tag_key).map(TagKey)
     }
 
     /// When the peer last showed that it is running.
@@ -87,7 +101,11 @@ impl Stock {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.shared.pool.working.bytes() + self.shared.pool.reserve_bytes()
+        self.working_bytes() + self.shared.pool.reserve_bytes()
+    }
+
+    fn working_bytes(&self) -> u64 {
+        self.shared.pool.working.bytes() + self.source.as_ref().map_or(0, |source| source.slots.bytes())
     }
 
     pub fn status(&self, now: Micros) -> Option<StockStatus> {
@@ -95,7 +113,7 @@ impl Stock {
             destination: self.shared.id.destination,
             grade: self.shared.id.grade,
             reserve_bytes: self.shared.pool.reserve_bytes(),
-            working_bytes: self.shared.pool.working.bytes(),
+            working_bytes: self.working_bytes(),
             demand_bytes_per_s: self.source.as_ref()?.supply.demand.per_second(now),
             paths: self.shared.shipping.last_paths.clone(),
         })
@@ -105,6 +123,15 @@ impl Stock {
         if let Some(source) = &mut self.source {
             source.issue(site, &mut self.shared, asking);
         }
+    }
+
+    pub fn expect(&mut self, env: &mut Env) {
+        self.source.iter_mut().for_each(|source| source.supply.demand.hint());
+        self.connect(env);
+    }
+
+    pub fn on_disconnected(&mut self, now: Micros) {
+        self.source.iter_mut().for_each(|source| source.disconnected = Some(now));
     }
 
     /// Opens a session if there is none.
@@ -183,7 +210,7 @@ impl Stock {
             (Message::Stock(StockMessage::Bind(binding)), None) => {
                 self.custody.on_bind(site, shared, binding)
             }
-            (Message::Stock(StockMessage::Bound(id)), Some(source)) => source.on_bound(id),
+            (Message::Stock(StockMessage::Bound(id)), Some(source)) => source.slots.on_bound(id),
             (Message::Stock(StockMessage::Finished(ids)), _) => self.custody.on_finished(site, shared, ids),
             (Message::Stock(StockMessage::Restore(binding)), _) => {
                 self.custody.on_restore(site, shared, binding)
@@ -225,15 +252,22 @@ impl Stock {
     pub fn tick(&mut self, site: &mut Site) -> bool {
         let (shared, now) = (&mut self.shared, site.env.now);
         shared.channel.tick(now);
-        let (mut holds_keys, mut has_reports) = (false, false);
-        if let Some(account) = site.ledger.find_account(shared.id) {
-            (holds_keys, has_reports) = (account.keys > 0, !account.to_report.is_empty());
-        }
-        let quiet = !shared.channel.is_open() || now >= shared.channel.heard + KEEP_ALIVE;
-        if holds_keys && quiet && now >= self.next_keep_alive {
-            self.next_keep_alive = now + if shared.channel.is_open() { KEEP_ALIVE } else { KEEP_ALIVE / 4 };
+        let account = site.ledger.find_account(shared.id);
+        let has_reports = account.is_some_and(|account| !account.to_report.is_empty());
+        let patience = account.filter(|account| account.keys > 0).and_then(|account| match shared.channel.leads {
+            _ if !shared.channel.is_open() || account.missing > 0 => Some(RECONNECT),
+            true => (account.issued > 0).then_some(KEEP_ALIVE),
+            false => Some(SLOW_KEEP_ALIVE),
+        });
+        if let Some(patience) = patience
+            && (!shared.channel.is_open() || now >= shared.channel.heard + patience)
+            && now >= self.next_keep_alive
+        {
+            self.next_keep_alive = now + patience.min(SECOND);
             shared.channel.probe(&mut site.env);
         }
+        let is_hinted = |source: &Source| self.custody.reconciled && source.supply.has_hint(now, source.slots.bytes());
+        let has_chores = self.source.as_deref().is_some_and(|source| source.has_chores() || is_hinted(source));
         if self.bad_frame_until.take_if(|until| now >= *until).is_some() {
             site.env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(shared.channel.peer), false);
         }
@@ -241,14 +275,14 @@ impl Stock {
             || shared.channel.has_output()
             || !shared.shipping.is_empty()
             || self.custody.has_chores()
-            || self.source.as_ref().is_some_and(|source| source.has_chores())
-            || self.is_asked_for_secret(now)
+            || has_chores
+|| self.is_asked_for_secret(now)
     }
 
     /// Discards old key. Returns false if the stock itself has been idle for too long to keep.
     pub fn expire(&mut self, site: &mut Site) -> bool {
-        let (shared, env) = (&mut self.shared, &mut site.env);
-        self.landing.expire(env.now);
+        self.source.iter_mut().for_each(|source| source.slots.expire(site));
+let (shared, env) = (&mut self.shared, &mut site.env); self.landing.expire(env.now);
         shared.pool.expire(env, &mut shared.channel);
         let holds_keys = site.ledger.find_account(shared.id).is_some_and(|account| account.keys > 0);
         let in_use = self.source.as_ref().is_some_and(|source| source.is_waiting() || source.has_chores());

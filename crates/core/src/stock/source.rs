@@ -1,35 +1,34 @@
-//! Serves `enc_keys` from a stock: cuts keys, binds them at both nodes, then replies.
+//! Serves `enc_keys` from a stock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::Shared;
+use super::slots::Slots;
 use super::supply::{Need, Supply};
-use crate::desk::Asking;
+use crate::desk::{Asking, Slot};
+use crate::env::MAX_WAITING;
 use crate::journal::Fence;
-use crate::ledger::Ending;
 use crate::node::Site;
-use crate::wire::{Binding, Cut, StockMessage};
-use crate::{AlarmKind, AlarmSubject, KeyId, MILLISECOND, Micros, Refusal, SECOND};
+use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, Refusal, SECOND};
 
 /// How often an overdue answer is asked for again.
 const NUDGE: Micros = 40 * MILLISECOND;
+/// Keys are issued without asking the destination only if it has been heard this recently.
+const TRUST_SILENCE: Micros = 3 * SECOND;
 /// A destination is no longer held to be unreachable once nobody has asked for it in this long.
 const SUSPICION_LASTS: Micros = 3 * SECOND;
 const ALARM_LASTS: Micros = 5 * SECOND;
-
-struct Bind {
-    asking: Asking,
-    ids: Vec<KeyId>,
-    written: Fence,
-}
+/// The most keys that are bound ahead, and the most in one message.
+const MAX_AHEAD: u32 = 8192;
+const BIND_BATCH: u32 = 512;
 
 #[derive(Default)]
 pub(super) struct Source {
     pub supply: Supply,
+    pub slots: Slots,
     waiting: VecDeque<Asking>,
-    binding: VecDeque<Bind>,
-    /// The destination holds every key up to this one durably.
-    confirmed: KeyId,
+    /// When the connection to the destination last broke.
+    pub disconnected: Option<Micros>,
     /// Since when the destination has failed to answer, and until when that matters.
     suspect: Option<(Micros, Micros)>,
     next_nudge: Micros,
@@ -38,7 +37,7 @@ pub(super) struct Source {
 
 impl Source {
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || !self.binding.is_empty()
+        !self.waiting.is_empty() || self.slots.is_binding()
     }
 
     pub fn has_chores(&self) -> bool {
@@ -52,59 +51,35 @@ impl Source {
             *until = now + SUSPICION_LASTS;
             return site.env.refuse(asking.id, Refusal::PeerUnreachable);
         }
-        if self.waiting.len() + self.binding.len() >= crate::env::MAX_WAITING {
+        if self.waiting.len() >= MAX_WAITING {
             return site.env.refuse(asking.id, Refusal::Overloaded);
         }
-        if !shared.channel.is_open() {
+        if !self.is_answering(shared, now) {
             shared.channel.probe(&mut site.env);
         }
         self.supply.demand.asked(now, asking.request.count, asking.request.key_bytes);
         self.waiting.push_back(asking);
     }
 
-    pub fn on_bound(&mut self, id: KeyId) {
-        self.confirmed = self.confirmed.max(id);
-    }
-
-    /// The old session's stock is gone, so its unconfirmed binds start again with fresh key.
+    /// The old session's stock is gone at the other end, or in doubt there.
     pub fn open_session(&mut self, site: &mut Site) {
         self.supply.lots = Default::default();
-        while let Some(bind) = self.binding.pop_back() {
-            self.waiting.push_front(abort(site, bind));
-        }
+        self.slots.discard_all(site);
     }
 
-    pub fn advance(&mut self, site: &mut Site, shared: &mut Shared, ready: bool) {
+    /// `reconciled` means that this session has compared ledgers, so keys may be bound.
+    pub fn advance(&mut self, site: &mut Site, shared: &mut Shared, reconciled: bool) {
         self.review_suspicion(shared, site.env.now);
-        self.reply_to_bound(site);
-        self.refuse_overdue(site, shared);
-        if ready {
-            self.bind_waiting(site, shared);
+        self.slots.advance(site);
+        if self.is_answering(shared, site.env.now) {
+            self.serve_waiting(site);
         }
+        self.refuse_overdue(site, shared);
         shared.shipping.check_progress(site, !self.waiting.is_empty());
-        if let Some(first) =
-            self.waiting.front().filter(|first| site.witnesses.serials.has(first.request.count))
-        {
-            let add = |need: Need, asking: &Asking| Need {
-                bytes: need
-                    .bytes
-                    .saturating_add(asking.request.count * asking.request.key_bytes)
-                    .min(1 << 30),
-                keys: need.keys + asking.request.count,
-            };
-            let picky = first.request.refuse_single_path;
-            let mut outcome = self.supply.meet(site, shared, self.waiting.iter().fold(Need::default(), add));
-            if picky && self.supply.only_one_path(site.env.now) {
-                outcome = Err(Refusal::Shortage);
-            }
-            if ready {
-                self.bind_waiting(site, shared);
-            }
-            if let Err(refusal) = outcome {
-                self.refuse_unservable(site, shared, ready, refusal);
-            }
-        } else if ready && self.suspect.is_none() {
-            self.supply.top_up(site, shared);
+        if !self.waiting.is_empty() && site.witnesses.serials.has(crate::MAX_KEYS_PER_REQUEST) {
+            self.provide_for_waiting(site, shared, reconciled);
+        } else if reconciled && self.suspect.is_none() {
+            self.provide_ahead(site, shared);
         }
         self.nudge(site, shared);
         let (now, destination) = (site.env.now, AlarmSubject::Node(shared.id.destination));
@@ -113,107 +88,132 @@ impl Source {
         }
     }
 
+    fn is_answering(&self, shared: &Shared, now: Micros) -> bool {
+        let heard = shared.channel.heard;
+        shared.channel.is_open() && now < heard + TRUST_SILENCE && self.disconnected.is_none_or(|at| heard > at)
+    }
+
     fn review_suspicion(&mut self, shared: &Shared, now: Micros) {
         self.suspect = self.suspect.filter(|&(since, until)| shared.last_sign() <= since && now < until);
     }
 
-    /// Replies go out in the order of their IDs.
-    fn reply_to_bound(&mut self, site: &mut Site) {
-        let confirmed = self.confirmed;
-        while let Some(bind) = self.binding.pop_front_if(|bind| {
-            bind.ids.last().is_some_and(|last| *last <= confirmed)
-                && site.env.journal.is_durable(bind.written)
-        }) {
-            bind.asking.acknowledge(site, &bind.ids);
+    fn serve_waiting(&mut self, site: &mut Site) {
+        for _ in 0..self.waiting.len() {
+            let Some(asking) = self.waiting.pop_front() else { break };
+            let (request, now) = (&asking.request, site.env.now);
+            // A pair that mixes sizes or grades can overtake the keys that were bound ahead.
+            let last = site.replies.last_slot(request);
+            if self.slots.discard_while(site, request.key_bytes, |slot| slot.id <= last) > 0 {
+                self.supply.demand.stop_binding_ahead(now);
+            }
+            let wants_two_paths = request.refuse_single_path || self.supply.has_two_paths();
+            let unfit = |slot: &Slot| slot.single_path && wants_two_paths;
+            let Some(slots) = self.slots.take(site, request.key_bytes, request.count, unfit) else {
+                self.waiting.push_back(asking);
+                continue;
+            };
+            if slots.iter().any(|slot| slot.single_path) {
+                self.raise(site, &asking, AlarmKind::SinglePath);
+            }
+            self.supply.demand.served(now, asking.bytes());
+            site.replies.issue(&mut site.env, &mut site.ledger, asking, slots, Fence::default());
         }
     }
 
     fn refuse_overdue(&mut self, site: &mut Site, shared: &Shared) {
-        let mut overdue = Vec::new();
-        while let Some(bind) = self.binding.pop_front_if(|bind| site.env.reached(bind.asking.deadline)) {
-            let slow_disk = !site.env.journal.is_durable(bind.written);
-            overdue.push((
-                abort(site, bind),
-                if slow_disk { Refusal::Overloaded } else { Refusal::PeerUnreachable },
-            ));
-        }
         while let Some(asking) = self.waiting.pop_front_if(|asking| site.env.reached(asking.deadline)) {
-            let leased = site.witnesses.serials.has(asking.request.count);
-            overdue.push((asking, if leased { Refusal::PeerUnreachable } else { Refusal::CatchingUp }));
+            let refusal = if !site.witnesses.serials.has(crate::MAX_KEYS_PER_REQUEST) {
+                Refusal::CatchingUp
+            } else if site.env.journal.is_stalled(site.env.now) {
+                Refusal::Overloaded
+            } else {
+                if shared.last_sign() <= asking.arrived() {
+                    self.suspect = Some((site.env.now, site.env.now + SUSPICION_LASTS));
+                }
+                Refusal::PeerUnreachable
+            };
+            site.env.refuse(asking.id, refusal);
         }
-        for (asking, refusal) in overdue {
-            if refusal == Refusal::PeerUnreachable && shared.last_sign() <= asking.arrived() {
-                self.suspect = Some((site.env.now, site.env.now + SUSPICION_LASTS));
+    }
+
+    /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
+    /// nothing is coming for.
+    fn provide_for_waiting(&mut self, site: &mut Site, shared: &mut Shared, reconciled: bool) {
+        let mut unprovided = self.bind_for_waiting(site, shared, reconciled);
+        let lacking = self.waiting.iter().zip(&unprovided).filter(|(_, keys)| **keys > 0);
+        let need = lacking.fold(Need::default(), |need, (asking, keys)| Need {
+            bytes: (need.bytes + keys * asking.request.key_bytes).min(1 << 30),
+            keys: need.keys + keys,
+        });
+        if need.keys == 0 {
+            return;
+        }
+        let outcome = self.supply.meet(site, shared, need, reconciled);
+        let only_one_path = self.supply.only_one_path(site.env.now);
+        if only_one_path {
+            unprovided = self.bind_for_waiting(site, shared, reconciled);
+        }
+        let mut expected = self.supply.expected(shared);
+        for (asking, keys) in std::mem::take(&mut self.waiting).into_iter().zip(unprovided) {
+            let bytes = keys * asking.request.key_bytes;
+            let refusal = match outcome {
+                _ if keys > 0 && only_one_path && asking.request.refuse_single_path => Refusal::Shortage,
+                Err(refusal) if bytes > expected => refusal,
+                _ => {
+                    expected = expected.saturating_sub(bytes);
+                    self.waiting.push_back(asking);
+                    continue;
+                }
+            };
+            if refusal == Refusal::Shortage {
+                self.raise(site, &asking, AlarmKind::Shortage);
             }
             site.env.refuse(asking.id, refusal);
         }
     }
 
-    fn bind_waiting(&mut self, site: &mut Site, shared: &mut Shared) {
-        while let Some(asking) = self.waiting.pop_front() {
-            if let Err(asking) = self.bind(site, shared, asking) {
-                return self.waiting.push_front(asking);
-            }
-        }
-    }
-
-    /// No more key can be had, but what is here or on its way may do for some of the requests.
-    fn refuse_unservable(&mut self, site: &mut Site, shared: &mut Shared, ready: bool, refusal: Refusal) {
-        let mut expected = self.supply.expected(shared);
-        for asking in std::mem::take(&mut self.waiting) {
-            let bytes = asking.request.count * asking.request.key_bytes;
-            let unserved =
-                if ready && self.waiting.is_empty() { self.bind(site, shared, asking) } else { Err(asking) };
-            let Err(asking) = unserved else {
-                expected = expected.saturating_sub(bytes);
-                continue;
-            };
-            if expected >= bytes
-                && !(asking.request.refuse_single_path && self.supply.only_one_path(site.env.now))
+    /// Returns, for each waiting request, how many of its keys could not be bound.
+    fn bind_for_waiting(&mut self, site: &mut Site, shared: &mut Shared, reconciled: bool) -> Vec<u32> {
+        let mut unclaimed = BTreeMap::new();
+        let mut unprovided = Vec::with_capacity(self.waiting.len());
+        for Asking { request, .. } in &self.waiting {
+            let have = unclaimed.entry(request.key_bytes).or_insert_with(|| self.slots.count(request.key_bytes));
+            let mut lacking = request.count.saturating_sub(*have);
+            *have = have.saturating_sub(request.count);
+            let allow_single = !request.refuse_single_path && self.supply.only_one_path(site.env.now);
+            if lacking > 0
+                && reconciled
+                && site.witnesses.serials.has(lacking)
+                && let Some(pieces) = self.supply.lots.cut_batch(lacking, request.key_bytes, allow_single)
             {
-                expected -= bytes;
-                self.waiting.push_back(asking);
-            } else {
-                site.env.refuse(asking.id, refusal);
-                if refusal == Refusal::Shortage {
-                    self.raise(site, shared, AlarmKind::Shortage);
-                }
+                self.slots.bind(site, shared, request.key_bytes, pieces);
+                lacking = 0;
             }
+            unprovided.push(lacking);
         }
+        unprovided
     }
 
-    fn bind(&mut self, site: &mut Site, shared: &mut Shared, asking: Asking) -> Result<(), Asking> {
-        let (request, now) = (&asking.request, site.env.now);
-        let allow_single = !request.refuse_single_path && self.supply.only_one_path(now);
-        if !site.witnesses.serials.has(request.count) {
-            return Err(asking);
-        }
-        let Some(pieces) = self.supply.lots.cut_batch(request.count, request.key_bytes, allow_single) else {
-            return Err(asking);
-        };
-        self.supply.demand.served(now, request.count * request.key_bytes);
-        let mut keys = Vec::with_capacity(pieces.len());
-        for piece in pieces {
-            let key = shared.pool.working.take(&piece.spans).expect("lots name only key in the working pool");
-            let id = asking.enter(site, key, piece.single_path, piece.paths);
-            if piece.single_path {
-                self.raise(site, shared, AlarmKind::SinglePath);
+    /// While requests are all of one size, whole lots are bound as soon as they arrive.
+    fn provide_ahead(&mut self, site: &mut Site, shared: &mut Shared) {
+        let now = site.env.now;
+        let key_bytes = self.supply.demand.last_key_bytes();
+        if self.supply.demand.is_predictable(now) && site.witnesses.serials.has(BIND_BATCH) {
+            let allow_single = self.supply.only_one_path(now);
+            while self.slots.count(key_bytes) + BIND_BATCH <= MAX_AHEAD && site.witnesses.serials.has(BIND_BATCH) {
+                let next = || self.supply.lots.cut(key_bytes, allow_single);
+                let pieces: Vec<_> = std::iter::from_fn(next).take(BIND_BATCH as usize).collect();
+                if pieces.is_empty() {
+                    break;
+                }
+                self.slots.bind(site, shared, key_bytes, pieces);
             }
-            keys.push(Cut { id, spans: piece.spans, single_path: piece.single_path });
         }
-        let ids = keys.iter().map(|cut| cut.id).collect();
-        shared.send(StockMessage::Bind(Binding {
-            master: request.master.clone(),
-            slave: request.slave.clone(),
-            keys,
-        }));
-        self.binding.push_back(Bind { asking, ids, written: site.env.journal.fence() });
-        Ok(())
+        self.supply.top_up(site, shared, key_bytes * self.slots.count(key_bytes));
     }
 
     fn nudge(&mut self, site: &mut Site, shared: &mut Shared) {
-        let oldest = self.binding.front().map(|bind| &bind.asking).or(self.waiting.front());
-        let due = match oldest {
+        let due = match self.waiting.front() {
             Some(asking) => site.env.reached((asking.arrived() + NUDGE).max(self.next_nudge)),
             None => self.suspect.is_some() && site.env.now >= self.next_nudge + 4 * NUDGE,
         };
@@ -224,14 +224,9 @@ impl Source {
         }
     }
 
-    fn raise(&mut self, site: &mut Site, shared: &Shared, kind: AlarmKind) {
+    fn raise(&mut self, site: &mut Site, asking: &Asking, kind: AlarmKind) {
         self.alarms.retain(|(raised, _)| *raised != kind);
         self.alarms.push((kind, site.env.now + ALARM_LASTS));
-        site.env.set_alarm(kind, AlarmSubject::Node(shared.id.destination), true);
+        site.env.set_alarm(kind, AlarmSubject::Node(asking.request.slave_node), true);
     }
-}
-
-fn abort(site: &mut Site, bind: Bind) -> Asking {
-    bind.ids.iter().for_each(|id| site.ledger.finish(&mut site.env, *id, Ending::Aborted));
-    bind.asking
 }

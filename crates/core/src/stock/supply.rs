@@ -12,6 +12,11 @@ use crate::{MILLISECOND, Micros, Refusal, SECOND};
 /// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
 const MAX_DECLINES: u32 = 6;
 const TOP_UP_RETRY: Micros = 200 * MILLISECOND;
+const STOCKING_EVERY: Micros = 20 * SECOND;
+/// Key is shipped on a mere hint, or for the reserve, only while every link on its path holds this
+/// many seconds of its rate.
+const HINT_RICH_SECONDS: u32 = 8;
+const RESERVE_RICH_SECONDS: u32 = 30;
 const MAX_LIVE_SHIPMENTS: usize = 32;
 /// Bounds the key that is burnt on replacements while shipments are not arriving.
 const MAX_STALLED_SHIPMENTS: usize = 16;
@@ -64,6 +69,11 @@ impl Supply {
         })
     }
 
+    /// Whether routing found a second path when it last looked.
+    pub fn has_two_paths(&self) -> bool {
+        self.single_path.is_none()
+    }
+
     /// The bytes that will be in hand once those on their way are here, or 0 if none are.
     pub fn expected(&self, shared: &Shared) -> u32 {
         let coming = incoming(shared, false) + shared.pool.granting_bytes() as u32;
@@ -71,7 +81,7 @@ impl Supply {
     }
 
     /// Gets key on its way for waiting requests, or says why none can come.
-    pub fn meet(&mut self, site: &mut Site, shared: &mut Shared, need: Need) -> Result<(), Refusal> {
+    pub fn meet(&mut self, site: &mut Site, shared: &mut Shared, need: Need, can_bind: bool) -> Result<(), Refusal> {
         loop {
             let now = site.env.now;
             let granting = shared.pool.granting_bytes() as u32;
@@ -83,7 +93,7 @@ impl Supply {
             let coming = granting + incoming(shared, false);
             let seeded = !shared.channel.needs_seed(now) || secret_is_coming(shared);
             let short = need.bytes.saturating_sub(self.lots.bytes() + coming);
-            if seeded && short == 0 && coming > 0 {
+            if seeded && short == 0 && (coming > 0 || !can_bind) {
                 return Ok(());
             }
             if self.draw_on_reserve(site, shared, short) {
@@ -114,36 +124,50 @@ impl Supply {
     }
 
     /// Ships ahead of need. The reserve is filled only while key is cheap.
-    pub fn top_up(&mut self, site: &mut Site, shared: &mut Shared) {
+    pub fn top_up(&mut self, site: &mut Site, shared: &mut Shared, bound_bytes: u32) {
         let now = site.env.now;
         if now < self.next_top_up || !has_room(shared, site.env.now) {
             return;
         }
-        let (low, held) = (self.demand.low_water(now), self.lots.bytes() + incoming(shared, false));
-        let reserved = shared.pool.reserve_bytes() + u64::from(incoming(shared, true));
-        let (least, most) = self.demand.lot(now);
-        let (purpose, most) = match self.demand.reserve(now) {
-            _ if held < low => (Purpose::Working, most),
-            reserve
-                if 2 * reserved < reserve && reserve >= least.max(64).into() && now >= self.next_stocking =>
-            {
-                self.next_stocking = now + 10 * SECOND;
-                (Purpose::Reserve, reserve as u32)
+        let held = bound_bytes + self.lots.bytes() + incoming(shared, false);
+        let (low, hinted) = (self.demand.low_water(now), self.demand.hinted_bytes());
+        let (purpose, least, most, rich_seconds) = if held < low {
+            let (least, most) = self.demand.lot(now);
+            // Stocks that start together must not go on shipping in step.
+            let spread = site.env.random() as u32 % (most / 2 + 1);
+            (Purpose::Working, least, most - spread, 0)
+        } else if 4 * held < 3 * hinted {
+            let most = (hinted - held).min(LARGEST_MINIMUM);
+            (Purpose::Working, most, most, HINT_RICH_SECONDS)
+        } else if now >= self.next_stocking {
+            self.next_stocking = now + STOCKING_EVERY / 2 + site.env.random() % STOCKING_EVERY;
+            let (wanted, reserved) = (self.demand.reserve(now), shared.pool.reserve_bytes());
+            if wanted < 64 || 2 * (reserved + u64::from(incoming(shared, true))) >= wanted {
+                return;
             }
-            _ => return,
+            (Purpose::Reserve, 64, wanted as u32, RESERVE_RICH_SECONDS)
+        } else {
+            return;
         };
         let route = self.route(site, shared, least, most).ok().filter(|route| {
             let settled = self.single_path.is_none_or(|(since, _)| now >= since + ROUTINE_SINGLE_PATH_WAIT);
-            settled && (matches!(purpose, Purpose::Working) || (route.is_rich && route.second.is_some()))
+            let storable = route.second.is_some() || matches!(purpose, Purpose::Working);
+            settled && storable && route.seconds_held >= rich_seconds
         });
-        match (route, purpose) {
-            (Some(route), purpose) => self.ship(site, shared, route, purpose, 0),
-            (None, Purpose::Working) => {
-                self.next_top_up = now + TOP_UP_RETRY;
-                self.draw_on_reserve(site, shared, low - held);
+        match route {
+            Some(route) => self.ship(site, shared, route, purpose, 0),
+            None => {
+                self.next_top_up = now + if held < low { TOP_UP_RETRY } else { SECOND };
+                if held < low {
+                    self.draw_on_reserve(site, shared, low - held);
+                }
             }
-            (None, _) => {}
         }
+    }
+
+    /// Whether a top-up on the strength of `status` calls alone is due.
+    pub fn has_hint(&self, now: Micros, bound_bytes: u64) -> bool {
+        now >= self.next_top_up && 4 * bound_bytes < 3 * u64::from(self.demand.hinted_bytes())
     }
 
     /// Ships nothing but a secret, so that a session can open.

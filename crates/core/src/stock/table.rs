@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Stock;
-use crate::NodeId;
+use crate::{Micros, NodeId};
 use crate::env::Env;
 use crate::node::Site;
 use crate::wire::{StockId, Ticket};
@@ -63,6 +63,11 @@ impl Stocks {
             }
             shared
         });
+    }
+
+    pub fn on_disconnected(&mut self, now: Micros, peer: NodeId) {
+        let toward_peer = self.stocks.iter_mut().filter(|(id, _)| id.destination == peer);
+        toward_peer.for_each(|(_, stock)| stock.on_disconnected(now));
     }
 
     pub fn expire(&mut self, site: &mut Site) {
