@@ -37,7 +37,7 @@ fn link_block(link: LinkEnds) -> Vec<u8> {
 }
 
 fn id(number: u128) -> KeyId {
-    KeyId(Uuid::from_u128(number))
+    KeyId(Uuid::from_u128(number << 64))
 }
 
 fn offer(block: BlockId, device_key: u128) -> Message {
@@ -130,7 +130,7 @@ impl Script {
     fn bind(&mut self, number: u128, ranges: &[(u32, u32)]) {
         let spans = ranges.iter().map(|&(offset, len)| Span { block: 7, offset, len }).collect();
         let keys = vec![Cut { id: id(number), spans, single_path: false }];
-        let binding = Binding { master: "m".into(), slave: "s".into(), keys };
+        let binding = Binding { secret: 0, hidden_tag_key: [0; 16], keys };
         self.send(0, 3, ChannelId::Stock(self.stock), Message::Stock(StockMessage::Bind(binding)));
     }
 

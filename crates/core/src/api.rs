@@ -241,7 +241,7 @@ pub type Path = Arc<[NodeId]>;
 pub enum AuditEvent {
     /// Handed to the master.
     Issued,
-    
+
     /// Handed to the slave.
     Delivered,
     Expired,

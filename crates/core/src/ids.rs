@@ -70,7 +70,7 @@ pub struct KeyId(pub Uuid);
 
 impl KeyId {
     /// A [slot](Self::slot).
- pub(crate) fn new(serial: u64, node: NodeId, grade: Grade) -> Self {
+    pub(crate) fn new(serial: u64, node: NodeId, grade: Grade) -> Self {
         let mut bits = u128::from(serial);
         bits = bits << NODE_BITS | u128::from(node.0);
         bits = bits << GRADE_BITS | u128::from(grade.code());

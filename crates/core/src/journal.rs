@@ -50,7 +50,7 @@ pub(crate) struct Journal {
     /// When the open batch was first seen to hold anything.
     open_since: Option<Micros>,
     committed: u64,
- committed_at: Micros,
+    committed_at: Micros,
     durable: u64,
     wanted: Fence,
     /// Writes up to here are known to a quorum of witnesses, so no old disk can undo them unseen.
@@ -110,7 +110,7 @@ impl Journal {
             return None;
         }
         self.committed += 1;
-self.committed_at = now;
+        self.committed_at = now;
         self.open_since = None;
         Some(std::mem::take(&mut self.open))
     }

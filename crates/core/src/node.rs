@@ -22,7 +22,7 @@ pub(crate) struct Site {
     pub relay: Relay,
     pub ledger: Ledger,
     pub witnesses: Witnesses,
-pub replies: Replies,
+    pub replies: Replies,
 }
 
 pub struct Node {
@@ -80,7 +80,7 @@ impl Node {
             }
             Input::Disconnected(peer) => {
                 relay.link(peer).into_iter().for_each(|link| link.on_connection(env, false));
-stocks.on_disconnected(env.now, peer);
+                stocks.on_disconnected(env.now, peer);
             }
             Input::Synced => {
                 env.journal.synced();
@@ -291,20 +291,20 @@ stocks.on_disconnected(env.now, peer);
             site.relay.links.values_mut().for_each(|link| link.expire(&mut site.env));
             site.ledger.expire(&mut site.env);
             stocks.expire(site);
-site.replies.expire(site.env.now);
+            site.replies.expire(site.env.now);
             self.collections.expire(site.env.now);
         }
         stocks.stir_where(|_, stock| stock.tick(site));
     }
 
-    fn review_waiting(&mut self) { let Site { env, relay, witnesses, .. } = &mut self.site;
+    fn review_waiting(&mut self) {
+        let Site { env, relay, witnesses, .. } = &mut self.site;
         if witnesses.judge(env) {
             relay.links.values_mut().for_each(|link| link.discard_reserve(env));
             self.stocks.stir_where(|_, stock| {
                 stock.discard_reserve(env);
                 true
             });
-            
         }
         witnesses.advance(env);
         self.notary.advance(env);

@@ -266,7 +266,7 @@ pub enum StockMessage {
     /// A shipment's key has arrived whole.
     Arrived(Span),
     /// Both nodes are to store these keys, for the source to issue later.
- Bind(Binding),
+    Bind(Binding),
     /// Every bind up to and including this ID is durable at the destination.
     Bound(KeyId),
     /// These were collected, discarded or have expired.

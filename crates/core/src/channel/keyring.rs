@@ -1,6 +1,5 @@
 //! The HMAC secrets that the two ends of a channel took from their shared key.
 
-
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 

@@ -10,7 +10,9 @@ use crate::planted::{self, Bug};
 use crate::stock::Stocks;
 use crate::wire::StockId;
 use crate::witness::Standing;
-use crate::{AuditEvent, CollectRequest, Denied, KeyId, Micros, Output, Refusal, RequestId, RetryToken, Served};
+use crate::{
+    AuditEvent, CollectRequest, Denied, KeyId, Micros, Output, Refusal, RequestId, RetryToken, Served,
+};
 
 struct Delivery {
     id: RequestId,
@@ -126,7 +128,9 @@ fn find(site: &mut Site, stocks: &mut Stocks, request: &CollectRequest, id: KeyI
         }
         Some(entry) if entry.delivering => Finding::Unsure(Refusal::Overloaded),
         Some(entry) => match site.witnesses.standing {
-            Standing::Unknown | Standing::Old if entry.loaded && !caught_up => Finding::Unsure(Refusal::CatchingUp),
+            Standing::Unknown | Standing::Old if entry.loaded && !caught_up => {
+                Finding::Unsure(Refusal::CatchingUp)
+            }
             _ => Finding::Ready,
         },
     };

@@ -22,6 +22,11 @@ impl Asking {
         self.deadline - REQUEST_DEADLINE
     }
 
+    pub fn exceeds_quota(&self, site: &Site) -> bool {
+        let uncollected = site.ledger.uncollected_by(&self.request.master);
+        uncollected.saturating_add(self.request.count) > site.env.config.limits.quota_keys
+    }
+
     pub fn bytes(&self) -> u32 {
         self.request.count * self.request.key_bytes
     }
@@ -72,8 +77,7 @@ impl Issuance {
             Replay::Same(served) => return site.env.out.push(Output::Reply(asking.id, Ok(served))),
             Replay::Gone => return site.env.out.push(Output::Reply(asking.id, Err(Denied::NotFound))),
         }
-        let uncollected = site.ledger.uncollected_by(&request.master);
-        if uncollected.saturating_add(request.count) > site.env.config.limits.quota_keys {
+        if asking.exceeds_quota(site) {
             return site.env.refuse(asking.id, Refusal::Quota);
         }
         if is_local && !site.witnesses.serials.has(request.count) {
@@ -100,7 +104,11 @@ fn issue_locally(site: &mut Site, stock: StockId, asking: Asking) {
     let make = |_| {
         let id = KeyId::new(witnesses.serials.take(), stock.source, stock.grade);
         let key = Some(env.random_secret(asking.request.key_bytes as usize));
-        ledger.bind(env, id, BoundKey { stock, key, tag_key: tag_key.clone(), single_path: false, issued: None });
+        ledger.bind(
+            env,
+            id,
+            BoundKey { stock, key, tag_key: tag_key.clone(), single_path: false, issued: None },
+        );
         Slot { id, single_path: false, paths: Vec::new(), bound_at: env.now }
     };
     let slots = (0..asking.request.count).map(make).collect();

@@ -47,7 +47,14 @@ impl Replies {
     }
 
     /// Replies with these keys once `bound`, the write that bound them, is durable.
-    pub fn issue(&mut self, env: &mut Env, ledger: &mut Ledger, asking: Asking, slots: Vec<Slot>, bound: Fence) {
+    pub fn issue(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        asking: Asking,
+        slots: Vec<Slot>,
+        bound: Fence,
+    ) {
         let IssueRequest { master, slave, retry, count, .. } = &asking.request;
         let latest = self.latest.entry((master.clone(), slave.clone())).or_default();
         let mut served = Served::default();

@@ -218,7 +218,9 @@ impl Ledger {
         account.keys -= 1;
         account.issued -= usize::from(entry.counts_as_issued(env));
         account.missing -= usize::from(entry.bound.key.is_none());
-        if let Some(count) = entry.bound.issued.as_ref().and_then(|issued| self.uncollected.get_mut(&issued.master)) {
+        if let Some(count) =
+            entry.bound.issued.as_ref().and_then(|issued| self.uncollected.get_mut(&issued.master))
+        {
             *count -= 1;
         }
         Some(entry)

@@ -55,7 +55,8 @@ impl Ledger {
             }
         }
         for &id in theirs.held.iter().filter(|id| **id > ours_complete_to) {
-            let awaited = BoundKey { stock, key: None, tag_key: TagKey::default(), single_path: false, issued: None };
+            let awaited =
+                BoundKey { stock, key: None, tag_key: TagKey::default(), single_path: false, issued: None };
             self.restore(env, id, awaited);
         }
         self.store_watermark(env, stock, complete_to);

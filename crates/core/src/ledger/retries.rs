@@ -40,7 +40,9 @@ impl Retries {
 
     pub fn finish(&mut self, now: Micros, bound: BoundKey, linger: bool) {
         match bound.issued {
-            Some(Issued { id, retry: Some(_), .. }) if linger => _ = self.lingering.insert(id, (bound, now + LINGER)),
+            Some(Issued { id, retry: Some(_), .. }) if linger => {
+                _ = self.lingering.insert(id, (bound, now + LINGER))
+            }
             _ => self.release(&bound),
         }
     }

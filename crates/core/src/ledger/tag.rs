@@ -20,7 +20,6 @@ impl TagKey {
         Self((u128::from(env.random()) << 64 | u128::from(env.random())).to_le_bytes())
     }
 
-
     pub fn id_for(&self, slot: KeyId, master: &str, slave: &str) -> KeyId {
         let master_len = (master.len() as u64).to_le_bytes();
         let tag = mac(&self.0, &[slot.0.as_bytes(), &master_len, master.as_bytes(), slave.as_bytes()]);

@@ -19,7 +19,6 @@ const OVERLAP_COST: f32 = 0.1;
 /// Far above any price, so that a drained or stalled relay is the last resort.
 const SHUNNED: f32 = 1.0;
 
-
 /// What a stock asks of the router.
 pub(crate) struct Order<'a> {
     pub to: NodeId,
@@ -37,7 +36,7 @@ pub(crate) struct Route {
     /// The fraction of the bytes that the second path's price merits. It may be 0.
     pub second_share: f32,
     /// The least that any link of the first path holds, in seconds of its rate.
-pub seconds_held: u32,
+    pub seconds_held: u32,
 }
 
 struct Router<'a> {
@@ -85,7 +84,8 @@ pub(crate) fn route(prices: &Prices, from: NodeId, order: &Order, now: Micros) -
         }
         _ => {}
     }
-    let seconds = |(link, level): (usize, u32)| level / topology.links()[link].bytes_per_s.clamp(1, 128 << 10);
+    let seconds =
+        |(link, level): (usize, u32)| level / topology.links()[link].bytes_per_s.clamp(1, 128 << 10);
     let seconds_held = router.links(&first).map(seconds).min().unwrap_or(0);
     Ok(Route { first: first.into(), second: second.map(Path::from), bytes, second_share, seconds_held })
 }

@@ -71,11 +71,12 @@ impl Custody {
 
     pub fn on_bind(&mut self, site: &mut Site, shared: &mut Shared, binding: Binding) {
         let Some(last) = binding.keys.last().map(|cut| cut.id) else { return };
-let tag_key = shared.tag_key(&binding);
-for cut in &binding.keys {
+        let tag_key = shared.tag_key(&binding);
+        for cut in &binding.keys {
             match take_key(shared, tag_key.as_ref(), cut) {
                 Some(bound) if site.ledger.get(cut.id).is_none() => {
-                    site.ledger.bind(&mut site.env, cut.id, bound) }
+                    site.ledger.bind(&mut site.env, cut.id, bound)
+                }
                 _ => shared.send(StockMessage::Finished(vec![cut.id])),
             }
         }
@@ -83,8 +84,9 @@ for cut in &binding.keys {
     }
 
     pub fn on_restore(&mut self, site: &mut Site, shared: &mut Shared, binding: Binding) {
-let tag_key = shared.tag_key(&binding);
-for cut in &binding.keys { let awaited = site
+        let tag_key = shared.tag_key(&binding);
+        for cut in &binding.keys {
+            let awaited = site
                 .ledger
                 .get(cut.id)
                 .is_some_and(|entry| entry.bound.stock == shared.id && entry.bound.key.is_none());
@@ -143,7 +145,7 @@ for cut in &binding.keys { let awaited = site
         if !finished.is_empty() {
             let due = *self.report_at.get_or_insert(site.env.now + REPORT_DELAY);
             let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
-if is_going_anyway || finished.len() >= REPORT_BATCH || site.env.now >= due {
+            if is_going_anyway || finished.len() >= REPORT_BATCH || site.env.now >= due {
                 finished
                     .chunks(64 * REPORT_BATCH)
                     .for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
@@ -205,7 +207,8 @@ if is_going_anyway || finished.len() >= REPORT_BATCH || site.env.now >= due {
 }
 
 fn take_key(shared: &mut Shared, tag_key: Option<&TagKey>, cut: &Cut) -> Option<BoundKey> {
-    let key = shared.pool.working.take(&cut.spans).filter(|key| key.len() >= crate::MIN_KEY_BYTES as usize)?;
+    let key =
+        shared.pool.working.take(&cut.spans).filter(|key| key.len() >= crate::MIN_KEY_BYTES as usize)?;
     let tag_key = tag_key?.clone();
     Some(BoundKey { stock: shared.id, key: Some(key), tag_key, single_path: cut.single_path, issued: None })
 }

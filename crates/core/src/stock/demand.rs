@@ -95,7 +95,9 @@ impl Demand {
 
     /// Whether more requests like the last are likely soon.
     pub fn is_predictable(&self, now: Micros) -> bool {
-        self.until_steady == 0 && now >= self.unpredictable_until && self.low_water(now) + self.hinted_bytes > 0
+        self.until_steady == 0
+            && now >= self.unpredictable_until
+            && self.low_water(now) + self.hinted_bytes > 0
     }
 
     pub fn stop_binding_ahead(&mut self, now: Micros) {

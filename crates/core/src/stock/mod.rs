@@ -24,7 +24,9 @@ use crate::journal::{self, Record};
 use crate::ledger::{Listing, TagKey};
 use crate::node::Site;
 use crate::pool::Pool;
-use crate::wire::{Binding, ChannelId, Cut, Envelope, Hello, Manifest, Message, PoolMessage, Span, StockId, StockMessage, Ticket,
+use crate::wire::{
+    Binding, ChannelId, Cut, Envelope, Hello, Manifest, Message, PoolMessage, Span, StockId, StockMessage,
+    Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, Micros, SECOND, Secret, StockStatus};
 
@@ -254,11 +256,12 @@ impl Stock {
         shared.channel.tick(now);
         let account = site.ledger.find_account(shared.id);
         let has_reports = account.is_some_and(|account| !account.to_report.is_empty());
-        let patience = account.filter(|account| account.keys > 0).and_then(|account| match shared.channel.leads {
-            _ if !shared.channel.is_open() || account.missing > 0 => Some(RECONNECT),
-            true => (account.issued > 0).then_some(KEEP_ALIVE),
-            false => Some(SLOW_KEEP_ALIVE),
-        });
+        let patience =
+            account.filter(|account| account.keys > 0).and_then(|account| match shared.channel.leads {
+                _ if !shared.channel.is_open() || account.missing > 0 => Some(RECONNECT),
+                true => (account.issued > 0).then_some(KEEP_ALIVE),
+                false => Some(SLOW_KEEP_ALIVE),
+            });
         if let Some(patience) = patience
             && (!shared.channel.is_open() || now >= shared.channel.heard + patience)
             && now >= self.next_keep_alive
@@ -266,8 +269,10 @@ impl Stock {
             self.next_keep_alive = now + patience.min(SECOND);
             shared.channel.probe(&mut site.env);
         }
-        let is_hinted = |source: &Source| self.custody.reconciled && source.supply.has_hint(now, source.slots.bytes());
-        let has_chores = self.source.as_deref().is_some_and(|source| source.has_chores() || is_hinted(source));
+        let is_hinted =
+            |source: &Source| self.custody.reconciled && source.supply.has_hint(now, source.slots.bytes());
+        let has_chores =
+            self.source.as_deref().is_some_and(|source| source.has_chores() || is_hinted(source));
         if self.bad_frame_until.take_if(|until| now >= *until).is_some() {
             site.env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(shared.channel.peer), false);
         }
@@ -276,13 +281,14 @@ impl Stock {
             || !shared.shipping.is_empty()
             || self.custody.has_chores()
             || has_chores
-|| self.is_asked_for_secret(now)
+            || self.is_asked_for_secret(now)
     }
 
     /// Discards old key. Returns false if the stock itself has been idle for too long to keep.
     pub fn expire(&mut self, site: &mut Site) -> bool {
         self.source.iter_mut().for_each(|source| source.slots.expire(site));
-let (shared, env) = (&mut self.shared, &mut site.env); self.landing.expire(env.now);
+        let (shared, env) = (&mut self.shared, &mut site.env);
+        self.landing.expire(env.now);
         shared.pool.expire(env, &mut shared.channel);
         let holds_keys = site.ledger.find_account(shared.id).is_some_and(|account| account.keys > 0);
         let in_use = self.source.as_ref().is_some_and(|source| source.is_waiting() || source.has_chores());

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Shared;
 use super::lots::Piece;
+use crate::KeyId;
 use crate::desk::Slot;
 use crate::journal::Fence;
 use crate::ledger::{BoundKey, Ending, TagKey, UNISSUED_LIFETIME};
 use crate::node::Site;
 use crate::wire::{Cut, StockMessage};
-use crate::KeyId;
 
 struct Bind {
     key_bytes: u32,
@@ -30,7 +30,8 @@ pub(super) struct Slots {
 impl Slots {
     /// Keys of this size, ready or about to be.
     pub fn count(&self, key_bytes: u32) -> u32 {
-        let binding = self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).map(|bind| bind.slots.len());
+        let binding =
+            self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).map(|bind| bind.slots.len());
         (self.ready.get(&key_bytes).map_or(0, VecDeque::len) + binding.sum::<usize>()) as u32
     }
 
@@ -51,7 +52,11 @@ impl Slots {
             let id = KeyId::new(site.witnesses.serials.take(), stock.source, stock.grade);
             let key = shared.pool.working.take(&spans);
             assert!(key.is_some(), "lots name only key in the working pool");
-            site.ledger.bind(env, id, BoundKey { stock, key, tag_key: tag_key.clone(), single_path, issued: None });
+            site.ledger.bind(
+                env,
+                id,
+                BoundKey { stock, key, tag_key: tag_key.clone(), single_path, issued: None },
+            );
             cuts.push(Cut { id, spans, single_path });
             slots.push(Slot { id, single_path, paths, bound_at: env.now });
         }
@@ -68,7 +73,8 @@ impl Slots {
     /// Makes ready the keys that are now durable at both nodes.
     pub fn advance(&mut self, site: &Site) {
         while let Some(bind) = self.binding.pop_front_if(|bind| {
-            bind.slots.last().is_some_and(|last| last.id <= self.confirmed) && site.env.journal.is_durable(bind.written)
+            bind.slots.last().is_some_and(|last| last.id <= self.confirmed)
+                && site.env.journal.is_durable(bind.written)
         }) {
             self.ready.entry(bind.key_bytes).or_default().extend(bind.slots);
         }
@@ -84,7 +90,13 @@ impl Slots {
 
     /// The oldest `count` ready keys of this size, if there are that many. Any among them that are
     /// `unfit` are discarded first.
-    pub fn take(&mut self, site: &mut Site, key_bytes: u32, count: u32, unfit: impl Fn(&Slot) -> bool) -> Option<Vec<Slot>> {
+    pub fn take(
+        &mut self,
+        site: &mut Site,
+        key_bytes: u32,
+        count: u32,
+        unfit: impl Fn(&Slot) -> bool,
+    ) -> Option<Vec<Slot>> {
         let ready = self.ready.get_mut(&key_bytes)?;
         while let Some(index) = ready.iter().take(count as usize).position(&unfit) {
             let slot = ready.remove(index)?;

@@ -90,7 +90,9 @@ impl Source {
 
     fn is_answering(&self, shared: &Shared, now: Micros) -> bool {
         let heard = shared.channel.heard;
-        shared.channel.is_open() && now < heard + TRUST_SILENCE && self.disconnected.is_none_or(|at| heard > at)
+        shared.channel.is_open()
+            && now < heard + TRUST_SILENCE
+            && self.disconnected.is_none_or(|at| heard > at)
     }
 
     fn review_suspicion(&mut self, shared: &Shared, now: Micros) {
@@ -101,6 +103,10 @@ impl Source {
         for _ in 0..self.waiting.len() {
             let Some(asking) = self.waiting.pop_front() else { break };
             let (request, now) = (&asking.request, site.env.now);
+            if asking.exceeds_quota(site) {
+                site.env.refuse(asking.id, Refusal::Quota);
+                continue;
+            }
             // A pair that mixes sizes or grades can overtake the keys that were bound ahead.
             let last = site.replies.last_slot(request);
             if self.slots.discard_while(site, request.key_bytes, |slot| slot.id <= last) > 0 {
@@ -177,7 +183,8 @@ impl Source {
         let mut unclaimed = BTreeMap::new();
         let mut unprovided = Vec::with_capacity(self.waiting.len());
         for Asking { request, .. } in &self.waiting {
-            let have = unclaimed.entry(request.key_bytes).or_insert_with(|| self.slots.count(request.key_bytes));
+            let have =
+                unclaimed.entry(request.key_bytes).or_insert_with(|| self.slots.count(request.key_bytes));
             let mut lacking = request.count.saturating_sub(*have);
             *have = have.saturating_sub(request.count);
             let allow_single = !request.refuse_single_path && self.supply.only_one_path(site.env.now);
@@ -200,7 +207,9 @@ impl Source {
         let key_bytes = self.supply.demand.last_key_bytes();
         if self.supply.demand.is_predictable(now) && site.witnesses.serials.has(BIND_BATCH) {
             let allow_single = self.supply.only_one_path(now);
-            while self.slots.count(key_bytes) + BIND_BATCH <= MAX_AHEAD && site.witnesses.serials.has(BIND_BATCH) {
+            while self.slots.count(key_bytes) + BIND_BATCH <= MAX_AHEAD
+                && site.witnesses.serials.has(BIND_BATCH)
+            {
                 let next = || self.supply.lots.cut(key_bytes, allow_single);
                 let pieces: Vec<_> = std::iter::from_fn(next).take(BIND_BATCH as usize).collect();
                 if pieces.is_empty() {

@@ -81,7 +81,13 @@ impl Supply {
     }
 
     /// Gets key on its way for waiting requests, or says why none can come.
-    pub fn meet(&mut self, site: &mut Site, shared: &mut Shared, need: Need, can_bind: bool) -> Result<(), Refusal> {
+    pub fn meet(
+        &mut self,
+        site: &mut Site,
+        shared: &mut Shared,
+        need: Need,
+        can_bind: bool,
+    ) -> Result<(), Refusal> {
         loop {
             let now = site.env.now;
             let granting = shared.pool.granting_bytes() as u32;

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Stock;
-use crate::{Micros, NodeId};
 use crate::env::Env;
 use crate::node::Site;
 use crate::wire::{StockId, Ticket};
+use crate::{Micros, NodeId};
 
 #[derive(Default)]
 pub(crate) struct Stocks {
