@@ -9,6 +9,7 @@ mod replace;
 mod settings;
 
 pub use directory::{Application, directory_text, parse_directory};
+pub use index::{DirectoryIndex, Enrolment};
 pub(crate) use loaded::{Current, Loaded};
 pub use map::{MapLink, MapNode, NetworkMap};
 pub(crate) use replace::{finish_replacing, replace_files};
