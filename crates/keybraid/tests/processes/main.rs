@@ -11,6 +11,7 @@ mod devices;
 mod drills;
 mod erasure;
 mod harness;
+mod monitoring;
 mod recovery;
 mod relay;
 mod topology;

@@ -1,0 +1,86 @@
+//! `keybraid status` and `keybraid audit` on a running network.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn audit(net: &Net, words: &str) -> Outcome {
+    let dir = ["--dir", net.dir().to_str().unwrap()];
+    keybraid(&["audit"].into_iter().chain(words.split(' ')).chain(dir).collect::<Vec<_>>())
+}
+
+fn entries(net: &Net, filters: &str) -> Vec<Value> {
+    let lines = audit(net, &format!("query --json {filters}")).succeeds().stdout;
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn status_names_a_dead_node_and_exits_with_1() {
+    let mut net = Net::start(SMALL).await;
+    let table = eventually(async || {
+        let outcome = net.run("status --links --seconds 1");
+        if outcome.code == Some(0) { Ok(outcome.stdout) } else { Err(outcome) }
+    })
+    .await;
+    assert!(
+        table.contains("4 of 4 nodes ready, 4 of 4 links usable") && table.contains("west - north"),
+        "{table}"
+    );
+
+    net.kill("north");
+    let outcome = net.run("status --json --seconds 1");
+    let overview: Value = serde_json::from_str(&outcome.stdout).unwrap();
+    assert_eq!((outcome.code, &overview["nodes"][1]["state"]), (Some(1), &json!("unreachable")));
+    assert_eq!(overview["links"][0]["usable"], false);
+    audit(&net, "query").fails(1, "\"north\"");
+}
+
+#[tokio::test]
+async fn the_trail_says_who_got_a_key_and_shows_a_lost_disk() {
+    let mut net = Net::start(SMALL).await;
+    let mut pair = net.pair();
+    pair.rekey().await;
+    let (key, _) = pair.issue().await;
+    pair.collect(&key).await;
+    let by_id = format!("--id {}", key.id);
+    until("both ends have recorded the key", async || entries(&net, &by_id).len() == 2).await;
+    net.restart("west");
+    net.status("west").await;
+
+    let summary = |entry: &Value| json!([entry["node"], entry["event"], entry["master"], entry["slave"]]);
+    let found = entries(&net, &by_id);
+    assert_eq!(summary(&found[0]), json!(["west", "issued", "alice", "bob"]));
+    assert_eq!(summary(&found[1]), json!(["east", "delivered", "alice", "bob"]));
+    for relay in ["north", "south"] {
+        assert!(found[0]["paths"].as_array().unwrap().contains(&json!(["west", relay, "east"])), "{found:?}");
+    }
+    assert_eq!(entries(&net, "--node west --master alice --slave bob --since 1h").len(), 2);
+    assert_eq!(entries(&net, "--master bob").len() + entries(&net, "--until 2020-01-01T00:00:00Z").len(), 0);
+    audit(&net, "query --since yesterday").fails(2, "neither a UTC time");
+
+    let saved = Scratch::new();
+    let verify = |exports: &[&str]| {
+        let mut args = vec!["audit".into(), "verify".into()];
+        for (index, text) in exports.iter().enumerate() {
+            args.push(saved.path().join(format!("{index}.jsonl")));
+            fs::write(args.last().unwrap(), text).unwrap();
+        }
+        keybraid(&args)
+    };
+    let is_broken = |exports: &[&str], finding| {
+        let outcome = verify(exports);
+        assert!(outcome.code == Some(1) && outcome.stdout.contains(finding), "{outcome:?}");
+    };
+    let before = audit(&net, "export --node west").succeeds().stdout;
+    verify(&[&before, &format!("\u{feff}{}", before.replace('\n', "\r\n"))]).succeeds();
+    is_broken(&[&before.replace("\"bob\"", "\"eve\"")], "was altered");
+    verify(&[&before[..40]]).fails(2, "0.jsonl, line 1");
+
+    net.kill("west");
+    fs::remove_dir_all(net.layout().node("west").data()).unwrap();
+    net.restart("west");
+    net.status("west").await;
+    is_broken(&[&before, &audit(&net, "export --node west").succeeds().stdout], "lost its disk");
+}
