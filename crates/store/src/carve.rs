@@ -2,7 +2,6 @@
 //!
 //! It trusts no index and checks no tag, so it also finds deleted rows and pieces of texts.
 
-use std::collections::HashSet;
 use std::path::Path;
 use std::{fs, io};
 
@@ -26,8 +25,11 @@ impl Carving {
                 continue;
             }
             let raw = fs::read(path)?;
-            for bytes in overflow_chains(&raw).iter().chain([&raw]) {
-                found.extend(seal::candidates(bytes).filter_map(|sealed| decrypt_unchecked(&sealer, sealed)));
+            for sealed in seal::candidates(&raw) {
+                found.extend(decrypt_unchecked(&sealer, sealed));
+                found.extend(
+                    reassemblies(&raw, sealed).filter_map(|sealed| decrypt_unchecked(&sealer, &sealed)),
+                );
             }
             found.push(raw);
         }
@@ -51,17 +53,26 @@ fn decrypt_unchecked(sealer: &Sealer, sealed: &[u8]) -> Option<Vec<u8>> {
     Some(text)
 }
 
-/// Joins pages as SQLite links the pieces of a long value: each begins with the next one's number.
-fn overflow_chains(file: &[u8]) -> Vec<Vec<u8>> {
-    let pages: Vec<_> = file.chunks(PAGE_BYTES).filter_map(<[u8]>::split_first_chunk).collect();
-    let next = |&index: &usize| {
-        (u32::from_be_bytes(*pages[index].0) as usize).checked_sub(1).filter(|next| *next < pages.len())
-    };
-    let linked_to: HashSet<_> = (0..pages.len()).filter_map(|index| next(&index)).collect();
-    let chain = |start| {
-        let mut seen = HashSet::new();
-        let indices = std::iter::successors(Some(start), next).take_while(|index| seen.insert(*index));
-        indices.map(|index| pages[index].1).collect::<Vec<_>>().concat()
-    };
-    (0..pages.len()).filter(|index| !linked_to.contains(index) && next(index).is_some()).map(chain).collect()
+/// SQLite keeps the start of a long value in its row, and the rest on a chain of pages. The row ends
+/// with the first page's number, and each page begins with the next one's. This tries each place
+/// at which SQLite's file format can end the row.
+fn reassemblies(file: &[u8], sealed: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    const LINK_BYTES: usize = size_of::<u32>();
+    const SHORTEST_ROW: usize = (PAGE_BYTES - 12) * 32 / 255 - 23;
+    let total =
+        seal::split_header(sealed).map_or(0, |(header, length, _)| header.len() + length + seal::TAG_BYTES);
+    // A row's own header takes 4 or 5 bytes.
+    [total % (PAGE_BYTES - LINK_BYTES), SHORTEST_ROW - 4, SHORTEST_ROW - 5].into_iter().filter_map(
+        move |in_row| {
+            let (start, mut link) = sealed.split_at_checked(in_row)?;
+            let mut joined = start.to_vec();
+            while joined.len() < total.min(file.len()) {
+                let number = u32::from_be_bytes(*link.first_chunk()?) as usize;
+                let Some(page) = file.chunks_exact(PAGE_BYTES).nth(number.wrapping_sub(1)) else { break };
+                joined.extend(&page[LINK_BYTES..]);
+                link = page;
+            }
+            (joined.len() > in_row).then_some(joined)
+        },
+    )
 }

@@ -11,17 +11,12 @@ use serde_bytes::Bytes;
 use zeroize::Zeroizing;
 
 use crate::Records;
-use crate::database::{Failure, PAGE_BYTES};
+use crate::database::Failure;
 use crate::seal::{Context, Sealer};
 
-pub const SCHEMA: &str =
-    "CREATE TABLE packs (id INTEGER PRIMARY KEY, filler BLOB NOT NULL, sealed BLOB NOT NULL);";
+pub const SCHEMA: &str = "CREATE TABLE packs (id INTEGER PRIMARY KEY, sealed BLOB NOT NULL);";
 
-/// When SQLite rebalances a tree it leaves stale copies of rows, which `secure_delete` never finds.
-/// A page of filler pushes a pack onto overflow pages, which never move and are zeroed when freed.
-const INSERT: &str = "INSERT INTO packs VALUES (NULL, zeroblob(?), ?)";
-
-/// A pack is closed once it has this much. Larger ones cost more to rewrite, smaller ones more filler.
+/// A pack is closed once it has this much. Larger ones cost more to rewrite, smaller ones more rows.
 const PACK_BYTES: usize = 14 << 10;
 
 type Record<'a> = (&'a Bytes, &'a Bytes);
@@ -85,7 +80,7 @@ impl Packs {
     }
 
     fn insert(&mut self, connection: &Connection, records: &[Record]) -> Result<(), Failure> {
-        let mut insert = connection.prepare_cached(INSERT)?;
+        let mut insert = connection.prepare_cached("INSERT INTO packs VALUES (NULL, ?)")?;
         let mut size = 0;
         let fills_pack = |(key, value): &Record| {
             size = if size >= PACK_BYTES { 0 } else { size } + key.len() + value.len();
@@ -94,7 +89,7 @@ impl Packs {
         for pack in records.split_inclusive(fills_pack) {
             let sealed = self.sealer.seal(Context::Pack, &pack);
             self.digest ^= tag(&sealed);
-            let id = insert.insert((PAGE_BYTES as i64, sealed))?;
+            let id = insert.insert([sealed])?;
             self.places.extend(pack.iter().map(|(key, _)| (key.to_vec(), id)));
         }
         Ok(())

@@ -59,7 +59,8 @@ fn a_killed_writer_leaves_whole_commits_and_all_that_it_reported() {
         let records = open(dir.path()).1;
         let stored = counter(&records);
         assert!((last..=last + 1).contains(&stored), "{last} was reported, and {stored} is stored");
-        let expected: std::collections::BTreeMap<_, _> = (1..=stored).flat_map(writes).collect();
+        let expected: std::collections::BTreeMap<_, _> =
+            (stored.saturating_sub(SLOTS) + 1..=stored).flat_map(writes).collect();
         assert!(records == Vec::from_iter(expected), "round {round}");
     }
 }
