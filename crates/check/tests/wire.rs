@@ -203,6 +203,18 @@ fn a_sound_run_passes_and_every_link_bit_is_accounted_for() {
 }
 
 #[test]
+fn a_key_bound_ahead_is_stock_until_it_is_issued_or_dropped() {
+    let mut script = Script::new(false);
+    script.ship(UPPER, LOWER);
+    script.bind(1, BOTH_LANES);
+    script.bind(2, &[(20, 16), (52, 20)]);
+    script.send(0, 3, ChannelId::Stock(script.stock), Message::Stock(StockMessage::Finished(vec![id(2)])));
+    let bits = script.report().link_bits;
+    let parts = [bits.payload_in_keys, bits.payload_in_stock, bits.payload_lost];
+    assert_eq!(parts, [0, 32, 36].map(|bytes| Some(8 * 2 * bytes)));
+}
+
+#[test]
 fn resends_are_free_even_long_after_their_block_is_used_up() {
     let mut script = Script::new(false);
     let frame = script.frame((7, 0), UPPER, 0, &noise(1, PAD_BYTES as usize));

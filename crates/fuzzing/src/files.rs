@@ -1,8 +1,9 @@
 //! Files that people write or keep. What is accepted must come back the same once written again.
 
 use keybraid_check::{Checker, Options};
+use keybraid_core::NodeId;
 use keybraid_model::{Network, Scenario};
-use keybraid_node::config::{NetworkMap, NodeSettings, directory_text, parse_directory};
+use keybraid_node::config::{DirectoryIndex, NetworkMap, NodeSettings, directory_text, parse_directory};
 
 use crate::{Target, in_file, texts};
 
@@ -142,7 +143,13 @@ pub const DIRECTORY: Target = Target {
         let parse = |text: &str| {
             parse_directory(text).map(|line| line.map(|(_, app)| app)).collect::<Result<Vec<_>, _>>()
         };
-        round_trip(input, parse, |applications| directory_text(applications)).is_some()
+        let Some(applications) = round_trip(input, parse, |all| directory_text(all)) else { return false };
+        let nodes = [("a".into(), NodeId(0)), ("b".into(), NodeId(1))].into();
+        let Ok(index) = DirectoryIndex::build(&directory_text(&applications), &nodes, NodeId(0)) else {
+            return false;
+        };
+        assert!(applications.iter().all(|app| index.find(&app.name).is_none() == app.revoked));
+        true
     },
     examples: || {
         texts(&[

@@ -89,6 +89,7 @@ impl Wire {
             },
             (ChannelId::Stock(stock), Message::Stock(message)) => match message {
                 StockMessage::Arrived(span) => self.stocks.arrived(stock, span.block),
+                StockMessage::Finished(slots) => self.stocks.finished(slots),
                 StockMessage::Bind(binding) => {
                     binding.keys.iter().for_each(|cut| report(self.stocks.bind(at_s, stock, cut)));
                 }

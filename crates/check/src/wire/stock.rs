@@ -20,7 +20,7 @@ pub struct KeyPaths {
 #[derive(Default)]
 pub(crate) struct Stocks {
     stocks: FxHashMap<StockId, Stock>,
-    /// Keys seen on the wire that no master has yet been seen to get.
+    /// By slot, the keys seen on the wire that no master has yet been seen to get.
     bound: FxHashMap<KeyId, CutKey>,
     latest_issued: Option<(KeyId, CutKey)>,
     /// A buffer for the key that is being cut.
@@ -49,6 +49,8 @@ pub(crate) struct CutKey {
     digest: Digest,
     /// With the bytes that each carried.
     paths: Vec<(Path, u32)>,
+    /// The nodes are done with it. Its rekey may still be reported, so it is not forgotten.
+    finished: bool,
 }
 
 impl CutKey {
@@ -126,7 +128,7 @@ impl Stocks {
                 format!("sent all shares of {} over one relay or link", cut.id),
             ));
         }
-        Ok(Some(CutKey { stock: id, digest: Digest::of(&self.bytes), paths }))
+        Ok(Some(CutKey { stock: id, digest: Digest::of(&self.bytes), paths, finished: false }))
     }
 
     /// Compares what a master got with what the wire carried.
@@ -151,6 +153,10 @@ impl Stocks {
         self.latest_issued = Some((key.id, bound));
     }
 
+    pub fn finished(&mut self, slots: &[KeyId]) {
+        slots.iter().for_each(|&slot| _ = self.bound.get_mut(&slot).map(|key| key.finished = true));
+    }
+
     pub fn discard(&mut self, stock: StockId, spans: &[Span]) {
         let shipments = &mut self.stocks.entry(stock).or_default().shipments;
         for &span in spans {
@@ -173,7 +179,7 @@ impl Stocks {
         let shipments = self.stocks.values().flat_map(|stock| stock.shipments.values());
         let uncut =
             shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range)));
-        uncut.chain(self.bound.values().map(CutKey::pad_bytes)).sum()
+        uncut.chain(self.bound.values().filter(|key| !key.finished).map(CutKey::pad_bytes)).sum()
     }
 
     pub fn latest_key(&self) -> Option<KeyPaths> {
