@@ -30,8 +30,9 @@ are lines of one file. Measured: 136 MB, made in 1.6 s (22 s of CPU on 32 cores)
 ## Ports and orphans
 
 Binding port 0 and closing it is unsafe twice over: the port lies in the range of outgoing connections,
-of which a drill makes thousands, and it is free for anyone while its node is dead. Ports come from below
-that range, and a cluster holds the UDP port of the same number as its claim.
+of which a drill makes thousands, and it is free for anyone while its node is dead. Ports come from outside
+that range, and a cluster holds the UDP port of the same number as its claim. A fixed 11000 to 32767 failed
+at random on machines whose outgoing range is 16384 to 32767, so the range is read from the system.
 
 A pipe that closes when the parent dies cannot end a child that is paused. The kernel's parent-death
 signal can. The child sets it itself, which needs no `unsafe` and no `fork` of a large load generator.

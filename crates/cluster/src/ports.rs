@@ -1,14 +1,25 @@
 //! Loopback ports that stay ours while the processes that listen on them stop and start.
 //!
-//! They lie below the range from which systems number outgoing connections. Clusters keep out of each
+//! They lie outside the range from which the system numbers outgoing connections. Clusters keep out of each
 //! other's way by holding the UDP port of the same number, which no crash can leave held.
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
-use std::ops::Range;
+use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 
-const PORTS: Range<u16> = 11_000..32_768;
+/// Above the ports of most well-known services.
+const PORTS: RangeInclusive<u16> = 11_000..=u16::MAX;
+
+/// Systems differ: Linux's default is 32768 to 60999, but some containers start at 16000.
+static OUTGOING: LazyLock<RangeInclusive<u16>> = LazyLock::new(|| {
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    match setting.split_whitespace().flat_map(str::parse).collect::<Vec<u16>>()[..] {
+        [first, last] => first..=last,
+        _ => 49_152..=u16::MAX,
+    }
+});
 
 pub(crate) struct PortClaim {
     pub port: u16,
@@ -22,19 +33,36 @@ impl PortClaim {
         Ok(Self { port, _held: held })
     }
 
-    /// Searches from a random port, to be unlikely to take one of a cluster that is stopped for now.
     pub fn any(is_wanted: impl Fn(u16) -> bool) -> Result<Self> {
-        let start = rand::random_range(PORTS);
-        let mut ports = (start..PORTS.end).chain(PORTS.start..start).filter(|port| is_wanted(*port));
-        ports.find_map(|port| Self::of(port).ok()).with_context(|| {
-            format!("cannot open a loopback port in {PORTS:?}: all are taken, or too many files are open")
-        })
+        let mut ports = candidates(&OUTGOING).filter(|port| is_wanted(*port));
+        let claim = ports.find_map(|port| Self::of(port).ok());
+        claim.context("cannot open a loopback port: all are taken, or too many files are open")
     }
+}
+
+/// Every port, with those that outgoing connections may take last. It starts at random, to be
+/// unlikely to take a port of a cluster that is stopped for now.
+fn candidates(outgoing: &RangeInclusive<u16>) -> impl Iterator<Item = u16> + use<> {
+    let (mut risky, mut safe): (Vec<u16>, Vec<u16>) = PORTS.partition(|port| outgoing.contains(port));
+    for ports in [&mut safe, &mut risky] {
+        let start = rand::random_range(0..=ports.len());
+        ports.rotate_left(start);
+    }
+    safe.into_iter().chain(risky)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ports_that_outgoing_connections_may_take_come_last() {
+        for outgoing in [32_768..=60_999, 16_384..=32_767, 16_000..=65_535, 1024..=65_535] {
+            let ports: Vec<u16> = candidates(&outgoing).collect();
+            assert_eq!(ports.len(), PORTS.len());
+            assert!(ports.is_sorted_by_key(|port| outgoing.contains(port)));
+        }
+    }
 
     #[test]
     fn a_claimed_port_can_be_listened_on_but_not_claimed_again() {
