@@ -1,10 +1,12 @@
-//! The directory as one node holds it: some 12 bytes and the name for each application, and
+//! The directory as one node holds it: some 20 bytes and the name for each application, and
 //! restrictions only where they touch this node.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use hashbrown::{DefaultHashBuilder, HashTable};
 use keybraid_core::{NodeId, Priority};
 
 use super::{Fingerprint, parse_directory};
@@ -32,8 +34,9 @@ impl Enrolment {
 #[derive(Debug, Default)]
 pub struct DirectoryIndex {
     names: String,
-    /// Sorted by name, and without revoked applications.
-    enrolments: Vec<Enrolment>,
+    /// By name, and without revoked applications.
+    enrolments: HashTable<Enrolment>,
+    hasher: DefaultHashBuilder,
     /// A restricted application and a peer that it allows.
     allowed: HashSet<(u32, u32)>,
     only_certs: HashMap<u32, Vec<Fingerprint>>,
@@ -68,26 +71,21 @@ impl DirectoryIndex {
             if let Some(certs) = application.only_certs.filter(|_| enrolment.node == here) {
                 index.only_certs.insert(enrolment.name_at, certs);
             }
+            ensure!(
+                index.find(&application.name).is_none(),
+                "line {line}: {:?} is listed twice",
+                application.name
+            );
             index.names.push_str(&application.name);
-            index.enrolments.push(enrolment);
+            let hash = |entry: &Enrolment| index.hasher.hash_one(&index.names[entry.name_range()]);
+            index.enrolments.insert_unique(hash(&enrolment), enrolment, hash);
         }
-        index.sort()?;
         index.enrolments.retain(|enrolment| !revoked.contains(&enrolment.name_at));
-        index.enrolments.shrink_to_fit();
         index.names.shrink_to_fit();
         if index.enrolments.iter().any(|enrolment| enrolment.restricted) {
             index.read_restrictions(text, here)?;
         }
         Ok(index)
-    }
-
-    fn sort(&mut self) -> Result<()> {
-        let name = |enrolment: &Enrolment| &self.names[enrolment.name_range()];
-        self.enrolments.sort_unstable_by_key(name);
-        if let Some(twins) = self.enrolments.windows(2).find(|pair| name(&pair[0]) == name(&pair[1])) {
-            bail!("application {:?} is listed twice", name(&twins[0]));
-        }
-        Ok(())
     }
 
     /// A second pass, since a line may name applications that come after it.
@@ -108,9 +106,9 @@ impl DirectoryIndex {
 
     /// `None` if the name is unknown or revoked.
     pub fn find(&self, name: &str) -> Option<Enrolment> {
-        let names = self.names.as_bytes();
-        let at = self.enrolments.binary_search_by_key(&name.as_bytes(), |entry| &names[entry.name_range()]);
-        Some(self.enrolments[at.ok()?])
+        self.enrolments
+            .find(self.hasher.hash_one(name), |entry| self.names[entry.name_range()] == *name)
+            .copied()
     }
 
     /// Whether each allows the other. One of them must be at this node.
@@ -167,11 +165,11 @@ mod tests {
     }
 
     #[test]
-    fn a_hundred_thousand_names_take_under_three_megabytes() {
+    fn a_hundred_thousand_names_take_under_four_megabytes() {
         let line = |n| format!("{{\"name\":\"pair-{n}-master\",\"node\":\"b\"}}\n");
         let index = build(&(0..100_000).map(line).collect::<String>()).unwrap();
         assert!((0..100_000).all(|n| index.find(&format!("pair-{n}-master")).is_some()));
         assert!(index.find("pair-100000-master").is_none());
-        assert!(index.names.capacity() + index.enrolments.capacity() * size_of::<Enrolment>() < 3_000_000);
+        assert!(index.names.capacity() + index.enrolments.allocation_size() < 4_000_000);
     }
 }

@@ -44,8 +44,11 @@ async fn a_rekey_shows_in_the_metrics_and_the_audit_trail() {
     assert!(scrape(STATUS_PATH).await.starts_with("HTTP/1.1 404"));
 
     let query = Request::post(AUDIT_PATH, format!(r#"{{"id": "{}"}}"#, key.id));
-    let page: AuditPage = send(&operator(&net, "west"), &query).await.json().unwrap();
-    let entry = &page.entries[0].1;
+    let (_, entry) = eventually(async || {
+        let page: AuditPage = send(&operator(&net, "west"), &query).await.json().unwrap();
+        page.entries.into_iter().next().ok_or("the entry is not yet written")
+    })
+    .await;
     assert_eq!((entry.event, entry.id, &*entry.slave), (AuditEvent::Issued, KeyId(key.id), "bob"));
 }
 
