@@ -43,6 +43,8 @@ pub(crate) struct Channel {
     pub run: RunId,
     /// When the peer last sent anything new under a good tag.
     pub heard: Micros,
+    /// When a `Hello` last came. Anyone can send one.
+    pub greeted: Option<Micros>,
     challenge: u64,
     keyring: Keyring,
     session: Option<Session>,
@@ -70,6 +72,7 @@ impl Channel {
             leads,
             run: env.random(),
             heard: env.now,
+            greeted: None,
             challenge: env.random(),
             keyring: Keyring::default(),
             session: None,
@@ -85,6 +88,11 @@ impl Channel {
 
     pub fn peer_run(&self) -> Option<RunId> {
         self.session.as_ref().map(|session| session.peer_run)
+    }
+
+    /// When the peer last showed that it is running.
+    pub fn last_sign(&self) -> Micros {
+        self.heard.max(self.greeted.unwrap_or(0))
     }
 
     pub fn is_open(&self) -> bool {
@@ -157,8 +165,16 @@ impl Channel {
     }
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
+        self.greeted = Some(env.now);
         let common = self.keyring.ids().find(|id| hello.secrets.contains(id));
         self.no_common_secret = common.is_none();
+        // Secrets that this end never confirmed may have pushed the session's off the peer's ring.
+        if let Some((session, common)) = self.session.as_mut().zip(common)
+            && session.peer_run == hello.run
+            && !hello.secrets.contains(&session.secret)
+        {
+            session.secret = common;
+        }
         // The challenge goes first, so that the peer's proof precedes its first messages.
         if !hello.is_reply && self.peer_run() != Some(hello.run) {
             self.send_hello(env, true);
@@ -233,5 +249,72 @@ impl Channel {
         if let Some(session) = &mut self.session {
             action(&mut session.stream);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::wire::PoolMessage;
+    use crate::{Config, LinkEnds, Now, Output, SECOND};
+
+    struct End {
+        env: Env,
+        channel: Channel,
+        received: usize,
+    }
+
+    fn end(id: u16) -> End {
+        let config = Config {
+            id: NodeId(id),
+            topology: Default::default(),
+            witnesses: vec![],
+            limits: Default::default(),
+        };
+        let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(id.into()));
+        let mut env = Env::new(config, rng, Now { micros: 0, unix_ms: 0 });
+        let channel = Channel::new(&mut env, ChannelId::Link(LinkEnds::new(NodeId(0), NodeId(1))));
+        End { env, channel, received: 0 }
+    }
+
+    fn talk(ends: &mut [End; 2]) {
+        for turn in 0..12 {
+            let End { env, channel, .. } = &mut ends[turn % 2];
+            env.now += SECOND;
+            channel.probe(env);
+            channel.flush(env, None);
+            for output in std::mem::take(&mut env.out) {
+                let (Output::Send { bytes, .. }, end) = (output, &mut ends[1 - turn % 2]) else { continue };
+                match Packet::decode(&bytes).unwrap().0 {
+                    Packet::Hello(hello) => end.channel.on_hello(&mut end.env, &hello),
+                    Packet::Sealed(envelope) => {
+                        if let Received::Messages(_, new) =
+                            end.channel.on_envelope(&mut end.env, envelope, &bytes)
+                        {
+                            end.received += new.len();
+                        }
+                    }
+                    _ => unreachable!(),
+                }
+            }
+        }
+    }
+
+    /// Found by the fault search.
+    #[test]
+    fn a_session_outlives_the_peer_forgetting_its_secret() {
+        let mut ends = [end(0), end(1)];
+        let install = |end: &mut End, id| end.channel.install_secret(&mut end.env, id, &[id as u8; 16]);
+        ends.iter_mut().for_each(|end| install(end, 1));
+        talk(&mut ends);
+        ends.iter_mut().for_each(|end| install(end, 2));
+        ends[0].channel.adopt_secret(2);
+        (3..6).for_each(|late| install(&mut ends[1], late));
+
+        ends[0].channel.send(Message::Pool(PoolMessage::Granted));
+        talk(&mut ends);
+        assert_eq!(ends[1].received, 1);
     }
 }

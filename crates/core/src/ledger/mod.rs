@@ -122,8 +122,10 @@ impl Ledger {
 
     /// A loaded key gets a whole lifetime again, since no clock is trusted across a restart.
     pub fn load(&mut self, env: &Env, slot: KeyId, bound: BoundKey) {
-        let entry = Entry { bound, loaded: true, in_doubt: true, delivering: false, expires: expiry(env) };
-        self.insert(env, slot, entry);
+        // A source that has not noticed the restart may yet issue it.
+        let unissued = if bound.stock.source == env.me() { 0 } else { UNISSUED_LIFETIME };
+        let expires = expiry(env).saturating_add(unissued);
+        self.insert(env, slot, Entry { bound, loaded: true, in_doubt: true, delivering: false, expires });
     }
 
     /// Enters a newly bound key. The caller fences the write.

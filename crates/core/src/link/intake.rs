@@ -19,6 +19,10 @@ use crate::{
 const SECRET_LIFETIME: Micros = 600 * SECOND;
 const SEED_RETRY: Micros = SECOND;
 const HEADER_BYTES: u32 = DIGEST_BYTES + HMAC_SECRET_BYTES;
+/// Diverged key may have piled up in the device, so each diverged block makes the next draw this
+/// many times larger, up to the limit.
+const FLUSH_GROWTH: u32 = 8;
+const MAX_FLUSH: u32 = 1 << 20;
 /// A device may serve a key again after a crash. This many recent blocks are remembered, each by
 /// up to this many of its keys.
 const REMEMBERED_BLOCKS: u8 = 64;
@@ -60,6 +64,7 @@ pub(super) struct Intake {
     /// Keys that are too few to make a block yet.
     gathered: Vec<DeviceKey>,
     last_draw: Micros,
+    least_draw: u32,
     next_seed: Micros,
     next_secret: Micros,
     spent: BTreeMap<u8, (u64, BTreeSet<u64>)>,
@@ -75,6 +80,7 @@ impl Intake {
             device_busy: false,
             gathered: Vec::new(),
             last_draw: 0,
+            least_draw: HEADER_BYTES,
             next_seed: Micros::MAX,
             next_secret: now + SECRET_LIFETIME,
             spent: BTreeMap::new(),
@@ -98,6 +104,7 @@ impl Intake {
     pub fn open_session(&mut self, now: Micros) {
         self.step = Step::Idle;
         self.last_yield = now;
+        self.least_draw = HEADER_BYTES;
     }
 
     /// The peer is alive, so a seed would not be wasted.
@@ -169,6 +176,7 @@ impl Intake {
 
     pub fn on_refused(&mut self, env: &mut Env, diverged: bool) {
         if diverged {
+            self.least_draw = (self.least_draw * FLUSH_GROWTH).min(MAX_FLUSH);
             self.alarm(env, AlarmKind::Divergence, true);
         }
     }
@@ -249,7 +257,7 @@ impl Intake {
         if matches!(self.step, Step::Idle) && !self.device_busy && env.now >= due {
             self.device_busy = true;
             self.last_draw = env.now;
-            env.out.push(Output::Draw { peer: channel.peer, max_bytes });
+            env.out.push(Output::Draw { peer: channel.peer, max_bytes: max_bytes.max(self.least_draw) });
         }
     }
 
@@ -284,6 +292,7 @@ impl Intake {
         let gap = (env.now - self.last_yield).min(self.usual_gap * 5 / 2);
         self.usual_gap = gap.max(self.usual_gap * 9 / 10);
         self.last_yield = env.now;
+        self.least_draw = HEADER_BYTES;
         self.alarm(env, AlarmKind::NoKey, false);
         self.alarm(env, AlarmKind::Divergence, false);
         let pad = &block.bytes.expose()[offset as usize..];

@@ -294,7 +294,7 @@ impl Link {
             let usable = self.is_usable(env.now);
             self.intake.tick(env, usable);
         }
-        let silent = env.now >= self.channel.heard + DOWN_ALARM_AFTER;
+        let silent = env.now >= self.channel.last_sign() + DOWN_ALARM_AFTER;
         env.set_alarm(AlarmKind::PeerDown, AlarmSubject::Node(self.channel.peer), silent);
         if self.quarantined_until > 0 && env.now >= self.quarantined_until {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), false);

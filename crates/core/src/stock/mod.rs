@@ -45,7 +45,6 @@ struct Shared {
     channel: Channel,
     pool: Pool<Lot>,
     shipping: Shipping,
-    greeted: Option<Micros>,
 }
 
 impl Shared {
@@ -62,11 +61,6 @@ impl Shared {
     fn tag_key(&self, binding: &Binding) -> Option<TagKey> {
         let first = binding.keys.first()?.id;
         self.channel.mask(binding.secret, first.0.as_bytes(), binding.hidden_tag_key).map(TagKey)
-    }
-
-    /// When the peer last showed that it is running.
-    fn last_sign(&self) -> Micros {
-        self.channel.heard.max(self.greeted.unwrap_or(0))
     }
 }
 
@@ -85,7 +79,7 @@ impl Stock {
         let channel = Channel::new(env, ChannelId::Stock(id));
         Self {
             source: channel.leads.then(Box::default),
-            shared: Shared { id, channel, pool: Pool::new(), shipping: Shipping::default(), greeted: None },
+            shared: Shared { id, channel, pool: Pool::new(), shipping: Shipping::default() },
             landing: Landing::default(),
             custody: Custody::default(),
             next_keep_alive: 0,
@@ -154,7 +148,6 @@ impl Stock {
     }
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
-        self.shared.greeted = Some(env.now);
         self.shared.channel.on_hello(env, hello);
     }
 
@@ -292,7 +285,7 @@ impl Stock {
         shared.pool.expire(env, &mut shared.channel);
         let holds_keys = site.ledger.find_account(shared.id).is_some_and(|account| account.keys > 0);
         let in_use = self.source.as_ref().is_some_and(|source| source.is_waiting() || source.has_chores());
-        if holds_keys || in_use || env.now < shared.last_sign() + IDLE_LIMIT {
+        if holds_keys || in_use || env.now < shared.channel.last_sign() + IDLE_LIMIT {
             return true;
         }
         shared.pool.trim(env, &mut shared.channel, 0);
@@ -302,7 +295,8 @@ impl Stock {
     }
 
     fn is_asked_for_secret(&self, now: Micros) -> bool {
-        self.shared.channel.needs_seed(now) && self.shared.greeted.is_some_and(|at| now < at + KEEP_ALIVE)
+        self.shared.channel.needs_seed(now)
+            && self.shared.channel.greeted.is_some_and(|at| now < at + KEEP_ALIVE)
     }
 
     /// Returns whether it must run again after the next sync, witness's answer or timer.

@@ -96,7 +96,8 @@ impl Source {
     }
 
     fn review_suspicion(&mut self, shared: &Shared, now: Micros) {
-        self.suspect = self.suspect.filter(|&(since, until)| shared.last_sign() <= since && now < until);
+        self.suspect =
+            self.suspect.filter(|&(since, until)| shared.channel.last_sign() <= since && now < until);
     }
 
     fn serve_waiting(&mut self, site: &mut Site) {
@@ -133,7 +134,7 @@ impl Source {
             } else if site.env.journal.is_stalled(site.env.now) {
                 Refusal::Overloaded
             } else {
-                if shared.last_sign() <= asking.arrived() {
+                if shared.channel.last_sign() <= asking.arrived() {
                     self.suspect = Some((site.env.now, site.env.now + SUSPICION_LASTS));
                 }
                 Refusal::PeerUnreachable

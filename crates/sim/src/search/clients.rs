@@ -19,8 +19,11 @@ use crate::world::{Answer, Delivery, Fault, Notice, Request};
 
 /// A node that is neither paused nor on a slow disk answers every call within this long.
 const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
-/// Retries under one `Idempotency-Key` are exact for at least this long after collection.
+/// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
+/// the node restarts: a collected key is kept only in memory.
 const RETRY_WINDOW: Micros = 2 * SECOND;
+/// A master's node may hand out keys for this long after the slave's node has silently failed.
+const UNNOTICED_FAILURE: Micros = 3 * SECOND;
 const MAX_ISSUE_ATTEMPTS: u32 = 4;
 /// Each pair must finish this many rekeys that it began after the last fault.
 const REKEYS_AS_PROOF: u32 = 2;
@@ -241,7 +244,7 @@ impl Clients {
             if ids.contains(first) {
                 return coverage.add(Reached::RetryGotSameKeys);
             }
-            let may_forget = self.faults.lost_write(node, order.asked_at, order.acknowledged_at)
+            let may_forget = self.faults.killed_since(node, order.asked_at)
                 || now - order.asked_at + self.faults.clock_error(self.ends(order)) >= RETRY_WINDOW;
             if !may_forget {
                 lab.fail(Kind::KeyMismatch, format!("pair {}'s retry did not get {first} again", order.pair));
@@ -298,9 +301,10 @@ impl Clients {
         let clock_error = self.faults.clock_error(ends);
         // A reply that the node wrote whole was a collection, and only a prompt retry gets it again.
         let handed_over = order.unread_at.is_some_and(|at| {
-            now - at + clock_error >= RETRY_WINDOW || self.faults.lost_write(slave_node, at, now)
+            now - at + clock_error >= RETRY_WINDOW || self.faults.killed_since(slave_node, at)
         });
-        if ends.iter().all(|end| self.faults.lost_write(*end, order.asked_at, order.acknowledged_at)) {
+        let since = order.asked_at.saturating_sub(UNNOTICED_FAILURE);
+        if ends.iter().all(|end| self.faults.lost_write(*end, since, order.acknowledged_at)) {
             Some(Reached::KeyLostWithBothDisks)
         } else if handed_over {
             Some(Reached::RepeatTurnedAway)

@@ -1,7 +1,8 @@
 //! Which faults and recovery cases a seed reached, as seen from outside the nodes.
 
 use keybraid_core::wire::{
-    Body, Confirmation, Envelope, LinkMessage, Message, Packet, PoolMessage, RelayMessage, StockMessage,
+    Body, ChannelId, Confirmation, Envelope, LinkMessage, Message, Packet, PoolMessage, RelayMessage,
+    StockMessage,
 };
 use keybraid_core::{AlarmKind, Denied, MILLISECOND, Micros, NodeId, Refusal};
 use keybraid_model::LinkFault;
@@ -45,7 +46,8 @@ pub enum Reached {
     PacketsReplayed,
     PacketsForged,
 
-    ReserveGranted,
+    LinkReserveGranted,
+    StockReserveGranted,
     ReserveKeptOverRestart,
     KeyDiscarded,
     SeedRefused,
@@ -153,17 +155,20 @@ impl Coverage {
     pub fn packet(&mut self, packet: &Packet) {
         match packet {
             Packet::SeedRefused { .. } => self.add(Reached::SeedRefused),
-            Packet::Sealed(Envelope { body: Body::Stream(segment), .. }) => {
-                self.add_if(segment.probe, Reached::StreamProbed)
+            Packet::Sealed(Envelope { channel, body: Body::Stream(segment), .. }) => {
+                self.add_if(segment.probe, Reached::StreamProbed);
+                segment.messages.iter().for_each(|message| self.message(*channel, message));
             }
             _ => {}
         }
-        packet.messages().iter().for_each(|message| self.message(message));
     }
 
-    fn message(&mut self, message: &Message) {
+    fn message(&mut self, channel: ChannelId, message: &Message) {
         match message {
-            Message::Pool(PoolMessage::Grant(_)) => self.add(Reached::ReserveGranted),
+            Message::Pool(PoolMessage::Grant(_)) => self.add(match channel {
+                ChannelId::Link(_) => Reached::LinkReserveGranted,
+                ChannelId::Stock(_) => Reached::StockReserveGranted,
+            }),
             Message::Pool(PoolMessage::Holdings(held)) => {
                 self.add_if(!held.is_empty(), Reached::ReserveKeptOverRestart)
             }

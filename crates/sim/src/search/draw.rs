@@ -54,8 +54,11 @@ impl Trial {
         let mut scenario = Scenario::new(network, 0.0);
         (scenario.seed, scenario.burst_s) = (seed, pick(&mut rng, &[0.1, 0.25, 0.5, 0.5]));
 
-        let quiet_until = pick(&mut rng, &[200, 1000, 1500, 3000]) * MILLISECOND;
-        let window = quiet_until..quiet_until + pick(&mut rng, &[1, 2, 3, 5]) * SECOND;
+        // Stocks keep a reserve only once their links are rich, which takes the longest of these.
+        let quiet_until =
+            pick(&mut rng, &[200, 200, 1500, 1500, 3000, 3000, 6000, 6000, 10_000, 20_000, 70_000])
+                * MILLISECOND;
+        let window = quiet_until..quiet_until + pick(&mut rng, &[1, 2, 3, 5, 8]) * SECOND;
         let pair_count = rng.random_range(2..=6);
         let mut pairs: Vec<Habits> = Vec::new();
         for index in 0..pair_count {
@@ -83,6 +86,7 @@ fn draw_network(rng: &mut impl Rng) -> (Network, Vec<NodeId>) {
     // Most bugs need few nodes, and small networks are cheap.
     let most = pick(rng, &[5, 5, 7, 7, 7, 10, 10, 20]);
     let size = rng.random_range(4..=most);
+    let kbps = pick(rng, &[20.0, 40.0, 40.0, 150.0]);
     let span_km = pick(rng, &[20.0, 20.0, 400.0]);
     let node = |index| Node {
         name: format!("{index}"),
@@ -101,7 +105,7 @@ fn draw_network(rng: &mut impl Rng) -> (Network, Vec<NodeId>) {
     ends.extend((0..chords).map(|_| (rng.random_range(0..ring), rng.random_range(0..ring))));
     for (a, b) in ends.into_iter().map(|(a, b)| (order[a], order[b])) {
         if a != b && network.link_index(a, b).is_none() {
-            network.links.push(Link::simulated(a, b, rng.random_range(10.0..40.0), 0.15));
+            network.links.push(Link::simulated(a, b, rng.random_range(kbps / 2.0..kbps * 2.0), 0.15));
         }
     }
     order.truncate(ring);
@@ -132,7 +136,8 @@ fn draw_pair(
     let refuse_single_path = rng.random_ratio(1, 8);
     let has_two_paths = node == slave_node || (ring.contains(&node) && ring.contains(&slave_node));
     // Now and then a pair asks for more than its links make.
-    let bytes_per_s = pick(rng, &[300, 600, 600, 1200, 5000]);
+    let bytes_per_s = pick(rng, &[100, 300, 300, 600, 600, 5000, 20_000]);
+    let usual_start = faults.start / 2;
     Habits {
         node,
         request: IssueRequest {
@@ -146,9 +151,13 @@ fn draw_pair(
             retry: None,
         },
         servable: has_two_paths || !(grade.shielded || refuse_single_path),
-        starts_at: if rng.random_ratio(1, 4) { rng.random_range(0..faults.end) } else { faults.start / 2 },
-        gap: (u64::from(count * key_bytes) * SECOND / bytes_per_s).clamp(40 * MILLISECOND, SECOND),
-        dawdle: pick(rng, &[0, 0, 100 * MILLISECOND, SECOND, 2 * SECOND]),
+        starts_at: if rng.random_ratio(1, 4) {
+            rng.random_range(usual_start..faults.end)
+        } else {
+            usual_start
+        },
+        gap: (u64::from(count * key_bytes) * SECOND / bytes_per_s).clamp(60 * MILLISECOND, 2 * SECOND),
+        dawdle: pick(rng, &[0, 0, 100 * MILLISECOND, SECOND, 2 * SECOND, 7 * SECOND]),
         sends_idempotency_key: rng.random_ratio(1, 3),
         flakiness: pick(rng, &[0.0, 0.0, 0.1, 0.3]),
     }

@@ -61,13 +61,16 @@ impl<'a> Mishaps<'a> {
 
     fn add_one(&mut self, at: Micros) {
         let (lasts, node) = (self.length(), self.node());
-        let fault = match self.rng.random_range(0..26) {
-            0..=5 => return self.kill(at, lasts, &[node], true),
-            6 | 7 => {
-                let partner = self.partner(node);
-                return self.kill(at, lasts, &[node, partner], true);
+        let fault = match self.rng.random_range(0..28) {
+            0..=5 => {
+                let disk = self.disk_fate(at);
+                return self.kill(at, lasts, &[node], disk);
             }
-            8 => return self.kill(at, lasts, &self.nodes.clone(), false),
+            6 | 7 => {
+                let (partner, disk) = (self.partner(node), self.disk_fate(at));
+                return self.kill(at, lasts, &[node, partner], disk);
+            }
+            8 => return self.kill(at, lasts, &self.nodes.clone(), DiskFate::Kept),
             9..=11 => self.kill_at_write(node, at, 30),
             12 => Fault::DiskFull(node),
             13 => Fault::SlowDisk { node, sync_time: pick(self.rng, &[20, 60, 400]) * MILLISECOND },
@@ -83,6 +86,7 @@ impl<'a> Mishaps<'a> {
                     [(); 5].map(|()| pick(self.rng, &[0.0, 0.02, 0.2]));
                 Fault::Noise(Noise { loss, duplicate, reorder, replay, forge })
             }
+            23 | 24 => return self.restore_after_drought(at, lasts, node),
             _ => {
                 let (_, link) = pick(self.rng, self.topology.neighbours(node));
                 let factor = self.rng.random_range(0.0..0.5);
@@ -95,9 +99,15 @@ impl<'a> Mishaps<'a> {
         self.planned.push(Planned { at, lasts, fault });
     }
 
+    /// With no fresh key, nodes spend their reserves. Then two go back to disks that still hold them.
+    fn restore_after_drought(&mut self, at: Micros, lasts: Micros, node: NodeId) {
+        let (drought, partner) = (self.rng.random_range(SECOND..4 * SECOND), self.partner(node));
+        self.planned.push(Planned { at, lasts: drought + lasts + 2 * SECOND, fault: Fault::DevicesDown });
+        self.kill(at + drought, lasts, &[node, partner], DiskFate::CopyFrom(at));
+    }
+
     /// Kills `nodes` at one instant, and perhaps another node at one of the writes that recovery takes.
-    fn kill(&mut self, at: Micros, lasts: Micros, nodes: &[NodeId], may_lose_disks: bool) {
-        let disk = if may_lose_disks { self.disk_fate(at) } else { DiskFate::Kept };
+    fn kill(&mut self, at: Micros, lasts: Micros, nodes: &[NodeId], disk: DiskFate) {
         let staggered = self.rng.random();
         for &node in nodes {
             let crash = self.crash(node, disk);
@@ -119,7 +129,7 @@ impl<'a> Mishaps<'a> {
     }
 
     fn disk_fate(&mut self, at: Micros) -> DiskFate {
-        let age = pick(self.rng, &[50 * MILLISECOND, SECOND, at]).min(at);
+        let age = pick(self.rng, &[50 * MILLISECOND, SECOND, 5 * SECOND, at]).min(at);
         let copy = DiskFate::CopyFrom(at - self.rng.random_range(1..=age));
         pick(self.rng, &[DiskFate::Kept, DiskFate::Kept, copy, copy, DiskFate::Empty])
     }
@@ -155,7 +165,7 @@ impl<'a> Mishaps<'a> {
     }
 
     fn length(&mut self) -> Micros {
-        let most = pick(self.rng, &[20, 300, 1000, 1000, 2500]) * MILLISECOND;
+        let most = pick(self.rng, &[20, 20, 300, 300, 1000, 1000, 2500, 2500, 10_000]) * MILLISECOND;
         self.rng.random_range(most / 4..most)
     }
 
