@@ -33,6 +33,8 @@ Binding port 0 and closing it is unsafe twice over: the port lies in the range o
 of which a drill makes thousands, and it is free for anyone while its node is dead. Ports come from outside
 that range, and a cluster holds the UDP port of the same number as its claim. A fixed 11000 to 32767 failed
 at random on machines whose outgoing range is 16384 to 32767, so the range is read from the system.
+Drawing each port at random failed a test of resuming: two scatterings of 181 ports share one about 70% of
+the time, and two runs of consecutive ports under 2%, by calculation.
 
 A pipe that closes when the parent dies cannot end a child that is paused. The kernel's parent-death
 signal can. The child sets it itself, which needs no `unsafe` and no `fork` of a large load generator.

@@ -74,7 +74,7 @@ impl Cluster {
         for &port in deployment.inventory.ports.values().flatten() {
             if let Entry::Vacant(unclaimed) = self.claims.entry(port) {
                 let claim = PortClaim::of(port).with_context(|| {
-                    format!("cannot have port {port}; a node that was restarted by hand may still be running")
+                    format!("cannot have port {port}; another program, or a node restarted by hand, has it")
                 })?;
                 unclaimed.insert(claim);
             }

@@ -33,19 +33,24 @@ impl PortClaim {
         Ok(Self { port, _held: held })
     }
 
-    pub fn any(is_wanted: impl Fn(u16) -> bool) -> Result<Self> {
-        let mut ports = candidates(&OUTGOING).filter(|port| is_wanted(*port));
+    /// One more for a cluster that has been given `taken`.
+    pub fn beside(taken: &[u16]) -> Result<Self> {
+        let mut ports = candidates(&OUTGOING, taken.last().copied()).filter(|port| !taken.contains(port));
         let claim = ports.find_map(|port| Self::of(port).ok());
         claim.context("cannot open a loopback port: all are taken, or too many files are open")
     }
 }
 
-/// Every port, with those that outgoing connections may take last. It starts at random, to be
-/// unlikely to take a port of a cluster that is stopped for now.
-fn candidates(outgoing: &RangeInclusive<u16>) -> impl Iterator<Item = u16> + use<> {
+/// Every port, with those that outgoing connections may take last. A cluster's ports run on from a
+/// random one: nothing guards them while it is stopped, and two runs overlap far less often than two
+/// scatterings would.
+fn candidates(outgoing: &RangeInclusive<u16>, after: Option<u16>) -> impl Iterator<Item = u16> + use<> {
     let (mut risky, mut safe): (Vec<u16>, Vec<u16>) = PORTS.partition(|port| outgoing.contains(port));
     for ports in [&mut safe, &mut risky] {
-        let start = rand::random_range(0..=ports.len());
+        let start = match after {
+            Some(after) => ports.partition_point(|port| *port <= after),
+            None => rand::random_range(0..=ports.len()),
+        };
         ports.rotate_left(start);
     }
     safe.into_iter().chain(risky)
@@ -58,17 +63,18 @@ mod tests {
     #[test]
     fn ports_that_outgoing_connections_may_take_come_last() {
         for outgoing in [32_768..=60_999, 16_384..=32_767, 16_000..=65_535, 1024..=65_535] {
-            let ports: Vec<u16> = candidates(&outgoing).collect();
+            let ports: Vec<u16> = candidates(&outgoing, None).collect();
             assert_eq!(ports.len(), PORTS.len());
             assert!(ports.is_sorted_by_key(|port| outgoing.contains(port)));
+            assert_eq!(candidates(&outgoing, Some(12_000)).next(), Some(12_001));
         }
     }
 
     #[test]
     fn a_claimed_port_can_be_listened_on_but_not_claimed_again() {
-        let claim = PortClaim::any(|_| true).unwrap();
+        let claim = PortClaim::beside(&[]).unwrap();
         assert!(PortClaim::of(claim.port).is_err());
-        assert!(PortClaim::any(|port| port == claim.port).is_err());
+        assert_ne!(PortClaim::beside(&[claim.port - 1]).unwrap().port, claim.port);
         TcpListener::bind((Ipv4Addr::LOCALHOST, claim.port)).unwrap();
     }
 }

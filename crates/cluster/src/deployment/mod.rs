@@ -215,7 +215,7 @@ impl Deployment {
         let taken = self.inventory.ports.entry(host.into()).or_default();
         let port = match self.inventory.placement {
             Placement::Loopback => {
-                self.claims.push(PortClaim::any(|port| !taken.contains(&port))?);
+                self.claims.push(PortClaim::beside(taken)?);
                 self.claims[self.claims.len() - 1].port
             }
             Placement::Hosts { base_port, .. } => {
