@@ -113,7 +113,7 @@ impl Witnesses {
             self.serials.raise(theirs.serial_ceiling);
         }
         let (ours, theirs) = (self.note.stamp, theirs.stamp);
-        if theirs.count >= ours.count && theirs != ours && !planted::has(Bug::TrustOldDisk) {
+        if theirs.count >= ours.count && theirs != ours {
             self.conflict = self.conflict.max(Some(theirs.count));
         }
     }
@@ -126,7 +126,7 @@ impl Witnesses {
             self.standing = Standing::Old;
             self.alarm_until = env.now + ROLLBACK_ALARM;
             self.restamp(env, count.max(self.note.stamp.count));
-            return true;
+            return !planted::has(Bug::TrustOldDisk);
         }
         if self.settled {
             return false;

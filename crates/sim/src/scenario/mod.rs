@@ -130,7 +130,8 @@ pub fn simulate(
 /// Every fault ends by `healed`, so that slaves can collect what they are owed.
 fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: Micros) {
     for planned in scenario.faults.iter().filter(|fault| fault.at_s < scenario.duration_s) {
-        let at = origin + micros(planned.at_s);
+        // Rounding must never make a fault strike before the time from which it excuses.
+        let at = origin + micros(planned.at_s) + 1;
         let fault = match planned.kind.clone() {
             FaultKind::Link { link, fault } => Fault::Link { link, fault },
             FaultKind::NodeKill { node, disk } => {

@@ -1,0 +1,260 @@
+//! Restarts with kept, old and empty disks, pauses, partitions and clocks.
+
+use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND};
+use keybraid_model::LinkFault;
+use keybraid_sim::world::{Crash, DiskFate, Fault, Partition};
+
+use crate::net::*;
+
+/// Restarts `nodes` between a key's acknowledgement and its collection.
+fn acknowledged_key_survives(nodes: &[NodeId], disk: impl Fn(DiskFate) -> DiskFate) -> Net {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(2 * SECOND, &pair);
+    let old = net.back_up();
+    net.rekey_for(10 * SECOND, &pair);
+    let keys = net.ask(&pair).unwrap();
+
+    net.restart(nodes, disk(old));
+    net.collect_within(2 * SECOND, &pair, &keys);
+    net.within(2 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    net.wait(2 * SECOND);
+    net.rekey_for(10 * SECOND, &pair);
+    net
+}
+
+#[test]
+fn the_masters_node_restarts_with_its_disk() {
+    let net = acknowledged_key_survives(&[A], |_| DiskFate::Kept);
+    assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+}
+
+#[test]
+fn the_masters_node_restarts_with_an_old_disk() {
+    let net = acknowledged_key_survives(&[A], |old| old);
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+}
+
+#[test]
+fn the_masters_node_restarts_with_an_empty_disk() {
+    acknowledged_key_survives(&[A], |_| DiskFate::Empty);
+}
+
+#[test]
+fn the_slaves_node_restarts_with_its_disk() {
+    acknowledged_key_survives(&[B], |_| DiskFate::Kept);
+}
+
+#[test]
+fn the_slaves_node_restarts_with_an_old_disk() {
+    let net = acknowledged_key_survives(&[B], |old| old);
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(B)));
+}
+
+#[test]
+fn the_slaves_node_restarts_with_an_empty_disk() {
+    acknowledged_key_survives(&[B], |_| DiskFate::Empty);
+}
+
+#[test]
+fn every_node_restarts_at_once() {
+    acknowledged_key_survives(&EVERY_NODE, |_| DiskFate::Kept);
+}
+
+#[test]
+fn a_key_can_be_collected_while_the_masters_node_is_down() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let (first, second) = (net.ask(&pair).unwrap(), net.ask(&pair).unwrap());
+    net.kill(A, DiskFate::Kept);
+    assert!(net.collect(&pair, &first).is_ok());
+
+    net.restart(&[B], DiskFate::Kept);
+    net.collect_within(SECOND, &pair, &second);
+}
+
+#[test]
+fn a_key_survives_its_nodes_losing_their_disks_in_turn() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    for node in [A, B, A, B] {
+        net.restart(&[node], DiskFate::Empty);
+        net.wait(10 * SECOND);
+    }
+    assert!(net.collect(&pair, &keys).is_ok());
+}
+
+#[test]
+fn ids_still_increase_after_both_nodes_lose_their_disks_and_the_clock_goes_back() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let before = net.rekey(&pair).keys[0].0;
+    net.begin(Fault::ClockJump { node: A, by_ms: -86_400_000 });
+    net.restart(&[A, B], DiskFate::Empty);
+    net.wait(5 * SECOND);
+    assert!(net.rekey(&pair).keys[0].0.to_string() > before.to_string());
+}
+
+#[test]
+fn reserves_survive_every_node_restarting() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    THREE_PATHS.iter().for_each(|&(a, b)| _ = net.break_link(a, b, LinkFault::Cut));
+    net.wait(3 * SECOND);
+    let reserves =
+        |net: &Net| THREE_PATHS.iter().map(|&(a, b)| net.link(a, b).reserve_bytes).collect::<Vec<_>>();
+    let before = reserves(&net);
+    assert!(before.iter().all(|bytes| *bytes > 10 * BYTES_PER_S));
+
+    net.restart(&EVERY_NODE, DiskFate::Kept);
+    net.wait(SECOND);
+    for (&(a, b), reserve) in THREE_PATHS.iter().zip(before) {
+        assert_eq!(net.pool_bytes(a, b), reserve);
+    }
+    net.rekey_for(10 * SECOND, &pair);
+}
+
+#[test]
+fn both_ends_of_a_link_restored_together_discard_its_reserve() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, A, R1).with(|request| request.key_bytes = 128));
+    net.break_link(A, R1, LinkFault::Cut);
+    net.wait(3 * SECOND);
+    let (old, reserve) = (net.back_up(), net.link(A, R1).reserve_bytes);
+    net.rekey_for(10 * SECOND, &pair);
+    assert!(net.link(A, R1).reserve_bytes < reserve, "some of the copy's reserve has been used");
+
+    net.restart(&[A, R1], old);
+    net.wait(2 * SECOND);
+    assert_eq!((net.pool_bytes(A, R1), net.pool_bytes(R1, A)), (0, 0));
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+    assert!(net.try_rekey(&pair).is_ok());
+}
+
+#[test]
+fn both_ends_of_a_pair_restored_together_never_serve_old_stock() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.wait(30 * SECOND);
+    net.rekey_for(20 * SECOND, &pair);
+    let old = net.back_up();
+    net.rekey_for(20 * SECOND, &pair);
+
+    net.restart(&[A, B], old);
+    net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    net.wait(2 * SECOND);
+    // The checker would see any key, or any of its bytes, come round again.
+    net.rekey_for(20 * SECOND, &pair);
+}
+
+#[test]
+fn a_rolled_back_node_catches_up_before_it_answers() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let collected_since = net.ask(&pair).unwrap();
+    net.wait(SECOND);
+    let old = net.back_up();
+    net.collect(&pair, &collected_since).unwrap();
+    net.wait(10 * SECOND);
+    let issued_since = net.ask(&pair).unwrap();
+
+    let cut_off = net.begin(Fault::Partition(Partition::of(vec![B])));
+    net.restart(&[B], old);
+    for keys in [&collected_since, &issued_since] {
+        assert_eq!(refusal(&net.collect(&pair, keys)), Some(Refusal::CatchingUp));
+    }
+    net.end(cut_off);
+    net.collect_within(3 * SECOND, &pair, &issued_since);
+    assert_eq!(net.collect(&pair, &collected_since).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn a_failing_relay_costs_pairs_that_pass_through_it_nothing() {
+    let kill = |disk, silent| Fault::Kill(R1, Crash { disk, silent, ..Crash::default() });
+    let one_way = Partition { nodes: vec![R1], one_way: true, stalls: false };
+    for fault in [
+        kill(DiskFate::Kept, false),
+        kill(DiskFate::Empty, true),
+        Fault::Pause(R1),
+        Fault::DiskFull(R1),
+        Fault::Partition(Partition::of(vec![R1])),
+        Fault::Partition(one_way),
+    ] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.rekey_for(3 * SECOND, &pair);
+        let fault = net.begin(fault);
+        // This pair has no stock, so its first key must find a way round at once.
+        assert!(!net.rekey(&Pair::new(1, B, A)).single_path);
+        net.rekey_for(10 * SECOND, &pair);
+        net.end(fault);
+        net.rekey_for(3 * SECOND, &pair);
+        assert!(net.link(A, R1).usable && net.link(B, R1).usable);
+    }
+}
+
+#[test]
+fn a_pair_whose_far_node_is_gone_is_refused_at_once_and_recovers() {
+    for fault in [Fault::Kill(B, Crash::default()), Fault::Pause(B), Fault::Partition(Partition::of(vec![B]))]
+    {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.rekey_for(3 * SECOND, &pair);
+        let fault = net.begin(fault);
+        let mut owed = Vec::new();
+        for _ in 0..50 {
+            owed.extend(net.ask(&pair));
+            net.wait(100 * MILLISECOND);
+        }
+        let asked_at = net.now();
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+        assert!(net.now() - asked_at <= 10 * MILLISECOND);
+
+        net.end(fault);
+        net.wait(2 * SECOND);
+        assert!(owed.iter().all(|keys| net.collect(&pair, keys).is_ok()));
+        net.rekey_for(2 * SECOND, &pair);
+    }
+}
+
+#[test]
+fn either_node_may_die_at_any_write() {
+    for (node, unsynced_survives) in [(A, false), (A, true), (B, false), (B, true)] {
+        for after_writes in 0..12 {
+            let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+            let crash = Crash { unsynced_survives, ..Crash::default() };
+            net.begin(Fault::KillAtWrite { node, after_writes, crash, down_for: 100 * MILLISECOND });
+            let mut owed = Vec::new();
+            net.within(10 * SECOND, |net| {
+                owed.extend(net.try_ask(&pair).and_then(Result::ok));
+                net.kills > 0
+            });
+            net.wait(2 * SECOND);
+            assert!(owed.iter().all(|keys| net.collect(&pair, keys).is_ok()));
+            net.rekey(&pair);
+        }
+    }
+}
+
+#[test]
+fn links_refill_after_the_link_simulator_restarts() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let down = net.begin(Fault::DevicesDown);
+    net.rekey_for(5 * SECOND, &pair);
+    net.end(down);
+    let taken_in = net.link(A, R1).intake_bytes;
+    net.rekey_for(5 * SECOND, &pair);
+    assert!(net.link(A, R1).intake_bytes >= taken_in + 2 * BYTES_PER_S);
+}
+
+#[test]
+fn a_neighbour_whose_link_has_no_key_yet_is_not_reported_down() {
+    let mut net = Net::cold(THREE_PATHS, Limits::default());
+    net.break_link(A, R1, LinkFault::Cut);
+    net.wait(10 * SECOND);
+    assert!(!net.was_raised(AlarmKind::PeerDown, AlarmSubject::Node(R1)));
+    net.kill(R1, DiskFate::Kept);
+    net.within(4 * SECOND, |net| net.was_raised(AlarmKind::PeerDown, AlarmSubject::Node(R1)));
+}
+
+#[test]
+fn clock_jumps_neither_expire_keys_nor_stop_service() {
+    for by_ms in [-7_200_000, 7_200_000] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        [A, R1, B].into_iter().for_each(|node| _ = net.begin(Fault::ClockJump { node, by_ms }));
+        net.rekey_for(5 * SECOND, &pair);
+        assert!(net.collect(&pair, &keys).is_ok());
+    }
+}

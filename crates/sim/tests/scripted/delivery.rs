@@ -1,0 +1,124 @@
+//! What applications are promised about each key.
+
+use keybraid_core::{Denied, Limits, MILLISECOND, Refusal, SECOND};
+use keybraid_sim::world::{Delivery, DiskFate, Request};
+
+use crate::net::*;
+
+#[test]
+fn both_ends_get_the_same_key_at_every_size_and_in_batches() {
+    let mut net = Net::warm();
+    for (number, slave_node) in [(0, B), (1, R1), (2, A)] {
+        for (count, key_bytes) in [(1, 2), (1, 32), (1, 33), (1, 1024), (128, 2), (128, 32), (4, 1024)] {
+            let pair = Pair::new(number, A, slave_node)
+                .with(|request| (request.count, request.key_bytes) = (count, key_bytes));
+            assert!(!net.rekey(&pair).single_path);
+        }
+    }
+}
+
+#[test]
+fn the_first_rekey_after_a_cold_start_is_served_or_promptly_refused() {
+    let (mut net, pair) = (Net::cold(THREE_PATHS, Limits::default()), Pair::a_to_b());
+    assert!(refusal(&net.ask(&pair)).is_some());
+    net.within(2 * SECOND, |net| net.try_rekey(&pair).is_ok());
+}
+
+#[test]
+fn a_key_is_handed_over_once() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.rekey(&pair);
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+
+    net.wait(5 * SECOND);
+    for disk in [DiskFate::Kept, DiskFate::Empty] {
+        net.restart(&[B], disk);
+        net.wait(3 * SECOND);
+        assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+    }
+}
+
+#[test]
+fn a_key_goes_only_to_its_own_pair() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    let other_slave = pair.clone().with(|request| request.slave = "stranger".into());
+    let other_master = pair.clone().with(|request| request.master = "stranger".into());
+    for stranger in [other_slave, other_master] {
+        assert_eq!(net.collect(&stranger, &keys).unwrap_err(), Denied::WrongPair);
+    }
+    assert!(!net.collect(&pair, &keys).unwrap().possible_repeat);
+}
+
+#[test]
+fn a_batch_is_collected_whole_or_not_at_all() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let (spent, fresh) = (net.rekey(&pair), net.ask(&pair).unwrap());
+    let mut both = fresh.clone();
+    both.keys.extend(spent.keys);
+    assert_eq!(net.collect(&pair, &both).unwrap_err(), Denied::NotFound);
+    assert!(net.collect(&pair, &fresh).is_ok());
+}
+
+#[test]
+fn a_slave_whose_connection_broke_gets_the_key_again_marked() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    assert!(net.collect_with(&pair, &keys, Delivery::Broken).is_none());
+    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn a_delivery_that_a_crash_left_in_doubt_is_marked() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.rekey(&pair);
+    net.restart(&[B], DiskFate::Kept);
+    assert!(net.collect_within(SECOND, &pair, &keys).possible_repeat);
+}
+
+#[test]
+fn an_idempotency_key_makes_retries_exact_until_soon_after_collection() {
+    let mut net = Net::warm();
+    let pair = Pair::a_to_b().with(|request| (request.count, request.retry) = (3, Some([1; 16])));
+    assert!(net.call(A, Request::Issue(pair.request.clone()), Delivery::Unread).is_none());
+    let keys = net.ask(&pair).unwrap();
+    assert_eq!(net.status(A).counters.keys_issued, 3);
+    net.wait(20 * SECOND);
+    assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+
+    assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
+    net.wait(2 * SECOND);
+    assert!(net.collect(&pair, &keys).is_ok());
+    assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+
+    net.wait(10 * SECOND);
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn an_uncollected_key_expires() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 60, ..Limits::default() });
+    let pair = Pair::a_to_b();
+    net.rekey_for(5 * SECOND, &pair);
+    let (prompt, tardy) = (net.ask(&pair).unwrap(), net.ask(&pair).unwrap());
+    net.wait(60 * SECOND - 100 * MILLISECOND);
+    assert!(net.collect(&pair, &prompt).is_ok());
+
+    net.wait(5 * SECOND);
+    assert_eq!(net.collect(&pair, &tardy).unwrap_err(), Denied::NotFound);
+    assert!([A, B].iter().all(|node| !net.disk_holds(*node, tardy.keys[0].1.expose())));
+}
+
+#[test]
+fn a_quota_stops_one_application_and_no_other() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 10, ..Limits::default() });
+    let hoarder = Pair::a_to_b().with(|request| request.count = 5);
+    let keys = net.ask(&hoarder).unwrap();
+    net.ask(&hoarder).unwrap();
+    assert_eq!(refusal(&net.ask(&hoarder)), Some(Refusal::Quota));
+    net.rekey(&Pair::new(1, A, B));
+
+    net.collect(&hoarder, &keys).unwrap();
+    net.within(3 * SECOND, |net| net.ask(&hoarder).is_ok());
+}

@@ -1,0 +1,69 @@
+//! The fault search, and proof that it can fail.
+
+use std::thread::available_parallelism;
+
+use keybraid_sim::search::{Trial, search};
+
+#[test]
+fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
+    let summary = search(0..2000, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.reached.values().all(|seeds| *seeds > 0), "{summary}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        assert_eq!(Trial::draw(seed).run(None), Trial::draw(seed).run(None));
+    }
+}
+
+/// Bugs can be planted only with debug assertions on.
+#[cfg(debug_assertions)]
+mod planted {
+    use keybraid_check::ViolationKind::{self, *};
+    use keybraid_core::planted::{Bug, plant};
+
+    use super::*;
+
+    fn is_caught(bug: Bug, kinds: &[ViolationKind]) {
+        plant(Some(bug));
+        let shows_bug = |seed: &u64| {
+            Trial::draw(*seed).run(None).violations.iter().any(|found| kinds.contains(&found.kind))
+        };
+        let seed = (0..2000).find(shows_bug).expect("some seed shows the bug");
+        plant(None);
+        assert_eq!(Trial::draw(seed).run(None).violations, [], "the bug is what fails seed {seed}");
+        println!("{bug:?} is first caught by seed {seed}");
+    }
+
+    #[test]
+    fn sending_before_the_sync() {
+        is_caught(Bug::SendBeforeSync, &[NeverCollected, RepeatedKey, PadReused]);
+    }
+
+    #[test]
+    fn trusting_an_old_disk() {
+        is_caught(Bug::TrustOldDisk, &[PadReused, KeyBytesReused]);
+    }
+
+    #[test]
+    fn skipping_authentication() {
+        is_caught(Bug::SkipAuthentication, &[KeyMismatch, AlteredInTransit]);
+    }
+
+    #[test]
+    fn repeating_an_id() {
+        is_caught(Bug::RepeatId, &[RepeatedId, IdOrder]);
+    }
+
+    #[test]
+    fn giving_a_key_to_the_wrong_pair() {
+        is_caught(Bug::WrongPair, &[WrongPair]);
+    }
+
+    #[test]
+    fn an_unmarked_single_path() {
+        is_caught(Bug::UnmarkedSinglePath, &[UnmarkedSinglePath]);
+    }
+}
