@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, LazyLock};
 
-use keybraid_core::planted::{Bug, plant};
 use keybraid_core::wire::{Body, Envelope, Packet};
 use keybraid_core::*;
 use keybraid_model::{Network, Scenario};
@@ -30,10 +29,10 @@ pub const FORGED_PACKETS: Target = Target {
 pub const FAULTY_PEER: Target = Target {
     name: "faulty_peer",
     run: |input| {
-        plant(Some(Bug::SkipAuthentication));
-        let run = Run::with_packets_edited(input, true);
-        plant(None);
-        run.collected > 0
+        // Only a build with debug assertions, as cargo-fuzz's is, can switch authentication off.
+        #[cfg(debug_assertions)]
+        planted::plant(Some(planted::Bug::SkipAuthentication));
+        Run::with_packets_edited(input, true).collected > 0
     },
     examples: late_edits,
     test_inputs: 1500,
