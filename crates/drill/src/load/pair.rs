@@ -19,8 +19,9 @@ use crate::journal::Event;
 const PROBE_PERIOD_S: f64 = 15.0;
 /// The rekey waits for its probe, so the probe cannot have long.
 const PROBE_PATIENCE: Duration = Duration::from_millis(20);
-/// A call that had less than this before its rekey's deadline is no sign of a hang.
-const HANG_S: f64 = 0.5;
+/// Every call has this long, even if its rekey has less. A pair that is behind would otherwise hang up
+/// on healthy calls, and its handshakes would keep it behind.
+const CALL_PATIENCE: Duration = Duration::from_millis(FAILED_MS as u64);
 /// Keeps a closed loop from spinning on a node that is dead or refuses.
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_millis(20);
 
@@ -115,20 +116,19 @@ impl PairTask {
         let cause;
         (rekey.outcome, cause) = match exchanged {
             Ok(()) => (Outcome::of_wait(rekey.wait_ms), None),
-            Err(Trouble::Refused(cause)) => (Outcome::Refused, Some(cause)),
-            Err(Trouble::Failed(cause)) => (Outcome::Failed, Some(cause)),
+            Err(Trouble::Refused(cause)) if rekey.wait_ms <= FAILED_MS => (Outcome::Refused, Some(cause)),
+            Err(Trouble::Refused(cause) | Trouble::Failed(cause)) => (Outcome::Failed, Some(cause)),
         };
         self.shared.journal.push(Event::Rekey { rekey, lag_ms, cause });
         rekey.slave.is_some()
     }
 
     async fn exchange(&mut self, clock: Clock, rekey: &mut Rekey) -> Result<(), Trouble> {
-        let deadline_s = rekey.due_s + FAILED_MS / 1e3;
-        let (deadline, sent_s) = (clock.instant(deadline_s), clock.now_s());
-        if sent_s >= deadline_s {
+        let sent_s = clock.now_s();
+        if (sent_s - rekey.due_s) * 1e3 > FAILED_MS {
             return Err(Trouble::Failed("its second was over before it began".into()));
         }
-        let Ok(reply) = timeout_at(deadline, self.master.fetch(&self.enc_keys)).await else {
+        let Ok(reply) = timeout(CALL_PATIENCE, self.master.fetch(&self.enc_keys)).await else {
             return Err(self.unanswered(clock, "enc_keys", self.pair.from, sent_s));
         };
         let Fetched { id, digest, single_path } = reply.map_err(|error| match error {
@@ -145,19 +145,13 @@ impl PairTask {
             self.probe(id, &request, sent_s).await;
         }
 
-        rekey.slave = Some(self.collect(clock, deadline, id, request).await?);
+        rekey.slave = Some(self.collect(clock, id, request).await?);
         Ok(())
     }
 
     /// If this fails, the key is left with the backlog.
-    async fn collect(
-        &mut self,
-        clock: Clock,
-        deadline: Instant,
-        id: KeyId,
-        request: Request,
-    ) -> Result<Digest, Trouble> {
-        let sent_s = clock.now_s();
+    async fn collect(&mut self, clock: Clock, id: KeyId, request: Request) -> Result<Digest, Trouble> {
+        let (sent_s, deadline) = (clock.now_s(), Instant::now() + CALL_PATIENCE);
         let Ok(connected) = timeout_at(deadline, self.slave.connect()).await else {
             self.backlog().add(id, request);
             return Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s));
@@ -192,10 +186,7 @@ impl PairTask {
     }
 
     fn unanswered(&self, clock: Clock, call: &str, node: NodeId, sent_s: f64) -> Trouble {
-        let gave_up_s = clock.now_s();
-        if gave_up_s - sent_s > HANG_S {
-            self.shared.journal.push(Event::Unanswered { node, sent_s, gave_up_s });
-        }
+        self.shared.journal.push(Event::Unanswered { node, sent_s, gave_up_s: clock.now_s() });
         Trouble::Failed(format!("{call}: no answer"))
     }
 }
