@@ -1,0 +1,67 @@
+# A journal in front of SQLite
+
+## The problem
+
+Tidewater's nodes made about 9,000 small commits a second between them, and everything had to fit on two
+cores. One busy pair of nodes writes 150,000 records a second. Whatever is deleted must leave the files
+within seconds, and damage to a synced record must stop the node.
+
+## What a commit costs
+
+Each rekey here writes a record, deletes one and adds an audit entry. Commits were 2 ms apart, on ext4 in a
+shared virtual machine. SQLite had `secure_delete`, a write-ahead log and a truncating checkpoint every 150
+commits. CPU includes the kernel and the wake-up.
+
+| Option | CPU, 1 rekey a commit | CPU, 300 rekeys a commit |
+|---|---|---|
+| SQLite, a row for each record | 204 µs | 954 µs |
+| SQLite, a row for each commit | 151 µs | 672 µs |
+| One write and `fdatasync` over zeros already on disk | 96 µs | 157 µs |
+| The same with `O_DIRECT` and `O_DSYNC` | 101 µs | 109 µs |
+
+SQLite alone would take 1.8 cores. Truncating its log, which erasure needs, makes each later commit grow a
+file, so each sync also writes metadata. Direct I/O gained nothing on small commits, and not every file
+system has it.
+
+So a commit goes to a plain journal, and SQLite gets what is left after a second. SQLite still does the hard
+parts: atomic changes in place, free space and the audit table. Recovery and the fold are one function, so
+the recovery code runs every second and every commit is read back once.
+
+The bare sync is most of what remains. On Tidewater at 8,300 commits a second, on a badly overloaded machine,
+the nodes' disk threads took 1.0 core and their folds 0.24. Only fewer commits can lower that.
+
+## Rows or packs
+
+The first version gave each surviving record a row. It was fine while records died within the second, and
+fell over when they did not. These two ran side by side.
+
+| Load | Records last | A row each | Packs of 14 kB |
+|---|---|---|---|
+| 150 commits/s, 450 writes/s | 13 ms | 154 µs a commit | 142 µs |
+| The same | 2 s | 207 µs | 172 µs |
+| 500 commits/s, 150,000 writes/s | 4 ms | 508 µs | 463 µs |
+| The same | 2 s | 3,239 µs; reached 79,000 writes/s, and commits stalled for 2.6 s | 716 µs |
+
+Packs also hide record names, and let one digest show a lost or stale row. They cost an index of names in memory.
+
+## A precaution that was dropped
+
+Both of those versions put a page of filler before each value, to push it onto overflow pages, for fear that
+rebalancing leaves stale copies that `secure_delete` misses. Without the filler, carving found none of about
+24,000 deleted rows in each of three workloads. The source of SQLite 3.55 shows why: `rebuildPage` zeroes the
+gap. The filler went. SQLite is bundled, so its version is ours to choose.
+
+## Durability, checked against SQLite's source
+
+- With exclusive locking, `journal_mode = DELETE` only zeroes the rollback journal's header, which would leave
+  old pages in it. `TRUNCATE` empties the file, and with `synchronous = FULL` syncs that.
+- A process killed between that truncation and its sync leaves a fold that a power cut could still undo. So
+  opening syncs the file before it wipes any journal.
+- SQLite syncs the folder only when it creates a rollback journal, and ignores errors from that. The store syncs
+  the folder itself when it opens.
+
+## The audit trail
+
+Entries ride in the commit, and become one row a second. There is no index: one by ID or name would cost a page
+write for each entry, and searches are rare. SQLite's `instr` skips the blocks that lack the ID or name, and
+searched a million entries in 0.2 s.
