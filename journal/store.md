@@ -28,7 +28,8 @@ parts: atomic changes in place, free space and the audit table. Recovery and the
 the recovery code runs every second and every commit is read back once.
 
 The bare sync is most of what remains. On Tidewater at 8,300 commits a second, on a badly overloaded machine,
-the nodes' disk threads took 1.0 core and their folds 0.24. Only fewer commits can lower that.
+the nodes' disk threads took 1.0 core and their folds 0.24. Only fewer commits can lower that: once keys were bound
+ahead, there were 550 a second, and the two took 0.12 and 0.11.
 
 ## Rows or packs
 

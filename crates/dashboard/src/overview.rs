@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::readings::{Readings, Span, kbps, link_to};
 
-/// A pool that loses less than this share of its link's nominal rate is only fluctuating.
+/// A pool that loses less than this share of its supply is only fluctuating.
 const MIN_DRAIN_SHARE: f64 = 0.1;
 
 #[derive(Clone, Debug, Serialize)]
@@ -224,7 +224,7 @@ impl LinkView {
             pool_bytes,
             supply_kbps,
             spent_kbps,
-            dry_in_s: (drain_kbps > MIN_DRAIN_SHARE * link.kbps)
+            dry_in_s: (drain_kbps > MIN_DRAIN_SHARE * supply_kbps)
                 .then(|| kbps(pool_bytes as f64) / drain_kbps),
             alarms: Vec::new(),
         }

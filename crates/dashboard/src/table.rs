@@ -63,7 +63,7 @@ fn summary(Overview { name, totals, nodes, links, .. }: &Overview, out: &mut imp
     writeln!(out, "\nlink key\t{spent:.0} kbit/s spent, {supply:.0} supplied, {capacity:.0} nominal")?;
     for (call, waits) in [("enc_keys", totals.enc_wait_ms), ("dec_keys", totals.dec_wait_ms)] {
         if let Some(Waits { p50, p99, p999 }) = waits {
-            writeln!(out, "{call}\tp50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms")?;
+            writeln!(out, "{call}\tp50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms")?;
         }
     }
     Ok(())

@@ -3,7 +3,10 @@
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 
 /** @param {number} value */
-export const number = (value) => (value > 0 && value < 9.95 ? value.toFixed(1) : WHOLE.format(value));
+export function number(value) {
+  if (value === 0 || value >= 9.95) return WHOLE.format(value);
+  return value < 0.1 ? "<0.1" : value.toFixed(1);
+}
 
 /** @param {number} value */
 export const bytes = (value) => (value < 1e6 ? `${number(value / 1e3)} kB` : `${number(value / 1e6)} MB`);

@@ -58,7 +58,7 @@ fn export(store: &Store) -> Vec<Block> {
 
 fn findings(exports: &[&[Block]]) -> Vec<Finding> {
     let mut verifier = Verifier::default();
-    exports.concat().iter().flat_map(|block| verifier.check(block)).collect()
+    exports.concat().iter().flat_map(|block| verifier.check(block)).filter(Finding::is_break).collect()
 }
 
 #[test]

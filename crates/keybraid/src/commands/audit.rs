@@ -202,7 +202,7 @@ fn verify(exports: &[PathBuf], out: &mut impl Write) -> Result<bool> {
             if !line.is_empty() {
                 for finding in verifier.check(&serde_json::from_str::<Block>(line).with_context(place)?) {
                     writeln!(out, "{}: {finding}", place())?;
-                    breaks += 1;
+                    breaks += usize::from(finding.is_break());
                 }
             }
         }

@@ -74,6 +74,7 @@ async fn the_trail_says_who_got_a_key_and_shows_a_lost_disk() {
         assert!(outcome.code == Some(1) && outcome.stdout.contains(finding), "{outcome:?}");
     };
     let before = audit(&net, "export --node west").succeeds().stdout;
+    assert!(verify(&[&before]).succeeds().stdout.contains("records a restart"));
     verify(&[&before, &format!("\u{feff}{}", before.replace('\n', "\r\n"))]).succeeds();
     is_broken(&[&before.replace("\"bob\"", "\"eve\"")], "was altered");
     verify(&[&before[..40]]).fails(2, "0.jsonl, line 1");

@@ -15,10 +15,19 @@ pub enum Finding {
     Missing { first: u64, end: u64 },
     /// Two histories have used this entry number.
     Forked { first: u64 },
+    /// The node started again. Entries that it had not yet synced, and so not numbered, are lost.
+    Restarted { number: u64 },
     /// The node noticed that it had started from an old disk.
     RolledBack { number: u64 },
     /// The node lost its disk, or the exports come from different nodes.
     NewTrail { trail: Uuid },
+}
+
+impl Finding {
+    /// Whether something that was once on the disk is gone or changed.
+    pub fn is_break(&self) -> bool {
+        !matches!(self, Self::Restarted { .. })
+    }
 }
 
 impl fmt::Display for Finding {
@@ -31,6 +40,9 @@ impl fmt::Display for Finding {
                     f,
                     "the history changes at entry {first}: the disk was rolled back or the trail rewritten"
                 )
+            }
+            Self::Restarted { number } => {
+                write!(f, "entry {number} records a restart: the last half second before it may be missing")
             }
             Self::RolledBack { number } => {
                 write!(
@@ -86,9 +98,11 @@ impl Verifier {
             findings.push(Finding::Missing { first: block.end(), end: later });
         }
         self.blocks.insert(first, (block.end(), block.hash));
-        let marks =
-            (first..block.end()).zip(&block.entries).filter(|(_, e)| matches!(e, Entry::RolledBack { .. }));
-        findings.extend(marks.map(|(number, _)| Finding::RolledBack { number }));
+        findings.extend((first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
+            Entry::Restarted { .. } => Some(Finding::Restarted { number }),
+            Entry::RolledBack { .. } => Some(Finding::RolledBack { number }),
+            Entry::Key(_) | Entry::Created { .. } => None,
+        }));
         findings
     }
 
