@@ -1,6 +1,8 @@
 //! The search's applications. They dawdle, lose replies, retry, repeat themselves and pry, and they
 //! judge each answer by what was promised.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use keybraid_check::ViolationKind as Kind;
 use keybraid_core::{
@@ -24,6 +26,8 @@ const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
 const RETRY_WINDOW: Micros = 2 * SECOND;
 /// A master's node may hand out keys for this long after the slave's node has silently failed.
 const UNNOTICED_FAILURE: Micros = 3 * SECOND;
+/// Longer records are reserves, which would take too long to look through.
+const MAX_KEY_RECORD_BYTES: usize = 1200;
 const MAX_ISSUE_ATTEMPTS: u32 = 4;
 /// Each pair must finish this many rekeys that it began after the last fault.
 const REKEYS_AS_PROOF: u32 = 2;
@@ -47,6 +51,7 @@ pub(super) struct Clients {
 #[derive(Clone, Default)]
 struct Order {
     pair: usize,
+    is_unusual: bool,
     /// The `Idempotency-Key` of `enc_keys`. That of `dec_keys` is made from it.
     token: Option<RetryToken>,
     attempts: u32,
@@ -57,8 +62,16 @@ struct Order {
     unread_at: Option<Micros>,
     /// When the slave made the call that got it the keys.
     collected_at: Option<Micros>,
+    /// The start of the first key, if it is too long to turn up by chance.
+    sample: Option<[u8; 8]>,
     /// The slave has the keys, or has rightly been told that they are gone.
     closed: bool,
+}
+
+impl Order {
+    fn request<'a>(&self, habits: &'a Habits) -> &'a IssueRequest {
+        if self.is_unusual { &habits.other_request } else { &habits.request }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +145,28 @@ impl Clients {
         owed.or_else(|| starved.map(|pair| format!("pair {pair} gets no keys")))
     }
 
+    /// A collected key that is still on a disk, if any. One whose collection a crash may have
+    /// undone rightly waits to expire.
+    pub fn unerased_key(&self, lab: &Lab) -> Option<String> {
+        let is_final = |order: &&Order| {
+            order.collected_at.is_some_and(|at| !self.faults.killed_since(self.ends(order)[1], at))
+        };
+        let samples: HashMap<_, _> = self
+            .orders
+            .iter()
+            .filter(is_final)
+            .filter_map(|order| Some((order.sample?, order.ids[0])))
+            .collect();
+        let ends: BTreeSet<_> =
+            self.pairs.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect();
+        ends.into_iter().find_map(|node| {
+            let small = lab.world.disk(node).values().filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
+            let held =
+                small.flat_map(|record| record.expose().array_windows()).filter_map(|run| samples.get(run));
+            Some(format!("node {} still stores {}, which was collected", node.0, held.min()?))
+        })
+    }
+
     /// Runs the timer that is due.
     pub fn act(&mut self, lab: &mut Lab) {
         let Some((now, timer)) = self.timers.take_due(lab.world.now()) else { return };
@@ -140,7 +175,11 @@ impl Clients {
                 let habits = &self.pairs[pair];
                 self.timers.add(now + self.rng.random_range(1..2 * habits.gap), Timer::NewOrder { pair });
                 let token = habits.sends_idempotency_key.then(|| self.rng.random());
-                self.orders.push(Order { pair, token, asked_at: now, ..Order::default() });
+                if habits.asks_status {
+                    lab.world.ask_status(habits.node, &habits.other_request);
+                }
+                let is_unusual = self.rng.random_ratio(1, 4);
+                self.orders.push(Order { pair, is_unusual, token, asked_at: now, ..Order::default() });
                 self.take(Step::Issue, self.orders.len() - 1, lab);
             }
             Timer::NewOrder { .. } => {}
@@ -205,7 +244,8 @@ impl Clients {
 
     fn take(&mut self, step: Step, index: usize, lab: &mut Lab) {
         let (now, order) = (lab.world.now(), &mut self.orders[index]);
-        let Habits { node, ref request, flakiness, .. } = self.pairs[order.pair];
+        let habits @ &Habits { node, flakiness, .. } = &self.pairs[order.pair];
+        let request = order.request(habits);
         let mut delivery = Delivery::Whole;
         if now < self.healed_at
             && matches!(step, Step::Issue | Step::Collect)
@@ -235,7 +275,8 @@ impl Clients {
 
     fn acknowledged(&mut self, mut index: usize, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
         let (now, order) = (lab.world.now(), &self.orders[index]);
-        let Habits { node, ref request, dawdle, .. } = self.pairs[order.pair];
+        let habits @ &Habits { node, dawdle, .. } = &self.pairs[order.pair];
+        let request = order.request(habits);
         lab.issued(order.pair as u32, node, request, served, order.attempts > 1);
         coverage.add_if(request.grade.shielded, Reached::ServedShielded);
         coverage.add_if(request.slave_node == node, Reached::ServedWithinOneNode);
@@ -289,6 +330,7 @@ impl Clients {
 
         let order = &mut self.orders[call.order];
         (order.closed, order.collected_at) = (true, Some(call.made_at));
+        order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());
         if self.rng.random_ratio(1, 4) {
             let within = pick(&mut self.rng, &[0, 100 * MILLISECOND, 2 * SECOND]);
             self.later(now, within, Step::Repeat, call.order);

@@ -37,6 +37,7 @@ pub enum Reached {
     DiskSlow,
     Paused,
     ClockJumped,
+    LinkRetired,
     PartitionTwoWay,
     PartitionOneWay,
     PartitionStalling,
@@ -205,6 +206,7 @@ impl Coverage {
             Fault::SlowDisk { .. } => self.add(Reached::DiskSlow),
             Fault::Pause(_) => self.add(Reached::Paused),
             Fault::ClockJump { .. } => self.add(Reached::ClockJumped),
+            Fault::Retire { .. } => self.add(Reached::LinkRetired),
             Fault::Partition(partition) => {
                 self.add(if partition.one_way { Reached::PartitionOneWay } else { Reached::PartitionTwoWay });
                 self.add_if(partition.stalls, Reached::PartitionStalling);

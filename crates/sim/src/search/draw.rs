@@ -34,6 +34,8 @@ pub struct Trial {
 pub(super) struct Habits {
     pub node: NodeId,
     pub request: IssueRequest,
+    /// What it asks for now and then instead.
+    pub other_request: IssueRequest,
     /// The network has the paths that this request needs.
     pub servable: bool,
     pub starts_at: Micros,
@@ -42,6 +44,7 @@ pub(super) struct Habits {
     /// The longest that the slave waits before it collects.
     pub dawdle: Micros,
     pub sends_idempotency_key: bool,
+    pub asks_status: bool,
     /// The chance that a reply goes astray.
     pub flakiness: f64,
 }
@@ -65,7 +68,7 @@ impl Trial {
             pairs.push(draw_pair(index, &scenario.network, &ring, &pairs, &window, &mut rng));
         }
         let limits = match rng.random_range(0..12) {
-            0 => Limits { key_lifetime_s: rng.random_range(3..6), quota_keys: 40, ..Limits::default() },
+            0 => Limits { key_lifetime_s: rng.random_range(3..6), quota_keys: 128, ..Limits::default() },
             1 => Limits { reserve_s: rng.random_range(2..6), ..Limits::default() },
             2 => Limits { reserve_age_s: rng.random_range(2..6), ..Limits::default() },
             _ => Limits::default(),
@@ -130,7 +133,7 @@ fn draw_pair(
     };
     let odd_size = rng.random_range(2..=1024);
     let key_bytes = pick(rng, &[32, 32, 32, 32, 16, 64, 2, 3, 1024, odd_size]);
-    let count = pick(rng, &[1, 1, 1, 2, 3, 8, 20]).min(MAX_REQUEST_BYTES / key_bytes);
+    let count = pick(rng, &[1, 1, 1, 2, 3, 8, 20, 128]).min(MAX_REQUEST_BYTES / key_bytes);
     let priority = pick(rng, &[Priority::Critical, Priority::Normal, Priority::Normal, Priority::Bulk]);
     let grade = Grade { priority, shielded: rng.random_ratio(1, 6) };
     let refuse_single_path = rng.random_ratio(1, 8);
@@ -138,18 +141,26 @@ fn draw_pair(
     // Now and then a pair asks for more than its links make.
     let bytes_per_s = pick(rng, &[100, 300, 300, 600, 600, 5000, 20_000]);
     let usual_start = faults.start / 2;
+    let request = IssueRequest {
+        master: format!("master-{index}").into(),
+        slave: format!("slave-{index}").into(),
+        slave_node,
+        grade,
+        count,
+        key_bytes,
+        refuse_single_path,
+        retry: None,
+    };
+    let mut other_request = request.clone();
+    match rng.random_range(0..6) {
+        0 => (other_request.count, other_request.key_bytes) = (1, pick(rng, &[2, 32, 100])),
+        1 => other_request.grade.shielded ^= has_two_paths,
+        _ => {}
+    }
     Habits {
         node,
-        request: IssueRequest {
-            master: format!("master-{index}").into(),
-            slave: format!("slave-{index}").into(),
-            slave_node,
-            grade,
-            count,
-            key_bytes,
-            refuse_single_path,
-            retry: None,
-        },
+        request,
+        other_request,
         servable: has_two_paths || !(grade.shielded || refuse_single_path),
         starts_at: if rng.random_ratio(1, 4) {
             rng.random_range(usual_start..faults.end)
@@ -159,6 +170,7 @@ fn draw_pair(
         gap: (u64::from(count * key_bytes) * SECOND / bytes_per_s).clamp(60 * MILLISECOND, 2 * SECOND),
         dawdle: pick(rng, &[0, 0, 100 * MILLISECOND, SECOND, 2 * SECOND, 7 * SECOND]),
         sends_idempotency_key: rng.random_ratio(1, 3),
+        asks_status: rng.random_ratio(1, 4),
         flakiness: pick(rng, &[0.0, 0.0, 0.1, 0.3]),
     }
 }

@@ -61,7 +61,7 @@ impl<'a> Mishaps<'a> {
 
     fn add_one(&mut self, at: Micros) {
         let (lasts, node) = (self.length(), self.node());
-        let fault = match self.rng.random_range(0..28) {
+        let fault = match self.rng.random_range(0..29) {
             0..=5 => {
                 let disk = self.disk_fate(at);
                 return self.kill(at, lasts, &[node], disk);
@@ -86,6 +86,7 @@ impl<'a> Mishaps<'a> {
                     [(); 5].map(|()| pick(self.rng, &[0.0, 0.02, 0.2]));
                 Fault::Noise(Noise { loss, duplicate, reorder, replay, forge })
             }
+            25 => return self.retire_a_link(at, lasts, node),
             23 | 24 => return self.restore_after_drought(at, lasts, node),
             _ => {
                 let (_, link) = pick(self.rng, self.topology.neighbours(node));
@@ -97,6 +98,21 @@ impl<'a> Mishaps<'a> {
             }
         };
         self.planned.push(Planned { at, lasts, fault });
+    }
+
+    /// Each node hears of the change, and of its undoing, at its own time.
+    fn retire_a_link(&mut self, at: Micros, lasts: Micros, end: NodeId) {
+        let (far_end, link) = pick(self.rng, self.topology.neighbours(end));
+        // To retire a node's last link is to retire the node, and the keys that only it holds.
+        let is_spare = |end| self.topology.neighbours(end).len() > 1;
+        let is_first = !self.planned.iter().any(|planned| matches!(planned.fault, Fault::Retire { .. }));
+        if !(is_first && is_spare(end) && is_spare(far_end)) {
+            return;
+        }
+        for &node in &self.nodes {
+            let [late, lasts] = [(); 2].map(|()| self.rng.random_range(1..=lasts));
+            self.planned.push(Planned { at: at + late, lasts, fault: Fault::Retire { link, node } });
+        }
     }
 
     /// With no fresh key, nodes spend their reserves. Then two go back to disks that still hold them.

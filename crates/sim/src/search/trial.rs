@@ -11,9 +11,9 @@ use crate::world::{Notice, Trace};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
-const CHECK_EVERY: Micros = 100 * MILLISECOND;
+const CHECK_EVERY: Micros = 500 * MILLISECOND;
 /// Far more than a healthy node sends between two checks.
-const STORM_PACKETS_PER_NODE: usize = 5000;
+const STORM_PACKETS_PER_NODE: usize = 20_000;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Verdict {
@@ -42,7 +42,8 @@ impl Trial {
             if until < self.healed_at {
                 continue;
             }
-            let Some(missing) = clients.unmet_need(until).or_else(|| self.unusable_link(&lab)) else { break };
+            let missing = clients.unmet_need(until).or_else(|| self.unusable_link(&lab));
+            let Some(missing) = missing.or_else(|| clients.unerased_key(&lab)) else { break };
             if until >= self.healed_at + RECOVERY_LIMIT {
                 lab.fail(ViolationKind::Hang, format!("long after the last fault, {missing}"));
             }

@@ -1,6 +1,6 @@
 //! Everything that can be made to go wrong. Faults may overlap in any way.
 
-use keybraid_core::{MILLISECOND, Micros, NodeId};
+use keybraid_core::{MILLISECOND, Micros, NodeId, Topology};
 use keybraid_model::LinkFault;
 
 use super::{Event, Notice, World};
@@ -40,6 +40,11 @@ pub enum Fault {
     ClockJump {
         node: NodeId,
         by_ms: i64,
+    },
+    /// This node has been told that the link is retired, and will be told that it is back.
+    Retire {
+        link: usize,
+        node: NodeId,
     },
     Partition(Partition),
     Noise(Noise),
@@ -168,6 +173,13 @@ impl World {
         FaultId(self.faults_planned)
     }
 
+    fn refresh_topology(&mut self, node: NodeId) {
+        let is_kept = |link| !self.faults.values().any(|fault| *fault == Fault::Retire { link, node });
+        let links = self.topology.links().iter().enumerate().filter(|(link, _)| is_kept(*link));
+        let topology = Topology::new(links.map(|(_, spec)| *spec).collect(), Default::default());
+        self.reconfigure(node, |config| config.topology = topology.into());
+    }
+
     /// Brings whatever `changed` touches into line with the faults now active.
     fn refresh(&mut self, changed: &Fault) {
         let mut killed = vec![false; self.hosts.len()];
@@ -188,7 +200,7 @@ impl World {
                 Fault::ClockJump { node, by_ms } => self.hosts[node.index()].clock_error_ms += by_ms,
                 Fault::Partition(ref partition) => network.partitions.push(partition.clone()),
                 Fault::Noise(noise) => network.noise = Some(noise),
-                Fault::Link { .. } | Fault::DevicesDown | Fault::KillAtWrite { .. } | Fault::DiskFull(_) => {}
+                _ => {}
             }
         }
         match *changed {
@@ -197,6 +209,7 @@ impl World {
             Fault::Kill(node, _) if !killed[node.index()] => self.start(node),
             Fault::Pause(node) if was_paused[node.index()] => self.resume(node),
             Fault::Partition(_) => self.release_stalled(),
+            Fault::Retire { node, .. } => self.refresh_topology(node),
             _ => {}
         }
     }

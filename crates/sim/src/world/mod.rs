@@ -203,6 +203,13 @@ impl World {
         id
     }
 
+    /// An application asks its node for `status`, which hints that a request will follow.
+    pub fn ask_status(&mut self, node: NodeId, about: &IssueRequest) {
+        if let Some(process) = self.process(node) {
+            self.give(LOCAL_DELAY, process, Input::Expect { node: about.slave_node, grade: about.grade });
+        }
+    }
+
     /// The application stops waiting, and closes its connection.
     pub fn hang_up(&mut self, id: RequestId) {
         self.calls.entry(id).and_modify(|call| call.delivery = Delivery::Broken);
