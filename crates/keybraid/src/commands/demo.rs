@@ -58,11 +58,13 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
     drill.operator().start_fault([a, b], LinkFault::Cut, None).await?;
     let before = *drill.counts();
     table.cut = Some(link);
+    // The audit trail is written a moment after a key is served, so the very last key would not do.
+    table.follow(&mut drill, DURATION_S - ROW_S).await?;
+    let rekey = drill.last_served().context("no rekey was served")?;
     table.follow(&mut drill, DURATION_S).await?;
 
     let (asked, served) = (drill.counts().asked - before.asked, drill.counts().served - before.served);
     println!("\nSince the cut, {served} of {asked} rekeys were served within 200 ms.");
-    let rekey = drill.last_served().context("no rekey was served")?;
     let pair = pairs[rekey.pair as usize];
     let query = AuditQuery { id: rekey.key_id, ..AuditQuery::default() };
     let page: AuditPage = drill
@@ -72,7 +74,7 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
         .json()?;
     let issued = page.entries.into_iter().find(|(_, entry)| entry.event == AuditEvent::Issued);
     let (_, entry) = issued.context("the audit trail lacks a key that was served")?;
-    println!("The last key, {}, reached both its applications in {:.1} ms.", entry.id, rekey.wait_ms);
+    println!("One of them, key {}, reached both its applications in {:.1} ms.", entry.id, rekey.wait_ms);
     println!("The audit trail says that its {} bits took these paths:", entry.key_bits);
     for path in &entry.paths {
         let names: Vec<_> = path.iter().map(|node| network.node(*node).name.as_str()).collect();
