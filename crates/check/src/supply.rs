@@ -117,8 +117,8 @@ impl Supply {
             let (intake, pad, level) =
                 (sum(|link| link.intake), sum(|link| link.pad), sum(|link| link.level));
             bits.source = LinkBitsSource::NodeCounters;
-            (bits.payload, bits.in_pools, bits.wasted) = (Some(pad), Some(level), bits.dropped_by_devices);
-            bits.tags = Some(intake.saturating_sub(pad + level));
+            (bits.payload, bits.in_pools) = (Some(pad), Some(level));
+            bits.wasted = Some(dropped + intake.saturating_sub(pad + level));
             intake
         } else {
             return bits;

@@ -5,7 +5,7 @@ mod common;
 use common::{checker, refused, served, uncollected};
 use keybraid_check::report::ShortageReport;
 use keybraid_check::{Outcome, Rekey, RekeyCounts};
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject, LinkEnds, NodeId};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, LinkEnds, LinkStatus, NodeId, NodeStatus};
 use serde_json::json;
 
 const TWO_PAIRS: &str = r#"{ from = "a", to = "far", pairs = 1 }, { from = "a", to = "c,\"é", pairs = 1 }"#;
@@ -96,6 +96,36 @@ fn each_measure_of_a_shortage_can_go_wrong() {
     assert_eq!(shortage(&[2, 5], 70.0).recovery_s, Some(19.5));
     let spread = shortage(&[5, 6, 8], 50.0);
     assert_eq!(spread.refused_elsewhere, 30);
+}
+
+#[test]
+fn without_the_wire_link_bits_are_labelled_estimates() {
+    let mut checker = checker(TWO_PAIRS, "");
+    for (leader, peers) in [(0, &[1, 2][..]), (1, &[0, 2, 3])] {
+        let link = |&peer: &u16| {
+            let (peer, usable) = (NodeId(peer), true);
+            LinkStatus {
+                peer,
+                usable,
+                reserve_bytes: 50,
+                working_bytes: 5,
+                intake_bytes: 90,
+                sent_bytes: 20,
+                received_bytes: 10,
+            }
+        };
+        checker.node_status(
+            1.0,
+            NodeId(leader),
+            &NodeStatus { links: peers.iter().map(link).collect(), ..NodeStatus::default() },
+        );
+    }
+    checker.link_generated(0.0, LinkEnds::new(NodeId(0), NodeId(1)), 400);
+    let report = checker.finish(100.0).unwrap();
+    let bits = report.link_bits;
+    let known = [bits.payload, bits.wasted, bits.in_pools, bits.in_devices];
+    assert_eq!((known, bits.tags), ([30, 5, 55, 10].map(|bytes| Some(4 * 8 * bytes)), None));
+    assert!(report.to_string().contains("estimated from the nodes' counters"));
 }
 
 #[test]

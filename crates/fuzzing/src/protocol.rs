@@ -102,7 +102,11 @@ impl Run {
                 match (notice, packet) {
                     (Notice::Sent { from, to, bytes }, Some(packet)) => {
                         passed += 1;
-                        if let Some(edit) = edits.next_if(|edit| passed > edit.subject()) {
+                        // Most packets are bare heartbeats, which would use up the edits.
+                        let is_worthwhile = |edit: &Edit| edit.flag() || !packet.messages().is_empty();
+                        if let Some(edit) =
+                            edits.next_if(|edit| passed > edit.subject() && is_worthwhile(edit))
+                        {
                             passed = 0;
                             run.inject(from, to, edited(packet, &bytes, edit, trusted));
                         }

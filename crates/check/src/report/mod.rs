@@ -111,8 +111,8 @@ pub struct LinkBits {
 pub enum LinkBitsSource {
     /// Counted from the decrypted traffic.
     Wire,
-    /// Estimated from the nodes' own counters. All pad then counts as `payload`, and all else that
-    /// the nodes took and no longer hold as `tags`.
+    /// Estimated from the nodes' own counters. They do not show `tags`, so all pad counts as
+    /// `payload`, and the links' own digest masks and secrets as `in_devices`.
     NodeCounters,
     #[default]
     Unknown,
