@@ -12,7 +12,7 @@ use super::setup::Setup;
 /// A loaded machine may take this long to start a big network.
 const READY_LIMIT: Duration = Duration::from_secs(120);
 /// Slow or broken links do not hold up `cluster.json` beyond this.
-const FIRST_KEY_LIMIT: Duration = Duration::from_secs(3);
+const FIRST_KEY_LIMIT: Duration = Duration::from_millis(2500);
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Run a whole network on this machine, until interrupted
