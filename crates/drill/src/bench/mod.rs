@@ -25,23 +25,30 @@ const SITES: [&str; 2] = ["a", "b"];
 pub struct Bench {
     program: PathBuf,
     duration_s: Option<f64>,
+    head_start_s: Option<f64>,
     reports: Option<PathBuf>,
     cores: Vec<usize>,
 }
 
 impl Bench {
-    /// `duration_s` replaces each case's own. Each drill's report is kept in the folder `reports`.
-    pub fn new(program: PathBuf, duration_s: Option<f64>, reports: Option<PathBuf>) -> Result<Self> {
+    /// The two times replace each case's own. Each drill's report is kept in the folder `reports`.
+    pub fn new(
+        program: PathBuf,
+        duration_s: Option<f64>,
+        head_start_s: Option<f64>,
+        reports: Option<PathBuf>,
+    ) -> Result<Self> {
         if let Some(folder) = &reports {
             std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
         }
-        Ok(Self { program, duration_s, reports, cores: allowed_cores()? })
+        Ok(Self { program, duration_s, head_start_s, reports, cores: allowed_cores()? })
     }
 
     pub fn run(&self, case: &Case) -> Result<Row> {
         let (scratch, duration_s) = (TempDir::new()?, self.duration_s.unwrap_or(case.duration_s));
         let mut drill = Command::new(&self.program);
         drill.args(["drill", "--json", &format!("--duration={duration_s}")]).args(case.options);
+        drill.args(self.head_start_s.map(|head_start_s| format!("--head-start={head_start_s}")));
         let shared_cores = match case.workload {
             Workload::Tidewater { scenario, cores } => {
                 drill.arg(scenario);

@@ -16,13 +16,16 @@ pub struct Args {
     /// Run each case's load for this long, in place of its own duration
     #[arg(long, value_name = "SECONDS", value_parser = within(1.0, 1e7))]
     duration: Option<f64>,
+    /// Replace each case's head start
+    #[arg(long, value_name = "SECONDS", value_parser = within(0.0, 1e7))]
+    head_start: Option<f64>,
     /// Keep each drill's JSON report in this folder
     #[arg(long, value_name = "DIR")]
     reports: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let bench = Bench::new(std::env::current_exe()?, args.duration, args.reports)?;
+    let bench = Bench::new(std::env::current_exe()?, args.duration, args.head_start, args.reports)?;
     println!("{}", Row::HEADER);
     let mut passed = true;
     for case in
