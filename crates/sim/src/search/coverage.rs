@@ -100,6 +100,7 @@ impl ReachedSet {
 
 pub(super) struct Coverage {
     pub reached: ReachedSet,
+    pub last_restore: Micros,
     /// When each node started. `None` while it is down.
     started_at: Vec<Option<Micros>>,
     last_disk_loss: Option<(Micros, NodeId)>,
@@ -107,7 +108,12 @@ pub(super) struct Coverage {
 
 impl Coverage {
     pub fn new(nodes: usize) -> Self {
-        Self { reached: ReachedSet::default(), started_at: vec![None; nodes], last_disk_loss: None }
+        Self {
+            reached: ReachedSet::default(),
+            last_restore: 0,
+            started_at: vec![None; nodes],
+            last_disk_loss: None,
+        }
     }
 
     pub fn add(&mut self, case: Reached) {
@@ -153,18 +159,18 @@ impl Coverage {
         }
     }
 
-    pub fn packet(&mut self, packet: &Packet) {
+    pub fn packet(&mut self, now: Micros, packet: &Packet) {
         match packet {
             Packet::SeedRefused { .. } => self.add(Reached::SeedRefused),
             Packet::Sealed(Envelope { channel, body: Body::Stream(segment), .. }) => {
                 self.add_if(segment.probe, Reached::StreamProbed);
-                segment.messages.iter().for_each(|message| self.message(*channel, message));
+                segment.messages.iter().for_each(|message| self.message(now, *channel, message));
             }
             _ => {}
         }
     }
 
-    fn message(&mut self, channel: ChannelId, message: &Message) {
+    fn message(&mut self, now: Micros, channel: ChannelId, message: &Message) {
         match message {
             Message::Pool(PoolMessage::Grant(_)) => self.add(match channel {
                 ChannelId::Link(_) => Reached::LinkReserveGranted,
@@ -184,7 +190,10 @@ impl Coverage {
                 self.add_if(!held.is_empty(), Reached::LedgerListedHeldKeys);
                 self.add_if(!missing.is_empty(), Reached::LedgerListedMissingKeys);
             }
-            Message::Stock(StockMessage::Restore(_)) => self.add(Reached::KeyRestored),
+            Message::Stock(StockMessage::Restore(_)) => {
+                self.add(Reached::KeyRestored);
+                self.last_restore = now;
+            }
             _ => {}
         }
     }

@@ -67,11 +67,13 @@ impl Trial {
         for index in 0..pair_count {
             pairs.push(draw_pair(index, &scenario.network, &ring, &pairs, &window, &mut rng));
         }
+        // Keys whose replies went astray count against a quota until they expire.
+        let usual = Limits { quota_keys: u32::MAX, ..Limits::default() };
         let limits = match rng.random_range(0..12) {
-            0 => Limits { key_lifetime_s: rng.random_range(3..6), quota_keys: 128, ..Limits::default() },
-            1 => Limits { reserve_s: rng.random_range(2..6), ..Limits::default() },
-            2 => Limits { reserve_age_s: rng.random_range(2..6), ..Limits::default() },
-            _ => Limits::default(),
+            0 => Limits { key_lifetime_s: rng.random_range(3..6), quota_keys: 128, ..usual },
+            1 => Limits { reserve_s: rng.random_range(2..6), ..usual },
+            2 => Limits { reserve_age_s: rng.random_range(2..6), ..usual },
+            _ => usual,
         };
         let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
         let faults = Mishaps::draw(&scenario.network, &pairs, window, &mut rng);

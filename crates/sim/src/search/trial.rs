@@ -11,6 +11,9 @@ use crate::world::{Notice, Trace};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
+/// Lost keys are sent again ahead of new ones, and on a slow link a backlog of them takes a while.
+/// The applications' limit counts from the last one, for up to this long.
+const RESTORING_LIMIT: Micros = 300 * SECOND;
 const CHECK_EVERY: Micros = 500 * MILLISECOND;
 /// Far more than a healthy node sends between two checks.
 const STORM_PACKETS_PER_NODE: usize = 20_000;
@@ -42,9 +45,13 @@ impl Trial {
             if until < self.healed_at {
                 continue;
             }
-            let missing = clients.unmet_need(until).or_else(|| self.unusable_link(&lab));
-            let Some(missing) = missing.or_else(|| clients.unerased_key(&lab)) else { break };
-            if until >= self.healed_at + RECOVERY_LIMIT {
+            let restored_at = coverage.last_restore.clamp(self.healed_at, self.healed_at + RESTORING_LIMIT);
+            let (missing, since) = match self.unusable_link(&lab) {
+                Some(link) => (Some(link), self.healed_at),
+                None => (clients.unmet_need(until).or_else(|| clients.unerased_key(&lab)), restored_at),
+            };
+            let Some(missing) = missing else { break };
+            if until >= since + RECOVERY_LIMIT {
                 lab.fail(ViolationKind::Hang, format!("long after the last fault, {missing}"));
             }
         }
@@ -77,7 +84,7 @@ fn advance(
         match lab.run_until(until.min(clients.next_at())) {
             Some((_, Some(packet))) => {
                 most_packets -= 1;
-                coverage.packet(&packet);
+                coverage.packet(lab.world.now(), &packet);
             }
             Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
             Some((notice, _)) => {
