@@ -8,7 +8,7 @@ use crate::wire::{ChannelId, Span, StockId};
 use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, Secret};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
-const LAZY_DELAY: Micros = 500 * MILLISECOND;
+const LAZY_DELAY: Micros = 400 * MILLISECOND;
 
 /// Every kind of stored record. The order of the variants is part of the stored format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use crate::{
     SECOND, Secret,
 };
 
-const TICK: Micros = 100 * MILLISECOND;
+const TICK: Micros = 200 * MILLISECOND;
 const EXPIRE_EVERY: Micros = SECOND;
 
 /// The parts of a node that stocks and requests work on.

@@ -232,6 +232,8 @@ pub enum Claim {
         priority: Priority,
         /// What this stock has lately been getting.
         bytes_per_s: u32,
+        /// The cheapest path would not take it.
+        is_detour: bool,
     },
 }
 

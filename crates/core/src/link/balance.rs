@@ -14,6 +14,8 @@ const IDLE_BYTES: (u32, u32) = (512, 128 << 10);
 const MAX_TARGET: u32 = 4 << 20;
 const MAX_RESERVE: u64 = 16 << 20;
 const MAX_DRAW: u32 = 1 << 20;
+/// Each draw costs a request to the device at both ends, and a sync.
+const DRAW_PAUSE: (Micros, Micros) = (100 * MILLISECOND, 2 * SECOND);
 /// Blocks of at least this size keep the digest's cost under 0.4%.
 const WORTHWHILE_DRAW: u32 = 1024;
 
@@ -42,7 +44,7 @@ impl Link {
             true => Micros::MAX,
             false => u64::from(batch) * SECOND / u64::from(self.spec.bytes_per_s.max(1)),
         };
-        Appetite { max_bytes: room.max(WORTHWHILE_DRAW), pause: pause.clamp(20 * MILLISECOND, 2 * SECOND) }
+        Appetite { max_bytes: room.max(WORTHWHILE_DRAW), pause: pause.clamp(DRAW_PAUSE.0, DRAW_PAUSE.1) }
     }
 
     /// Shares the working pool between the directions, and at the leader keeps it near its target.

@@ -18,9 +18,9 @@ use crate::wire::{
 };
 use crate::{AlarmKind, AlarmSubject, DeviceKey, LinkSpec, LinkStatus, MILLISECOND, Micros, SECOND, Secret};
 
-const BEAT_EVERY: Micros = 300 * MILLISECOND;
+const BEAT_EVERY: Micros = 500 * MILLISECOND;
 /// A neighbour this silent is routed around. Nothing else depends on it.
-const SUSPECT_AFTER: Micros = 1200 * MILLISECOND;
+const SUSPECT_AFTER: Micros = 1600 * MILLISECOND;
 const DOWN_ALARM_AFTER: Micros = 3 * SECOND;
 /// A frame that failed its tag is sent again and again at no cost in key, so the link comes back
 /// this long after the last failure.

@@ -8,12 +8,17 @@ pub(crate) use prices::Prices;
 
 use crate::planted::{self, Bug};
 use crate::wire::Claim;
-use crate::{Micros, NodeId, Path, Refusal, SECOND};
+use crate::{LinkSpec, Micros, NodeId, Path, Refusal, SECOND};
 
 /// An older level may since have risen, so it is no reason to refuse without trying.
 const TRUSTED_FOR: Micros = SECOND;
 /// A shipment takes at most this fraction of its thinnest link's spare key beyond what it must.
 const SPARE_FRACTION: u32 = 8;
+/// Over a path that holds this many seconds of key, a lot is one second of demand. Lots grow with
+/// the square of the holding, so that stocks do not hoard while pools are thin.
+const THIN_SECONDS: f32 = 10.0;
+/// Pools of fast links are capped in bytes, so their seconds are counted at this rate.
+const FAST_BYTES_PER_S: u32 = 128 << 10;
 /// The second lane avoids the first one's relays unless that costs this fraction more.
 const OVERLAP_COST: f32 = 0.1;
 /// Far above any price, so that a drained or stalled relay is the last resort.
@@ -26,12 +31,18 @@ pub(crate) struct Order<'a> {
     pub shielded: bool,
     pub least: u32,
     pub most: u32,
+    /// Bytes a second, if `most` is only a guess at what will be needed.
+    pub demand: Option<f32>,
+    /// No request is waiting for it.
+    pub is_ahead: bool,
     pub avoid: &'a [NodeId],
 }
 
 pub(crate) struct Route {
     pub first: Path,
     pub second: Option<Path>,
+    /// The order's claim, marked if the route is a detour.
+    pub claim: Claim,
     pub bytes: u32,
     /// The fraction of the bytes that the second path's price merits. It may be 0.
     pub second_share: f32,
@@ -42,75 +53,119 @@ pub(crate) struct Route {
 struct Router<'a> {
     prices: &'a Prices,
     order: &'a Order<'a>,
+    from: NodeId,
     now: Micros,
 }
 
 pub(crate) fn route(prices: &Prices, from: NodeId, order: &Order, now: Micros) -> Result<Route, Refusal> {
-    let router = Router { prices, order, now };
-    let topology = &*prices.topology;
-    let admitted = |link, next| router.cost(link, next, order.claim, order.least);
-    let Some(mut first) = paths::cheapest(topology, from, order.to, admitted) else {
-        let connected =
-            paths::cheapest(topology, from, order.to, |link, _| prices.level(link, now).map(|_| 1.0));
-        return Err(if connected.is_some() { Refusal::Shortage } else { Refusal::PeerUnreachable });
-    };
-    let affordable = |path: &[NodeId]| (router.spare(path) / SPARE_FRACTION).clamp(order.least, order.most);
-
-    let (claim, bytes) = match order.shielded {
-        true => (order.claim, order.least),
-        false => (Claim::Essential, affordable(&first).div_ceil(32)),
-    };
-    let admitted = |link, next| router.cost(link, next, claim, bytes);
-    let overlap = (!order.shielded).then(|| OVERLAP_COST * router.price(&first));
-    let mut second = paths::beside(topology, &first, overlap, admitted);
-    if second.is_none()
-        && let Some(mut pair) = paths::untangle(topology, &first, !order.shielded, admitted)
-    {
-        pair.sort_by(|a, b| router.price(a).total_cmp(&router.price(b)));
-        let [cheaper, dearer] = pair;
-        (first, second) = (cheaper, Some(dearer));
-    }
-    if planted::has(Bug::UnmarkedSinglePath) && !order.shielded {
-        second = None;
-    }
-
-    let mut bytes = affordable(&first);
+    let router = Router { prices, order, from, now };
+    let (first, claim) = router.first_path()?;
+    let (first, second) = router.add_second_path(first, claim);
+    let mut bytes = router.affordable(&first, claim);
     let mut second_share = 0.0;
     match &second {
         None if order.shielded => return Err(Refusal::Shortage),
-        Some(second) if order.shielded => bytes = bytes.min(affordable(second)),
-        Some(second) if router.spare(second) >= bytes => {
-            second_share = (router.price(&first) / router.price(second)).min(1.0).powi(16) / 2.0;
+        Some(second) if order.shielded => bytes = bytes.min(router.affordable(second, claim)),
+        // Only a path of nearly the same price is worth more than a byte a key.
+        Some(second) if router.spare(second, claim) >= bytes => {
+            second_share = (router.price(&first) / router.price(second)).min(1.0).powi(32) / 2.0;
         }
         _ => {}
     }
-    let seconds =
-        |(link, level): (usize, u32)| level / topology.links()[link].bytes_per_s.clamp(1, 128 << 10);
-    let seconds_held = router.links(&first).map(seconds).min().unwrap_or(0);
-    Ok(Route { first: first.into(), second: second.map(Path::from), bytes, second_share, seconds_held })
+    let seconds_held = router.seconds_held(&first);
+    Ok(Route {
+        first: first.into(),
+        second: second.map(Path::from),
+        claim,
+        bytes,
+        second_share,
+        seconds_held,
+    })
 }
 
 /// A link's price: the less key it has left, the dearer each byte.
 fn price(level: u32) -> f32 {
-    1.0 / (level as f32 + 64.0)
+    1.0 / (level as f32 + 256.0)
 }
 
 impl Router<'_> {
-    fn cost(&self, link: usize, next: NodeId, claim: Claim, bytes: u32) -> Option<f32> {
-        let (level, age) = self.prices.level(link, self.now)?;
-        let spec = &self.prices.topology.links()[link];
-        let left = level.checked_sub(bytes);
-        let admitted = left.is_some_and(|left| {
-            left >= admission::highest_floor(spec) || left >= admission::floor(spec, claim)
-        });
-        if !admitted && age < TRUSTED_FOR {
-            return None;
+    /// The cheapest path if the claim is good for it, or else a detour, on a detour's terms.
+    fn first_path(&self) -> Result<(Vec<NodeId>, Claim), Refusal> {
+        let Order { to, claim, least, .. } = *self.order;
+        let cheapest = |cost: &dyn Fn(usize, NodeId) -> Option<f32>| {
+            paths::cheapest(&self.prices.topology, self.from, to, cost)
+        };
+        let not_empty = |link, next| {
+            let (level, _) = self.prices.level(link, self.now)?;
+            (level >= least + admission::empty(self.spec(link))).then(|| self.cost(level, next))
+        };
+        if let Some(path) = cheapest(&not_empty)
+            && self.links(&path).all(|(link, _)| self.admitted(link, to, claim, least).is_some())
+        {
+            return Ok((path, claim));
         }
-        let shunned = next != self.order.to
-            && (self.order.avoid.contains(&next) || self.prices.topology.is_drained(next));
-        Some(price(level) + if shunned { SHUNNED } else { 0.0 } + if admitted { 0.0 } else { 2.0 * SHUNNED })
+        let claim = match claim {
+            Claim::Share { priority, bytes_per_s, .. } => {
+                Claim::Share { priority, bytes_per_s, is_detour: true }
+            }
+            Claim::Essential => claim,
+        };
+        match cheapest(&|link, next| self.admitted(link, next, claim, least)) {
+            Some(path) => Ok((path, claim)),
+            None if cheapest(&|link, _| self.prices.level(link, self.now).map(|_| 1.0)).is_some() => {
+                Err(Refusal::Shortage)
+            }
+            None => Err(Refusal::PeerUnreachable),
+        }
     }
 
+    fn add_second_path(&self, first: Vec<NodeId>, claim: Claim) -> (Vec<NodeId>, Option<Vec<NodeId>>) {
+        let (topology, shielded) = (&*self.prices.topology, self.order.shielded);
+        if planted::has(Bug::UnmarkedSinglePath) && !shielded {
+            return (first, None);
+        }
+        let (claim, bytes) = match shielded {
+            true => (claim, self.order.least),
+            false => (Claim::Essential, self.affordable(&first, claim).div_ceil(32)),
+        };
+        let admitted = |link, next| self.admitted(link, next, claim, bytes);
+        let overlap = (!shielded).then(|| OVERLAP_COST * self.price(&first));
+        if let Some(second) = paths::beside(topology, &first, overlap, admitted) {
+            return (first, Some(second));
+        }
+        match paths::untangle(topology, &first, !shielded, admitted) {
+            Some([a, b]) if self.price(&a) <= self.price(&b) => (a, Some(b)),
+            Some([a, b]) => (b, Some(a)),
+            None => (first, None),
+        }
+    }
+
+    /// The cost of a link that would, or for all this node knows might, take these bytes.
+    fn admitted(&self, link: usize, next: NodeId, claim: Claim, bytes: u32) -> Option<f32> {
+        let (level, age) = self.prices.level(link, self.now)?;
+        let fits = |left| left >= admission::plenty(self.spec(link)) || left >= self.floor(link, claim);
+        match level.checked_sub(bytes).is_some_and(fits) {
+            true => Some(self.cost(level, next)),
+            false => (age >= TRUSTED_FOR).then(|| self.cost(level, next) + 2.0 * SHUNNED),
+        }
+    }
+
+    fn cost(&self, level: u32, next: NodeId) -> f32 {
+        let shunned = self.order.avoid.contains(&next) || self.prices.topology.is_drained(next);
+        price(level) + if shunned && next != self.order.to { SHUNNED } else { 0.0 }
+    }
+
+    fn floor(&self, link: usize, claim: Claim) -> u32 {
+        let yields = self.order.is_ahead && claim != Claim::Essential;
+        admission::floor(self.spec(link), claim)
+            + if yields { admission::headroom(self.spec(link)) } else { 0 }
+    }
+
+    fn spec(&self, link: usize) -> &LinkSpec {
+        &self.prices.topology.links()[link]
+    }
+
+    /// Each link of a path, with its level.
     fn links(&self, path: &[NodeId]) -> impl Iterator<Item = (usize, u32)> {
         let links = path.windows(2).filter_map(|hop| self.prices.topology.link_index(hop[0], hop[1]));
         links.map(|link| (link, self.prices.level(link, self.now).map_or(0, |(level, _)| level)))
@@ -120,11 +175,20 @@ impl Router<'_> {
         self.links(path).map(|(_, level)| price(level)).sum()
     }
 
-    /// The most that this order's claim could take along `path`.
-    fn spare(&self, path: &[NodeId]) -> u32 {
-        let above_floor = |(link, level): (usize, u32)| {
-            level.saturating_sub(admission::floor(&self.prices.topology.links()[link], self.order.claim))
-        };
-        self.links(path).map(above_floor).min().unwrap_or(0)
+    fn seconds_held(&self, path: &[NodeId]) -> u32 {
+        let seconds =
+            |(link, level): (usize, u32)| level / self.spec(link).bytes_per_s.clamp(1, FAST_BYTES_PER_S);
+        self.links(path).map(seconds).min().unwrap_or(0)
+    }
+
+    /// The most that `claim` could take along `path`.
+    fn spare(&self, path: &[NodeId], claim: Claim) -> u32 {
+        self.links(path).map(|(link, level)| level.saturating_sub(self.floor(link, claim))).min().unwrap_or(0)
+    }
+
+    fn affordable(&self, path: &[NodeId], claim: Claim) -> u32 {
+        let lot_seconds = (self.seconds_held(path) as f32 / THIN_SECONDS).powi(2);
+        let prudent = self.order.demand.map_or(u32::MAX, |demand| (demand * lot_seconds) as u32);
+        (self.spare(path, claim) / SPARE_FRACTION).min(prudent).clamp(self.order.least, self.order.most)
     }
 }

@@ -14,7 +14,7 @@ use crate::{KeyId, MILLISECOND, Micros, Secret};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
 /// 2.5 s, and takes the reports as signs of life.
-const REPORT_DELAY: Micros = 1700 * MILLISECOND;
+const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 const REPORT_BATCH: usize = 256;
 const RESTORE_RETRY: Micros = 200 * MILLISECOND;
 const RESTORE_BYTES: usize = 2048;
@@ -182,6 +182,8 @@ impl Custody {
             shielded: shared.id.grade.shielded,
             least: first_len as u32 + shipping::overhead(false),
             most: RESTORE_BYTES as u32,
+            demand: None,
+            is_ahead: false,
             avoid: &shared.shipping.suspects(site.env.now),
         };
         let route = routing::route(&site.relay.prices, site.env.me(), &order, site.env.now).ok()?;
@@ -201,7 +203,7 @@ impl Custody {
             has_secret: false,
             purpose: Purpose::Restore(keys),
         };
-        shared.shipping.start(site, (shared.id, &shared.channel), route, Claim::Essential, cargo);
+        shared.shipping.start(site, (shared.id, &shared.channel), route, cargo);
         Some(())
     }
 }

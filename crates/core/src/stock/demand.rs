@@ -9,10 +9,10 @@ use crate::{Micros, SECOND};
 const MEMORY_SECONDS: u64 = 10;
 /// A stock is topped up when it falls below this many seconds of demand.
 const LOW_SECONDS: f64 = 2.0;
-/// A shipment holds this many seconds of demand, to spread its messages, syncs and check value.
-const LOT_SECONDS: f64 = 10.0;
+/// A shipment holds up to this many seconds of demand, to spread its messages, syncs and check value.
+const LOT_SECONDS: f64 = 20.0;
 /// Large enough for those costs not to matter, small enough to follow prices.
-const USUAL_LOT: f64 = 1536.0;
+const USUAL_LOT: f64 = 2048.0;
 /// A shipment of this size spends under 1% on its check value.
 const WORTHWHILE_LOT: f64 = 128.0;
 const RESERVE_SECONDS: f64 = 4.0;
@@ -22,9 +22,8 @@ const MAX_LOW: f64 = (4 << 20) as f64;
 const DEFAULT_KEY_BYTES: u32 = 32;
 /// After sizes have varied, this many requests of one size make it worth binding ahead again.
 const STEADY_REQUESTS: u32 = 32;
-/// Each `status` call before the first request earns this many keys of stock, up to a limit.
-const KEYS_PER_HINT: u32 = 4;
-const MAX_HINTED_BYTES: u32 = 8 << 10;
+/// `status` calls before the first request are taken as this many pairs at most.
+const MAX_HINTS: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -59,10 +58,11 @@ impl Demand {
     /// An application has asked for `status`, so it will probably ask for keys.
     pub fn hint(&mut self) {
         if self.last_request.is_none() {
-            self.hinted_bytes = (self.hinted_bytes + KEYS_PER_HINT * DEFAULT_KEY_BYTES).min(MAX_HINTED_BYTES);
+            self.hinted_bytes = (self.hinted_bytes + DEFAULT_KEY_BYTES).min(MAX_HINTS * DEFAULT_KEY_BYTES);
         }
     }
 
+    /// One key for each pair that is expected.
     pub fn hinted_bytes(&self) -> u32 {
         self.hinted_bytes
     }
@@ -118,7 +118,7 @@ impl Demand {
         let rate = self.per_second(now);
         let habitual = (self.bytes_ever.total(now) / 2.0).min(WORTHWHILE_LOT);
         let most = (LOT_SECONDS * rate).min(USUAL_LOT).max(rate / 4.0).max(habitual).min(MAX_LOT.into());
-        (most.min(WORTHWHILE_LOT) as u32, most as u32)
+        ((rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32, most as u32)
     }
 
     pub fn reserve(&self, now: Micros) -> u64 {

@@ -145,10 +145,9 @@ impl Shipping {
         site: &mut Site,
         (stock, channel): (StockId, &Channel),
         route: Route,
-        claim: Claim,
         mut cargo: Cargo,
     ) {
-        let shielded = stock.grade.shielded;
+        let (shielded, claim) = (stock.grade.shielded, route.claim);
         if shielded || route.second.is_none() {
             cargo.second_bytes = 0;
         }

@@ -15,8 +15,12 @@ const TOP_UP_RETRY: Micros = 200 * MILLISECOND;
 const STOCKING_EVERY: Micros = 20 * SECOND;
 /// Key is shipped on a mere hint, or for the reserve, only while every link on its path holds this
 /// many seconds of its rate.
-const HINT_RICH_SECONDS: u32 = 8;
+const FIRST_HINT_SECONDS: u32 = 4;
+const MORE_HINT_SECONDS: u32 = 10;
 const RESERVE_RICH_SECONDS: u32 = 30;
+/// Every expected pair gets one key before any gets more. Then each gets a number in this range,
+/// so that stocks which start together run low at different times.
+const HINTED_KEYS: std::ops::Range<u32> = 4..20;
 const MAX_LIVE_SHIPMENTS: usize = 32;
 /// Bounds the key that is burnt on replacements while shipments are not arriving.
 const MAX_STALLED_SHIPMENTS: usize = 16;
@@ -113,8 +117,10 @@ impl Supply {
             let (worthwhile, lot) = self.demand.lot(now);
             let least = least.min(LARGEST_MINIMUM.max(lot));
             let most = short.clamp(lot, MAX_LOT).max(least);
-            let route = match self.route(site, shared, least.max(worthwhile), most) {
-                Err(_) if least < worthwhile && self.declines == 0 => self.route(site, shared, least, least),
+            let route = match self.route(site, shared, (least.max(worthwhile), most), false) {
+                Err(_) if least < worthwhile && self.declines == 0 => {
+                    self.route(site, shared, (least, least), false)
+                }
                 route => route,
             };
             let route =
@@ -142,9 +148,12 @@ impl Supply {
             // Stocks that start together must not go on shipping in step.
             let spread = site.env.random() as u32 % (most / 2 + 1);
             (Purpose::Working, least, most - spread, 0)
-        } else if 4 * held < 3 * hinted {
-            let most = (hinted - held).min(LARGEST_MINIMUM);
-            (Purpose::Working, most, most, HINT_RICH_SECONDS)
+        } else if held < hinted {
+            (Purpose::Working, hinted - held, hinted - held, FIRST_HINT_SECONDS)
+        } else if held < HINTED_KEYS.start * hinted {
+            let keys = HINTED_KEYS.start + site.env.random() as u32 % HINTED_KEYS.len() as u32;
+            let most = (keys * hinted - held).min(2 * LARGEST_MINIMUM);
+            (Purpose::Working, most, most, MORE_HINT_SECONDS)
         } else if now >= self.next_stocking {
             self.next_stocking = now + STOCKING_EVERY / 2 + site.env.random() % STOCKING_EVERY;
             let (wanted, reserved) = (self.demand.reserve(now), shared.pool.reserve_bytes());
@@ -155,7 +164,7 @@ impl Supply {
         } else {
             return;
         };
-        let route = self.route(site, shared, least, most).ok().filter(|route| {
+        let route = self.route(site, shared, (least, most), true).ok().filter(|route| {
             let settled = self.single_path.is_none_or(|(since, _)| now >= since + ROUTINE_SINGLE_PATH_WAIT);
             let storable = route.second.is_some() || matches!(purpose, Purpose::Working);
             settled && storable && route.seconds_held >= rich_seconds
@@ -173,14 +182,14 @@ impl Supply {
 
     /// Whether a top-up on the strength of `status` calls alone is due.
     pub fn has_hint(&self, now: Micros, bound_bytes: u64) -> bool {
-        now >= self.next_top_up && 4 * bound_bytes < 3 * u64::from(self.demand.hinted_bytes())
+        now >= self.next_top_up && bound_bytes < u64::from(HINTED_KEYS.start * self.demand.hinted_bytes())
     }
 
     /// Ships nothing but a secret, so that a session can open.
     pub fn seed(&mut self, site: &mut Site, shared: &mut Shared) {
         if site.env.now >= self.next_top_up && !secret_is_coming(shared) && has_room(shared, site.env.now) {
             self.next_top_up = site.env.now + TOP_UP_RETRY;
-            if let Ok(route) = self.route(site, shared, 0, 0) {
+            if let Ok(route) = self.route(site, shared, (0, 0), false) {
                 self.ship(site, shared, route, Purpose::Working, 0);
             }
         }
@@ -203,6 +212,7 @@ impl Supply {
             false => Claim::Share {
                 priority: shared.id.grade.priority,
                 bytes_per_s: self.demand.served_per_second(site.env.now),
+                is_detour: false,
             },
         }
     }
@@ -214,7 +224,13 @@ impl Supply {
     }
 
     /// A route for between `least` and `most` bytes of key. Its `bytes` leaves out the overhead.
-    fn route(&mut self, site: &Site, shared: &Shared, least: u32, most: u32) -> Result<Route, Refusal> {
+    fn route(
+        &mut self,
+        site: &Site,
+        shared: &Shared,
+        (least, most): (u32, u32),
+        is_ahead: bool,
+    ) -> Result<Route, Refusal> {
         let now = site.env.now;
         if self.declines >= MAX_DECLINES {
             self.declines = 0;
@@ -227,6 +243,9 @@ impl Supply {
             shielded: shared.id.grade.shielded,
             least: least + overhead,
             most: most.max(least) + overhead,
+            // Anything more than the usual lot, or with no request yet, is not a guess from demand.
+            demand: (most <= self.demand.lot(now).1).then(|| self.demand.per_second(now) as f32),
+            is_ahead,
             avoid: &shared.shipping.suspects(now),
         };
         let mut route = routing::route(&site.relay.prices, site.env.me(), &order, now)?;
@@ -258,8 +277,7 @@ impl Supply {
         }
         self.shipped_under_secret += u64::from(bytes);
         let cargo = Cargo { key: site.env.random_secret(bytes as usize), second_bytes, has_secret, purpose };
-        let claim = self.claim(site, shared);
-        shared.shipping.start(site, (shared.id, &shared.channel), route, claim, cargo);
+        shared.shipping.start(site, (shared.id, &shared.channel), route, cargo);
     }
 }
 
