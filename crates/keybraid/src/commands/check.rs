@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keybraid_check::{Checker, Options};
 
 use super::scenario::{ReportArgs, ScenarioArgs};
@@ -14,6 +14,9 @@ pub struct Args {
     /// What `load`, `drill` or `simulate` wrote with --history
     #[arg(required = true, value_name = "HISTORY")]
     histories: Vec<PathBuf>,
+    /// Accept histories that lack some of the scenario's rekeys
+    #[arg(long)]
+    partial: bool,
     /// Count refusals in a shortage as misses, which saves solving the bound
     #[arg(long)]
     no_shed: bool,
@@ -25,6 +28,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let scenario = args.scenario.load()?;
     let mut checker = Checker::new(&scenario, Options { wire: false, solve: !args.no_shed });
     args.histories.iter().try_for_each(|history| checker.read_history(history))?;
+    let (found, scheduled) = (checker.counts().asked, scenario.pairs().iter().map(|pair| pair.rekeys).sum::<u64>());
+    ensure!(
+        args.partial || found >= scheduled,
+        "the histories hold {found} of the scenario's {scheduled} rekeys: give every generator's history and the \
+         run's own --load and --duration, or --partial"
+    );
     let report = checker.finish(scenario.duration_s)?;
     args.report.deliver(&report, &report)
 }

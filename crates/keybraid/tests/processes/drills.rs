@@ -120,6 +120,8 @@ async fn the_histories_of_two_generators_are_checked_together() {
     let together = report(&keybraid(&["check", &scenario, &first, &second, "--json"]));
     assert_eq!((count(&together, "asked"), &together["violations"]), (50, &Value::Array(vec![])));
 
+    keybraid(&["check", &scenario, &first]).fails(2, "25 of the scenario's 50 rekeys");
+
     // One generator's key turns up at the other's pair.
     let with_key = |history| rows(history).into_iter().rfind(|row| !row[9].is_empty()).unwrap();
     let forged =
