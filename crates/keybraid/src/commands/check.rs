@@ -28,7 +28,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let scenario = args.scenario.load()?;
     let mut checker = Checker::new(&scenario, Options { wire: false, solve: !args.no_shed });
     args.histories.iter().try_for_each(|history| checker.read_history(history))?;
-    let (found, scheduled) = (checker.counts().asked, scenario.pairs().iter().map(|pair| pair.rekeys).sum::<u64>());
+    let (found, scheduled) =
+        (checker.counts().asked, scenario.pairs().iter().map(|pair| pair.rekeys).sum::<u64>());
     ensure!(
         args.partial || found >= scheduled,
         "the histories hold {found} of the scenario's {scheduled} rekeys: give every generator's history and the \
