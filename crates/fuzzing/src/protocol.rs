@@ -25,7 +25,7 @@ pub const FORGED_PACKETS: Target = Target {
     test_inputs: 500,
 };
 
-/// A peer that holds the right secrets sends nonsense. No node may panic.
+/// A peer that holds the right secrets sends nonsense. No node may panic or flood the others.
 pub const FAULTY_PEER: Target = Target {
     name: "faulty_peer",
     run: |input| {
@@ -56,6 +56,8 @@ const MASTER_NODE: NodeId = NodeId(0);
 const SLAVE_NODE: NodeId = NodeId(2);
 const REKEY_PERIOD: Micros = 150 * MILLISECOND;
 const REKEYS: u64 = 24;
+/// Many times what an undisturbed run sends.
+const MOST_PACKETS: u32 = 20_000;
 
 static SCENARIO: LazyLock<Scenario> =
     LazyLock::new(|| Scenario::new(Network::parse(RING, "ring").expect("the ring is valid"), 10.0));
@@ -94,6 +96,7 @@ impl Run {
         let crash = Crash { disk: DiskFate::Empty, ..Crash::default() };
         run.lab.world.plan(REKEYS / 2 * REKEY_PERIOD, REKEY_PERIOD, Fault::Kill(SLAVE_NODE, crash));
         let (mut edits, mut passed, mut issuing) = (Edit::list(input).peekable(), 0, Vec::new());
+        let mut sent = 0;
         for rekey in 1..=REKEYS {
             let request = issue(rekey % 4 == 0);
             let call = run.lab.world.call(MASTER_NODE, Request::Issue(request.clone()), Delivery::Whole);
@@ -101,7 +104,8 @@ impl Run {
             while let Some((notice, packet)) = run.lab.run_until(rekey * REKEY_PERIOD) {
                 match (notice, packet) {
                     (Notice::Sent { from, to, bytes }, Some(packet)) => {
-                        passed += 1;
+                        (passed, sent) = (passed + 1, sent + 1);
+                        assert!(sent < MOST_PACKETS, "the nodes keep answering each other");
                         // Most packets are bare heartbeats, which would use up the edits.
                         let is_worthwhile = |edit: &Edit| edit.flag() || !packet.messages().is_empty();
                         if let Some(edit) =

@@ -58,11 +58,14 @@ impl Link {
 
         let theirs = working.saturating_sub(self.outbound.bytes().into());
         let their_extra = (working.saturating_sub(needs) * their_target / targets).min(their_target);
-        if theirs < their_need + their_extra * 2 / 3 {
+        // Ends that disagree about the pool would otherwise hand pad back and forth without pause.
+        let may_top_up = env.now >= self.next_gift;
+        if theirs < their_need + if may_top_up { their_extra * 2 / 3 } else { 0 } {
             let unpromised = u64::from(self.outbound.bytes()).saturating_sub(our_need);
             let gift = (their_need + their_extra - theirs).min(unpromised) as u32;
             if let Some(spans) = self.outbound.take(gift).filter(|spans| !spans.is_empty()) {
                 self.channel.send(Message::Link(LinkMessage::Give(spans)));
+                self.next_gift = env.now + 10 * MILLISECOND;
             }
         }
         if !self.leads() {

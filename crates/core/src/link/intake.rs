@@ -114,6 +114,11 @@ impl Intake {
         }
     }
 
+    /// How long the device has been making key that it has not released, unless it seems dead.
+    pub fn accruing_for(&self, now: Micros) -> Micros {
+        Some(now - self.last_yield).filter(|silence| *silence < 2 * self.usual_gap).unwrap_or(0)
+    }
+
     pub fn tick(&mut self, env: &mut Env, link_usable: bool) {
         if !link_usable {
             self.last_yield = env.now;

@@ -46,6 +46,7 @@ pub(crate) struct Link {
     sending: Fading<5>,
     peer_beat: Beat,
     last_sent: Micros,
+    next_gift: Micros,
     quarantined_until: Micros,
     disconnected: bool,
     intake_bytes: u64,
@@ -65,6 +66,7 @@ impl Link {
             outbound: Outbound::default(),
             sending: Fading::default(),
             peer_beat: Beat::default(),
+            next_gift: 0,
             last_sent: 0,
             quarantined_until: 0,
             disconnected: false,
@@ -116,6 +118,11 @@ impl Link {
         };
         let committed = u64::from(self.outbound.committed()) + u64::from(self.peer_beat.committed);
         u32::try_from(held.saturating_sub(committed)).unwrap_or(u32::MAX)
+    }
+
+    /// Leader only: the key that is probably waiting in the device.
+    pub fn due(&self, now: Micros) -> u32 {
+        (self.intake.accruing_for(now) * u64::from(self.spec.bytes_per_s) / SECOND).min(1 << 24) as u32
     }
 
     pub fn status(&self, now: Micros) -> LinkStatus {

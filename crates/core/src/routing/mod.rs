@@ -83,11 +83,6 @@ pub(crate) fn route(prices: &Prices, from: NodeId, order: &Order, now: Micros) -
     })
 }
 
-/// A link's price: the less key it has left, the dearer each byte.
-fn price(level: u32) -> f32 {
-    1.0 / (level as f32 + 256.0)
-}
-
 impl Router<'_> {
     /// The cheapest path if the claim is good for it, or else a detour, on a detour's terms.
     fn first_path(&self) -> Result<(Vec<NodeId>, Claim), Refusal> {
@@ -97,7 +92,7 @@ impl Router<'_> {
         };
         let not_empty = |link, next| {
             let (level, _) = self.prices.level(link, self.now)?;
-            (level >= least + admission::empty(self.spec(link))).then(|| self.cost(level, next))
+            (level >= least + admission::empty(self.spec(link))).then(|| self.cost(link, level, next))
         };
         if let Some(path) = cheapest(&not_empty)
             && self.links(&path).all(|(link, _)| self.admitted(link, to, claim, least).is_some())
@@ -145,14 +140,14 @@ impl Router<'_> {
         let (level, age) = self.prices.level(link, self.now)?;
         let fits = |left| left >= admission::plenty(self.spec(link)) || left >= self.floor(link, claim);
         match level.checked_sub(bytes).is_some_and(fits) {
-            true => Some(self.cost(level, next)),
-            false => (age >= TRUSTED_FOR).then(|| self.cost(level, next) + 2.0 * SHUNNED),
+            true => Some(self.cost(link, level, next)),
+            false => (age >= TRUSTED_FOR).then(|| self.cost(link, level, next) + 2.0 * SHUNNED),
         }
     }
 
-    fn cost(&self, level: u32, next: NodeId) -> f32 {
+    fn cost(&self, link: usize, level: u32, next: NodeId) -> f32 {
         let shunned = self.order.avoid.contains(&next) || self.prices.topology.is_drained(next);
-        price(level) + if shunned && next != self.order.to { SHUNNED } else { 0.0 }
+        self.prices.price(link, level) + if shunned && next != self.order.to { SHUNNED } else { 0.0 }
     }
 
     fn floor(&self, link: usize, claim: Claim) -> u32 {
@@ -172,7 +167,7 @@ impl Router<'_> {
     }
 
     fn price(&self, path: &[NodeId]) -> f32 {
-        self.links(path).map(|(_, level)| price(level)).sum()
+        self.links(path).map(|(link, level)| self.prices.price(link, level)).sum()
     }
 
     fn seconds_held(&self, path: &[NodeId]) -> u32 {

@@ -22,6 +22,7 @@ struct Known {
     versions: [u64; 2],
     usable: [bool; 2],
     reported: u32,
+    due: u32,
     reported_at: Micros,
     passed_on: u32,
     sighted: u32,
@@ -58,6 +59,12 @@ impl Prices {
         })
     }
 
+    /// The less key a link has left, the dearer each byte. Key that is about to be released counts,
+    /// or a device that works in bursts would look rich and poor by turns.
+    pub fn price(&self, link: usize, level: u32) -> f32 {
+        1.0 / (level as f32 + self.links[link].due as f32 + 256.0)
+    }
+
     pub fn sight(&mut self, link: usize, level: u32, now: Micros) {
         self.links[link].sighted = level;
         self.links[link].sighted_until = now + SIGHTING_LASTS;
@@ -88,7 +95,7 @@ impl Prices {
     pub fn observe_own(
         &mut self,
         (me, peer): (NodeId, NodeId),
-        level: Option<u32>,
+        (level, due): (Option<u32>, u32),
         now: Micros,
         unix_ms: u64,
     ) -> Option<(LinkReport, bool)> {
@@ -102,6 +109,7 @@ impl Prices {
             // An empty link's first key is worth telling at once: nothing can use it until then.
             (level > 4 * known.reported.min(u32::MAX / 4) && since > 0)
                 || (since >= REPORT_SPACING && level.abs_diff(known.reported) > known.reported / 20)
+                || (since >= REPORT_SPACING && due.abs_diff(known.due) > level.saturating_add(due) / 8)
                 || since >= REPORT_AT_LEAST
         };
         if urgent {
@@ -114,7 +122,7 @@ impl Prices {
         }
         known.usable[side] = level.is_some();
         if side == 0 {
-            (known.reported, known.reported_at) = (level.unwrap_or(0), now);
+            (known.reported, known.due, known.reported_at) = (level.unwrap_or(0), due, now);
         }
         Some((self.report(link, side, REACH), urgent))
     }
@@ -143,6 +151,7 @@ impl Prices {
         if side == 0 {
             let level = report.level.unwrap_or(0);
             (known.reported, known.reported_at, known.sighted_until) = (level, now, 0);
+            known.due = report.due;
             let slack = u64::from(self.topology.links()[link].bytes_per_s);
             let (low, high) = (level.min(known.passed_on), level.max(known.passed_on));
             large = u64::from(high) > 2 * u64::from(low) + slack;
@@ -165,7 +174,7 @@ impl Prices {
         let [reporter, peer] =
             if side == 0 { [ends.leader, ends.follower] } else { [ends.follower, ends.leader] };
         let level = known.usable[side].then_some(known.reported);
-        LinkReport { reporter, peer, version: known.versions[side], level, reach }
+        LinkReport { reporter, peer, version: known.versions[side], level, due: known.due, reach }
     }
 }
 

@@ -17,6 +17,8 @@ const USUAL_LOT: f64 = 2048.0;
 const WORTHWHILE_LOT: f64 = 128.0;
 const RESERVE_SECONDS: f64 = 4.0;
 pub(super) const MAX_LOT: u32 = 128 << 10;
+/// So many keys in under a second are a stream, not one burst.
+const FLOOD_KEYS: f64 = 512.0;
 const MAX_LOW: f64 = (4 << 20) as f64;
 /// The size that ETSI `status` announces, and that most applications ask for.
 const DEFAULT_KEY_BYTES: u32 = 32;
@@ -74,7 +76,11 @@ impl Demand {
     pub fn per_second(&self, now: Micros) -> f64 {
         // A young spell has not filled the memory yet. One burst, though, is no evidence of a rate.
         let seconds = (self.spell.1 - self.spell.0) as f64 / SECOND as f64;
-        let filled = if seconds < 0.9 { 1.0 } else { 1.0 - (-(seconds + 1.0) / MEMORY_SECONDS as f64).exp() };
+        let filled = match seconds {
+            0.9.. => 1.0 - (-(seconds + 1.0) / MEMORY_SECONDS as f64).exp(),
+            0.02.. if self.keys.total(now) > FLOOD_KEYS => (seconds + 0.05) / MEMORY_SECONDS as f64,
+            _ => 1.0,
+        };
         self.bytes.per_second(now) / filled
     }
 

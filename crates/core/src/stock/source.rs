@@ -19,7 +19,7 @@ const TRUST_SILENCE: Micros = 3 * SECOND;
 const SUSPICION_LASTS: Micros = 3 * SECOND;
 const ALARM_LASTS: Micros = 5 * SECOND;
 /// The most keys that are bound ahead, and the most in one message.
-const MAX_AHEAD: u32 = 8192;
+const MAX_AHEAD: u32 = 32_768;
 const BIND_BATCH: u32 = 512;
 
 #[derive(Default)]
@@ -78,7 +78,8 @@ impl Source {
         shared.shipping.check_progress(site, !self.waiting.is_empty());
         if !self.waiting.is_empty() && site.witnesses.serials.has(crate::MAX_KEYS_PER_REQUEST) {
             self.provide_for_waiting(site, shared, reconciled);
-        } else if reconciled && self.suspect.is_none() {
+        }
+        if reconciled && self.suspect.is_none() {
             self.provide_ahead(site, shared);
         }
         self.nudge(site, shared);
