@@ -42,6 +42,7 @@ pub(super) struct Clients {
     /// When each node may be slow to answer.
     stalls: Vec<(NodeId, Micros, Micros)>,
     healed_at: Micros,
+    slowness: u64,
     key_lifetime: Micros,
     rng: ChaCha8Rng,
     pub keys: u64,
@@ -120,6 +121,7 @@ impl Clients {
             faults: FaultRecord::default(),
             stalls: stalls.collect(),
             healed_at: trial.healed_at,
+            slowness: trial.slowness,
             key_lifetime: trial.limits.key_lifetime_s * SECOND,
             rng: trial.rng.clone(),
             keys: 0,
@@ -172,8 +174,9 @@ impl Clients {
         let Some((now, timer)) = self.timers.take_due(lab.world.now()) else { return };
         match timer {
             Timer::NewOrder { pair } if now < self.healed_at || self.needs_proof(pair) => {
+                let next = self.some_time(now, 2 * self.pairs[pair].gap);
+                self.timers.add(next, Timer::NewOrder { pair });
                 let habits = &self.pairs[pair];
-                self.timers.add(now + self.rng.random_range(1..2 * habits.gap), Timer::NewOrder { pair });
                 let token = habits.sends_idempotency_key.then(|| self.rng.random());
                 if habits.asks_status {
                     lab.world.ask_status(habits.node, &habits.other_request);
@@ -364,6 +367,12 @@ impl Clients {
     }
 
     fn later(&mut self, now: Micros, within: Micros, step: Step, order: usize) {
-        self.timers.add(now + self.rng.random_range(0..=within), Timer::Take(step, order));
+        let at = self.some_time(now, within);
+        self.timers.add(at, Timer::Take(step, order));
+    }
+
+    fn some_time(&mut self, now: Micros, within: Micros) -> Micros {
+        let wait = self.rng.random_range(0..=within);
+        (now + wait * self.slowness).min(self.healed_at.max(now) + wait)
     }
 }

@@ -25,6 +25,8 @@ pub struct Trial {
     pub(super) faults: Vec<Planned>,
     /// Every fault has ended by this time.
     pub(super) healed_at: Micros,
+    /// Until then, faults last and applications wait this many times longer than usual.
+    pub(super) slowness: u64,
     /// Goes on to make the applications' choices.
     pub(super) rng: ChaCha8Rng,
 }
@@ -61,7 +63,14 @@ impl Trial {
         let quiet_until =
             pick(&mut rng, &[200, 200, 1500, 1500, 3000, 3000, 6000, 6000, 10_000, 20_000, 70_000])
                 * MILLISECOND;
-        let window = quiet_until..quiet_until + pick(&mut rng, &[1, 2, 3, 5, 8]) * SECOND;
+        // A few seeds run for long enough to reach timeouts of minutes or an hour.
+        let slowness = match rng.random_range(0..400) {
+            0 => 400,
+            1..=3 => 80,
+            4..=12 => 15,
+            _ => 1,
+        };
+        let window = quiet_until..quiet_until + pick(&mut rng, &[1, 2, 3, 5, 8]) * SECOND * slowness;
         let pair_count = rng.random_range(2..=6);
         let mut pairs: Vec<Habits> = Vec::new();
         for index in 0..pair_count {
@@ -76,9 +85,9 @@ impl Trial {
             _ => usual,
         };
         let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
-        let faults = Mishaps::draw(&scenario.network, &pairs, window, &mut rng);
+        let faults = Mishaps::draw(&scenario.network, &pairs, window, slowness, &mut rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
-        Self { scenario, limits, sync_time, pairs, faults, healed_at, rng }
+        Self { scenario, limits, sync_time, pairs, faults, healed_at, slowness, rng }
     }
 }
 

@@ -28,6 +28,7 @@ pub(super) struct Mishaps<'a> {
     nodes: Vec<NodeId>,
     topology: Topology,
     pairs: &'a [Habits],
+    slowness: u64,
     rng: &'a mut ChaCha8Rng,
     /// Nodes that will lose or roll back a disk.
     losers: Vec<NodeId>,
@@ -40,10 +41,11 @@ impl<'a> Mishaps<'a> {
         network: &Network,
         pairs: &'a [Habits],
         window: Range<Micros>,
+        slowness: u64,
         rng: &'a mut ChaCha8Rng,
     ) -> Vec<Planned> {
         let (nodes, topology) = (network.node_ids().collect(), network.topology());
-        let mut all = Self { nodes, topology, pairs, rng, losers: Vec::new(), planned: Vec::new() };
+        let mut all = Self { nodes, topology, pairs, slowness, rng, losers: Vec::new(), planned: Vec::new() };
         for _ in 0..all.rng.random_range(3..=8) {
             // Two faults a moment apart find what two a second apart do not.
             let at = match all.planned.choose(all.rng).filter(|_| all.rng.random_ratio(1, 3)) {
@@ -182,7 +184,7 @@ impl<'a> Mishaps<'a> {
 
     fn length(&mut self) -> Micros {
         let most = pick(self.rng, &[20, 20, 300, 300, 1000, 1000, 2500, 2500, 10_000]) * MILLISECOND;
-        self.rng.random_range(most / 4..most)
+        self.rng.random_range(most / 4..most) * pick(self.rng, &[1, self.slowness, self.slowness])
     }
 
     fn node(&mut self) -> NodeId {
