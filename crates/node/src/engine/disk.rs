@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use keybraid_core::{Batch, Input};
-use keybraid_store::Store;
+use keybraid_store::{Store, StoreError};
 
 use super::handle::{EngineHandle, Event};
 use crate::DiskFailure;
@@ -16,7 +16,7 @@ pub enum Job {
 
 pub struct Disk {
     jobs: mpsc::Sender<Job>,
-    thread: JoinHandle<()>,
+    thread: JoinHandle<Result<(), StoreError>>,
 }
 
 impl Disk {
@@ -27,9 +27,7 @@ impl Disk {
                 Job::Commit(batch) => store.commit(&batch).map(|()| engine.input(Input::Synced)),
                 Job::NoteRollback => store.note_rollback(),
             });
-            if let Err(error) = outcome {
-                engine.send(Event::DiskFailed(DiskFailure(error)));
-            }
+            outcome.inspect_err(|error| engine.send(Event::DiskFailed(DiskFailure(error.clone()))))
         })?;
         Ok(Self { jobs, thread })
     }
@@ -40,8 +38,8 @@ impl Disk {
     }
 
     /// Waits for the last write, and for the store to erase what is due.
-    pub fn close(self) {
+    pub fn close(self) -> Result<(), DiskFailure> {
         drop(self.jobs);
-        let _ = self.thread.join();
+        self.thread.join().expect("the disk's thread does not panic").map_err(DiskFailure)
     }
 }

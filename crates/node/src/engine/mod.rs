@@ -34,6 +34,7 @@ const TURN_EVENTS: usize = 512;
 
 /// Long enough for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
+const LONGER_THAN_WRITES_WAIT: Micros = 5 * SECOND;
 
 pub struct Engine {
     node: Node,
@@ -46,6 +47,7 @@ pub struct Engine {
     peers: Peers,
     devices: Devices,
     disk: Disk,
+    committing: bool,
     stop_at: Option<Micros>,
 }
 
@@ -81,6 +83,7 @@ impl Engine {
                 peers,
                 devices,
                 disk,
+                committing: false,
                 stop_at: None,
             },
             inlets,
@@ -115,10 +118,9 @@ impl Engine {
             outputs.drain(..).for_each(|output| self.perform(now.micros, output));
             self.calls.refuse_overdue(now.micros);
 
-            let stop_at = self.stop_at.unwrap_or(Micros::MAX);
+            let stop_at = self.stop_at.filter(|_| !self.committing).unwrap_or(Micros::MAX);
             if now.micros >= stop_at {
-                self.disk.close();
-                return Ok(());
+                return self.finish(now);
             }
 
             // Moving a timer earlier costs a system call, and waking early only an empty turn.
@@ -131,9 +133,25 @@ impl Engine {
         }
     }
 
+    /// The core holds back writes that nothing waits for, such as audit entries. Moving its clock on
+    /// brings them out, and dropping its other outputs is no different from a crash.
+    fn finish(mut self, now: Now) -> Result<(), DiskFailure> {
+        let mut outputs = Vec::new();
+        self.node.poll(Now { micros: now.micros + LONGER_THAN_WRITES_WAIT, ..now }, &mut outputs);
+        for output in outputs {
+            if let Output::Commit(batch) = output {
+                self.disk.submit(Job::Commit(batch));
+            }
+        }
+        self.disk.close()
+    }
+
     fn take(&mut self, now: Now, event: Event) -> Result<(), DiskFailure> {
         match event {
-            Event::Input(input) => self.node.handle(now, input),
+            Event::Input(input) => {
+                self.committing &= !matches!(input, Input::Synced);
+                self.node.handle(now, input);
+            }
             Event::Call(call, caller) => {
                 let limit = if self.stop_at.is_some() {
                     0
@@ -165,7 +183,10 @@ impl Engine {
     fn perform(&mut self, now: Micros, output: Output) {
         match output {
             Output::Send { to, bytes } => self.peers.send(to, &bytes),
-            Output::Commit(batch) => self.disk.submit(Job::Commit(batch)),
+            Output::Commit(batch) => {
+                self.committing = true;
+                self.disk.submit(Job::Commit(batch));
+            }
             Output::Draw { peer, max_bytes } => self.devices.draw(peer, max_bytes),
             Output::Fetch { peer, ids } => self.devices.fetch(peer, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),

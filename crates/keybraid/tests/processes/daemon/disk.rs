@@ -1,6 +1,8 @@
 use std::process::{Output, Stdio};
 
 use keybraid_etsi::Request;
+use keybraid_node::admin_api::AUDIT_PATH;
+use keybraid_store::AuditPage;
 use tokio::process::{Child, Command};
 
 use super::*;
@@ -49,7 +51,7 @@ async fn a_node_stops_cleanly_and_will_not_start_from_damaged_files() {
     let mut net = Net::start(NETWORK).await;
     let west = run_west_by_hand(&mut net);
     wait_for_west(&net).await;
-    net.pair().rekey().await;
+    let (last_key, _) = net.pair().issue().await;
     let pid = west.id().unwrap().to_string();
     let limits = std::fs::read_to_string(format!("/proc/{pid}/limits")).unwrap();
     assert!(
@@ -59,6 +61,12 @@ async fn a_node_stops_cleanly_and_will_not_start_from_damaged_files() {
     );
     Command::new("sh").args(["-c", r#"kill -TERM "$0""#, &pid]).status().await.unwrap();
     assert_eq!(ending(west).await.0, Some(0));
+    net.restart("west");
+    wait_for_west(&net).await;
+    let query = Request::post(AUDIT_PATH, format!(r#"{{"id": "{}"}}"#, last_key.id));
+    let page: AuditPage = send(&operator(&net, "west"), &query).await.json().unwrap();
+    assert!(!page.entries.is_empty(), "a clean stop writes out the audit trail");
+    net.kill("west");
 
     let data = net.layout().node("west").data();
     for file in std::fs::read_dir(&data).unwrap() {
