@@ -186,8 +186,12 @@ impl Relay {
             }
             link.advance(env);
             let level = link.is_usable(env.now).then(|| link.level(env));
-            let news =
-                self.prices.observe_own((env.me(), peer), (level, link.due(env.now)), env.now, env.unix_ms);
+            let news = self.prices.observe_own(
+                (env.me(), peer),
+                (level, link.bridge(env.now)),
+                env.now,
+                env.unix_ms,
+            );
             if level.is_none() {
                 self.briefed.remove(&peer);
             } else if self.briefed.insert(peer) {

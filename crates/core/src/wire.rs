@@ -187,8 +187,8 @@ pub struct LinkReport {
     pub version: u64,
     /// Bytes of key left, or `None` if the link cannot be used.
     pub level: Option<u32>,
-    /// Bytes that the device has probably made and not yet released.
-    pub due: u32,
+    /// The part of `level` that must last until the device next releases key.
+    pub bridge: u32,
     /// How many more hops this report travels.
     pub reach: u8,
 }

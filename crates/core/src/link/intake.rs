@@ -70,6 +70,7 @@ pub(super) struct Intake {
     spent: BTreeMap<u8, (u64, BTreeSet<u64>)>,
     last_yield: Micros,
     usual_gap: Micros,
+    last_block_bytes: u32,
 }
 
 impl Intake {
@@ -86,6 +87,7 @@ impl Intake {
             spent: BTreeMap::new(),
             last_yield: now,
             usual_gap: FIRST_GAP,
+            last_block_bytes: 0,
         }
     }
 
@@ -114,9 +116,11 @@ impl Intake {
         }
     }
 
-    /// How long the device has been making key that it has not released, unless it seems dead.
-    pub fn accruing_for(&self, now: Micros) -> Micros {
-        Some(now - self.last_yield).filter(|silence| *silence < 2 * self.usual_gap).unwrap_or(0)
+    /// What is left of the last block if it is used evenly at this rate. A device that works in
+    /// bursts will release no more until then.
+    pub fn bridge(&self, now: Micros, bytes_per_s: u32) -> u32 {
+        let used = (now - self.last_yield).saturating_mul(bytes_per_s.into()) / SECOND;
+        u64::from(self.last_block_bytes).saturating_sub(used) as u32
     }
 
     pub fn tick(&mut self, env: &mut Env, link_usable: bool) {
@@ -296,6 +300,8 @@ impl Intake {
         // An outage is not the device's habit, so it must not raise the bar for the next alarm.
         let gap = (env.now - self.last_yield).min(self.usual_gap * 5 / 2);
         self.usual_gap = gap.max(self.usual_gap * 9 / 10);
+
+        self.last_block_bytes = block.bytes.len() as u32;
         self.last_yield = env.now;
         self.least_draw = HEADER_BYTES;
         self.alarm(env, AlarmKind::NoKey, false);

@@ -120,9 +120,8 @@ impl Link {
         u32::try_from(held.saturating_sub(committed)).unwrap_or(u32::MAX)
     }
 
-    /// Leader only: the key that is probably waiting in the device.
-    pub fn due(&self, now: Micros) -> u32 {
-        (self.intake.accruing_for(now) * u64::from(self.spec.bytes_per_s) / SECOND).min(1 << 24) as u32
+    pub fn bridge(&self, now: Micros) -> u32 {
+        self.intake.bridge(now, self.spec.bytes_per_s)
     }
 
     pub fn status(&self, now: Micros) -> LinkStatus {

@@ -138,7 +138,10 @@ impl Router<'_> {
     /// The cost of a link that would, or for all this node knows might, take these bytes.
     fn admitted(&self, link: usize, next: NodeId, claim: Claim, bytes: u32) -> Option<f32> {
         let (level, age) = self.prices.level(link, self.now)?;
-        let fits = |left| left >= admission::plenty(self.spec(link)) || left >= self.floor(link, claim);
+        let fits = |left| {
+            left >= admission::plenty(self.spec(link)).saturating_add(self.prices.bridge(link))
+                || left >= self.floor(link, claim)
+        };
         match level.checked_sub(bytes).is_some_and(fits) {
             true => Some(self.cost(link, level, next)),
             false => (age >= TRUSTED_FOR).then(|| self.cost(link, level, next) + 2.0 * SHUNNED),
@@ -152,8 +155,10 @@ impl Router<'_> {
 
     fn floor(&self, link: usize, claim: Claim) -> u32 {
         let yields = self.order.is_ahead && claim != Claim::Essential;
+        let is_detour = matches!(claim, Claim::Share { is_detour: true, .. });
         admission::floor(self.spec(link), claim)
             + if yields { admission::headroom(self.spec(link)) } else { 0 }
+            + if is_detour { self.prices.bridge(link) } else { 0 }
     }
 
     fn spec(&self, link: usize) -> &LinkSpec {
@@ -171,8 +176,10 @@ impl Router<'_> {
     }
 
     fn seconds_held(&self, path: &[NodeId]) -> u32 {
-        let seconds =
-            |(link, level): (usize, u32)| level / self.spec(link).bytes_per_s.clamp(1, FAST_BYTES_PER_S);
+        let seconds = |(link, level): (usize, u32)| {
+            level.saturating_sub(self.prices.bridge(link))
+                / self.spec(link).bytes_per_s.clamp(1, FAST_BYTES_PER_S)
+        };
         self.links(path).map(seconds).min().unwrap_or(0)
     }
 

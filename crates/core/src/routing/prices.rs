@@ -22,7 +22,7 @@ struct Known {
     versions: [u64; 2],
     usable: [bool; 2],
     reported: u32,
-    due: u32,
+    bridge: u32,
     reported_at: Micros,
     passed_on: u32,
     sighted: u32,
@@ -59,10 +59,16 @@ impl Prices {
         })
     }
 
-    /// The less key a link has left, the dearer each byte. Key that is about to be released counts,
-    /// or a device that works in bursts would look rich and poor by turns.
+    pub fn bridge(&self, link: usize) -> u32 {
+        self.links[link].bridge
+    }
+
+    /// The less key a link has to spare, the dearer each byte. What must last until the next burst
+    /// is not spare, or a device that works in bursts would look rich and poor by turns.
     pub fn price(&self, link: usize, level: u32) -> f32 {
-        1.0 / (level as f32 + self.links[link].due as f32 + 256.0)
+        let bridge = self.bridge(link) as f32;
+        let (spare, softness) = (level as f32 - bridge, 256.0 + bridge / 6.0);
+        if spare >= 0.0 { 1.0 / (spare + softness) } else { (1.0 - spare / softness) / softness }
     }
 
     pub fn sight(&mut self, link: usize, level: u32, now: Micros) {
@@ -95,7 +101,7 @@ impl Prices {
     pub fn observe_own(
         &mut self,
         (me, peer): (NodeId, NodeId),
-        (level, due): (Option<u32>, u32),
+        (level, bridge): (Option<u32>, u32),
         now: Micros,
         unix_ms: u64,
     ) -> Option<(LinkReport, bool)> {
@@ -109,7 +115,7 @@ impl Prices {
             // An empty link's first key is worth telling at once: nothing can use it until then.
             (level > 4 * known.reported.min(u32::MAX / 4) && since > 0)
                 || (since >= REPORT_SPACING && level.abs_diff(known.reported) > known.reported / 20)
-                || (since >= REPORT_SPACING && due.abs_diff(known.due) > level.saturating_add(due) / 8)
+                || (since >= REPORT_SPACING && bridge.abs_diff(known.bridge) > level / 8)
                 || since >= REPORT_AT_LEAST
         };
         if urgent {
@@ -122,7 +128,7 @@ impl Prices {
         }
         known.usable[side] = level.is_some();
         if side == 0 {
-            (known.reported, known.due, known.reported_at) = (level.unwrap_or(0), due, now);
+            (known.reported, known.bridge, known.reported_at) = (level.unwrap_or(0), bridge, now);
         }
         Some((self.report(link, side, REACH), urgent))
     }
@@ -151,7 +157,7 @@ impl Prices {
         if side == 0 {
             let level = report.level.unwrap_or(0);
             (known.reported, known.reported_at, known.sighted_until) = (level, now, 0);
-            known.due = report.due;
+            known.bridge = report.bridge;
             let slack = u64::from(self.topology.links()[link].bytes_per_s);
             let (low, high) = (level.min(known.passed_on), level.max(known.passed_on));
             large = u64::from(high) > 2 * u64::from(low) + slack;
@@ -174,7 +180,7 @@ impl Prices {
         let [reporter, peer] =
             if side == 0 { [ends.leader, ends.follower] } else { [ends.follower, ends.leader] };
         let level = known.usable[side].then_some(known.reported);
-        LinkReport { reporter, peer, version: known.versions[side], level, due: known.due, reach }
+        LinkReport { reporter, peer, version: known.versions[side], level, bridge: known.bridge, reach }
     }
 }
 
