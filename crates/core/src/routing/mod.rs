@@ -3,7 +3,6 @@
 pub(crate) mod admission;
 mod paths;
 mod prices;
-mod rivals;
 
 pub(crate) use prices::Prices;
 
@@ -60,7 +59,7 @@ struct Router<'a> {
 
 pub(crate) fn route(prices: &Prices, from: NodeId, order: &Order, now: Micros) -> Result<Route, Refusal> {
     let router = Router { prices, order, from, now };
-    let (first, claim) = router.rival_path().unwrap_or_else(|| router.first_path())?;
+    let (first, claim) = router.first_path()?;
     let (first, second) = router.add_second_path(first, claim);
     let mut bytes = router.affordable(&first, claim);
     let mut second_share = 0.0;
