@@ -80,6 +80,9 @@ impl Issuance {
         if asking.exceeds_quota(site) {
             return site.env.refuse(asking.id, Refusal::Quota);
         }
+        if site.witnesses.are_overdue(site.env.now) {
+            return site.env.refuse(asking.id, Refusal::CatchingUp);
+        }
         if is_local && !site.witnesses.serials.has(request.count) {
             return self.defer(site, asking, Refusal::CatchingUp);
         }

@@ -209,6 +209,11 @@ impl Witnesses {
         );
     }
 
+    /// Whether the witnesses have kept this node from issuing for too long to be worth waiting for.
+    pub fn are_overdue(&self, now: Micros) -> bool {
+        !self.serials.has(1) && now >= self.started + SILENT_AFTER
+    }
+
     fn all_answered(&self, env: &Env) -> bool {
         env.config.witnesses.iter().all(|node| self.answers.contains_key(node))
     }
