@@ -44,6 +44,18 @@ async fn revocation_closes_connections_and_outlasts_a_lost_disk_and_a_new_enrolm
     assert!(matches!(old_alice.enc_keys_status("bob").await, None | Some(401)));
 }
 
+/// East stands for a rogue node: it issued a key in the name of an application that is not its own.
+#[tokio::test]
+async fn a_key_is_collected_only_if_the_masters_own_node_issued_it() {
+    let net = Net::start(SMALL).await;
+    net.run("admin enrol carol --node east").succeeds();
+    let issued = net.app("carol").send(&Request::enc_keys("alice", 1, 256)).await.unwrap().keys().unwrap();
+    net.run("admin revoke carol").succeeds();
+    net.run("admin enrol carol --node west").succeeds();
+    let collect = Request::dec_keys("carol", &[issued.keys[0].id]);
+    assert_eq!(net.app("alice").send(&collect).await.unwrap().status, 401);
+}
+
 #[tokio::test]
 async fn a_restricted_application_pairs_only_with_its_peers() {
     let net = Net::start(SMALL).await;

@@ -1,6 +1,6 @@
 //! ETSI GS QKD 014 for applications: who may ask for what, and the question that it puts to the core.
 
-use keybraid_core::{CollectRequest, Grade, IssueRequest, KeyId, RetryToken};
+use keybraid_core::{CollectRequest, Denied, Grade, IssueRequest, KeyId, RetryToken};
 use keybraid_etsi::{
     Action, ApiError, ContainerExtension, HttpRequest, KeyLimits, Response, Status, extension, response,
 };
@@ -64,6 +64,12 @@ impl Api {
                 refuse_single_path: own.refuse_single_path || other.refuse_single_path,
                 retry,
             }),
+            // Any node can tag a key for any pair, but only the master's own has seen its certificate.
+            Action::DecKeys(ids)
+                if ids.iter().filter_map(|id| KeyId(*id).origin()).any(|(node, _)| node != other.node) =>
+            {
+                return Err(Denied::WrongPair.into());
+            }
             Action::DecKeys(ids) => Call::Collect(CollectRequest {
                 master: call.peer.into(),
                 slave: caller.name.clone(),
