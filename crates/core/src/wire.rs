@@ -21,6 +21,9 @@ pub type BlockId = u64;
 pub type SecretId = BlockId;
 /// Drawn afresh whenever one end of a channel starts, so it names that end's incarnation.
 pub type RunId = u64;
+/// Random bytes in a shielded shipment, which no relay sees. Its destination sends them back to
+/// show that the block is the source's.
+pub type Receipt = Option<[u8; 8]>;
 
 /// A range of a block's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -252,7 +255,7 @@ pub struct Frame {
 }
 
 /// Describes a shipment. Its block is the lanes joined in order, or their XOR if the stock is
-/// shielded. The block starts with `check_bytes` of check value, then [`HMAC_SECRET_BYTES`] of
+/// shielded. The block starts with `check_bytes` of check value and [`Receipt`], then [`HMAC_SECRET_BYTES`] of
 /// secret if `has_secret`. The rest is end-to-end key, which [`Span`]s address from the block's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -268,7 +271,7 @@ pub struct Manifest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StockMessage {
     /// A shipment's key has arrived whole.
-    Arrived(Span),
+    Arrived(Span, Receipt),
     /// Both nodes are to store these keys, for the source to issue later.
     Bind(Binding),
     /// Every bind up to and including this ID is durable at the destination.

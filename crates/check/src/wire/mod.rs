@@ -88,7 +88,7 @@ impl Wire {
                 _ => self.link(ends).release_block(*block),
             },
             (ChannelId::Stock(stock), Message::Stock(message)) => match message {
-                StockMessage::Arrived(span) => self.stocks.arrived(stock, span.block),
+                StockMessage::Arrived(span, _) => self.stocks.arrived(stock, span.block),
                 StockMessage::Finished(slots) => self.stocks.finished(slots),
                 StockMessage::Bind(binding) => {
                     binding.keys.iter().for_each(|cut| report(self.stocks.bind(at_s, stock, cut)));

@@ -98,6 +98,11 @@ impl Ledger {
         self.entries.get_mut(&slot)
     }
 
+    /// Whether a peer may enter this slot in `stock`. It must not touch another stock's keys.
+    pub fn is_vacant(&self, stock: StockId, slot: KeyId) -> bool {
+        slot.origin() == Some((stock.source, stock.grade)) && self.get(slot).is_none()
+    }
+
     pub fn account(&mut self, stock: StockId) -> &mut Account {
         self.accounts.entry(stock).or_default()
     }

@@ -54,7 +54,8 @@ impl Ledger {
                 self.finish(env, id, Ending::Reported);
             }
         }
-        for &id in theirs.held.iter().filter(|id| **id > ours_complete_to) {
+        let is_new = |id: &KeyId| ours_complete_to < *id && *id <= complete_to && self.is_vacant(stock, *id);
+        for id in theirs.held.into_iter().filter(is_new).collect::<Vec<_>>() {
             let awaited =
                 BoundKey { stock, key: None, tag_key: TagKey::default(), single_path: false, issued: None };
             self.restore(env, id, awaited);

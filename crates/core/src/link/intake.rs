@@ -145,7 +145,8 @@ impl Intake {
             let is_seed = channel.needs_seed(env.now);
             let has_secret = is_seed || env.now >= self.next_secret;
             let block = env.random();
-            let offer = Offer { block, device_ids, hidden_digest: hidden_digest(block, &bytes), has_secret };
+            let offer =
+                Offer { block, device_ids, hidden_digest: hidden_digest(block, is_seed, &bytes), has_secret };
             self.step = Step::Recording(Block { offer, bytes, is_seed }, recorded);
         }
     }
@@ -165,7 +166,9 @@ impl Intake {
         };
         let block = offer.block;
         let diverged = match bytes.filter(|bytes| bytes.len() >= HEADER_BYTES as usize) {
-            Some(bytes) if !bool::from(hidden_digest(block, &bytes).ct_eq(&offer.hidden_digest)) => true,
+            Some(bytes) if !bool::from(hidden_digest(block, is_seed, &bytes).ct_eq(&offer.hidden_digest)) => {
+                true
+            }
             Some(bytes) => match self.record_spend(env, channel.peer, &offer.device_ids) {
                 Some(recorded) => {
                     return self.step = Step::Recording(Block { offer, bytes, is_seed }, recorded);
@@ -315,9 +318,14 @@ impl Intake {
     }
 }
 
-/// A digest of the block, under its own first bytes as a one-time pad.
-fn hidden_digest(block: BlockId, bytes: &Secret) -> [u8; DIGEST_BYTES as usize] {
+/// A digest of the block, under its own first bytes as a one-time pad. It covers `is_seed`, so
+/// that an offer of pad cannot be replayed as a seed.
+fn hidden_digest(block: BlockId, is_seed: bool, bytes: &Secret) -> [u8; DIGEST_BYTES as usize] {
     let (mask, rest) = bytes.expose().split_at(DIGEST_BYTES as usize);
-    let digest = Sha256::new().chain_update(block.to_le_bytes()).chain_update(rest).finalize();
+    let digest = Sha256::new()
+        .chain_update(block.to_le_bytes())
+        .chain_update([is_seed.into()])
+        .chain_update(rest)
+        .finalize();
     std::array::from_fn(|index| digest[index] ^ mask[index])
 }

@@ -16,7 +16,7 @@ use crate::Secret;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::{Fence, Record};
-use crate::wire::{Message, PoolMessage, Span};
+use crate::wire::{BlockId, Message, PoolMessage, Span};
 
 /// One piece of the reserve, with what its leader needs to know to use it.
 #[derive(Serialize, Deserialize)]
@@ -65,6 +65,12 @@ impl<Label: Serialize> Pool<Label> {
 
     pub fn reserve_bytes(&self) -> u64 {
         self.reserve_bytes
+    }
+
+    /// Whether any byte of this block is here.
+    pub fn holds(&self, block: BlockId) -> bool {
+        let shelved = self.reserve.range(Span { block, offset: 0, len: 0 }..).next();
+        self.working.holds(block) || shelved.is_some_and(|(span, _)| span.block == block)
     }
 
     pub fn is_reconciled(&self) -> bool {

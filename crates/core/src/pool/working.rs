@@ -39,6 +39,10 @@ impl WorkingPool {
         self.bytes
     }
 
+    pub fn holds(&self, block: BlockId) -> bool {
+        self.pieces.range((block, 0)..=(block, u32::MAX)).next().is_some()
+    }
+
     pub fn insert(&mut self, span: Span, buffer: Secret) {
         assert_eq!(span.len as usize, buffer.len());
         if span.len > 0 {

@@ -74,7 +74,7 @@ impl Custody {
         let tag_key = shared.tag_key(&binding);
         for cut in &binding.keys {
             match take_key(shared, tag_key.as_ref(), cut) {
-                Some(bound) if site.ledger.get(cut.id).is_none() => {
+                Some(bound) if site.ledger.is_vacant(shared.id, cut.id) => {
                     site.ledger.bind(&mut site.env, cut.id, bound)
                 }
                 _ => shared.send(StockMessage::Finished(vec![cut.id])),
@@ -180,7 +180,7 @@ impl Custody {
             to: shared.channel.peer,
             claim: Claim::Essential,
             shielded: shared.id.grade.shielded,
-            least: first_len as u32 + shipping::overhead(false),
+            least: first_len as u32 + shipping::overhead(shared.id, false),
             most: RESTORE_BYTES as u32,
             demand: None,
             is_ahead: false,

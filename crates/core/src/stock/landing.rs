@@ -8,11 +8,12 @@ use super::shipping::{ARRIVAL_TIMEOUT, check_value};
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::{BlockId, Manifest, RunId, Span, Ticket};
+use crate::wire::{BlockId, Manifest, Receipt, RunId, Span, Ticket};
 use crate::{Micros, Secret};
 
 struct Landed {
     span: Span,
+    receipt: Receipt,
     key: Secret,
     from_run: RunId,
     at: Micros,
@@ -51,27 +52,33 @@ impl Landing {
         }
         let (header, key) =
             bytes.expose().split_at_checked(manifest.header_bytes() as usize).ok_or(BadCheckValue)?;
-        let (check, secret) = header.split_at(manifest.check_bytes.into());
+        let (check, receipt) = manifest.split_check(header).ok_or(BadCheckValue)?;
         let expected = check_value(ticket.block, &bytes.expose()[check.len()..]);
         let matches = expected.get(..check.len()).is_some_and(|expected| expected.ct_eq(check).into());
         if !matches && !planted::has(Bug::SkipAuthentication) {
             return Err(BadCheckValue);
         }
         if manifest.has_secret {
-            channel.install_secret(env, ticket.block, secret);
+            channel.install_secret(env, ticket.block, &header[manifest.check_bytes.into()..]);
             if channel.peer_run() != Some(manifest.run) {
                 channel.send_hello(env, false);
             }
         }
         let span = Span { block: ticket.block, offset: header.len() as u32, len: key.len() as u32 };
-        self.whole.push(Landed { span, key: Secret::copy_of(key), from_run: manifest.run, at: env.now });
+        self.whole.push(Landed {
+            span,
+            receipt,
+            key: Secret::copy_of(key),
+            from_run: manifest.run,
+            at: env.now,
+        });
         Ok(())
     }
 
-    pub fn take_from(&mut self, run: Option<RunId>) -> impl Iterator<Item = (Span, Secret)> {
+    pub fn take_from(&mut self, run: Option<RunId>) -> impl Iterator<Item = (Span, Receipt, Secret)> {
         self.whole
             .extract_if(.., move |landed| Some(landed.from_run) == run)
-            .map(|landed| (landed.span, landed.key))
+            .map(|landed| (landed.span, landed.receipt, landed.key))
     }
 
     pub fn expire(&mut self, now: Micros) {

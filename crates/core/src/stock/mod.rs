@@ -25,8 +25,8 @@ use crate::ledger::{Listing, TagKey};
 use crate::node::Site;
 use crate::pool::Pool;
 use crate::wire::{
-    Binding, ChannelId, Cut, Envelope, Hello, Manifest, Message, PoolMessage, Span, StockId, StockMessage,
-    Ticket,
+    Binding, ChannelId, Cut, Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Span, StockId,
+    StockMessage, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, Micros, SECOND, Secret, StockStatus};
 
@@ -34,6 +34,8 @@ use crate::{AlarmKind, AlarmSubject, Micros, SECOND, Secret, StockStatus};
 const KEEP_ALIVE: Micros = 2800 * crate::MILLISECOND;
 /// The destination cannot tell which keys are issued, so it probes too, but less often.
 const SLOW_KEEP_ALIVE: Micros = 8 * SECOND;
+/// Anyone can replay a `Hello`, so a peer with a session gets this long to show that it has lost nothing.
+const SEED_DELAY: Micros = 250 * crate::MILLISECOND;
 const RECONNECT: Micros = SECOND / 2;
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
@@ -71,6 +73,7 @@ pub(crate) struct Stock {
     /// Only at the source.
     source: Option<Box<Source>>,
     next_keep_alive: Micros,
+    asked_for_secret_since: Option<Micros>,
     bad_frame_until: Option<Micros>,
 }
 
@@ -83,6 +86,7 @@ impl Stock {
             landing: Landing::default(),
             custody: Custody::default(),
             next_keep_alive: 0,
+            asked_for_secret_since: None,
             bad_frame_until: None,
         }
     }
@@ -201,7 +205,7 @@ impl Stock {
                     source.iter_mut().for_each(|source| source.supply.lots.add(lot.clone()));
                 }
             }
-            (Message::Stock(StockMessage::Arrived(span)), _) => self.on_arrived(site, span),
+            (Message::Stock(StockMessage::Arrived(span, receipt)), _) => self.on_arrived(site, span, receipt),
             (Message::Stock(StockMessage::Bind(binding)), None) => {
                 self.custody.on_bind(site, shared, binding)
             }
@@ -219,10 +223,14 @@ impl Stock {
         }
     }
 
-    fn on_arrived(&mut self, site: &mut Site, span: Span) {
+    fn on_arrived(&mut self, site: &mut Site, span: Span, receipt: Receipt) {
         let shared = &mut self.shared;
-        let Some(shipment) = shared.shipping.on_arrived(site, span) else {
-            return shared.channel.send(Message::Pool(PoolMessage::Discard(vec![span])));
+        let Some(shipment) = shared.shipping.on_arrived(site, span, receipt) else {
+            shared.channel.send(Message::Pool(PoolMessage::Discard(vec![span])));
+            if shared.shipping.has(span.block) {
+                self.on_bad_frame(&mut site.env);
+            }
+            return;
         };
         shared.channel.adopt_secret(shipment.block);
         if let Purpose::Restore(keys) = &shipment.cargo.purpose {
@@ -301,17 +309,26 @@ impl Stock {
 
     /// Returns whether it must run again after the next sync, witness's answer or timer.
     pub fn advance(&mut self, site: &mut Site) -> bool {
-        let asked_for_secret = self.is_asked_for_secret(site.env.now);
+        let now = site.env.now;
+        self.asked_for_secret_since =
+            self.is_asked_for_secret(now).then(|| self.asked_for_secret_since.unwrap_or(now));
         let shared = &mut self.shared;
-        for (span, key) in self.landing.take_from(shared.channel.peer_run()).collect::<Vec<_>>() {
-            shared.pool.working.insert(span, key);
-            shared.send(StockMessage::Arrived(span));
+        for (span, receipt, key) in self.landing.take_from(shared.channel.peer_run()).collect::<Vec<_>>() {
+            // A second block of the same name is a relay's, and must not replace the first.
+            if !shared.pool.holds(span.block) {
+                shared.pool.working.insert(span, key);
+                shared.send(StockMessage::Arrived(span, receipt));
+            }
         }
         match &mut self.source {
             Some(source) => {
                 source.advance(site, shared, self.custody.reconciled);
-                if asked_for_secret {
-                    source.supply.seed(site, shared);
+                match self.asked_for_secret_since {
+                    Some(since) if shared.channel.is_open() && now < since + SEED_DELAY => {
+                        shared.channel.probe(&mut site.env)
+                    }
+                    Some(_) => source.supply.seed(site, shared),
+                    None => {}
                 }
             }
             None => shared.shipping.check_progress(site, false),

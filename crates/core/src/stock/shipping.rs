@@ -6,7 +6,7 @@ use super::lots::Lot;
 use crate::channel::Channel;
 use crate::node::Site;
 use crate::routing::Route;
-use crate::wire::{BlockId, Claim, HMAC_SECRET_BYTES, Manifest, Reservation, Span, StockId, Ticket};
+use crate::wire::{BlockId, Claim, HMAC_SECRET_BYTES, Manifest, Receipt, Reservation, Span, StockId, Ticket};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
 /// A shipment that a request waits for is replaced after this long, plus a little for each hop.
@@ -17,6 +17,8 @@ const RESERVE_TIMEOUT: Micros = SECOND;
 /// Its pad is spent, so a late arrival is still worth having.
 pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
 const MAX_CHECK_BYTES: u32 = 8;
+/// A full check value and a receipt, since a shielded key's relays are not trusted.
+const SHIELDED_CHECK_BYTES: u8 = 16;
 
 pub(super) enum Purpose {
     Working,
@@ -43,6 +45,7 @@ pub(super) struct Shipment {
     pub block: BlockId,
     pub cargo: Cargo,
     manifest: Manifest,
+    receipt: Receipt,
     lanes: Vec<Lane>,
     started: Micros,
     launched: bool,
@@ -53,14 +56,26 @@ impl Manifest {
     pub(super) fn header_bytes(&self) -> u32 {
         u32::from(self.check_bytes) + if self.has_secret { HMAC_SECRET_BYTES } else { 0 }
     }
+
+    /// Parts a block's first `check_bytes` into its check value and its receipt. `None` if there
+    /// are too few for the stock's grade.
+    pub(super) fn split_check<'a>(&self, block: &'a [u8]) -> Option<(&'a [u8], Receipt)> {
+        let front = block.get(..self.check_bytes.into())?;
+        match self.stock.grade.shielded {
+            true if self.check_bytes != SHIELDED_CHECK_BYTES => None,
+            true => front.split_last_chunk().map(|(check, receipt)| (check, Some(*receipt))),
+            false => (!front.is_empty()).then_some((front, None)),
+        }
+    }
 }
 
 /// The most that a shipment adds to its key.
-pub(super) fn overhead(has_secret: bool) -> u32 {
-    MAX_CHECK_BYTES + if has_secret { HMAC_SECRET_BYTES } else { 0 }
+pub(super) fn overhead(stock: StockId, has_secret: bool) -> u32 {
+    let check_bytes = if stock.grade.shielded { SHIELDED_CHECK_BYTES.into() } else { MAX_CHECK_BYTES };
+    check_bytes + if has_secret { HMAC_SECRET_BYTES } else { 0 }
 }
 
-/// Catches a fault in a relay or in pad. Every hop is authenticated, so it need not stop a forger.
+/// Catches a fault in a relay or in pad. It stops only a forger who cannot read the block.
 pub(super) fn check_value(block: BlockId, rest: &[u8]) -> [u8; 32] {
     Sha256::new().chain_update(block.to_le_bytes()).chain_update(rest).finalize().into()
 }
@@ -91,8 +106,12 @@ impl Shipment {
         if self.manifest.has_secret {
             channel.install_secret(&mut site.env, self.block, &block.expose()[check_bytes..header]);
         }
-        let (check, rest) = block.expose_mut().split_at_mut(check_bytes);
-        check.copy_from_slice(&check_value(self.block, rest)[..check_bytes]);
+        let (check, receipt) =
+            self.manifest.split_check(block.expose()).expect("this node made the manifest");
+        let check_len = check.len();
+        self.receipt = receipt;
+        let (check, rest) = block.expose_mut().split_at_mut(check_len);
+        check.copy_from_slice(&check_value(self.block, rest)[..check_len]);
         let shares = if self.manifest.stock.grade.shielded {
             let mask = site.env.random_secret(block.len());
             block.xor(mask.expose());
@@ -156,7 +175,10 @@ impl Shipping {
             stock,
             run: channel.run,
             lanes: 1 + u8::from(second_path.is_some()),
-            check_bytes: (cargo.key.len() as u32 / 128).clamp(1, MAX_CHECK_BYTES) as u8,
+            check_bytes: match shielded {
+                true => SHIELDED_CHECK_BYTES,
+                false => (cargo.key.len() as u32 / 128).clamp(1, MAX_CHECK_BYTES) as u8,
+            },
             has_secret: cargo.has_secret,
         };
         let total = manifest.header_bytes() + cargo.key.len() as u32;
@@ -180,6 +202,7 @@ impl Shipping {
             block,
             cargo,
             manifest,
+            receipt: None,
             lanes,
             started,
             launched: false,
@@ -205,8 +228,10 @@ impl Shipping {
         self.remove_if(site, |shipment| shipment.block == ticket.block && !shipment.launched);
     }
 
-    pub fn on_arrived(&mut self, site: &mut Site, span: Span) -> Option<Shipment> {
-        self.remove_if(site, |shipment| shipment.launched && shipment.span() == span).pop()
+    pub fn on_arrived(&mut self, site: &mut Site, span: Span, receipt: Receipt) -> Option<Shipment> {
+        let is_it =
+            |shipment: &Shipment| shipment.launched && shipment.span() == span && shipment.receipt == receipt;
+        self.remove_if(site, is_it).pop()
     }
 
     /// The other node has restarted, so what was sent to it is probably lost.

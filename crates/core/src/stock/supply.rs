@@ -236,7 +236,7 @@ impl Supply {
             self.declines = 0;
             return Err(Refusal::Shortage);
         }
-        let overhead = shipping::overhead(self.wants_secret(shared, now));
+        let overhead = shipping::overhead(shared.id, self.wants_secret(shared, now));
         let order = Order {
             to: shared.id.destination,
             claim: self.claim(site, shared),

@@ -81,7 +81,7 @@ impl Witnesses {
 
     pub fn load(&mut self, note: Note) {
         self.note = note;
-        self.serials.raise(note.serial_ceiling);
+        self.serials.resume(note.serial_ceiling);
     }
 
     pub fn on_answer(&mut self, env: &Env, from: NodeId, run: RunId, note: Option<Note>, first_hand: bool) {

@@ -18,6 +18,11 @@ impl Serials {
         self.next = self.next.max(floor.min(HIGHEST_FLOOR));
     }
 
+    /// Carries on above this node's own stored ceiling, which may be above any floor.
+    pub(super) fn resume(&mut self, ceiling: u64) {
+        self.next = ceiling.min((1 << 62) - 2 * LEASE);
+    }
+
     /// The clock is a second guard, for when the witnesses have lost their disks too.
     pub(super) fn raise_to_clock(&mut self, unix_ms: u64) {
         const YEAR_2020_MS: u64 = 1_577_836_800_000;

@@ -4,6 +4,7 @@ mod crashes;
 mod delivery;
 mod erasure;
 mod found;
+mod hostile;
 mod net;
 mod operations;
 mod supply;

@@ -147,7 +147,17 @@ impl Net {
 
     #[track_caller]
     pub fn try_ask(&mut self, pair: &Pair) -> Answer {
-        let reply = self.call(pair.node, Request::Issue(pair.request.clone()), Delivery::Whole);
+        let id = self.begin_asking(pair);
+        self.finish_asking(pair, id)
+    }
+
+    pub fn begin_asking(&mut self, pair: &Pair) -> RequestId {
+        self.world().call(pair.node, Request::Issue(pair.request.clone()), Delivery::Whole)
+    }
+
+    #[track_caller]
+    pub fn finish_asking(&mut self, pair: &Pair, id: RequestId) -> Answer {
+        let reply = self.answer(pair.node, id);
         if let Some(Ok(served)) = &reply {
             self.lab.issued(pair.number, pair.node, &pair.request, served, pair.request.retry.is_some());
         }
@@ -213,7 +223,13 @@ impl Net {
     /// Makes a call, which must end in time.
     #[track_caller]
     pub fn call(&mut self, node: NodeId, request: Request, delivery: Delivery) -> Answer {
-        let (id, deadline) = (self.world().call(node, request, delivery), self.now() + DEADLINE);
+        let id = self.world().call(node, request, delivery);
+        self.answer(node, id)
+    }
+
+    #[track_caller]
+    fn answer(&mut self, node: NodeId, id: RequestId) -> Answer {
+        let deadline = self.now() + DEADLINE;
         while !self.answers.contains_key(&id) {
             assert!(self.step(deadline), "{node:?} did not answer in time");
         }
@@ -294,7 +310,8 @@ impl Net {
         stored.any(|run| runs.contains(run))
     }
 
-    fn step(&mut self, until: Micros) -> bool {
+    /// Takes one notice. Returns false once `until` has come.
+    pub fn step(&mut self, until: Micros) -> bool {
         match self.lab.run_until(until) {
             Some((Notice::Sent { from, to, bytes }, Some(packet))) => {
                 self.sent.push(Sent { from, to, packet, bytes })

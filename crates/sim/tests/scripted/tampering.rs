@@ -124,7 +124,7 @@ fn is_frame(message: &Message) -> bool {
 
 fn arrival(message: &Message) -> Option<Span> {
     match message {
-        Message::Stock(StockMessage::Arrived(span)) => Some(*span),
+        Message::Stock(StockMessage::Arrived(span, _)) => Some(*span),
         _ => None,
     }
 }

@@ -1,0 +1,170 @@
+//! Nodes that lie, and messages that only TLS protects.
+
+use keybraid_core::planted::{self, Bug};
+use keybraid_core::wire::*;
+use keybraid_core::{KeyId, MILLISECOND, NodeId, SECOND};
+use keybraid_sim::world::{DiskFate, Fault, Partition};
+
+use crate::net::*;
+
+/// Runs until a packet that `pick` wants has just been sent.
+fn overhear<T>(net: &mut Net, pick: impl Fn(&Sent) -> Option<T>) -> T {
+    let deadline = net.now() + 5 * SECOND;
+    loop {
+        let seen = net.sent.len();
+        assert!(net.step(deadline), "no such packet was sent");
+        if let Some(found) = net.sent.get(seen).and_then(&pick) {
+            return found;
+        }
+    }
+}
+
+fn envelope(sent: &Sent) -> Option<&Envelope> {
+    if let Packet::Sealed(envelope) = &sent.packet { Some(envelope) } else { None }
+}
+
+/// Puts `messages` next in the stream after `last`. Its sender holds the session's secret and can
+/// compute any check value, which switching those checks off stands for.
+fn lie(net: &mut Net, (from, to): (NodeId, NodeId), last: Envelope, messages: Vec<Message>) {
+    planted::plant(Some(Bug::SkipAuthentication));
+    let (count, position) = match &last.body {
+        Body::Stream(segment) => (segment.count, segment.position + segment.messages.len() as u64),
+        Body::Proof { .. } => (0, 0),
+    };
+    let body = Body::Stream(Segment { count, received: 0, probe: false, beat: None, position, messages });
+    let mut bytes = Packet::Sealed(Envelope { body, ..last }).encode();
+    bytes.extend([0; TAG_BYTES]);
+    net.world().inject(from, to, bytes);
+}
+
+/// Opens a stock between `liar` and `victim`, in which the liar claims to hold `ids`.
+fn claim_in_ledger(net: &mut Net, stock: &Pair, (liar, victim): (NodeId, NodeId), ids: Vec<KeyId>) {
+    net.begin_asking(stock);
+    let proof = overhear(net, |sent| {
+        let is_proof = |sealed: &&Envelope| {
+            matches!((sealed.channel, &sealed.body), (ChannelId::Stock(_), Body::Proof { .. }))
+        };
+        envelope(sent).filter(|_| (sent.from, sent.to) == (liar, victim)).filter(is_proof).cloned()
+    });
+    let complete_to = ids.iter().copied().max();
+    let ledger = StockMessage::Ledger { held: ids, missing: Vec::new(), complete_to };
+    lie(net, (liar, victim), proof, vec![Message::Stock(ledger)]);
+    net.wait(SECOND);
+}
+
+#[test]
+fn a_third_node_cannot_erase_a_pairs_keys() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    claim_in_ledger(&mut net, &Pair::new(1, R1, B), (R1, B), vec![keys.keys[0].0.slot()]);
+    assert!(net.collect(&pair, &keys).is_ok());
+}
+
+#[test]
+fn a_destination_cannot_take_over_keys_bound_for_another() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(3 * SECOND, &pair);
+    let bound = net.sent.iter().flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
+        Message::Stock(StockMessage::Bind(binding)) => &binding.keys[..],
+        _ => &[],
+    });
+    let slots = bound.map(|cut| cut.id).collect();
+    claim_in_ledger(&mut net, &Pair::new(1, A, R1), (R1, A), slots);
+    net.rekey_for(3 * SECOND, &pair);
+}
+
+/// The forgery lands before the real shipment is whole if `lane` is the first to reach B, and
+/// after it otherwise.
+fn a_relay_forges_a_shielded_shipment(lane: u8) {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|request| request.grade.shielded = true));
+    net.rekey(&pair);
+    let large = pair.clone().with(|request| request.key_bytes = 256);
+    let asking = net.begin_asking(&large);
+    let (relay, last, mut frame) = overhear(&mut net, |sent| {
+        sent.packet.messages().iter().find_map(|message| match message {
+            Message::Relay(RelayMessage::Frame(frame)) if sent.to == B && frame.ticket.lane == lane => {
+                Some((sent.from, envelope(sent)?.clone(), frame.clone()))
+            }
+            _ => None,
+        })
+    });
+    // B has sent no frame, so it still holds the pad that this relay gave it.
+    let to_b = net.sent.iter().filter(|sent| (sent.from, sent.to) == (relay, B));
+    let mut given = to_b.flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
+        Message::Link(LinkMessage::Give(spans)) => &spans[..],
+        _ => &[],
+    });
+    let len = frame.ciphertext.len() as u32;
+    frame.pad = vec![Span { len, ..*given.rfind(|span| span.len >= len).unwrap() }];
+    frame.manifest.lanes = 1;
+    let received = net.link(B, relay).received_bytes;
+    lie(&mut net, (relay, B), last, vec![Message::Relay(RelayMessage::Frame(frame))]);
+    net.wait(MILLISECOND);
+    assert_eq!(net.link(B, relay).received_bytes, received + 2 * u64::from(len), "the forgery must land");
+
+    // A relay can always deny service. What it must not do is choose the slave's key.
+    if let Some(Ok(keys)) = net.finish_asking(&large, asking) {
+        assert_eq!(net.collect(&large, &keys).unwrap().keys, keys.keys);
+    }
+}
+
+#[test]
+fn a_relay_cannot_put_its_own_key_into_a_shielded_stock() {
+    a_relay_forges_a_shielded_shipment(0);
+}
+
+#[test]
+fn a_relay_cannot_replace_shielded_key_that_has_arrived() {
+    a_relay_forges_a_shielded_shipment(1);
+}
+
+#[test]
+fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
+    let note = Note { serial_ceiling: u64::MAX, ..Note::default() };
+    net.world().inject(A, R1, Packet::Witness(WitnessMessage::Record { run: 0, note }).encode());
+    net.wait(10 * SECOND);
+    let before = [net.rekey(&pair), net.rekey(&pair)];
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    assert!(net.rekey(&pair).keys[0].0 > before[1].keys[0].0);
+}
+
+#[test]
+fn a_replayed_hello_costs_an_idle_stock_no_key() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey(&pair);
+    net.wait(5 * SECOND);
+    let channel = ChannelId::Stock(StockId { source: A, destination: B, grade: pair.request.grade });
+    let hello = Packet::Hello(Hello { channel, run: 1, challenge: 1, secrets: Vec::new(), is_reply: false });
+    let start = net.sent.len();
+    for _ in 0..600 {
+        net.world().inject(B, A, hello.encode());
+        net.wait(100 * MILLISECOND);
+    }
+    assert_eq!(net.pad_used_since(start), 0);
+}
+
+#[test]
+fn a_block_of_pad_cannot_be_passed_off_as_a_seed() {
+    let mut net = Net::warm();
+    let is_to_r1 = |sent: &Sent| (sent.from, sent.to) == (A, R1);
+    let offer_in = |sent: &Sent| {
+        sent.packet.messages().iter().find_map(|message| match message {
+            Message::Link(LinkMessage::Offer(offer)) if is_to_r1(sent) => Some(offer.clone()),
+            _ => None,
+        })
+    };
+    // The next offer is due 2 s after this one, and only the attacker will see it.
+    overhear(&mut net, offer_in);
+    net.wait(1900 * MILLISECOND);
+    net.begin(Fault::Partition(Partition::of(vec![R1])));
+    let offer = overhear(&mut net, offer_in);
+    net.world().inject(A, R1, Packet::Seed(offer.clone()).encode());
+    let refused = overhear(&mut net, |sent| match &sent.packet {
+        Packet::SeedRefused { block, .. } => Some(*block == offer.block),
+        Packet::Hello(hello) if hello.secrets.contains(&offer.block) => Some(false),
+        _ => None,
+    });
+    assert!(refused);
+}
