@@ -18,6 +18,9 @@ use crate::env::Env;
 use crate::journal::{Fence, Record};
 use crate::wire::{BlockId, Message, PoolMessage, Span};
 
+/// A pool must be able to rise above the floors that lower classes have to leave.
+const LEAST_AGE_S: u64 = 15;
+
 /// One piece of the reserve, with what its leader needs to know to use it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shelved<Label> {
@@ -121,8 +124,8 @@ impl<Label: Serialize> Pool<Label> {
     /// grant could otherwise cross the discard.
     pub fn expire(&mut self, env: &mut Env, channel: &mut Channel) {
         if channel.leads || !channel.is_open() {
-            let oldest_allowed =
-                env.unix_ms.saturating_sub(env.config.limits.reserve_age_s.saturating_mul(1000));
+            let age_s = env.config.limits.reserve_age_s.max(LEAST_AGE_S);
+            let oldest_allowed = env.unix_ms.saturating_sub(age_s.saturating_mul(1000));
             let expired = self.reserve.iter().filter(|(_, piece)| piece.shelved_unix_ms < oldest_allowed);
             self.discard(env, channel, expired.map(|(span, _)| *span).collect());
         }

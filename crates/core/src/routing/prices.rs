@@ -119,8 +119,8 @@ impl Prices {
                 || since >= REPORT_AT_LEAST
         };
         if urgent {
-            known.versions[side] =
-                next_epoch(known.versions[side].max((unix_ms / 1000).min(1 << 36) << EPOCH_SHIFT));
+            let by_clock = (unix_ms / 1000).min(1 << 36) << EPOCH_SHIFT;
+            known.versions[side] = next_epoch(known.versions[side].max(by_clock), level.is_some());
         } else if side == 0 && level.is_some_and(moved) {
             known.versions[side] += 1;
         } else {
@@ -140,10 +140,9 @@ impl Prices {
         let known = &mut self.links[link];
         if report.reporter == me {
             // An earlier run, with a clock ahead of this one's, still speaks for this node.
-            let outranked = report.version > known.versions[side]
-                || (report.version == known.versions[side] && report.level.is_some() != known.usable[side]);
+            let outranked = report.version > known.versions[side];
             if outranked {
-                known.versions[side] = next_epoch(report.version);
+                known.versions[side] = next_epoch(report.version, known.usable[side]);
             }
             return outranked.then(|| (self.report(link, side, REACH), true));
         }
@@ -184,6 +183,25 @@ impl Prices {
     }
 }
 
-fn next_epoch(version: u64) -> u64 {
-    ((version >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT
+/// An epoch is odd if the link is usable. Two runs of a node may pick the same one, and must then agree.
+fn next_epoch(version: u64, usable: bool) -> u64 {
+    let next = (version >> EPOCH_SHIFT) + 1;
+    (next + u64::from(next.is_multiple_of(2) == usable)) << EPOCH_SHIFT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LinkEnds, LinkSpec};
+
+    /// Found by the fault search: nodes that had heard one run ignored the other for good.
+    #[test]
+    fn two_runs_in_one_second_never_give_one_version_two_meanings() {
+        let ends = (NodeId(0), NodeId(1));
+        let links = vec![LinkSpec { ends: LinkEnds::new(ends.0, ends.1), bytes_per_s: 1 }];
+        let topology = Arc::new(Topology::new(links, Default::default()));
+        let [down, up] = [None, Some(5)]
+            .map(|level| Prices::new(topology.clone()).observe_own(ends, (level, 0), 0, 1000).unwrap().0);
+        assert_ne!(down.version, up.version);
+    }
 }

@@ -8,6 +8,7 @@ use super::supply::{Need, Supply};
 use crate::desk::{Asking, Slot};
 use crate::env::MAX_WAITING;
 use crate::journal::Fence;
+use crate::ledger::UNISSUED_LIFETIME;
 use crate::node::Site;
 use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, Refusal, SECOND};
 
@@ -31,6 +32,8 @@ pub(super) struct Source {
     pub disconnected: Option<Micros>,
     /// Since when the destination has failed to answer, and until when that matters.
     suspect: Option<(Micros, Micros)>,
+    /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
+    picky_until: Micros,
     next_nudge: Micros,
     alarms: Vec<(AlarmKind, Micros)>,
 }
@@ -58,6 +61,9 @@ impl Source {
             shared.channel.probe(&mut site.env);
         }
         self.supply.demand.asked(now, asking.request.count, asking.request.key_bytes);
+        if asking.request.refuse_single_path {
+            self.picky_until = now + UNISSUED_LIFETIME;
+        }
         self.waiting.push_back(asking);
     }
 
@@ -208,7 +214,7 @@ impl Source {
         let now = site.env.now;
         let key_bytes = self.supply.demand.last_key_bytes();
         if self.supply.demand.is_predictable(now) && site.witnesses.serials.has(BIND_BATCH) {
-            let allow_single = self.supply.only_one_path(now);
+            let allow_single = self.supply.only_one_path(now) && now >= self.picky_until;
             while self.slots.count(key_bytes) + BIND_BATCH <= MAX_AHEAD
                 && site.witnesses.serials.has(BIND_BATCH)
             {

@@ -87,6 +87,7 @@ impl Trial {
         let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
         let faults = Mishaps::draw(&scenario.network, &pairs, window, slowness, &mut rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
+        pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.min(healed_at));
         Self { scenario, limits, sync_time, pairs, faults, healed_at, slowness, rng }
     }
 }

@@ -1,6 +1,6 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_core::{Limits, MILLISECOND, SECOND};
+use keybraid_core::{Limits, MILLISECOND, Priority, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, Partition};
 
@@ -28,4 +28,30 @@ fn a_key_issued_just_after_the_slaves_node_restarted_gets_its_whole_lifetime() {
     let keys = net.ask(&pair).unwrap();
     net.wait(20 * SECOND - 100 * MILLISECOND);
     assert!(net.collect(&pair, &keys).is_ok());
+}
+
+#[test]
+fn a_pair_that_refuses_single_path_keys_does_not_burn_the_one_path() {
+    let mut net = Net::warm();
+    [R1, R2].into_iter().for_each(|relay| _ = net.kill(relay, DiskFate::Kept));
+    net.wait(2 * SECOND);
+    let picky = Pair::a_to_b().with(|request| request.refuse_single_path = true);
+    let mut refuse_for = |seconds| {
+        let start = net.sent.len();
+        for _ in 0..10 * seconds {
+            assert!(net.ask(&picky).is_err());
+            net.wait(100 * MILLISECOND);
+        }
+        net.pad_used_since(start)
+    };
+    refuse_for(60);
+    assert_eq!(refuse_for(30), 0);
+}
+
+#[test]
+fn a_short_age_limit_does_not_starve_bulk_traffic() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { reserve_age_s: 1, ..Limits::default() });
+    net.rekey(
+        &Pair::a_to_b().with(|request| (request.grade.priority, request.key_bytes) = (Priority::Bulk, 1024)),
+    );
 }
