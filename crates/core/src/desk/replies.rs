@@ -17,6 +17,13 @@ pub(crate) struct Slot {
     pub bound_at: Micros,
 }
 
+impl Slot {
+    /// The destination would not keep it for a whole lifetime if it were issued now.
+    pub fn is_stale(&self, now: Micros) -> bool {
+        now >= self.bound_at + UNISSUED_LIFETIME
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Latest {
     slot: KeyId,

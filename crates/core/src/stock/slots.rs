@@ -8,7 +8,7 @@ use super::lots::Piece;
 use crate::KeyId;
 use crate::desk::Slot;
 use crate::journal::Fence;
-use crate::ledger::{BoundKey, Ending, TagKey, UNISSUED_LIFETIME};
+use crate::ledger::{BoundKey, Ending, TagKey};
 use crate::node::Site;
 use crate::wire::{Cut, StockMessage};
 
@@ -108,7 +108,7 @@ impl Slots {
     pub fn expire(&mut self, site: &mut Site) {
         let now = site.env.now;
         for ready in self.ready.values_mut() {
-            while let Some(slot) = ready.pop_front_if(|slot| now >= slot.bound_at + UNISSUED_LIFETIME) {
+            while let Some(slot) = ready.pop_front_if(|slot| slot.is_stale(now)) {
                 site.ledger.finish(&mut site.env, slot.id, Ending::Unused);
             }
         }

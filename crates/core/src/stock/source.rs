@@ -121,7 +121,7 @@ impl Source {
                 self.supply.demand.stop_binding_ahead(now);
             }
             let wants_two_paths = request.refuse_single_path || self.supply.has_two_paths();
-            let unfit = |slot: &Slot| slot.single_path && wants_two_paths;
+            let unfit = |slot: &Slot| (slot.single_path && wants_two_paths) || slot.is_stale(now);
             let Some(slots) = self.slots.take(site, request.key_bytes, request.count, unfit) else {
                 self.waiting.push_back(asking);
                 continue;

@@ -1,5 +1,6 @@
 //! Restarts with kept, old and empty disks, pauses, partitions and clocks.
 
+use keybraid_core::wire::{Message, StockMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{Crash, DiskFate, Fault, Partition};
@@ -257,4 +258,26 @@ fn clock_jumps_neither_expire_keys_nor_stop_service() {
         net.rekey_for(5 * SECOND, &pair);
         assert!(net.collect(&pair, &keys).is_ok());
     }
+}
+
+#[test]
+fn a_key_whose_bind_was_confirmed_late_gets_its_whole_lifetime() {
+    let limits = Limits { key_lifetime_s: 300, ..Limits::default() };
+    let (mut net, pair) = (Net::warm_with(THREE_PATHS, limits), Pair::a_to_b());
+    let is_bind = |message: &Message| matches!(message, Message::Stock(StockMessage::Bind(_)));
+    net.begin_asking(&pair);
+    while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_bind)) {
+        assert!(net.step(net.now() + SECOND));
+    }
+    let unheard = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![B]) }));
+    net.wait(800 * SECOND);
+    net.end(unheard);
+
+    let mut reply = net.ask(&pair);
+    net.within(5 * SECOND, |net| {
+        reply = reply.clone().or_else(|_| net.ask(&pair));
+        reply.is_ok()
+    });
+    net.wait(290 * SECOND);
+    assert!(net.collect(&pair, &reply.unwrap()).is_ok());
 }
