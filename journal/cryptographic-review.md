@@ -1,17 +1,17 @@
 # Cryptographic review
 
-This is a model's review, not a cryptographer's. The model had written none of the code. It read the core apart from path
-search, the TLS settings, the ETSI server and device client, the daemon's key, peer and engine code, and the store
+This is a model's review, not a cryptographer's. The model had written none of the code. It read the core, the TLS settings,
+the ETSI server and device client, the daemon's key, peer and engine code, and the store
 apart from its audit trail. It looked for ways to use pad, a nonce or an ID twice, lose an acknowledged key, skip a check, drain a pool,
 crash a node or pose as someone else.
 
-It found no way for crashes, rollbacks or lost messages to reuse key within the stated limits. Every bug needed a node that
-lies or broken TLS, and the fault search has no lying nodes.
+It found no way for crashes, rollbacks or lost messages to reuse key within the stated limits. Seven of the eight bugs
+needed a node that lies or broken TLS, and the fault search has no lying nodes.
 
 ## Bugs, all fixed
 
-Each has a test that failed before its fix. The first is in `crates/keybraid/tests/processes/applications.rs`, and the others
-in `crates/sim/tests/scripted/hostile.rs`.
+Each has a test that failed before its fix. The first is in `crates/keybraid/tests/processes/applications.rs`, the last in
+`crates/sim/tests/scripted/crashes.rs`, and the others in `hostile.rs` beside it.
 
 | | Finding | The test showed | Fix |
 |---|---|---|---|
@@ -22,6 +22,7 @@ in `crates/sim/tests/scripted/hostile.rs`.
 | 5 | **IDs could go back after an ordinary restart.** One absurd ceiling from a witness sent serials to their cap, and the node's own stored ceiling was cut to that cap too. | A lower ID | The node's own ceiling is not capped |
 | 6 | **A replayed `Hello` drained links.** An idle stock took it as a lost disk, and shipped a new secret. | 3,842 bytes of pad in a minute, for one stock | The source probes for 250 ms first. Now 0 bytes. |
 | 7 | **An `Offer` could be replayed as a `Seed`,** so that pad became an HMAC secret. With a device that serves keys twice, that could be pad already used. | The follower installed it | The digest covers which of the two it is |
+| 8 | **An acknowledged key could expire early.** If a long partition held up `Bound`, the source issued keys that the destination was about to drop. | After an 800 s partition, a key was gone within its 300 s | Age is checked as a key is issued |
 
 For the second, three fixes were weighed:
 
@@ -41,7 +42,7 @@ These come from reading, and have no test. [The threat model](../docs/threat-mod
 |---|---|
 | A relay can replace a plain key | It is trusted with that key anyway. A receipt would not help, since the first lane's relays would see it. |
 | Any node can plant a stock's secret, and use it if it has also broken TLS | Two nodes with no key in common can only start from their certificates |
-| Witness messages have no HMAC, and one false stamp makes a node discard its reserves for good | A node and its witness need not share key, and after a lost disk share none |
+| Witness messages have no HMAC, and one false stamp can lock a node's reserves for good | A node and its witness need not share key, and after a lost disk share none |
 | After an absurd ceiling and then a lost disk, serials restart at the cap | Some cap must protect the 62 bits |
 | Serials are leased on answers from half of the witnesses, counting any that have lost their notes. Of two, one is not a quorum. | Otherwise one dead node would stop its neighbours in a network of three. The destination and the clock are further guards. |
 | Guesses at the 43-bit tag are not throttled | One succeeds in about 5.6 years at 50,000 a second |
@@ -55,6 +56,7 @@ These come from reading, and have no test. [The threat model](../docs/threat-mod
 |---|---|
 | Pad | A byte has one owner, and is wiped when taken. A resent frame is the same bytes. A new session empties both pools. |
 | Grants | The stamp is in the erasure's commit or a later one. Every set that can vouch for a disk overlaps every set that can note a write, for 1 to 5 witnesses. |
+| Paths | A shielded pair of paths shares no relay, also when the first path has to be undone |
 | Sessions | The tag covers channel, direction, runs and position. It is half of the HMAC's output, and is compared in constant time. The mask over a tag key starts from a byte that no packet does. |
 | ID tags | The master's name is length-prefixed. A batch fails whole, so it is one guess, not 128. |
 | Randomness | End-to-end key, runs, challenges and block names come from the operating system |
