@@ -38,3 +38,18 @@ the time, and two runs of consecutive ports under 2%, by calculation.
 
 A pipe that closes when the parent dies cannot end a child that is paused. The kernel's parent-death
 signal can. The child sets it itself, which needs no `unsafe` and no `fork` of a large load generator.
+
+## Changes under full load
+
+Four runs of `examples/maintenance.sh`, each of 600,000 rekeys, on a 32-core virtual machine shared with
+builds and other clusters. None was clean, and none had a quiet machine. No run broke a promise about key.
+
+| Code and conditions | Load average | Missed | When |
+|---|---|---|---|
+| Keys bound on request, dev profile | 23 to 159 | 31,253 | From 60 s on, after the three changes; late, refused and unanswered |
+| Keys bound ahead, data on tmpfs | 39 to 67 | 4,212 | From 118 s to 161 s; late |
+| The same, real disk, raised priority | 36 to 64 | 2,621 | Three stalls across nearly every node, at 10, 86 and 109 s; late. The first was as the link was added |
+| Commit 383cee9, likewise | 46 to 70 | 63 | At 2 s, before any change; late |
+
+In the second and third, the load generator itself fell behind by up to a quarter of a second, which points
+at the machine but does not prove it.
