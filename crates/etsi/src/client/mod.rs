@@ -1,23 +1,29 @@
 //! A small HTTP/1.1 client over mutual TLS.
 //!
 //! It runs in the caller's task, writes each request in one piece, holds no buffer while idle, and
-//! wipes what it reads. It sets no time limits: wrap a call in `tokio::time::timeout`.
+//! wipes what it reads. Only dialling has a time limit: wrap a call in `tokio::time::timeout`.
 
 mod reply;
 mod request;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keybraid_tls::{ClientConfig, Identity, ServerName};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::ApiError;
 pub use reply::Reply;
 pub use request::Request;
+
+/// Left alone, the kernel spaces its tries up to a minute apart, and so finds a machine that has come
+/// back long after a fresh dial would.
+const DIAL_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -75,7 +81,8 @@ impl Endpoint {
     }
 
     pub async fn connect(&self) -> Result<Connection, ClientError> {
-        let tcp = TcpStream::connect((&*self.host, self.port)).await?;
+        let addresses: Vec<_> = lookup_host((&*self.host, self.port)).await?.collect();
+        let tcp = timeout(DIAL_LIMIT, TcpStream::connect(&addresses[..])).await.map_err(io::Error::from)??;
         tcp.set_nodelay(true)?;
         let handshake = TlsConnector::from(self.tls.clone()).connect(self.server_name.clone(), tcp);
         let stream = Box::new(Box::pin(handshake).await?);
