@@ -1,0 +1,1 @@
+"""A black-box audit of Keybraid that shares no code with it."""

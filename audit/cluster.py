@@ -1,0 +1,170 @@
+"""Runs a cluster under `keybraid up`, and injects a plan's faults into it."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from itertools import permutations
+from pathlib import Path
+from typing import Any
+from urllib.request import ProxyHandler, build_opener
+
+from audit.client import Identity
+from audit.proxy import Proxy
+from audit.record import Fault
+from audit.recorder import sleep_until
+
+ALARMS = {"link-eavesdrop": "eavesdropping", "link-diverge": "divergence"}
+OLD_DISK_AGE_S = 11.0
+
+
+def deployed_identities(folder: Path, apps: dict[str, str]) -> dict[str, Identity]:
+    """Identities in a directory made by `bundle` or `up`, given each one's node."""
+    config = next(folder.glob("nodes/*/node.toml"))
+    network = config.parent / tomllib.loads(config.read_text())["map"]
+    urls = {n["name"]: n["url"] for n in json.loads(network.read_text())["nodes"]}
+    ca, files = folder / "ca.pem", folder / "apps"
+    return {
+        app: Identity(urls[node], ca, files / f"{app}.pem", files / f"{app}.key")
+        for app, node in apps.items()
+    }
+
+
+class Cluster:
+    def __init__(self, keybraid: Path, folder: Path) -> None:
+        self.keybraid, self.folder, self.dir = keybraid, folder, folder / "net"
+        self.children: list[subprocess.Popen[bytes]] = []
+        self.nodes: dict[str, Any] = {}
+        self.proxy = Proxy()
+
+    def spawn(self, command: list[Any], log: Path) -> int:
+        with log.open("ab") as output:
+            self.children.append(
+                subprocess.Popen(command, stdout=output, stderr=output)
+            )
+        return self.children[-1].pid
+
+    async def up(self) -> None:
+        network, log = self.folder / "network.toml", self.folder / "up.log"
+        self.spawn([self.keybraid, "up", network, "--dir", self.dir], log)
+        while not (self.dir / "cluster.json").exists():
+            if self.children[-1].poll() is not None:
+                raise RuntimeError(f"keybraid up failed: {log.read_text()}")
+            await asyncio.sleep(0.1)
+        self.nodes = json.loads((self.dir / "cluster.json").read_text())["nodes"]
+
+    def stop(self) -> None:
+        for child in self.children:
+            child.terminate()
+            child.send_signal(signal.SIGCONT)
+        while self.children:
+            self.children.pop().wait()
+
+    async def reroute(self, faults: list[dict[str, Any]]) -> None:
+        """Sends the traffic that the faults will touch through the proxy, by `[dial]`."""
+        cut = {n for f in faults if f["kind"] == "partition" for n in f["nodes"]}
+        garbled = [set(f["link"]) for f in faults if f["kind"] == "link-corrupt"]
+        files = {name: self.dir / "nodes" / name / "node.toml" for name in self.nodes}
+        configs = {name: tomllib.loads(f.read_text()) for name, f in files.items()}
+        dials = {name: "\n[dial]\n" for name in files}
+        for a, b in permutations(files, 2):
+            if cut & {a, b} or {a, b} in garbled:
+                address = await self.proxy.listen({a, b}, configs[b]["peer_listen"])
+                dials[a] += f'"{b}" = "{address}"\n'
+        for name, file in files.items():
+            file.write_text(file.read_text().replace("[dial]\n", "") + dials[name])
+
+    def signal(self, names: list[str], number: signal.Signals) -> None:
+        for name in names:
+            os.kill(self.nodes[name]["pid"], number)
+
+    def states(self, name: str) -> set[str]:
+        """The states of a node's threads. A process that has ended has none."""
+        try:
+            tasks = Path(f"/proc/{self.nodes[name]['pid']}/task").iterdir()
+            stats = [(task / "stat").read_text() for task in tasks]
+        except (FileNotFoundError, ProcessLookupError):
+            return set()
+        return {stat.rsplit(") ", 1)[1][0] for stat in stats} - {"Z"}
+
+    def log(self, fault: Fault) -> None:
+        with (self.folder / "faults.jsonl").open("a") as faults:
+            print(json.dumps(fault._asdict()), file=faults)
+
+    async def copy_disk(self, name: str, copy: Path) -> None:
+        start = time.time()
+        self.signal([name], signal.SIGSTOP)
+        while self.states(name) - {"T"}:
+            await asyncio.sleep(0.001)
+        await asyncio.to_thread(shutil.copytree, self.nodes[name]["data"], copy)
+        self.signal([name], signal.SIGCONT)
+        self.log(Fault("node-pause", [name], start, time.time()))
+
+    async def kill(self, names: list[str], disk: str, at: float, end: float) -> None:
+        copies = {name: self.folder / f"old-{name}-{at}" for name in names}
+        if disk == "old":
+            await asyncio.gather(*(self.copy_disk(*copy) for copy in copies.items()))
+        await sleep_until(at)
+        self.signal(names, signal.SIGKILL)
+        await sleep_until(end)
+        for name in names:
+            node = self.nodes[name]
+            while self.states(name):
+                await asyncio.sleep(0.01)
+            if disk != "kept":
+                shutil.rmtree(node["data"])
+            if disk == "old":
+                copies[name].rename(node["data"])
+            node["pid"] = self.spawn(node["start"], Path(node["log"]))
+
+    def alarmed(self, link: list[str], kind: str) -> bool:
+        for name, peer in permutations(link):
+            url = self.nodes[name]["monitor"] + "/metrics"
+            with build_opener(ProxyHandler({})).open(url, timeout=10) as page:
+                for line in page.read().decode().splitlines():
+                    if f'"{kind}"' in line and f'"{peer}"' in line:
+                        return float(line.split()[-1]) == 1
+        return False
+
+    async def inject(self, fault: dict[str, Any], zero: float) -> None:
+        kind, disk, alarm = fault["kind"], fault.get("disk", "kept"), None
+        names = fault.get("link") or fault["nodes"]
+        names = list(self.nodes) if names == "all" else names
+        at = zero + fault["at_s"]
+        end = at + fault["for_s"]
+        await sleep_until(at - OLD_DISK_AGE_S if disk == "old" else at)
+        if kind == "node-kill":
+            await self.kill(names, disk, at, end)
+        elif kind == "node-pause":
+            self.signal(names, signal.SIGSTOP)
+            await sleep_until(end)
+            self.signal(names, signal.SIGCONT)
+        elif kind in ("partition", "link-corrupt"):
+            touched = self.proxy.cut_off if kind == "partition" else self.proxy.garbled
+            touched.update(names)
+            await sleep_until(end)
+            touched.difference_update(names)
+        else:
+            command = [
+                str(self.keybraid),
+                "fault",
+                "--dir",
+                str(self.dir),
+                kind,
+                *names,
+            ]
+            command += ["--for", str(fault["for_s"])]
+            command += ["--factor", str(fault["factor"])] if "factor" in fault else []
+            await asyncio.to_thread(
+                subprocess.run, command, check=True, capture_output=True
+            )
+            await sleep_until(end - 1)
+            if kind in ALARMS:
+                alarm = await asyncio.to_thread(self.alarmed, names, ALARMS[kind])
+            await sleep_until(end)
+        self.log(Fault(kind, names, at, time.time(), disk, alarm))
+        print(f"{fault['at_s']:>5} s  {kind} {fault.get('link') or fault['nodes']}")

@@ -1,0 +1,55 @@
+"""Reads a plan, which is a scenario file, and enrols its pairs in a network file."""
+
+import json
+import tomllib
+from pathlib import Path
+from typing import Any, NamedTuple
+
+
+class Pair(NamedTuple):
+    """Two applications, named after the pair's number, and their nodes."""
+
+    number: int
+    source: str
+    target: str
+
+    @property
+    def master(self) -> str:
+        return f"master-{self.number}"
+
+    @property
+    def slave(self) -> str:
+        return f"slave-{self.number}"
+
+
+def outsider(node: str) -> str:
+    """An enrolled application that belongs to no pair."""
+    return f"outsider-{node}"
+
+
+def load(path: Path) -> dict[str, Any]:
+    """The plan with its bases merged in, and its network parsed."""
+    plan = tomllib.loads(path.read_text("utf-8-sig"))
+    if "network" in plan:
+        plan["network"] = load(path.parent / plan["network"])
+    return load(path.parent / plan["base"]) | plan if "base" in plan else plan
+
+
+def pairs(plan: dict[str, Any]) -> list[Pair]:
+    ends = [(t["from"], t["to"]) for t in plan["traffic"] for _ in range(t["pairs"])]
+    return [Pair(number, *nodes) for number, nodes in enumerate(ends)]
+
+
+def network_text(plan: dict[str, Any]) -> str:
+    apps: dict[str, list[str]] = {}
+    for pair in pairs(plan):
+        apps.setdefault(pair.source, [outsider(pair.source)]).append(pair.master)
+        apps.setdefault(pair.target, [outsider(pair.target)]).append(pair.slave)
+    network = plan["network"]
+    tables = [("node", n | {"apps": apps.get(n["name"], [])}) for n in network["node"]]
+    tables += [("link", link) for link in network["link"]]
+    lines = ['name = "audit"']
+    for kind, table in tables:
+        lines.append(f"[[{kind}]]")
+        lines += [f"{key} = {json.dumps(value)}" for key, value in table.items()]
+    return "\n".join(lines) + "\n"
