@@ -1,0 +1,65 @@
+# The simulator and the fault search
+
+Most of what can go wrong needs two or three faults within a few milliseconds of each other. Drills on real
+processes reach that by luck, a few times an hour. So the protocol core also runs in virtual time, where a
+seed draws a small network and its faults and always gives the same run.
+
+## Choices
+
+- **The disk is modelled as records, not files.** A batch is lost or kept whole, which is what the store
+  promises and its own tests check. Running the real store would put real syncs into every seed.
+- **Applications judge each answer as it comes.** A key reported unknown fails the seed at once, even if a later
+  call would have found it. Failures then sit next to their cause in the trace.
+- **Faults aim at the nodes that pairs use**, and a third of them start within 20 ms of another's start or end.
+- **Coverage is counted from outside the nodes.** It showed what the first seeds missed. In 500 of them none
+  raised `no-key` or `no-witnesses` or let a key expire, and only 60 drew on a reserve. Longer faults, longer
+  warm-ups and heavier pairs fixed that. CI fails if any case goes unreached.
+- **Planted bugs test the search.** Trusting an old disk went uncaught in 2,000 seeds, twice. The search gained
+  a drought before two nodes are restored, so that the old disks hold spent key. That was not enough, because the
+  planted bug was too weak: its node ignored the witnesses but could never get a new stamp noted, so it never
+  spent the reserve. It now takes a new stamp and keeps the reserve.
+
+| Planted bug | First seed to catch it |
+|---|---|
+| A repeated ID, a key for the wrong pair, an unmarked single path | 0 |
+| Sending before the sync | 55 |
+| Trusting an old disk | 75 |
+| Skipping authentication | 100 |
+
+The allocator takes about 13% of a Tidewater run. With mimalloc, 160 s took 7.4 and 8.0 s against 9.8 and
+10.4 s on a busy machine, but peak memory rose from 285 to 346 MB. The daemon is the same program and has a
+memory target, so the system allocator stayed.
+
+## Bugs found
+
+Each has a test that fails without its fix. They are in `crates/sim/tests/scripted/found.rs` unless a file is named.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A link that had lost its secret drew 32 bytes a second for a new one, so it never got past diverged key that had piled up in its device. | Each diverged block makes the next draw eight times larger. | `a_link_without_a_secret_gets_past_diverged_key_in_its_device` |
+| Late shipments pushed a session's secret off the far end's keyring. The pair was refused for ever. | A `Hello` that lacks the session's secret moves it to a common one. | `a_session_outlives_the_peer_forgetting_its_secret` in `channel/mod.rs` |
+| A key issued just after the slave's node had silently restarted expired there up to 3 s early. | The slave's node allows for a loaded key not having been issued yet. | `a_key_issued_just_after_the_slaves_node_restarted_gets_its_whole_lifetime` |
+| Two runs of a node within a second could gossip "up" and "down" under one version. Nodes that had heard one ignored the other, and never used the link. | A version's parity says whether the link is usable. | `two_runs_in_one_second_never_give_one_version_two_meanings` in `routing/prices.rs` |
+| With one path left, a pair that refuses single-path keys had them bound ahead and then discarded, over and over. It burnt 226 kB of pad in 30 s and got nothing. | None is bound ahead for a stock with such a pair. | `a_pair_that_refuses_single_path_keys_does_not_burn_the_one_path` |
+| An age limit of a few seconds kept pools below the floor for bulk traffic. | The limit is at least 15 s. | `a_short_age_limit_does_not_starve_bulk_traffic` |
+
+A script found one more. Bulk keys slipped through while normal ones were refused, because their floors were
+0.5 s apart and a level is trusted for 1 s. The floors are now further apart.
+
+## Failures that changed the search instead
+
+These are limits of the design, or were mistakes in the search.
+
+- **A retry after a restart.** A collected key stays only in memory, so that it leaves the disk in time. An
+  `Idempotency-Key` retry is therefore not exact across a restart of the node. The search excuses that.
+- **Both disks, the slave's first.** A master's node hands out keys for up to 3 s after the slave's node has silently
+  lost its disk. If it then loses its own, those keys are gone. That counts as both nodes losing their disks together.
+- **A backlog of restores.** Lost keys are sent again ahead of new ones. One seed had so many over one slow link
+  that bulk requests were refused for over 30 s. The limit now counts from the last restored key.
+- **Retiring a node's last link** makes other nodes treat it as gone, and answer "not found" for keys that only it
+  holds. The search no longer does that.
+- **Impossible requests.** Some pairs asked for batches above their quota, filled it with keys whose replies they
+  had dropped, or started after the run had ended.
+
+The exemption for two lost disks is generous: it applies however far apart the losses are, so a script covers
+losing them in turn.
