@@ -4,6 +4,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
+from random import randbytes
 from tempfile import NamedTemporaryFile
 
 from audit import leaks, safety, service
@@ -38,7 +39,13 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
     yield "malformed-id", [enc._replace(keys=[["1", enc.keys[0][1]]])]
     yield "key-reused", [enc, with_key(next_enc, key)]
     yield "key-reused", [enc, with_key(next_enc, key[17:] + key_of(next_enc)[:17])]
-    yield "biased", [with_key(e, b"\0" + key_of(e)[1:]) for e, _ in clean]
+    yield (
+        "biased",
+        [
+            with_key(enc, b"\0" + randbytes(31))._replace(due=enc.due + n)
+            for n in range(2000)
+        ],
+    )
     yield "wrong-size", [with_key(enc, key[:16])]
     yield "downgraded", [enc._replace(style="shielded")]
     yield "unexplained-error", [enc._replace(status=500)]
