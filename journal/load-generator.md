@@ -35,3 +35,15 @@ Both ran in full on 8 cores of a shared machine, through the proxy, with every b
 |---|---|---|---|---|---|
 | `crashes` | `89e6c2a` | 1,260,000 | 0 | 0 | 12,498 excused. Restarted nodes served within 0.17 s. The longest wait was 188 ms, as a node returned with an empty disk. |
 | `tampering` | `149bb1a` | 1,260,000 | 0 | 0 | Each alarm named its link within 3.1 s, and each link was back in use within 4.9 s of its fault's end. |
+
+## What the shared machine could not settle
+
+Other work kept over 20 of its 32 cores busy, and could not be kept off the cores under test.
+
+| Case | Commit | Result |
+|---|---|---|
+| A handshake for every call, 8 cores | `fafab8d` | Saturated: 19,332 of 60,000 rekeys missed. |
+| The same, 16 cores | `2759957` | No miss in 10 s, longest wait 118 ms. The nodes took 4.6 cores and the generator 3.4. |
+| `steady` for 24 s, 2 cores | `2759957` | No miss, longest wait 93 ms, 1.45 cores used. |
+| `demo`, 2 cores | `2759957` | Two runs missed 395 and 13,676 of 180,000, with 1.6 cores used. In the second, a profile showed other programs on those cores. |
+| 50,000 rekeys/s, 4 cores for each end | `2759957` | Not sustained: 735,148 of 750,000 missed, while the busiest node got only 1.35 cores. In earlier runs its threads waited for a core as long as they ran. |
