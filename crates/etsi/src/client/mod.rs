@@ -82,7 +82,8 @@ impl Endpoint {
 
     pub async fn connect(&self) -> Result<Connection, ClientError> {
         let addresses: Vec<_> = lookup_host((&*self.host, self.port)).await?.collect();
-        let tcp = timeout(DIAL_LIMIT, TcpStream::connect(&addresses[..])).await.map_err(io::Error::from)??;
+        let tcp =
+            timeout(DIAL_LIMIT, TcpStream::connect(&addresses[..])).await.map_err(io::Error::from)??;
         tcp.set_nodelay(true)?;
         let handshake = TlsConnector::from(self.tls.clone()).connect(self.server_name.clone(), tcp);
         let stream = Box::new(Box::pin(handshake).await?);
