@@ -100,6 +100,10 @@ impl Journal {
         self.durable = self.committed;
     }
 
+    pub fn into_batch(self) -> Batch {
+        self.open
+    }
+
     /// The next batch, if one is due and the last has been synced.
     pub fn take_batch(&mut self, now: Micros) -> Option<Batch> {
         if !self.open.writes.is_empty() || !self.open.audit.is_empty() {

@@ -9,8 +9,8 @@ use crate::stock::Stocks;
 use crate::wire::{ChannelId, Packet, StockId, WitnessMessage};
 use crate::witness::{Notary, Witnesses};
 use crate::{
-    Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId, NodeStatus, Now, Output, RecordKey,
-    SECOND, Secret,
+    Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId, NodeStatus, Now, Output,
+    RecordKey, SECOND, Secret,
 };
 
 const TICK: Micros = 200 * MILLISECOND;
@@ -168,6 +168,16 @@ impl Node {
             }
         }
         out.append(&mut site.env.out);
+    }
+
+    /// Ends the run. Commit the batch after any that is outstanding: it holds the writes that
+    /// nothing was waiting for, such as audit entries and erasures.
+    pub fn stop(mut self) -> Batch {
+        self.stocks.stir_where(|_, stock| {
+            stock.discard_unissued(&mut self.site);
+            false
+        });
+        self.site.env.journal.into_batch()
     }
 
     /// When to call [`poll`](Self::poll) again if no input comes first.

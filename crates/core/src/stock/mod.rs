@@ -145,6 +145,11 @@ impl Stock {
         self.shared.channel.probe(env);
     }
 
+    /// The next run could not tell these keys from issued ones, and would keep them until they expire.
+    pub fn discard_unissued(&mut self, site: &mut Site) {
+        self.source.iter_mut().for_each(|source| source.slots.discard_all(site));
+    }
+
     pub fn discard_reserve(&mut self, env: &mut Env) {
         if self.shared.channel.leads {
             self.shared.pool.trim(env, &mut self.shared.channel, 0);

@@ -34,7 +34,6 @@ const TURN_EVENTS: usize = 512;
 
 /// Long enough for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
-const LONGER_THAN_WRITES_WAIT: Micros = 5 * SECOND;
 
 pub struct Engine {
     node: Node,
@@ -120,7 +119,7 @@ impl Engine {
 
             let stop_at = self.stop_at.filter(|_| !self.committing).unwrap_or(Micros::MAX);
             if now.micros >= stop_at {
-                return self.finish(now);
+                return self.finish();
             }
 
             // Moving a timer earlier costs a system call, and waking early only an empty turn.
@@ -133,16 +132,8 @@ impl Engine {
         }
     }
 
-    /// The core holds back writes that nothing waits for, such as audit entries. Moving its clock on
-    /// brings them out, and dropping its other outputs is no different from a crash.
-    fn finish(mut self, now: Now) -> Result<(), DiskFailure> {
-        let mut outputs = Vec::new();
-        self.node.poll(Now { micros: now.micros + LONGER_THAN_WRITES_WAIT, ..now }, &mut outputs);
-        for output in outputs {
-            if let Output::Commit(batch) = output {
-                self.disk.submit(Job::Commit(batch));
-            }
-        }
+    fn finish(self) -> Result<(), DiskFailure> {
+        self.disk.submit(Job::Commit(self.node.stop()));
         self.disk.close()
     }
 
