@@ -40,6 +40,7 @@ pub(super) struct Demand {
     until_steady: u32,
     unpredictable_until: Micros,
     hinted_bytes: u32,
+    hinted_at: Micros,
 }
 
 impl Demand {
@@ -58,15 +59,18 @@ impl Demand {
     }
 
     /// An application has asked for `status`, so it will probably ask for keys.
-    pub fn hint(&mut self) {
+    pub fn hint(&mut self, now: Micros) {
         if self.last_request.is_none() {
-            self.hinted_bytes = (self.hinted_bytes + DEFAULT_KEY_BYTES).min(MAX_HINTS * DEFAULT_KEY_BYTES);
+            self.hinted_bytes =
+                (self.hinted_bytes(now) + DEFAULT_KEY_BYTES).min(MAX_HINTS * DEFAULT_KEY_BYTES);
+            self.hinted_at = now;
         }
     }
 
-    /// One key for each pair that is expected.
-    pub fn hinted_bytes(&self) -> u32 {
-        self.hinted_bytes
+    /// One key for each pair that is expected. A hint lapses before the keys that it earned do, or
+    /// they would be shipped again and again.
+    pub fn hinted_bytes(&self, now: Micros) -> u32 {
+        if now < self.hinted_at + UNISSUED_LIFETIME / 2 { self.hinted_bytes } else { 0 }
     }
 
     pub fn served(&mut self, now: Micros, bytes: u32) {
@@ -103,7 +107,7 @@ impl Demand {
     pub fn is_predictable(&self, now: Micros) -> bool {
         self.until_steady == 0
             && now >= self.unpredictable_until
-            && self.low_water(now) + self.hinted_bytes > 0
+            && self.low_water(now) + self.hinted_bytes(now) > 0
     }
 
     pub fn stop_binding_ahead(&mut self, now: Micros) {

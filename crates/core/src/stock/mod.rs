@@ -126,7 +126,7 @@ impl Stock {
     }
 
     pub fn expect(&mut self, env: &mut Env) {
-        self.source.iter_mut().for_each(|source| source.supply.demand.hint());
+        self.source.iter_mut().for_each(|source| source.supply.demand.hint(env.now));
         self.connect(env);
     }
 

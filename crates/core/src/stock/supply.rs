@@ -142,7 +142,7 @@ impl Supply {
             return;
         }
         let held = bound_bytes + self.lots.bytes() + incoming(shared, false);
-        let (low, hinted) = (self.demand.low_water(now), self.demand.hinted_bytes());
+        let (low, hinted) = (self.demand.low_water(now), self.demand.hinted_bytes(now));
         let (purpose, least, most, rich_seconds) = if held < low {
             let (least, most) = self.demand.lot(now);
             // Stocks that start together must not go on shipping in step.
@@ -182,7 +182,7 @@ impl Supply {
 
     /// Whether a top-up on the strength of `status` calls alone is due.
     pub fn has_hint(&self, now: Micros, bound_bytes: u64) -> bool {
-        now >= self.next_top_up && bound_bytes < u64::from(HINTED_KEYS.start * self.demand.hinted_bytes())
+        now >= self.next_top_up && bound_bytes < u64::from(HINTED_KEYS.start * self.demand.hinted_bytes(now))
     }
 
     /// Ships nothing but a secret, so that a session can open.

@@ -135,3 +135,16 @@ fn stock_for_a_quiet_destination_stays_small() {
     let stock = net.world().node(A).unwrap().stock_bytes(B, Grade::default());
     assert!(stock <= 20 * 320, "{stock} bytes is over 20 s of its busiest demand");
 }
+
+#[test]
+fn a_status_call_stocks_its_destination_only_once() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.wait(20 * SECOND);
+    net.world().ask_status(A, &pair.request);
+    net.wait(5 * SECOND);
+    assert!(net.world().node(A).unwrap().stock_bytes(B, Grade::default()) >= 32);
+
+    let start = net.sent.len();
+    net.wait(700 * SECOND);
+    assert_eq!(net.pad_used_since(start), 0);
+}
