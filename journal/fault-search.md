@@ -42,6 +42,10 @@ Each has a test that fails without its fix. They are in `crates/sim/tests/script
 | Two runs of a node within a second could gossip "up" and "down" under one version. Nodes that had heard one ignored the other, and never used the link. | A version's parity says whether the link is usable. | `two_runs_in_one_second_never_give_one_version_two_meanings` in `routing/prices.rs` |
 | With one path left, a pair that refuses single-path keys had them bound ahead and then discarded, over and over. It burnt 226 kB of pad in 30 s and got nothing. | None is bound ahead for a stock with such a pair. | `a_pair_that_refuses_single_path_keys_does_not_burn_the_one_path` |
 | An age limit of a few seconds kept pools below the floor for bulk traffic. | The limit is at least 15 s. | `a_short_age_limit_does_not_starve_bulk_traffic` |
+| One end had opened a session when the other lost their last common secret. It no longer answered `Hello`, so no new secret was sent. | A `Hello` with no common secret is always answered. | `a_hello_is_answered_when_no_secret_is_left_to_prove_anything_with` in `channel/mod.rs` |
+| Many secrets arrived at once, and a restored key came hidden under one that had already left the keyring. It was dropped and never sent again. | The receiver asks for it again. | `a_key_is_restored_although_many_new_secrets_arrive_at_once` in `tests/search.rs` |
+
+The last two each showed in one seed of 100,000. Two attempts to script the last failed, so its test pins the seed.
 
 A script found one more. Bulk keys slipped through while normal ones were refused, because their floors were
 0.5 s apart and a level is trusted for 1 s. The floors are now further apart.
@@ -58,6 +62,8 @@ These are limits of the design, or were mistakes in the search.
   that bulk requests were refused for over 30 s. The limit now counts from the last restored key.
 - **Retiring a node's last link** makes other nodes treat it as gone, and answer "not found" for keys that only it
   holds. The search no longer does that.
+- **A 46-minute stall** delivered all its packets at once, which looked like a storm. TCP would have given up, so
+  the model now drops what has stalled for 30 s.
 - **Impossible requests.** Some pairs asked for batches above their quota, filled it with keys whose replies they
   had dropped, or started after the run had ended.
 

@@ -278,7 +278,8 @@ pub enum StockMessage {
     Bound(KeyId),
     /// These were collected, discarded or have expired.
     Finished(Vec<KeyId>),
-    /// Opens a session, in parts: the unfinished keys that the sender knows of.
+    /// Opens a session, in parts: the unfinished keys that the sender knows of. Later, it asks
+    /// again for `missing` keys whose restore could not be read.
     Ledger {
         held: Vec<KeyId>,
         /// Known of, but lost with a disk.

@@ -18,6 +18,12 @@ fn a_seed_replays_exactly() {
     }
 }
 
+/// No script has reproduced this bug, and a change to the core's timing may move it out of this seed.
+#[test]
+fn a_key_is_restored_although_many_new_secrets_arrive_at_once() {
+    assert_eq!(Trial::draw(74_045).run(None).violations, []);
+}
+
 /// Bugs can be planted only with debug assertions on.
 #[cfg(debug_assertions)]
 mod planted {

@@ -176,7 +176,7 @@ impl Channel {
             session.secret = common;
         }
         // The challenge goes first, so that the peer's proof precedes its first messages.
-        if !hello.is_reply && self.peer_run() != Some(hello.run) {
+        if !hello.is_reply && (self.peer_run() != Some(hello.run) || common.is_none()) {
             self.send_hello(env, true);
         }
         if let Some(secret) = common {
@@ -300,6 +300,25 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// Found by the fault search: the leader heard nothing, so it never sent a new secret.
+    #[test]
+    fn a_hello_is_answered_when_no_secret_is_left_to_prove_anything_with() {
+        let mut ends = [end(0), end(1)];
+        ends.iter_mut().for_each(|end| end.channel.install_secret(&mut end.env, 1, &[1; 16]));
+        talk(&mut ends);
+        let [leader, End { env, channel, .. }] = &mut ends;
+        env.out.clear();
+        let hello = Hello {
+            channel: channel.id,
+            run: leader.channel.run,
+            challenge: 0,
+            secrets: vec![2],
+            is_reply: false,
+        };
+        channel.on_hello(env, &hello);
+        assert_eq!(env.out.len(), 1);
     }
 
     /// Found by the fault search.

@@ -53,9 +53,14 @@ impl Custody {
     }
 
     pub fn on_ledger(&mut self, site: &mut Site, shared: &Shared, part: Listing, complete_to: Option<KeyId>) {
+        if self.reconciled {
+            let is_ours =
+                |id: &KeyId| site.ledger.get(*id).is_some_and(|entry| entry.bound.stock == shared.id);
+            return self.owed.extend(part.missing.into_iter().filter(is_ours));
+        }
         self.listing.held.extend(part.held);
         self.listing.missing.extend(part.missing);
-        if let Some(complete_to) = complete_to.filter(|_| !self.reconciled) {
+        if let Some(complete_to) = complete_to {
             self.owed = site.ledger.reconcile(
                 &mut site.env,
                 shared.id,
@@ -93,6 +98,13 @@ impl Custody {
             if let Some(bound) = take_key(shared, tag_key.as_ref(), cut).filter(|_| awaited) {
                 site.ledger.restore(&mut site.env, cut.id, bound);
                 site.env.journal.fence();
+            } else if awaited {
+                // Its tag key was hidden under a secret that has since left this node's ring.
+                shared.send(StockMessage::Ledger {
+                    held: Vec::new(),
+                    missing: vec![cut.id],
+                    complete_to: None,
+                });
             }
         }
     }

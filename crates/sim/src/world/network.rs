@@ -16,6 +16,8 @@ const TRIPS_TO_CONNECT: Micros = 4;
 const REDIAL_GAP: Micros = 50 * MILLISECOND;
 /// The longest that a reordered or repeated packet is held back.
 const MAX_HOLD: Micros = 30 * MILLISECOND;
+/// TCP gives up on a connection that has stalled for this long.
+const LONGEST_STALL: Micros = 30_000 * MILLISECOND;
 /// How many packets an attacker keeps to replay or alter.
 const RECORDED_PACKETS: usize = 256;
 
@@ -37,7 +39,7 @@ pub(super) struct Network {
     connections: HashMap<LinkEnds, Connection>,
     redial_at: HashMap<(NodeId, NodeId), Micros>,
     /// What a stalled connection will deliver once its partition ends.
-    stalled: VecDeque<(Process, Sent)>,
+    stalled: VecDeque<(Micros, Process, Sent)>,
     recorded: Vec<Sent>,
     pub partitions: Vec<Partition>,
     pub corrupted: Vec<LinkEnds>,
@@ -93,8 +95,8 @@ impl World {
     }
 
     pub(super) fn release_stalled(&mut self) {
-        for (sender, packet) in take(&mut self.network.stalled) {
-            if self.is_alive(sender) {
+        for (sent_at, sender, packet) in take(&mut self.network.stalled) {
+            if self.is_alive(sender) && self.now < sent_at + LONGEST_STALL {
                 self.transmit(sender, packet);
             }
         }
@@ -121,7 +123,7 @@ impl World {
         let Sent { from, to, .. } = packet;
         if let Some(partition) = self.network.partition(from, to) {
             if partition.stalls {
-                self.network.stalled.push_back((sender, packet));
+                self.network.stalled.push_back((self.now, sender, packet));
             }
             return;
         }
