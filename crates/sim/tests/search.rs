@@ -8,6 +8,8 @@ use keybraid_sim::search::{Trial, search};
 fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     let summary = search(0..2000, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
+    // The search allows longer for a backlog of lost keys, but these seeds must do without that.
+    assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
     assert!(summary.reached.values().all(|seeds| *seeds > 0), "{summary}");
 }
 

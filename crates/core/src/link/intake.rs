@@ -329,3 +329,29 @@ fn hidden_digest(block: BlockId, is_seed: bool, bytes: &Secret) -> [u8; DIGEST_B
         .finalize();
     std::array::from_fn(|index| digest[index] ^ mask[index])
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::{Config, Now};
+
+    #[test]
+    fn a_key_that_the_device_serves_again_is_not_taken_again() {
+        let (id, peer) = (NodeId(0), NodeId(1));
+        let config =
+            Config { id, topology: Default::default(), witnesses: vec![], limits: Default::default() };
+        let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0));
+        let mut env = Env::new(config, rng, Now { micros: 0, unix_ms: 0 });
+        let mut intake = Intake::new(LinkEnds::new(id, peer), 0);
+        let mut takes = |ids: &[u128]| {
+            let ids: Vec<_> = ids.iter().copied().map(Uuid::from_u128).collect();
+            intake.record_spend(&mut env, peer, &ids).is_some()
+        };
+        assert!(takes(&[1, 2]));
+        assert!(!takes(&[3, 3]), "twice in one block");
+        assert!((1..REMEMBERED_BLOCKS).all(|block| takes(&[100 + u128::from(block)])));
+        assert!(!takes(&[4, 2]), "in the oldest block that is remembered");
+    }
+}

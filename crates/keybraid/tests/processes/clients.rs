@@ -99,7 +99,7 @@ fn start_stream(net: &Net, keys: &str) -> [Program; 2] {
 #[tokio::test]
 async fn the_settlement_stream_runs_through_a_link_failure_without_a_gap() {
     let mut net = Net::start(SMALL).await;
-    let [sender, mut receiver] = start_stream(&net, "12");
+    let [mut sender, mut receiver] = start_stream(&net, "12");
     assert!(receiver.next_line().contains("pay 100 EUR"));
     // A cut link's ends would live on their reserve for the whole test, so its relay dies too.
     net.run("fault link-cut west north").succeeds();
@@ -113,6 +113,7 @@ async fn the_settlement_stream_runs_through_a_link_failure_without_a_gap() {
         through_south().await > before + 1000
     })
     .await;
+    assert!(sender.0.try_wait().unwrap().is_none(), "the stream ended before it needed the other path");
 
     let (sent, received) = (sender.last_line().await, receiver.last_line().await);
     assert!(sent.ends_with("under 12 keys with 0 gaps"), "{sent}");

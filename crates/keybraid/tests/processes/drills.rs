@@ -40,33 +40,38 @@ fn rows(history: &str) -> Vec<Vec<String>> {
 
 #[test]
 fn each_fault_of_a_node_stops_its_pairs_for_a_while_and_breaks_no_promise() {
+    // With each fault, how long pairs may go on being served. Two running nodes have keys bound ahead,
+    // which they use until they have not heard each other for 3 s.
     let faults = [
-        "kind = 'node-kill', node = 'east'",
-        "kind = 'node-kill', node = 'west', disk = 'old'",
-        "kind = 'node-kill', node = 'east', disk = 'empty'",
-        "kind = 'node-pause', node = 'east'",
-        "kind = 'partition', nodes = ['west']",
+        ("kind = 'node-kill', node = 'east'", 0.0),
+        ("kind = 'node-kill', node = 'west', disk = 'old'", 0.0),
+        ("kind = 'node-kill', node = 'east', disk = 'empty'", 0.0),
+        ("kind = 'node-pause', node = 'east'", 0.0),
+        ("kind = 'partition', nodes = ['west']", 3.0),
     ];
     std::thread::scope(|threads| {
-        for fault in faults {
+        for (fault, unnoticed_s) in faults {
             threads.spawn(move || {
                 let scratch = Scratch::new();
-                let rest = format!("duration_s = 24\nfault = [{{ at_s = 11, for_s = 4, {fault} }}]");
+                let (for_s, duration_s) = (unnoticed_s + 4.0, unnoticed_s + 24.0);
+                let rest =
+                    format!("duration_s = {duration_s}\nfault = [{{ at_s = 11, for_s = {for_s}, {fault} }}]");
                 let [history, dir] = ["history.csv", "net"].map(|name| text(&scratch.path().join(name)));
                 let scenario = scenario(&scratch, &rest);
                 let report =
                     report(&keybraid(&["drill", &scenario, "--json", "--history", &history, "--dir", &dir]));
                 assert_eq!(report["violations"], Value::Array(vec![]), "{fault}");
-                assert_eq!((count(&report, "asked"), &report["link_bits"]["source"]), (240, &"wire".into()));
+                assert_eq!(count(&report, "asked"), 10 * duration_s as u64);
+                assert_eq!(report["link_bits"]["source"], "wire");
 
                 let rows = rows(&history);
                 let served = |from_s: f64, to_s: f64| {
                     let during = rows.iter().filter(|row| (from_s..to_s).contains(&row[0].parse().unwrap()));
                     during.filter(|row| ["served", "late"].contains(&row[5].as_str())).count()
                 };
-                assert!(served(0.0, 11.0) > 0 && served(15.0, 24.0) > 0, "{fault}: {report}");
-                // Keys that were bound ahead can carry both sides through a partition's first seconds.
-                assert!(served(11.0, 15.0) < 40 && count(&report, "excused") > 0, "{fault}: {report}");
+                assert!(served(0.0, 11.0) > 0 && served(11.0 + for_s, duration_s) > 0, "{fault}: {report}");
+                assert_eq!(served(unnoticed_s + 12.5, unnoticed_s + 13.9), 0, "{fault}");
+                assert!(count(&report, "excused") > 0, "{fault}: {report}");
             });
         }
     });
