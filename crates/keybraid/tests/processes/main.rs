@@ -12,6 +12,7 @@ mod drills;
 mod erasure;
 mod harness;
 mod monitoring;
+mod planning;
 mod recovery;
 mod relay;
 mod topology;
