@@ -13,6 +13,8 @@ use sha2::{Digest as _, Sha256};
 pub const LATE_MS: f64 = 200.0;
 /// A rekey that takes longer has failed.
 pub const FAILED_MS: f64 = 1000.0;
+/// How often a slave asks again for a key that it could not collect.
+pub const RETRY_MS: u64 = 250;
 
 const COLUMNS: [&str; 10] = [
     "due_s",
@@ -44,6 +46,21 @@ pub struct Rekey {
 }
 
 impl Rekey {
+    /// One that has just begun. It counts as failed until its outcome is set.
+    pub fn begun(pair: u32, due_s: f64) -> Self {
+        let (key_id, master, slave) = (None, None, None);
+        Self {
+            due_s,
+            pair,
+            outcome: Outcome::Failed,
+            wait_ms: 0.0,
+            key_id,
+            master,
+            slave,
+            single_path: false,
+        }
+    }
+
     pub(crate) fn end_s(&self) -> f64 {
         self.due_s + self.wait_ms / 1000.0
     }

@@ -19,7 +19,9 @@ mod violation;
 mod wire;
 
 pub use checker::{Checker, Options};
-pub use history::{Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, Rekey, read_history};
+pub use history::{
+    Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, RETRY_MS, Rekey, read_history,
+};
 pub use outage::{Outage, OutageKind, Outages};
 pub use report::{RekeyCounts, Report};
 pub use safety::{Issued, Safety};

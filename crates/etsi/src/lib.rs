@@ -19,7 +19,7 @@ pub use error::ApiError;
 pub use http::{Method, StatusCode};
 pub use messages::{ContainerExtension, Key, KeyContainer, Status, extension};
 pub use response::{Receipt, Response};
-pub use server::{ServeLimits, Server};
+pub use server::{ServeLimits, Server, listen};
 
 /// A request as the server's handler gets it, with the whole body read.
 pub type HttpRequest = http::Request<bytes::Bytes>;

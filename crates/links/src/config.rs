@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_model::{DEFAULT_BURST_S, Network};
+use keybraid_model::DEFAULT_BURST_S;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// Paths are relative to the file.
@@ -59,6 +59,7 @@ impl Default for Config {
 #[serde(deny_unknown_fields)]
 pub struct LinkConfig {
     /// The nodes' names, which are also their SAE IDs.
+    #[serde(deserialize_with = "keybraid_model::exactly_two")]
     pub ends: [String; 2],
     #[serde(deserialize_with = "not_negative")]
     pub kbps: f64,
@@ -67,20 +68,6 @@ pub struct LinkConfig {
     /// Its place in the network file, so that it wanders alike in whichever simulator has it.
     /// By default, its place in this file.
     pub index: Option<u64>,
-}
-
-impl LinkConfig {
-    /// Every link of the network that has no real devices.
-    pub fn all_simulated(network: &Network) -> Vec<Self> {
-        let simulated = network.links.iter().zip(0..).filter(|(link, _)| link.device.is_none());
-        let config = |(link, index): (&keybraid_model::Link, u64)| Self {
-            ends: link.ends.map(|end| network.node(end).name.clone()),
-            kbps: link.kbps,
-            swing: link.swing,
-            index: Some(index),
-        };
-        simulated.map(config).collect()
-    }
 }
 
 impl Config {

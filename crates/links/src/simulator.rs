@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_etsi::{
-    ApiError, Call, HttpRequest, Method, Response, ServeLimits, Server, StatusCode, response,
+    ApiError, Call, HttpRequest, Method, Response, ServeLimits, Server, StatusCode, listen, response,
 };
 use keybraid_model::LinkFault;
 use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, replace_file};
 use serde_json::{Value, json};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 
 use crate::control::{self, Command};
 use crate::device::{self, Device};
@@ -22,8 +22,6 @@ use crate::record::{self, Event};
 use crate::{Config, LinkConfig};
 
 const RECORD_PERIOD: Duration = Duration::from_secs(1);
-/// Every node of a network may connect at the same moment.
-const BACKLOG: u32 = 4096;
 
 pub struct Simulator {
     listener: TcpListener,
@@ -41,8 +39,7 @@ impl Simulator {
         let usual = ServeLimits::default();
         let limits = ServeLimits { connections_per_identity: usual.connections, ..usual };
 
-        let listener =
-            listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+        let listener = listen(config.listen)?;
         let mut state = State {
             server: Server::new(tls, limits),
             record: config
@@ -84,13 +81,6 @@ impl Simulator {
             failed = keep_record, if recording => failed,
         }
     }
-}
-
-fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
 }
 
 struct Tracked {

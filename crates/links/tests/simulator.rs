@@ -211,4 +211,6 @@ fn a_mistake_in_the_file_names_its_line() {
         let message = Config::load(&path).unwrap_err().to_string();
         assert!(message.contains("links.toml:4"), "{message}");
     }
+    std::fs::write(&path, "[[link]]\nends = ['a', 'b', 'c']\nkbps = 4").unwrap();
+    assert!(Config::load(&path).unwrap_err().to_string().contains("links.toml:2"));
 }

@@ -23,5 +23,5 @@ pub use link_yield::LinkYield;
 pub use network::{App, Link, Network, Node, check_name};
 pub use scenario::{DEFAULT_BURST_S, Scenario};
 pub use schedule::Pair;
-pub use source::{FileError, load_toml};
+pub use source::{FileError, exactly_two, load_toml};
 pub use traffic::Traffic;

@@ -28,9 +28,7 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 }
 
 /// Left to itself, `toml` fills a fixed array and silently drops any further items.
-pub(crate) fn exactly_two<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    list: D,
-) -> Result<[T; 2], D::Error> {
+pub fn exactly_two<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result<[T; 2], D::Error> {
     Vec::deserialize(list)?
         .try_into()
         .map_err(|items: Vec<T>| Error::invalid_length(items.len(), &"two items"))

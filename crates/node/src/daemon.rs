@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use keybraid_etsi::listen;
 use keybraid_store::{Records, Store, StoreError};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -13,7 +14,6 @@ use crate::admin_api::Update;
 use crate::api::Api;
 use crate::config::{Loaded, finish_replacing};
 use crate::engine::Engine;
-use crate::listener::listen;
 use crate::peers::accept_peers;
 
 /// Links slower than this together cannot supply more keys than one thread can serve, and one

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_check::Digest;
+use keybraid_check::{Digest, RETRY_MS};
 use keybraid_core::KeyId;
 use keybraid_etsi::{ClientError, Request};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -13,7 +13,7 @@ use super::Shared;
 use super::application::Application;
 use crate::journal::Event;
 
-const RETRY_PERIOD: Duration = Duration::from_millis(250);
+const RETRY_PERIOD: Duration = Duration::from_millis(RETRY_MS);
 
 /// Its tasks share the pair's only thread, so their events follow that of the failed rekey.
 #[derive(Clone)]

@@ -101,16 +101,7 @@ impl PairTask {
 
     async fn rekey(&mut self, clock: Clock, due_s: f64, free_s: f64) -> bool {
         let lag_ms = (clock.now_s() - free_s) * 1e3;
-        let mut rekey = Rekey {
-            due_s,
-            pair: self.pair.index,
-            outcome: Outcome::Failed,
-            wait_ms: 0.0,
-            key_id: None,
-            master: None,
-            slave: None,
-            single_path: false,
-        };
+        let mut rekey = Rekey::begun(self.pair.index, due_s);
         let exchanged = self.exchange(clock, &mut rekey).await;
         rekey.wait_ms = (clock.now_s() - due_s) * 1e3;
         let cause;

@@ -1,5 +1,6 @@
 //! HTTP/1.1 over mutual TLS, within fixed limits.
 
+mod listen;
 mod roster;
 mod watch;
 
@@ -16,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 use crate::{ApiError, HttpRequest, Response, response};
+pub use listen::listen;
 use roster::{Roster, Seat};
 use watch::{Exchange, Watched};
 

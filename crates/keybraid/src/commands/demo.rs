@@ -8,7 +8,7 @@ use keybraid_model::{LinkFault, Network, Scenario};
 use keybraid_node::admin_api::AUDIT_PATH;
 use keybraid_store::{AuditPage, AuditQuery};
 
-use super::drill::until_interrupted;
+use super::interrupt::until_interrupted;
 
 const HEAD_START_S: f64 = 20.0;
 const CUT_S: f64 = 20.0;
@@ -153,10 +153,9 @@ impl<'a> Table<'a> {
             if let AlarmSubject::Link(LinkEnds { leader, follower }) = alarm.about
                 && !self.alarms.contains(alarm)
             {
-                let kind = serde_json::to_value(alarm.kind).unwrap_or_default();
                 println!(
                     "          alarm: {} on {}-{}",
-                    kind.as_str().unwrap_or_default(),
+                    keybraid_dashboard::word(alarm.kind),
                     name(leader),
                     name(follower)
                 );

@@ -1,5 +1,3 @@
-//! `keybraid links`.
-
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -13,8 +11,8 @@ pub struct Args {
     config: PathBuf,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async { Simulator::open(&args.config)?.run().await })?;
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    Simulator::open(&args.config)?.run().await?;
     Ok(ExitCode::SUCCESS)
 }

@@ -5,7 +5,8 @@ use anyhow::{Context, Result, ensure};
 use keybraid_cluster::LoadKit;
 use keybraid_drill::{Share, play};
 
-use super::drill::{ConductArgs, Progress, until_interrupted};
+use super::generator::{ConductArgs, Progress};
+use super::interrupt::until_interrupted;
 use super::scenario::{ReportArgs, ScenarioArgs, within};
 
 /// Play a scenario's pairs against a running cluster. It injects no faults

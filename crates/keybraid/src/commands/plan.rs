@@ -2,10 +2,11 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use keybraid_core::Limits;
 use keybraid_model::Scenario;
 use keybraid_plan::{Options, Plan};
+
+use super::scenario::write_if_asked;
 
 /// Work out the most that a scenario's links could carry, what limits it and what would help
 #[derive(clap::Args)]
@@ -34,9 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plan =
         Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
-    if let Some(path) = &args.html {
-        std::fs::write(path, plan.html()).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    write_if_asked(&args.html, |path| std::fs::write(path, plan.html()))?;
     std::io::stdout().write_all(output.as_bytes())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,6 @@
 //! Options shared by the commands that run a scenario.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -59,15 +59,18 @@ impl ReportArgs {
             true => println!("{}", serde_json::to_string_pretty(whole)?),
             false => println!("{}", whole.to_string().trim_end()),
         }
-        if let Some(path) = &self.html {
-            std::fs::write(path, report.html())
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        if let Some(path) = &self.plots {
-            report.plots.write_svg(path).with_context(|| format!("cannot write to {}", path.display()))?;
-        }
+        write_if_asked(&self.html, |path| std::fs::write(path, report.html()))?;
+        write_if_asked(&self.plots, |path| report.plots.write_svg(path))?;
         Ok(report.exit_code())
     }
+}
+
+pub fn write_if_asked(
+    path: &Option<PathBuf>,
+    write: impl FnOnce(&Path) -> std::io::Result<()>,
+) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    write(path).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn within(least: f64, most: f64) -> impl Fn(&str) -> Result<f64> + Clone {

@@ -6,7 +6,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use keybraid_sim::search::{Summary, Trial, current_seed, search};
 
-use super::simulate::TraceArgs;
+use super::trace::TraceArgs;
 
 /// Draw small networks, traffic and faults from seeds, and look for a broken promise
 #[derive(clap::Args)]

@@ -2,15 +2,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use keybraid_core::{Micros, SECOND};
-use keybraid_model::{Network, Scenario};
+use keybraid_core::SECOND;
 use keybraid_sim::micros;
-use keybraid_sim::scenario::{Run, Settings, simulate};
-use keybraid_sim::world::{Noise, Trace};
+use keybraid_sim::scenario::{Settings, simulate};
+use keybraid_sim::world::Noise;
 
-use super::scenario::{ReportArgs, ScenarioArgs, within};
+use super::scenario::{ReportArgs, ScenarioArgs, within, write_if_asked};
+use super::trace::TraceArgs;
 
 /// Run a scenario in virtual time on the real protocol code, and check the promises
 #[derive(clap::Args)]
@@ -62,45 +61,9 @@ struct FileArgs {
     /// Every link's pool over time, as CSV
     #[arg(long, value_name = "FILE")]
     levels: Option<PathBuf>,
-    /// The pools that fell furthest, as SVG
-    #[arg(long, value_name = "FILE")]
-    levels_plot: Option<PathBuf>,
     /// How often to sample the pools
     #[arg(long, default_value_t = 1.0, value_name = "SECONDS", value_parser = within(0.001, 1e7))]
     levels_every: f64,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "Debugging")]
-pub struct TraceArgs {
-    /// Print the inputs and outputs of these nodes, or of all, on standard error. It shows no key
-    #[arg(long, value_name = "NODES", num_args = 0..=1, value_delimiter = ',')]
-    trace: Option<Vec<String>>,
-    /// Start the trace at this time
-    #[arg(long, value_name = "SECONDS", requires = "trace", allow_negative_numbers = true)]
-    trace_from: Option<f64>,
-    /// End the trace at this time
-    #[arg(long, value_name = "SECONDS", requires = "trace", allow_negative_numbers = true)]
-    trace_to: Option<f64>,
-}
-
-impl TraceArgs {
-    pub fn is_on(&self) -> bool {
-        self.trace.is_some()
-    }
-
-    pub fn resolve(&self, network: &Network, head_start_s: f64) -> anyhow::Result<Option<Trace>> {
-        let Some(names) = &self.trace else { return Ok(None) };
-        let find =
-            |name: &String| network.node_id(name).with_context(|| format!("there is no node named {name:?}"));
-        let time = |at_s: f64| micros(head_start_s + at_s);
-        let during = self.trace_from.map_or(0, time)..self.trace_to.map_or(Micros::MAX, time);
-        Ok(Some(Trace {
-            nodes: names.iter().map(find).collect::<Result<_, _>>()?,
-            during,
-            origin: time(0.0),
-        }))
-    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -110,11 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
         history: files.history.clone(),
-        levels_every: files
-            .levels
-            .as_ref()
-            .or(files.levels_plot.as_ref())
-            .map(|_| micros(files.levels_every)),
+        levels_every: files.levels.is_some().then(|| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),
         trace: args.trace.resolve(&scenario.network, scenario.head_start_s)?,
     };
@@ -128,18 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     eprintln!("Simulated {virtual_s} s in {real_s:.1} s, {:.1} times real time.", virtual_s / real_s);
 
     let code = args.report.deliver(&run, &run.report)?;
-    files.write(&run, &scenario)?;
+    write_if_asked(&files.traffic, |path| Ok(run.traffic.write_csv(path)?))?;
+    write_if_asked(&files.levels, |path| Ok(run.levels.write_csv(path)?))?;
     Ok(code)
-}
-
-impl FileArgs {
-    fn write(&self, run: &Run, scenario: &Scenario) -> anyhow::Result<()> {
-        let write = |path: &Option<PathBuf>, writer: &dyn Fn(&PathBuf) -> std::io::Result<()>| {
-            path.iter()
-                .try_for_each(|path| writer(path).with_context(|| format!("cannot write {}", path.display())))
-        };
-        write(&self.traffic, &|path| Ok(run.traffic.write_csv(path)?))?;
-        write(&self.levels, &|path| Ok(run.levels.write_csv(path)?))?;
-        write(&self.levels_plot, &|path| std::fs::write(path, run.levels.chart(scenario).svg()))
-    }
 }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use keybraid_cluster::{Cluster, ClusterFile};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::interrupt::interruption;
 use super::setup::Setup;
 
 /// A loaded machine may take this long to start a big network.
@@ -29,15 +30,14 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let started = Instant::now();
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let interruption = interruption()?;
     let (network, options) = args.setup.load()?;
     let mut cluster = Cluster::prepare(&std::env::current_exe()?, &args.dir, &network, options)?;
     let outcome = tokio::select! {
-        biased;
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-        failure = supervise(&mut cluster, started) => failure,
-    };
+            biased;
+    _ = interruption => Ok(()),
+            failure = supervise(&mut cluster, started) => failure,
+        };
     cluster.stop()?;
     outcome.map(|()| ExitCode::SUCCESS)
 }

@@ -3,13 +3,9 @@
 use std::path::Path;
 
 use keybraid_core::{LinkStatus, NodeId};
-use keybraid_model::{FaultKind, Network, Scenario};
-use keybraid_plot::Chart;
+use keybraid_model::Network;
 
 use crate::world::World;
-
-/// How many single links a plot shows beside the median.
-const PLOTTED_LINKS: usize = 5;
 
 pub struct Levels {
     link_names: Vec<String>,
@@ -55,43 +51,5 @@ impl Levels {
             csv.serialize(((at_s * 1e6).round() / 1e6, stock_bytes, link_bytes))?;
         }
         Ok(csv.flush()?)
-    }
-
-    /// The median link, faulty links, and those whose pools fell furthest.
-    pub fn chart(&self, scenario: &Scenario) -> Chart {
-        let is_faulty = |index| {
-            scenario
-                .faults
-                .iter()
-                .any(|fault| matches!(fault.kind, FaultKind::Link { link, .. } if link == index))
-        };
-        let mut links: Vec<_> = (0..self.link_names.len()).collect();
-        links.sort_by_cached_key(|&link| (!is_faulty(link), std::cmp::Reverse(self.deepest_fall(link))));
-        let median = self.kilobits(|sample| {
-            let mut levels: Vec<_> = sample.link_bytes.iter().flatten().copied().collect();
-            levels.sort_unstable();
-            levels.get(levels.len() / 2).copied()
-        });
-        let mut chart = Chart::new(format!("Link pools in {}", scenario.name), "time (s)", "key left (kbit)");
-        for link in links.into_iter().take(PLOTTED_LINKS) {
-            chart = chart.line(&self.link_names[link], self.kilobits(|sample| sample.link_bytes[link]));
-        }
-        for fault in scenario.faults.iter().filter(|fault| fault.at_s < scenario.duration_s) {
-            chart = chart.band(
-                fault.at_s,
-                fault.end_s().min(scenario.duration_s),
-                fault.kind.describe(&scenario.network),
-            );
-        }
-        chart.dashed("median link", median)
-    }
-
-    fn kilobits(&self, bytes: impl Fn(&Sample) -> Option<u64>) -> Vec<(f64, f64)> {
-        self.samples.iter().filter_map(|sample| Some((sample.at_s, bytes(sample)? as f64 / 125.0))).collect()
-    }
-
-    fn deepest_fall(&self, link: usize) -> u64 {
-        let levels = self.samples.iter().filter_map(|sample| sample.link_bytes[link]);
-        levels.fold((0, 0), |(peak, fall), level| (level.max(peak), peak.saturating_sub(level).max(fall))).1
     }
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use keybraid_check::{Checker, Digest, Outcome, Rekey};
+use keybraid_check::{Checker, Digest, FAILED_MS, Outcome, RETRY_MS, Rekey};
 use keybraid_core::{
     AppName, CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId,
-    SECOND,
 };
 use keybraid_model::{Pair, Scenario};
 
@@ -15,9 +14,7 @@ use crate::world::{Answer, Delivery, Request, World};
 use crate::{micros, seconds};
 
 /// A rekey has failed this long after it was due, and a call has hung this long after it was made.
-const PATIENCE: Micros = SECOND;
-/// How often a slave asks for a key that it could not collect.
-const RETRY_GAP: Micros = 250 * MILLISECOND;
+const PATIENCE: Micros = FAILED_MS as Micros * MILLISECOND;
 
 pub(super) struct Pairs {
     pairs: Vec<PairState>,
@@ -161,17 +158,7 @@ impl Pairs {
             retry: None,
         };
         let call = self.call(pair, schedule.from, Request::Issue(request), None, world);
-        let rekey = Rekey {
-            due_s,
-            pair: schedule.index,
-            outcome: Outcome::Failed,
-            wait_ms: 0.0,
-            key_id: None,
-            master: None,
-            slave: None,
-            single_path: false,
-        };
-        self.pairs[pair].current = Some((rekey, call));
+        self.pairs[pair].current = Some((Rekey::begun(schedule.index, due_s), call));
         self.unfinished += 1;
         let deadline = self.origin + micros(due_s) + PATIENCE;
         self.timers.add(deadline.max(world.now()), Timer::Deadline { pair, number });
@@ -192,7 +179,7 @@ impl Pairs {
     }
 
     fn retry(&mut self, pair: usize, id: KeyId, now: Micros) {
-        self.timers.add(now + RETRY_GAP, Timer::Retry { pair, id });
+        self.timers.add(now + RETRY_MS * MILLISECOND, Timer::Retry { pair, id });
     }
 
     fn collect(&mut self, pair: usize, id: KeyId, is_overdue: bool, world: &mut World) -> RequestId {

@@ -1,0 +1,50 @@
+//! The load generator's options and progress bar, which `drill` and `load` share.
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+use keybraid_check::RekeyCounts;
+use keybraid_drill::Conduct;
+use keybraid_model::Scenario;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Applications")]
+pub struct ConductArgs {
+    /// Open a new TLS connection for every call
+    #[arg(long)]
+    handshake_per_call: bool,
+    /// Do not call status before the first rekey, so that nodes have no warning of it
+    #[arg(long)]
+    cold: bool,
+    /// Rekey again as soon as the last rekey has ended, whatever rekey_hz says
+    #[arg(long)]
+    closed_loop: bool,
+    /// The generator's threads [default: enough for the scheduled load]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    threads: Option<u8>,
+}
+
+impl From<ConductArgs> for Conduct {
+    fn from(ConductArgs { handshake_per_call, cold, closed_loop, threads }: ConductArgs) -> Self {
+        Self { handshake_per_call, cold, closed_loop, threads: threads.map(usize::from) }
+    }
+}
+
+/// A bar on standard error, if that is a terminal.
+pub struct Progress(ProgressBar);
+
+impl Progress {
+    pub fn new(scenario: &Scenario) -> Result<Self> {
+        let style = ProgressStyle::with_template("{bar:30} {pos}/{len} s  {msg}")?;
+        let bar = ProgressBar::new(scenario.duration_s as u64).with_style(style);
+        bar.set_message("starting");
+        Ok(Self(bar))
+    }
+
+    pub fn show(&self, now_s: f64, RekeyCounts { served, excused, missed, .. }: &RekeyCounts) {
+        self.0.set_position(now_s as u64);
+        self.0.set_message(match now_s < 0.0 {
+            true => format!("rekeys start in {:.0} s", -now_s),
+            false => format!("{served} served, {excused} excused, {missed} missed"),
+        });
+    }
+}
