@@ -213,9 +213,10 @@ impl Custody {
             second_bytes: tails.iter().map(|tail| tail.len() as u32).sum(),
             key: Secret::concat(&[heads, tails].concat()),
             has_secret: false,
+            is_first: false,
             purpose: Purpose::Restore(keys),
         };
-        shared.shipping.start(site, (shared.id, &shared.channel), route, cargo);
+        shared.shipping.start(site, (shared.id, &mut shared.channel), route, cargo);
         Some(())
     }
 }

@@ -16,6 +16,11 @@ const ROUTINE_STALL: Micros = 500 * MILLISECOND;
 const RESERVE_TIMEOUT: Micros = SECOND;
 /// Its pad is spent, so a late arrival is still worth having.
 pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
+/// Over a lane of this many nodes, a request that must also open a session has no time to reserve
+/// first. Its shipment goes on the pad that idle links keep ready, if it is small and key is plentiful.
+const FAR_NODES: usize = 16;
+const MAX_UNRESERVED_BYTES: u32 = 256;
+const UNRESERVED_RICH_SECONDS: u32 = 4;
 const MAX_CHECK_BYTES: u32 = 8;
 /// A full check value and a receipt, since a shielded key's relays are not trusted.
 const SHIELDED_CHECK_BYTES: u8 = 16;
@@ -32,6 +37,8 @@ pub(super) struct Cargo {
     pub key: Secret,
     pub second_bytes: u32,
     pub has_secret: bool,
+    /// A request waits for it, and for a session.
+    pub is_first: bool,
     pub purpose: Purpose,
 }
 
@@ -98,7 +105,8 @@ impl Shipment {
         (0..self.lanes.len() as u8).map(move |lane| Ticket { block, lane })
     }
 
-    fn launch(&mut self, site: &mut Site, channel: &mut Channel) {
+    /// Returns its paths, with the bytes on each.
+    fn launch(&mut self, site: &mut Site, channel: &mut Channel) -> Vec<(Path, u32)> {
         self.launched = true;
         let (check_bytes, header) =
             (usize::from(self.manifest.check_bytes), self.manifest.header_bytes() as usize);
@@ -123,6 +131,7 @@ impl Shipment {
         for ((ticket, lane), share) in self.tickets().zip(&self.lanes).zip(shares) {
             site.relay.forward(&site.env, ticket, lane.path.clone(), self.manifest, share);
         }
+        self.lanes.iter().map(|lane| (lane.path.clone(), lane.bytes)).collect()
     }
 }
 
@@ -162,7 +171,7 @@ impl Shipping {
     pub fn start(
         &mut self,
         site: &mut Site,
-        (stock, channel): (StockId, &Channel),
+        (stock, channel): (StockId, &mut Channel),
         route: Route,
         mut cargo: Cargo,
     ) {
@@ -182,6 +191,12 @@ impl Shipping {
             has_secret: cargo.has_secret,
         };
         let total = manifest.header_bytes() + cargo.key.len() as u32;
+        // A frame that finds no pad is dropped. Its shipment stalls, and the next one reserves.
+        let skips_reserving = cargo.is_first
+            && route.first.len().max(second_path.as_ref().map_or(0, |path| path.len())) >= FAR_NODES
+            && total <= MAX_UNRESERVED_BYTES
+            && route.seconds_held >= UNRESERVED_RICH_SECONDS
+            && self.shipments.is_empty();
         let first = (route.first, total - cargo.second_bytes, claim);
         let second = second_path.map(|path| match shielded {
             true => (path, total, claim),
@@ -192,13 +207,15 @@ impl Shipping {
         for (lane, (path, bytes, claim)) in (0..).zip([first].into_iter().chain(second)) {
             site.relay.prices.charge(&path, bytes, site.env.now);
             lanes.push(Lane { path: path.clone(), bytes, reserved: false });
-            let reservation =
-                Reservation { ticket: Ticket { block, lane }, path, bytes, claim, levels: Vec::new() };
-            site.relay.reserve(&mut site.env, reservation);
+            if !skips_reserving {
+                let reservation =
+                    Reservation { ticket: Ticket { block, lane }, path, bytes, claim, levels: Vec::new() };
+                site.relay.reserve(&mut site.env, reservation);
+            }
         }
         site.env.counters.shipments += 1;
         let started = site.env.now;
-        self.shipments.push(Shipment {
+        let mut shipment = Shipment {
             block,
             cargo,
             manifest,
@@ -207,7 +224,11 @@ impl Shipping {
             started,
             launched: false,
             stalled: false,
-        });
+        };
+        if skips_reserving {
+            self.last_paths = shipment.launch(site, channel);
+        }
+        self.shipments.push(shipment);
     }
 
     pub fn on_reserved(&mut self, site: &mut Site, channel: &mut Channel, ticket: Ticket, levels: &[u32]) {
@@ -218,8 +239,7 @@ impl Shipping {
             lane.reserved = true;
             site.relay.prices.sight_path(&lane.path, levels, site.env.now);
             if shipment.lanes.iter().all(|lane| lane.reserved) {
-                shipment.launch(site, channel);
-                self.last_paths = shipment.lanes.iter().map(|lane| (lane.path.clone(), lane.bytes)).collect();
+                self.last_paths = shipment.launch(site, channel);
             }
         }
     }

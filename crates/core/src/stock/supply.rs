@@ -276,8 +276,10 @@ impl Supply {
             (self.secret_born, self.shipped_under_secret) = (now, 0);
         }
         self.shipped_under_secret += u64::from(bytes);
-        let cargo = Cargo { key: site.env.random_secret(bytes as usize), second_bytes, has_secret, purpose };
-        shared.shipping.start(site, (shared.id, &shared.channel), route, cargo);
+        let (key, is_first) =
+            (site.env.random_secret(bytes as usize), keys_waiting > 0 && !shared.channel.is_open());
+        let cargo = Cargo { key, second_bytes, has_secret, is_first, purpose };
+        shared.shipping.start(site, (shared.id, &mut shared.channel), route, cargo);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keybraid_core::wire::Packet;
 use keybraid_core::{AlarmKind, AlarmSubject, Grade, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::DiskFate;
@@ -147,4 +148,16 @@ fn a_status_call_stocks_its_destination_only_once() {
     let start = net.sent.len();
     net.wait(700 * SECOND);
     assert_eq!(net.pad_used_since(start), 0);
+}
+
+/// Found on separate machines, where reserving first made far pairs late.
+#[test]
+fn only_a_far_pairs_first_shipment_goes_unreserved() {
+    let ring: Vec<_> = (0..40).map(|place| (NodeId(place), NodeId((place + 1) % 40))).collect();
+    let (mut net, pair) = (Net::warm_with(&ring, Limits::default()), Pair::new(0, A, NodeId(20)));
+    let reserved = |net: &Net| net.sent.iter().any(|sent| matches!(sent.packet, Packet::Reserved { .. }));
+    assert!(!net.rekey(&pair).single_path);
+    assert!(!reserved(&net));
+    net.rekey_for(SECOND, &pair);
+    assert!(reserved(&net));
 }
