@@ -34,6 +34,7 @@ fn curl(file: &ClusterFile, app: &str, call: &str) -> Value {
 }
 
 #[tokio::test]
+#[ignore = "needs curl"]
 async fn curl_gets_the_same_key_at_both_ends_as_soon_as_the_cluster_is_up() {
     let scratch = Scratch::new();
     let Up { file, process: _running, .. } = Up::start(scratch.path(), SMALL).await;
