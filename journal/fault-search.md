@@ -50,6 +50,10 @@ The last two each showed in one seed of 100,000. Two attempts to script the last
 A script found one more. Bulk keys slipped through while normal ones were refused, because their floors were
 0.5 s apart and a level is trusted for 1 s. The floors are now further apart.
 
+A test on real processes found another, by failing in 1 of 12 runs on an overloaded machine. A link is reported
+as up while still empty, and news of its first key waited for a heartbeat at each hop. For over 300 ms, sources
+served single-path keys or refused. That news is now urgent during a link's first second.
+
 ## Failures that changed the search instead
 
 These are limits of the design, or were mistakes in the search.

@@ -13,6 +13,8 @@ const REACH: u8 = 8;
 const EPOCH_SHIFT: u32 = 26;
 const REPORT_SPACING: Micros = SECOND / 2;
 const REPORT_AT_LEAST: Micros = 10 * SECOND;
+/// A link comes up empty. For this long, news that it has filled is as urgent as that it is up.
+const FILLING_TIME: Micros = SECOND;
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
 
@@ -25,6 +27,7 @@ struct Known {
     bridge: u32,
     reported_at: Micros,
     passed_on: u32,
+    filling_until: Micros,
     sighted: u32,
     sighted_until: Micros,
 }
@@ -110,15 +113,17 @@ impl Prices {
         self.sight(link, level.unwrap_or(0), now);
         let known = &mut self.links[link];
         let urgent = known.usable[side] != level.is_some() || known.versions[side] == 0;
+        let has_filled = level.is_some_and(|level| level > 4 * known.reported.min(u32::MAX / 4));
         let moved = |level: u32| {
             let since = now - known.reported_at;
             // An empty link's first key is worth telling at once: nothing can use it until then.
-            (level > 4 * known.reported.min(u32::MAX / 4) && since > 0)
+            (has_filled && since > 0)
                 || (since >= REPORT_SPACING && level.abs_diff(known.reported) > known.reported / 20)
                 || (since >= REPORT_SPACING && bridge.abs_diff(known.bridge) > level / 8)
                 || since >= REPORT_AT_LEAST
         };
         if urgent {
+            known.filling_until = now + FILLING_TIME;
             let by_clock = (unix_ms / 1000).min(1 << 36) << EPOCH_SHIFT;
             known.versions[side] = next_epoch(known.versions[side].max(by_clock), level.is_some());
         } else if side == 0 && level.is_some_and(moved) {
@@ -130,6 +135,7 @@ impl Prices {
         if side == 0 {
             (known.reported, known.bridge, known.reported_at) = (level.unwrap_or(0), bridge, now);
         }
+        let urgent = urgent || (has_filled && now < known.filling_until);
         Some((self.report(link, side, REACH), urgent))
     }
 
@@ -150,6 +156,9 @@ impl Prices {
             return None;
         }
         let urgent = report.version >> EPOCH_SHIFT != known.versions[side] >> EPOCH_SHIFT;
+        if urgent {
+            known.filling_until = now + FILLING_TIME;
+        }
         known.versions[side] = report.version;
         known.usable[side] = report.level.is_some();
         let mut large = false;
@@ -164,6 +173,7 @@ impl Prices {
                 known.passed_on = level;
             }
         }
+        let urgent = urgent || (large && now < known.filling_until);
         let reach = report.reach.saturating_sub(1);
         (urgent || large || reach > 0).then_some((LinkReport { reach, ..report }, urgent))
     }

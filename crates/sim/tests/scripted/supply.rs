@@ -161,3 +161,18 @@ fn only_a_far_pairs_first_shipment_goes_unreserved() {
     net.rekey_for(SECOND, &pair);
     assert!(reserved(&net));
 }
+
+#[test]
+fn a_node_that_starts_late_is_used_as_soon_as_its_links_have_key() {
+    let ring = [(A, R1), (R1, R2), (R2, B), (B, R4), (R4, R3), (R3, A)];
+    for late in EVERY_NODE {
+        let mut net = Net::cold(&ring, Limits::default());
+        let down = net.kill(late, DiskFate::Kept);
+        net.wait(2500 * MILLISECOND);
+        net.end(down);
+        net.within(10 * SECOND, |net| {
+            ring.iter().all(|&(a, b)| net.pool_bytes(a, b).min(net.pool_bytes(b, a)) >= 2 * BYTES_PER_S)
+        });
+        net.rekey_for(2 * SECOND, &Pair::a_to_b());
+    }
+}
