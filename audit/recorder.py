@@ -164,7 +164,7 @@ class Player:
             if time.time() < due + 1:
                 await self.rekey(r)
             else:
-                self.write(r, "skip", "", due, Reply(HUNG_UP, "", []))
+                self.write(r, "skip", "", due, Reply(HUNG_UP, "skipped", []))
 
 
 async def note_stalls(job: Job, name: str, probe: Callable[[], None]) -> None:

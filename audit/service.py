@@ -63,7 +63,7 @@ def check(record: Record) -> Service:
         elif excused:
             outcome = "excused"
         else:
-            cause = "late" if served else call.note or "unanswered"
+            cause = "late" if served else call.note or f"status {call.status}"
             cause += " (shielded)" if call.style == "shielded" and not served else ""
             during_stall = not stalled.isdisjoint(tenths(call.due, call.end))
             if during_stall and not cause.startswith("shortage"):
