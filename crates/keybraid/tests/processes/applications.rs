@@ -49,10 +49,10 @@ async fn revocation_closes_connections_and_outlasts_a_lost_disk_and_a_new_enrolm
 async fn a_key_is_collected_only_if_the_masters_own_node_issued_it() {
     let net = Net::start(SMALL).await;
     net.run("admin enrol carol --node east").succeeds();
-    let issued = net.app("carol").send(&Request::enc_keys("alice", 1, 256)).await.unwrap().keys().unwrap();
+    let (issued, _) = Pair::enrolled(net.dir(), "carol", "alice").issue().await;
     net.run("admin revoke carol").succeeds();
     net.run("admin enrol carol --node west").succeeds();
-    let collect = Request::dec_keys("carol", &[issued.keys[0].id]);
+    let collect = Request::dec_keys("carol", &[issued.id]);
     assert_eq!(net.app("alice").send(&collect).await.unwrap().status, 401);
 }
 
