@@ -35,13 +35,13 @@ No key was mismatched, reused, out of order, given to a wrong pair or found in a
 | Finding | Evidence | State |
 |---|---|---|
 | A cold pair of nodes whose first request meets a stall can be refused as `peer_unreachable` for up to 10 s, with both nodes up | 6 pairs of nodes in the first `short`, with no fault. `cold` provoked it for 2, until 7 s after the fault. | Open |
-| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other had too little key, so `shortage` was due. | Open |
+| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | Open |
 | A node that restarts without its witnesses serves nothing, even to a peer that it can reach | 71 `catching_up` refusals in one storm | A stated limit |
 | An acknowledged key is lost if its reply is written and not read, and no retry gets through in 3 s | 1 key in `full`: the slave hung up, and then every node was killed twice | A stated limit |
 | Acknowledged keys are lost with both nodes' disks | 15 in each `short`, 5 in `full`, 687 in the storms | A stated limit |
 
 The other misses were 3 late rekeys, and shortage refusals. In the overloaded run, the slowest refusal took 5.3 ms. In
-the storms, those that were traced fell while one of the two relays was down, which leaves less than demand on the
+the storms, those that were traced fell while one of the two relays was down or just back, which leaves less than demand on the
 slow links and no second path for a shielded key.
 
 The excuse for losing both disks allows 10 s between the two losses, which could hide a slow recovery. The losses in the
@@ -62,5 +62,5 @@ The README and the guides were followed from a fresh clone at 6668b7c. The demo 
 - The README's first network put a CA key where `git add` would take it.
 
 `keybraid check` also said `NO eavesdropping alarm` of a history, which cannot show alarms. These were not run:
-`cargo test`, `drill`, `bench`, the large searches, the fuzzers, the load plot, `maintenance.sh`, `promtool`, and
+`cargo test`, `drill crashes`, `bench`, the large searches, the fuzzers, the load plot, `maintenance.sh`, `promtool`, and
 installing the package, which was built.
