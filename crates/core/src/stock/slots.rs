@@ -98,7 +98,12 @@ impl Slots {
         unfit: impl Fn(&Slot) -> bool,
     ) -> Option<Vec<Slot>> {
         let ready = self.ready.get_mut(&key_bytes)?;
-        while let Some(index) = ready.iter().take(count as usize).position(&unfit) {
+        // The destination reports as finished any key that it could not bind.
+        while let Some(index) = ready
+            .iter()
+            .take(count as usize)
+            .position(|slot| unfit(slot) || site.ledger.get(slot.id).is_none())
+        {
             let slot = ready.remove(index)?;
             site.ledger.finish(&mut site.env, slot.id, Ending::Unused);
         }

@@ -168,3 +168,23 @@ fn a_block_of_pad_cannot_be_passed_off_as_a_seed() {
     });
     assert!(refused);
 }
+
+/// Found by the independent audit: each such key cost one request, so a pair was refused for seconds.
+#[test]
+fn keys_that_the_destination_could_not_bind_cost_no_request() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(3 * SECOND, &pair);
+    let report = overhear(&mut net, |sent| {
+        let in_stock = |sealed: &&Envelope| matches!(sealed.channel, ChannelId::Stock(_));
+        envelope(sent).filter(|_| (sent.from, sent.to) == (B, A)).filter(in_stock).cloned()
+    });
+    net.wait(MILLISECOND);
+    let bound = net.sent.iter().flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
+        Message::Stock(StockMessage::Bind(binding)) => &binding.keys[..],
+        _ => &[],
+    });
+    let finished = StockMessage::Finished(bound.map(|cut| cut.id).collect());
+    lie(&mut net, (B, A), report, vec![Message::Stock(finished)]);
+    net.wait(MILLISECOND);
+    net.rekey(&pair);
+}
