@@ -3,6 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use rustls::NamedGroup::X25519;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
@@ -13,8 +14,12 @@ use rustls::{ClientConfig, ServerConfig, SupportedProtocolVersion};
 use crate::verify::{Expected, ServerVerifier};
 use crate::{Credentials, Error, Role, Trust};
 
-pub(crate) static API_CRYPTO: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+pub(crate) static API_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut crypto = aws_lc_rs::default_provider();
+    // A client also sends a share for its first classical group. X25519's comes free with the hybrid's.
+    crypto.kx_groups.sort_by_key(|group| (!group.name().post_quantum_secure(), group.name() != X25519));
+    Arc::new(crypto)
+});
 
 static PEER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
