@@ -24,8 +24,9 @@ const MAX_LOW: f64 = (4 << 20) as f64;
 const DEFAULT_KEY_BYTES: u32 = 32;
 /// After sizes have varied, this many requests of one size make it worth binding ahead again.
 const STEADY_REQUESTS: u32 = 32;
-/// `status` calls before the first request are taken as this many pairs at most.
-const MAX_HINTS: u32 = 64;
+/// `status` calls before the first request are taken as this many pairs at most, or as many as the
+/// node's slowest link gives a key in a sixteenth of a second.
+pub(super) const MAX_HINTED_BYTES: u32 = 64 * DEFAULT_KEY_BYTES;
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -59,10 +60,10 @@ impl Demand {
     }
 
     /// An application has asked for `status`, so it will probably ask for keys.
-    pub fn hint(&mut self, now: Micros) {
+    pub fn hint(&mut self, now: Micros, slowest_link_bytes_per_s: u32) {
         if self.last_request.is_none() {
-            self.hinted_bytes =
-                (self.hinted_bytes(now) + DEFAULT_KEY_BYTES).min(MAX_HINTS * DEFAULT_KEY_BYTES);
+            let most = (slowest_link_bytes_per_s / 16).clamp(MAX_HINTED_BYTES, MAX_LOT);
+            self.hinted_bytes = (self.hinted_bytes(now) + DEFAULT_KEY_BYTES).min(most);
             self.hinted_at = now;
         }
     }

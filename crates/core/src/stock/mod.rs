@@ -126,7 +126,10 @@ impl Stock {
     }
 
     pub fn expect(&mut self, env: &mut Env) {
-        self.source.iter_mut().for_each(|source| source.supply.demand.hint(env.now));
+        let topology = &env.config.topology;
+        let rates = topology.neighbours(env.me()).iter().map(|&(_, link)| topology.links()[link].bytes_per_s);
+        let slowest = rates.min().unwrap_or(0);
+        self.source.iter_mut().for_each(|source| source.supply.demand.hint(env.now, slowest));
         self.connect(env);
     }
 

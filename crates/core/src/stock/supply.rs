@@ -1,7 +1,7 @@
 //! Decides when a stock orders key, and how much.
 
 use super::Shared;
-use super::demand::{Demand, MAX_LOT};
+use super::demand::{Demand, MAX_HINTED_BYTES, MAX_LOT};
 use super::lots::Lots;
 use super::shipping::{self, Cargo, Purpose};
 use crate::node::Site;
@@ -152,7 +152,8 @@ impl Supply {
             (Purpose::Working, hinted - held, hinted - held, FIRST_HINT_SECONDS)
         } else if held < HINTED_KEYS.start * hinted {
             let keys = HINTED_KEYS.start + site.env.random() as u32 % HINTED_KEYS.len() as u32;
-            let most = (keys * hinted - held).min(2 * LARGEST_MINIMUM);
+            let largest = if hinted > MAX_HINTED_BYTES { MAX_LOT } else { 2 * LARGEST_MINIMUM };
+            let most = (keys * hinted - held).min(largest);
             (Purpose::Working, most, most, MORE_HINT_SECONDS)
         } else if now >= self.next_stocking {
             self.next_stocking = now + STOCKING_EVERY / 2 + site.env.random() % STOCKING_EVERY;
