@@ -25,4 +25,4 @@ pub use inventory::Placement;
 pub use layout::{Bundle, IdentityFiles, Layout};
 pub use load_kit::LoadKit;
 pub use operator::Operator;
-pub use process::die_with_parent;
+pub use process::{die_with_parent, take_turns};

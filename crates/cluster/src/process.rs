@@ -25,12 +25,22 @@ pub fn die_with_parent() -> Result<()> {
     Ok(())
 }
 
+/// Stops this thread, and whatever it starts, from interrupting another as soon as it wakes. Where
+/// many nodes share a few cores, each then does more in a turn. Its share of the CPU is unchanged.
+pub fn take_turns() {
+    #[cfg(target_os = "linux")]
+    if scheduler::set_self_policy(scheduler::Policy::Batch, 0).is_err() {
+        tracing::debug!("cannot use SCHED_BATCH");
+    }
+}
+
 type Spawn = (Command, Sender<std::io::Result<Child>>);
 
 /// The kernel takes a child's parent to be the thread that started it, so that thread must never end.
 static SPAWNER: LazyLock<Sender<Spawn>> = LazyLock::new(|| {
     let (sender, requests) = channel::<Spawn>();
     std::thread::spawn(move || {
+        take_turns();
         for (mut command, reply) in requests {
             let _ = reply.send(command.spawn());
         }

@@ -8,9 +8,9 @@ pub(crate) struct Workers(Option<Runtime>);
 
 impl Workers {
     pub fn new(name: &str, threads: usize) -> std::io::Result<Self> {
-        Ok(Self(Some(
-            Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()?,
-        )))
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(threads).thread_name(name).on_thread_start(keybraid_cluster::take_turns);
+        Ok(Self(Some(builder.enable_all().build()?)))
     }
 
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {

@@ -37,7 +37,7 @@ const fn two_paths(name: &'static str, hops: u16, pairs: u32, options: &'static 
 pub const CASES: [Case; 11] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
-    Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 8) },
+    Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
     Case { duration_s: 30.0, sync_ms: Some(10), ..tidewater("slow-sync", "steady", 8) },
     tidewater("two-cores", "steady", 2),
     Case { duration_s: 350.0, ..tidewater("crashes", "crashes", 8) },
