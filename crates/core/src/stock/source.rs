@@ -22,6 +22,8 @@ const ALARM_LASTS: Micros = 5 * SECOND;
 /// The most keys that are bound ahead, and the most in one message.
 const MAX_AHEAD: u32 = 32_768;
 const BIND_BATCH: u32 = 512;
+/// Follows a whole batch, so that requests are not held up at either node while a large lot is bound.
+const BIND_PAUSE: Micros = 3 * MILLISECOND;
 
 #[derive(Default)]
 pub(super) struct Source {
@@ -35,12 +37,13 @@ pub(super) struct Source {
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
     next_nudge: Micros,
+    bind_paused_until: Option<Micros>,
     alarms: Vec<(AlarmKind, Micros)>,
 }
 
 impl Source {
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || self.slots.is_binding()
+        !self.waiting.is_empty() || self.slots.is_binding() || self.bind_paused_until.is_some()
     }
 
     pub fn has_chores(&self) -> bool {
@@ -85,6 +88,7 @@ impl Source {
         if !self.waiting.is_empty() && site.witnesses.serials.has(crate::MAX_KEYS_PER_REQUEST) {
             self.provide_for_waiting(site, shared, reconciled);
         }
+        self.bind_paused_until.take_if(|until| site.env.reached(*until));
         if reconciled && self.suspect.is_none() {
             self.provide_ahead(site, shared);
         }
@@ -213,16 +217,19 @@ impl Source {
     fn provide_ahead(&mut self, site: &mut Site, shared: &mut Shared) {
         let now = site.env.now;
         let key_bytes = self.supply.demand.last_key_bytes();
-        if self.supply.demand.is_predictable(now) && site.witnesses.serials.has(BIND_BATCH) {
+        if self.supply.demand.is_predictable(now)
+            && self.bind_paused_until.is_none()
+            && self.slots.count(key_bytes) + BIND_BATCH <= MAX_AHEAD
+            && site.witnesses.serials.has(BIND_BATCH)
+        {
             let allow_single = self.supply.only_one_path(now) && now >= self.picky_until;
-            while self.slots.count(key_bytes) + BIND_BATCH <= MAX_AHEAD
-                && site.witnesses.serials.has(BIND_BATCH)
-            {
-                let next = || self.supply.lots.cut(key_bytes, allow_single);
-                let pieces: Vec<_> = std::iter::from_fn(next).take(BIND_BATCH as usize).collect();
-                if pieces.is_empty() {
-                    break;
-                }
+            let next = || self.supply.lots.cut(key_bytes, allow_single);
+            let pieces: Vec<_> = std::iter::from_fn(next).take(BIND_BATCH as usize).collect();
+            if pieces.len() == BIND_BATCH as usize {
+                self.bind_paused_until = Some(now + BIND_PAUSE);
+                site.env.reached(now + BIND_PAUSE);
+            }
+            if !pieces.is_empty() {
                 self.slots.bind(site, shared, key_bytes, pieces);
             }
         }

@@ -12,6 +12,8 @@ use crate::{MILLISECOND, Micros, Refusal, SECOND};
 /// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
 const MAX_DECLINES: u32 = 6;
 const TOP_UP_RETRY: Micros = 200 * MILLISECOND;
+/// Large lots that left together would hold up requests at every node on their way.
+const AFTER_LARGE_LOT: Micros = 10 * MILLISECOND;
 const STOCKING_EVERY: Micros = 20 * SECOND;
 /// Key is shipped on a mere hint, or for the reserve, only while every link on its path holds this
 /// many seconds of its rate.
@@ -171,7 +173,12 @@ impl Supply {
             settled && storable && route.seconds_held >= rich_seconds
         });
         match route {
-            Some(route) => self.ship(site, shared, route, purpose, 0),
+            Some(route) => {
+                if route.bytes > MAX_LOT / 4 {
+                    self.next_top_up = now + AFTER_LARGE_LOT;
+                }
+                self.ship(site, shared, route, purpose, 0)
+            }
             None => {
                 self.next_top_up = now + if held < low { TOP_UP_RETRY } else { SECOND };
                 if held < low {
