@@ -8,6 +8,10 @@ use anyhow::Context;
 use clap::{Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
 
+/// The system's allocator is slow to free on one thread what another allocated, as a busy node does.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
 const COULD_NOT_RUN: u8 = 2;
 
