@@ -11,14 +11,16 @@ would pass. So a second client and checker were written in Python, from the brie
 ## Results
 
 All runs were on real processes with real syncs, on a 32-core virtual machine that other work kept at a load average of
-50 to 110. Every run is listed, apart from trials of `smoke` and of `record`.
+20 to 110. Every run is listed, apart from trials of `smoke` and of `record`.
 
 | Plan | Commit | Faults | Rekeys | Broken safety promises | Excused | During a stall | Misses |
 |---|---|---|---|---|---|---|---|
 | `short` | 918a203 | 15 | 336,000 | 0 | 15,790 | 16,196 | 33 |
 | `short` | 460f6e6 | 15 | 336,000 | 0 | 15,275 | 12,649 | 0 |
+| `short` | dd98e5c | 15 | 336,000 | 0 | 13,746 | 9,010 | 0 |
 | `full` | 3a3772f | 20 | 720,000 | 0 | 42,350 | 40,574 | 2 |
 | `cold` | 460f6e6 | 3 | 60,000 | 0 | 3,103 | 16 | 8 |
+| `cold` | dd98e5c | 3 | 60,000 | 0 | 1,812 | 1 | 0 |
 | 6 storms on four nodes | 3a3772f | 228 | 99,000 | 0 | 33,614 | 1 | 165 |
 | 6 storms, with links ten times as fast | d61ffed | 248 | 99,000 | 0 | 24,115 | 0 | 73 |
 | Four nodes, demand 1.7 times supply | d61ffed | 0 | 12,000 | 0 | 0 | 0 | 4,542 |
@@ -34,8 +36,8 @@ No key was mismatched, reused, out of order, given to a wrong pair or found in a
 
 | Finding | Evidence | State |
 |---|---|---|
-| A cold pair of nodes whose first request meets a stall can be refused as `peer_unreachable` for up to 10 s, with both nodes up | 6 pairs of nodes in the first `short`, with no fault. `cold` provoked it for 2, until 7 s after the fault. | Open |
-| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | Open |
+| A cold pair of nodes whose first request meets a stall can be refused as `peer_unreachable` for up to 10 s, with both nodes up | 6 pairs of nodes in the first `short`, with no fault. `cold` provoked it for 2, until 7 s after the fault. | Fixed in fba3faf. One run of `cold`, unchanged, then had no miss. |
+| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | Seen before fba3faf, and not tried since |
 | A node that restarts without its witnesses serves nothing, even to a peer that it can reach | 71 `catching_up` refusals in one storm | A stated limit |
 | An acknowledged key is lost if its reply is written and not read, and no retry gets through in 3 s | 1 key in `full`: the slave hung up, and then every node was killed twice | A stated limit |
 | Acknowledged keys are lost with both nodes' disks | 15 in each `short`, 5 in `full`, 687 in the storms | A stated limit |
@@ -48,9 +50,9 @@ The excuse for losing both disks allows 10 s between the two losses, which could
 first `short`, in `full` and in the faster storms were traced. In each, the second disk went within 0.5 s of the first
 node's return, or sooner.
 
-**The deadline is only partly audited.** In the second `short`, every rekey without an excuse was served within 200 ms,
-except in the 6 s after the excuse for killing every node ran out, and 79 after a pair of empty disks. The recorder was
-then stalling for up to 0.9 s on its own handshakes, so those say nothing of the nodes.
+**The deadline is only partly audited.** In the last `short`, every rekey without an excuse was served within 200 ms,
+except in the 4 s after the excuse for killing every node ran out. The recorder was then stalling for up to 0.7 s as it
+remade its connections, so those 9,010 say nothing of the nodes.
 
 ## A newcomer's run
 
