@@ -166,7 +166,10 @@ impl Link {
 
     /// Encrypts under the pad held for `ticket`, or under spare pad if that hold has lapsed.
     pub fn encrypt(&mut self, now: Micros, ticket: Ticket, plain: &Secret) -> Option<(Vec<Span>, Vec<u8>)> {
-        self.outbound.release(ticket);
+        // A frame that holds no reservation is a new shipment, which an unusable link refuses.
+        if !self.outbound.release(ticket) && !self.is_usable(now) {
+            return None;
+        }
         let spans = self.outbound.take(plain.len() as u32)?;
         let mut text = self.pool.working.take(&spans)?;
         text.xor(plain.expose());

@@ -232,9 +232,9 @@ impl Shipping {
     }
 
     pub fn on_reserved(&mut self, site: &mut Site, channel: &mut Channel, ticket: Ticket, levels: &[u32]) {
-        let Some(shipment) = self.shipments.iter_mut().find(|shipment| shipment.block == ticket.block) else {
-            return;
-        };
+        // Any relay can send this, and a block must be launched only once.
+        let awaits_it = |shipment: &&mut Shipment| shipment.block == ticket.block && !shipment.launched;
+        let Some(shipment) = self.shipments.iter_mut().find(awaits_it) else { return };
         if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.reserved) {
             lane.reserved = true;
             site.relay.prices.sight_path(&lane.path, levels, site.env.now);

@@ -2,7 +2,7 @@
 
 use keybraid_core::planted::{self, Bug};
 use keybraid_core::wire::*;
-use keybraid_core::{KeyId, MILLISECOND, NodeId, SECOND};
+use keybraid_core::{KeyId, Limits, LinkEnds, MILLISECOND, NodeId, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};
 
 use crate::net::*;
@@ -187,4 +187,43 @@ fn keys_that_the_destination_could_not_bind_cost_no_request() {
     lie(&mut net, (B, A), report, vec![Message::Stock(finished)]);
     net.wait(MILLISECOND);
     net.rekey(&pair);
+}
+
+/// A ring so large that the pair's first shipment does not reserve.
+fn far_pair() -> (Net, Pair) {
+    let ring: Vec<_> = (0..40).map(|place| (NodeId(place), NodeId((place + 1) % 40))).collect();
+    (Net::warm_with(&ring, Limits::default()), Pair::new(0, A, NodeId(20)))
+}
+
+/// A second launch would put another secret under the first one's name.
+#[test]
+fn a_relay_cannot_have_an_unreserved_shipment_sent_twice() {
+    let (mut net, pair) = far_pair();
+    let (start, asking) = (net.sent.len(), net.begin_asking(&pair));
+    let block = overhear(&mut net, |sent| {
+        sent.packet.messages().iter().find_map(|message| match message {
+            Message::Relay(RelayMessage::Frame(frame)) => Some(frame.ticket.block),
+            _ => None,
+        })
+    });
+    for lane in 0..2 {
+        let reserved = Packet::Reserved { ticket: Ticket { block, lane }, levels: Vec::new() };
+        net.world().inject(R1, A, reserved.encode());
+    }
+    net.finish_asking(&pair, asking);
+    let frames = net.frames_since(start);
+    assert_eq!(frames.iter().filter(|(_, frame)| frame.ticket.block == block).count(), 40, "one a link");
+}
+
+#[test]
+fn an_unreserved_shipment_stays_off_a_quarantined_link() {
+    let (mut net, pair) = far_pair();
+    let (start, asking) = (net.sent.len(), net.begin_asking(&pair));
+    net.world().inject(NodeId(11), NodeId(10), vec![0xff]);
+    net.finish_asking(&pair, asking);
+    let crossed = |near, far| {
+        let link = LinkEnds::new(NodeId(near), NodeId(far));
+        net.frames_since(start).iter().any(|(used, _)| *used == link)
+    };
+    assert!(crossed(9, 10) && !crossed(10, 11));
 }
