@@ -193,9 +193,11 @@ fn a_pair_whose_far_node_is_gone_is_refused_at_once_and_recovers() {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
         net.rekey_for(3 * SECOND, &pair);
         let fault = net.begin(fault);
-        let mut owed = Vec::new();
+        let (mut owed, noticed_by) = (Vec::new(), net.now() + 3 * SECOND);
         for _ in 0..50 {
-            owed.extend(net.ask(&pair));
+            let reply = net.ask(&pair);
+            assert!(reply.is_err() || net.now() <= noticed_by, "a key was issued after 3 s of silence");
+            owed.extend(reply);
             net.wait(100 * MILLISECOND);
         }
         let asked_at = net.now();
