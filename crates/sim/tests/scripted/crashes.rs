@@ -187,17 +187,36 @@ fn a_failing_relay_costs_pairs_that_pass_through_it_nothing() {
 }
 
 #[test]
+fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence() {
+    for fault in [Fault::Pause(B), Fault::Partition(Partition { stalls: true, ..Partition::of(vec![B]) })] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.rekey_for(3 * SECOND, &pair);
+        // The silence starts just after B has confirmed a new lot.
+        let is_bound = |message: &Message| matches!(message, Message::Stock(StockMessage::Bound(_)));
+        let seen = net.sent.len();
+        net.within(30 * SECOND, |net| {
+            net.rekey(&pair);
+            net.sent[seen..].iter().any(|sent| sent.packet.messages().iter().any(is_bound))
+        });
+        net.wait(10 * MILLISECOND);
+        net.begin(fault);
+        net.wait(2900 * MILLISECOND);
+        assert!(net.ask(&pair).is_ok());
+        net.wait(100 * MILLISECOND);
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+    }
+}
+
+#[test]
 fn a_pair_whose_far_node_is_gone_is_refused_at_once_and_recovers() {
     for fault in [Fault::Kill(B, Crash::default()), Fault::Pause(B), Fault::Partition(Partition::of(vec![B]))]
     {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
         net.rekey_for(3 * SECOND, &pair);
         let fault = net.begin(fault);
-        let (mut owed, noticed_by) = (Vec::new(), net.now() + 3 * SECOND);
+        let mut owed = Vec::new();
         for _ in 0..50 {
-            let reply = net.ask(&pair);
-            assert!(reply.is_err() || net.now() <= noticed_by, "a key was issued after 3 s of silence");
-            owed.extend(reply);
+            owed.extend(net.ask(&pair));
             net.wait(100 * MILLISECOND);
         }
         let asked_at = net.now();
