@@ -49,7 +49,9 @@ With lots of a fixed 10 s of demand, stocks took most of a 10 s head start at on
 on its path took the model's refusals at load 1.255 from 36,178 to 234, and at supply 1.06 from 139 to 0. No change of
 exponent, offset or gossip period came close. Large lots are what saves CPU, so they grow with the square of the holding.
 
-Shipments ahead of need leave some headroom. Without it, `shortage` took 5.4 to 6.4 s to recover; with it, 1.4 to 4.7 s.
+Shipments ahead of need leave some headroom. Without it, `shortage` took 5.4 to 6.4 s to recover. With 0.6 s of it,
+simulation gave 4.7 s, but a drill gave 5.3 s and so one miss. Over four seeds of a shorter shortage, 1.5 s of headroom cut
+recovery from 2.3–4.3 s to 1.5–2.3 s at no cost in fairness. A narrower band did as well, but took the worst share from 63% to 59%.
 
 ## Bursts
 

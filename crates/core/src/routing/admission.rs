@@ -20,11 +20,11 @@ const DOUBLINGS: f32 = 8.0;
 const DETOUR_SECONDS: f32 = 4.0;
 const HEAVY_DETOUR: f32 = 1.0 / 8.0;
 /// A shipment ahead of need leaves this much more, so that it never causes a refusal.
-const HEADROOM_SECONDS: f32 = 0.6;
+const HEADROOM_SECONDS: f32 = 1.4;
 /// A link below this is as good as empty, so avoiding it is no detour.
 const EMPTY_SECONDS: f32 = 0.3;
 /// No floor is higher than this, even with headroom.
-const PLENTY_SECONDS: f32 = 11.0;
+const PLENTY_SECONDS: f32 = 12.0;
 
 /// The bytes that a shipment with this claim must leave on the link.
 pub(crate) fn floor(link: &LinkSpec, claim: Claim) -> u32 {
