@@ -54,6 +54,8 @@ node's return, or sooner.
 except in the 4 s after the excuse for killing every node ran out. The recorder was then stalling for up to 0.7 s as it
 remade its connections, so those 9,010 say nothing of the nodes.
 
+**Power cuts are not in these results.** `record` was tried only against a bundle on one machine, with no faults.
+
 ## A newcomer's run
 
 The README and the guides were followed from a fresh clone at 6668b7c. The demo passed in 82 s. These were mended:
