@@ -35,6 +35,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "the histories hold {found} of the scenario's {scheduled} rekeys: give every generator's history and the \
          run's own --load and --duration, or --partial"
     );
-    let report = checker.finish(scenario.duration_s)?;
+    let mut report = checker.finish(scenario.duration_s)?;
+    // A history cannot show alarms, so none is expected of it.
+    report.faults.iter_mut().for_each(|fault| fault.expected_alarm = None);
     args.report.deliver(&report, &report)
 }
