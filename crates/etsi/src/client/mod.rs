@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keybraid_tls::{ClientConfig, Identity, ServerName};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
@@ -24,6 +25,9 @@ pub use request::Request;
 /// Left alone, the kernel spaces its tries up to a minute apart, and so finds a machine that has come
 /// back long after a fresh dial would.
 const DIAL_LIMIT: Duration = Duration::from_secs(3);
+/// A machine that loses power after taking a request sends nothing, even once it is back, until it
+/// is sent something.
+const PROBE_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -85,6 +89,8 @@ impl Endpoint {
         let tcp =
             timeout(DIAL_LIMIT, TcpStream::connect(&addresses[..])).await.map_err(io::Error::from)??;
         tcp.set_nodelay(true)?;
+        let probes = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER);
+        SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
         let handshake = TlsConnector::from(self.tls.clone()).connect(self.server_name.clone(), tcp);
         let stream = Box::new(Box::pin(handshake).await?);
         Ok(Connection {
