@@ -33,7 +33,7 @@ daemon's own code 3%. No function outside the kernel took over 3.5%.
 |---|---|---|
 | Look up applications by hash, not by binary search | The search and its comparisons had taken about 3% | Yes |
 | mimalloc | 1.32 cores against 1.45, but the median node grew from 20 to 35 MB | No: over the memory target |
-| mimalloc without huge pages | 1.31 and 1.36 cores against 1.12 and 1.26 | No |
+| mimalloc without huge pages | 1.31 and 1.36 cores against 1.12 and 1.26 | Not then. [A quiet machine](node-cost.md) reversed this |
 | Fat LTO with one codegen unit | 1.45 cores against 1.46, and a much slower build | No |
 | Stop hyper from reading during a request, which allocates a new buffer | 34 and 34 µs a request against 34 and 32 | No |
 | `SCHED_BATCH` on two cores | Longest wait 152 and 421 ms against 669 and 461 | Not in the node: it is inherited, so whoever starts many nodes can set it |
