@@ -68,3 +68,18 @@ These come from reading, and have no test. [The threat model](../docs/threat-mod
 
 The store assumes that a torn write harms no bytes outside its range. That is true of most disks but promised by none, and
 [storage.md](../docs/storage.md#failures) says so. If it fails, the node sees damage or an old disk.
+
+## Second review
+
+Another model, which had also written none of the code, read every later change to the core, the daemon, TLS, ETSI and the
+store: from `058f69b` to `78963a3`, "Probe a client connection that has gone quiet". It found no way to use pad, a key or an
+ID twice, lose an acknowledged key, skip a revocation or leak key.
+
+It found two bugs, both in the shipment that does not reserve. Each has a test in `hostile.rs` that failed before its fix.
+
+| Finding | The test showed | Fix |
+|---|---|---|
+| **A relay could have it launched twice,** by sending `Reserved`. The second launch put another HMAC secret under the first one's name. | 80 frames over 40 links | A launched shipment ignores `Reserved` |
+| **It crossed a link that a bad tag had closed,** since only `Reserve` checked for that | A frame on that link | A frame with no reservation needs a usable link |
+
+Relays still do not hold that shipment to their floors, since a frame carries no claim. It is at most 256 bytes.
