@@ -52,6 +52,8 @@ exponent, offset or gossip period came close. Large lots are what saves CPU, so 
 Shipments ahead of need leave some headroom. Without it, `shortage` took 5.4 to 6.4 s to recover. With 0.6 s of it,
 simulation gave 4.7 s, but a drill gave 5.3 s and so one miss. Over four seeds of a shorter shortage, 1.5 s of headroom cut
 recovery from 2.3–4.3 s to 1.5–2.3 s at no cost in fairness. A narrower band did as well, but took the worst share from 63% to 59%.
+The value kept is 1.2 s. At 1.4 s a small network with all its links cut still served the odd request 20 s after its
+first refusal, and the test of a drained network failed.
 
 ## Bursts
 

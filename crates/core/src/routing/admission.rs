@@ -20,7 +20,7 @@ const DOUBLINGS: f32 = 8.0;
 const DETOUR_SECONDS: f32 = 4.0;
 const HEAVY_DETOUR: f32 = 1.0 / 8.0;
 /// A shipment ahead of need leaves this much more, so that it never causes a refusal.
-const HEADROOM_SECONDS: f32 = 1.4;
+const HEADROOM_SECONDS: f32 = 1.2;
 /// A link below this is as good as empty, so avoiding it is no detour.
 const EMPTY_SECONDS: f32 = 0.3;
 /// No floor is higher than this, even with headroom.

@@ -76,8 +76,7 @@ impl Trial {
         for index in 0..pair_count {
             pairs.push(draw_pair(index, &scenario.network, &ring, &pairs, &window, &mut rng));
         }
-        // Keys whose replies went astray count against a quota until they expire.
-        let usual = Limits { quota_keys: u32::MAX, ..Limits::default() };
+        let usual = Limits::default();
         let limits = match rng.random_range(0..12) {
             0 => Limits { key_lifetime_s: rng.random_range(3..6), quota_keys: 128, ..usual },
             1 => Limits { reserve_s: rng.random_range(2..6), ..usual },
