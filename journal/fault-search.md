@@ -28,7 +28,7 @@ seed draws a small network and its faults and always gives the same run.
 
 The allocator takes about 13% of a Tidewater run. With mimalloc, 160 s took 7.4 and 8.0 s against 9.8 and
 10.4 s on a busy machine, but peak memory rose from 285 to 346 MB. The daemon is the same program and has a
-memory target, so the system allocator stayed.
+memory target, so the system allocator stayed until [the node was measured](node-cost.md) with huge pages off.
 
 ## Bugs found
 

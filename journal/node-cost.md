@@ -1,7 +1,8 @@
 # What a rekey costs
 
 There were three aims: all of Tidewater on 2 cores with no miss, a TLS handshake for every call within 200 ms, and
-50,000 rekeys/s through one pair of 4-core nodes with p99 under 10 ms. The last was missed by up to 2.3 ms.
+50,000 rekeys/s through one pair of 4-core nodes with p99 under 10 ms. The last was missed by up to 2.3 ms, and the
+second needs 16 cores. First rekeys also miss 200 ms when every pair starts cold at once.
 
 ## Method
 
@@ -34,10 +35,15 @@ Most of that gain is from [binding keys ahead](binding-keys.md). The changes bel
 | `handshakes`, 8 s, 16 cores | 0, 0, 0 | 15.4, 13.1, 14.9 | 32, 30, 43 | 5.84 + 4.31 |
 | `slow-sync`, 14 s, shared | 0, 0, 0 | 3.0, 3.0, 3.2 | 24, 25, 25 | 1.51 + 0.32 |
 | `cold`, 10 s, shared | **19, 56, 33** of 30,000 | 106, 141, 117 | 233, 255, 251 | 2.28 + 0.33 |
+| `cold`, 10 s, alone | **422, 442, 89** | 235, 226, 133 | 404, 392, 278 | 2.31 + 0.35 |
 | `50000-2-hops`, 20 s | 0, 0, 0 | **11.0, 10.1, 12.3** | 35, 58, 45 | 5.45 + 3.28 |
 
 CPU is the median. On 2 cores the cluster was ready in 2.5 to 3.0 s. Just before that commit, one 4 s closed loop
 reached 81,335 rekeys/s with p99 at 8.9 ms, and one `cold` run had no miss and a longest wait of 194 ms.
+
+In `cold`, 3,000 pairs ask for their first key within a second, with no `status` call. The generator itself fell behind
+on up to 1,093 rekeys, which suggests that the 8 cores are saturated for that moment. It was not profiled. A run at
+`fafab8d` had a longest wait of 117 ms, so a later change, perhaps `SCHED_BATCH` or the allocator, may have made it worse.
 
 ## Two cores
 
