@@ -73,3 +73,11 @@ These are limits of the design, or were mistakes in the search.
 
 The exemption for two lost disks is generous: it applies however far apart the losses are, so a script covers
 losing them in turn.
+
+## The quota
+
+For a time the search ran most seeds with no quota, because pairs that drop replies leave keys uncollected until they
+expire. That way, 100,000 seeds passed at `78963a3`. A review counted this as a loosened test, and the default quota was
+put back. At `4967fee`, 17 of 100,000 seeds then fail, among them 18748 and 97459. In all 17 the starved pair asks for 96
+or 128 keys at a time, and the run ends in `quota` refusals. That fits the documented quota, but the uncollected keys
+were not counted to prove it. The search should excuse a pair only when its own record shows its quota full.
