@@ -23,6 +23,15 @@ fn envelope(sent: &Sent) -> Option<&Envelope> {
     if let Packet::Sealed(envelope) = &sent.packet { Some(envelope) } else { None }
 }
 
+/// Every key that has been bound so far.
+fn bound_slots(net: &Net) -> Vec<KeyId> {
+    let bound = net.sent.iter().flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
+        Message::Stock(StockMessage::Bind(binding)) => &binding.keys[..],
+        _ => &[],
+    });
+    bound.map(|cut| cut.id).collect()
+}
+
 /// Puts `messages` next in the stream after `last`. Its sender holds the session's secret and can
 /// compute any check value, which switching those checks off stands for.
 fn lie(net: &mut Net, (from, to): (NodeId, NodeId), last: Envelope, messages: Vec<Message>) {
@@ -64,11 +73,7 @@ fn a_third_node_cannot_erase_a_pairs_keys() {
 fn a_destination_cannot_take_over_keys_bound_for_another() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.rekey_for(3 * SECOND, &pair);
-    let bound = net.sent.iter().flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
-        Message::Stock(StockMessage::Bind(binding)) => &binding.keys[..],
-        _ => &[],
-    });
-    let slots = bound.map(|cut| cut.id).collect();
+    let slots = bound_slots(&net);
     claim_in_ledger(&mut net, &Pair::new(1, A, R1), (R1, A), slots);
     net.rekey_for(3 * SECOND, &pair);
 }
@@ -179,11 +184,7 @@ fn keys_that_the_destination_could_not_bind_cost_no_request() {
         envelope(sent).filter(|_| (sent.from, sent.to) == (B, A)).filter(in_stock).cloned()
     });
     net.wait(MILLISECOND);
-    let bound = net.sent.iter().flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
-        Message::Stock(StockMessage::Bind(binding)) => &binding.keys[..],
-        _ => &[],
-    });
-    let finished = StockMessage::Finished(bound.map(|cut| cut.id).collect());
+    let finished = StockMessage::Finished(bound_slots(&net));
     lie(&mut net, (B, A), report, vec![Message::Stock(finished)]);
     net.wait(MILLISECOND);
     net.rekey(&pair);
