@@ -78,6 +78,24 @@ losing them in turn.
 
 For a time the search ran most seeds with no quota, because pairs that drop replies leave keys uncollected until they
 expire. That way, 100,000 seeds passed at `78963a3`. A review counted this as a loosened test, and the default quota was
-put back. At `4967fee`, 17 of 100,000 seeds then fail, among them 18748 and 97459. In all 17 the starved pair asks for 96
-or 128 keys at a time, and the run ends in `quota` refusals. That fits the documented quota, but the uncollected keys
-were not counted to prove it. The search should excuse a pair only when its own record shows its quota full.
+put back. At `4967fee`, 17 of 100,000 seeds then failed, each ending in `quota` refusals of a pair that asks for 96 or 128
+keys at a time.
+
+The applications now keep their own count of each master's keys. In seeds 18748 and 97459 it is 9,984, all from lost
+replies, and so is the node's. The refusals were right and the demand was wrong. Two checks replace it, with the same
+seeds, workload and limits:
+
+- **Every `quota` refusal, at any time, must fit the count.** Before, none was judged.
+- **A rightly full quota only puts the demand off.** Excusing the pair would miss a count that never comes down, so the
+  run goes on for the hour that the keys take to expire. All 17 then get keys. This starts only at the old limit, so
+  a seed that passed before runs as it did.
+
+The count uses the replies as the node wrote them. Counting every unanswered call as served would be simpler, but a
+lost reply may have been a refusal, and the count would then be too high to judge by.
+
+A first version aged a call's keys from when it was made. It failed 9 of the 8,381 seeds that have a quota of 128, all
+with calls waiting at a paused node. Tests in `search/trial.rs` show that the check catches a node that refuses one key
+early, and one that counts keys for 3 s too long. A ledger changed to keep counting one key in 64 fails seed 2.
+
+The check found a bug in seeds 90809 and 97456. On a slow disk, a call was refused as `overloaded` after its keys had been
+counted, and with no `Idempotency-Key` nobody could ever collect them. They filled the quota until they expired.

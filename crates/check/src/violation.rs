@@ -30,6 +30,8 @@ pub enum ViolationKind {
     WrongPair,
     /// A running node did not answer.
     Hang,
+    /// A master was refused with `quota` although its keys left room.
+    FalseQuota,
     /// Link key was used under two frames, or for two purposes.
     PadReused,
     /// A link block names key that the link's device never handed out.

@@ -1,19 +1,20 @@
 //! The search's applications. They dawdle, lose replies, retry, repeat themselves and pry, and they
 //! judge each answer by what was promised.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use keybraid_check::ViolationKind as Kind;
 use keybraid_core::{
-    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, RequestId, RetryToken, SECOND,
-    Served,
+    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId, RetryToken,
+    SECOND, Served,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::coverage::{Coverage, Reached};
 use super::draw::{Habits, Trial, pick};
+use super::quota::QuotaRecord;
 use super::record::FaultRecord;
 use crate::agenda::Agenda;
 use crate::lab::Lab;
@@ -39,6 +40,9 @@ pub(super) struct Clients {
     timers: Agenda<Timer>,
     calls: HashMap<RequestId, Call>,
     faults: FaultRecord,
+    quotas: QuotaRecord,
+    /// For each pair, whether its usual request was last answered with `quota`.
+    at_quota: Vec<bool>,
     /// When each node may be slow to answer.
     stalls: Vec<(NodeId, Micros, Micros)>,
     healed_at: Micros,
@@ -119,6 +123,8 @@ impl Clients {
             timers,
             calls: HashMap::default(),
             faults: FaultRecord::default(),
+            quotas: QuotaRecord::new(trial),
+            at_quota: vec![false; trial.pairs.len()],
             stalls: stalls.collect(),
             healed_at: trial.healed_at,
             slowness: trial.slowness,
@@ -133,17 +139,52 @@ impl Clients {
     }
 
     pub fn note(&mut self, now: Micros, notice: &Notice) {
-        if let Notice::Began(fault) = notice {
-            self.faults.add(now, fault);
+        match notice {
+            Notice::Began(fault) => self.faults.add(now, fault),
+            Notice::Started(node) => self.faults.started(now, *node),
+            _ => {}
         }
     }
 
-    /// What stands between the applications and a full recovery, if anything.
-    pub fn unmet_need(&self, now: Micros) -> Option<String> {
+    /// Judges and counts a reply as the node wrote it, whether or not the application reads it.
+    pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
+        let Some(call) = self.calls.get(&id) else { return };
+        let (now, order @ &Order { pair, .. }) = (lab.world.now(), &self.orders[call.order]);
+        if call.step != Step::Issue {
+            return;
+        }
+        self.quotas.replied(now, (pair, call.order), reply);
+        let at_quota = matches!(reply, Err(Denied::Refused(Refusal::Quota)));
+        if !order.is_unusual {
+            self.at_quota[pair] = at_quota;
+        }
+        if at_quota {
+            let held = self.quotas.uncollected(now, pair, &self.faults);
+            let wanted = order.request(&self.pairs[pair]).count;
+            if self.quotas.has_room(held, wanted) {
+                let detail = format!("pair {pair} was refused {wanted} keys with at most {held} uncollected");
+                lab.fail(Kind::FalseQuota, detail);
+            }
+        }
+    }
+
+    /// The pairs that have yet to get keys again and are held back by a quota that is rightly full,
+    /// each with the time by which it will have room.
+    pub fn held_by_quota(&self, now: Micros) -> BTreeMap<usize, Micros> {
+        let refused = (0..self.pairs.len()).filter(|pair| self.needs_proof(*pair) && self.at_quota[*pair]);
+        let room_at =
+            |pair: usize| self.quotas.room_at(now, pair, self.pairs[pair].request.count, &self.faults);
+        refused.map(|pair| (pair, room_at(pair))).filter(|(_, at)| *at > now).collect()
+    }
+
+    /// What stands between the applications and a full recovery, if anything. Pairs that are
+    /// `put_off` need not get new keys yet.
+    pub fn unmet_need(&self, now: Micros, put_off: &BTreeMap<usize, Micros>) -> Option<String> {
         let mut waiting = self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty());
         let owed = waiting.find(|order| self.excuse(order, now).is_none());
         let owed = owed.map(|order| format!("pair {} cannot collect {}", order.pair, order.ids[0]));
-        let starved = (0..self.pairs.len()).find(|pair| self.needs_proof(*pair));
+        let starved =
+            (0..self.pairs.len()).find(|pair| self.needs_proof(*pair) && !put_off.contains_key(pair));
         owed.or_else(|| starved.map(|pair| format!("pair {pair} gets no keys")))
     }
 
@@ -205,9 +246,13 @@ impl Clients {
     }
 
     pub fn answered(&mut self, id: RequestId, answer: Answer, lab: &mut Lab, coverage: &mut Coverage) {
+        answer.iter().for_each(|reply| self.replied(id, reply, lab));
         let Some(call) = self.calls.remove(&id) else { return };
         coverage.answer(&answer);
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
+        if call.step == Step::Issue && answer.is_none() {
+            self.quotas.left_in_doubt(now, (order.pair, call.order));
+        }
         match (call.step, answer) {
             (Step::Issue, Some(Ok(served))) => self.acknowledged(call.order, &served, lab, coverage),
             (Step::Issue, _)
@@ -224,6 +269,7 @@ impl Clients {
                         format!("pair {} got {denied:?} for {}", order.pair, order.ids[0]),
                     ),
                 }
+                self.quotas.finished(now, order.pair, &order.ids);
                 self.orders[call.order].closed = true;
             }
             (Step::Collect, _) => self.later(now, 300 * MILLISECOND, Step::Collect, call.order),
@@ -260,7 +306,11 @@ impl Clients {
         }
         let (node, request) = if step == Step::Issue {
             order.attempts += 1;
-            (node, Request::Issue(IssueRequest { retry: order.token, ..request.clone() }))
+            let request = IssueRequest { retry: order.token, ..request.clone() };
+            if lab.world.node(node).is_some() {
+                self.quotas.asked((order.pair, index), &request);
+            }
+            (node, Request::Issue(request))
         } else {
             if delivery == Delivery::Unread {
                 order.unread_at.get_or_insert(now);
@@ -318,6 +368,7 @@ impl Clients {
     fn collected(&mut self, call: Call, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
         lab.collected(order.pair as u32, served);
+        self.quotas.finished(now, order.pair, &order.ids);
         if !served.keys.iter().map(|(id, _)| id).eq(&order.ids) {
             lab.fail(Kind::KeyMismatch, format!("pair {} did not get the keys that it named", order.pair));
         }

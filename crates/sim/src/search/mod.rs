@@ -5,6 +5,7 @@ mod clients;
 mod coverage;
 mod draw;
 mod mishaps;
+mod quota;
 mod record;
 mod trial;
 

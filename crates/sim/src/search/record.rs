@@ -1,5 +1,8 @@
 //! What has been done to each node so far, which decides what an application may expect of it.
 
+use std::ops::Range;
+
+use foldhash::HashMap;
 use keybraid_core::{MILLISECOND, Micros, NodeId};
 
 use crate::world::{DiskFate, Fault};
@@ -8,6 +11,7 @@ use crate::world::{DiskFate, Fault};
 pub(super) struct FaultRecord {
     kills: Vec<(Micros, NodeId, DiskFate)>,
     clock_jumps: Vec<(NodeId, Micros)>,
+    last_starts: HashMap<NodeId, Micros>,
 }
 
 impl FaultRecord {
@@ -21,8 +25,20 @@ impl FaultRecord {
         }
     }
 
+    pub fn started(&mut self, now: Micros, node: NodeId) {
+        self.last_starts.insert(node, now);
+    }
+
+    pub fn last_start(&self, node: NodeId) -> Micros {
+        self.last_starts.get(&node).copied().unwrap_or(0)
+    }
+
     pub fn killed_since(&self, node: NodeId, since: Micros) -> bool {
-        self.kills.iter().any(|&(at, killed, _)| killed == node && at >= since)
+        self.killed_within(node, since..Micros::MAX)
+    }
+
+    pub fn killed_within(&self, node: NodeId, times: Range<Micros>) -> bool {
+        self.kills.iter().any(|(at, killed, _)| *killed == node && times.contains(at))
     }
 
     /// Whether `node` may have lost something that it wrote between `from` and `to`.

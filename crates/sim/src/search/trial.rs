@@ -1,7 +1,9 @@
 //! Runs one seed.
 
+use std::collections::BTreeMap;
+
 use keybraid_check::{Violation, ViolationKind};
-use keybraid_core::{MILLISECOND, Micros, SECOND};
+use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::clients::Clients;
 use super::coverage::{Coverage, ReachedSet};
@@ -30,70 +32,154 @@ pub struct Verdict {
 impl Trial {
     pub fn run(self, trace: Option<Trace>) -> Verdict {
         let mut lab = Lab::new(&self.scenario, self.limits);
-        (lab.world.sync_time, lab.world.trace) = (self.sync_time, trace);
+        lab.world.trace = trace;
+        self.run_in(lab)
+    }
+
+    fn run_in(self, mut lab: Lab) -> Verdict {
+        lab.world.sync_time = self.sync_time;
         self.faults
             .iter()
             .for_each(|planned| lab.world.plan(planned.at, planned.lasts, planned.fault.clone()));
-        let node_count = self.scenario.network.nodes.len();
-        let (mut clients, mut coverage) = (Clients::new(&self), Coverage::new(node_count));
+        let nodes: Vec<_> = self.scenario.network.node_ids().collect();
+        let mut run = Run { lab, clients: Clients::new(&self), coverage: Coverage::new(nodes.len()), nodes };
 
-        while lab.safety.violations().is_empty() {
-            let until = lab.world.now() + CHECK_EVERY;
-            if !advance(until, node_count * STORM_PACKETS_PER_NODE, &mut lab, &mut clients, &mut coverage) {
-                lab.fail(ViolationKind::Hang, "the nodes are caught in a storm of packets".into());
-            }
-            if until < self.healed_at {
-                continue;
-            }
-            let restored_at = coverage.last_restore.clamp(self.healed_at, self.healed_at + RESTORING_LIMIT);
-            let (missing, since) = match self.unusable_link(&lab) {
-                Some(link) => (Some(link), self.healed_at),
-                None => (clients.unmet_need(until).or_else(|| clients.unerased_key(&lab)), restored_at),
-            };
-            let Some(missing) = missing else { break };
-            if until >= since + RECOVERY_LIMIT {
-                lab.fail(ViolationKind::Hang, format!("long after the last fault, {missing}"));
-            }
+        let room_at = run.recover(self.healed_at, true);
+        let recovered_in = run.lab.world.now().saturating_sub(self.healed_at);
+        if let Some(room_at) = room_at {
+            run.recover(room_at, false);
         }
 
+        let Run { mut lab, clients, coverage, .. } = run;
         let ran_for = lab.world.now();
         // The clients have already judged each key that they could not collect.
         let violations = lab.safety.finish(|_| true).expect("a seed's keys fit in memory");
-        let recovered_in = ran_for.saturating_sub(self.healed_at);
         Verdict { violations, reached: coverage.reached, keys: clients.keys, ran_for, recovered_in }
     }
+}
 
-    fn unusable_link(&self, lab: &Lab) -> Option<String> {
-        self.scenario.network.node_ids().find_map(|id| {
-            let Some(node) = lab.world.node(id) else { return Some(format!("node {} is down", id.0)) };
+struct Run {
+    lab: Lab,
+    clients: Clients,
+    coverage: Coverage,
+    nodes: Vec<NodeId>,
+}
+
+impl Run {
+    /// Runs past `from` until the network has recovered, or something has failed.
+    ///
+    /// A master that has filled its quota with keys whose replies it lost gets no more until they
+    /// expire. If only such pairs are left at the limit and `may_put_off`, this returns when they
+    /// will have room.
+    fn recover(&mut self, from: Micros, may_put_off: bool) -> Option<Micros> {
+        while self.lab.safety.violations().is_empty() {
+            let until = self.lab.world.now() + CHECK_EVERY;
+            if !self.advance(until) {
+                self.lab.fail(ViolationKind::Hang, "the nodes are caught in a storm of packets".into());
+            }
+            if until < from {
+                continue;
+            }
+            let restored_at = self.coverage.last_restore.clamp(from, from + RESTORING_LIMIT);
+            let put_off = match may_put_off && until >= restored_at + RECOVERY_LIMIT {
+                true => self.clients.held_by_quota(until),
+                false => BTreeMap::new(),
+            };
+            let unmet =
+                || self.clients.unmet_need(until, &put_off).or_else(|| self.clients.unerased_key(&self.lab));
+            let (missing, since) = match self.unusable_link() {
+                Some(link) => (Some(link), from),
+                None => (unmet(), restored_at),
+            };
+            let Some(missing) = missing else { return put_off.into_values().max() };
+            if until >= since + RECOVERY_LIMIT {
+                self.lab.fail(ViolationKind::Hang, format!("long after the last fault, {missing}"));
+            }
+        }
+        None
+    }
+
+    fn unusable_link(&self) -> Option<String> {
+        self.nodes.iter().find_map(|&id| {
+            let Some(node) = self.lab.world.node(id) else { return Some(format!("node {} is down", id.0)) };
             let unusable = node.status().links.into_iter().find(|link| !link.usable)?;
             Some(format!("node {} cannot use its link to {}", id.0, unusable.peer.0))
         })
     }
+
+    /// Returns false if it gave up in a storm of packets.
+    fn advance(&mut self, until: Micros) -> bool {
+        let Self { lab, clients, coverage, nodes } = self;
+        let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
+        while most_packets > 0 {
+            match lab.run_until(until.min(clients.next_at())) {
+                Some((_, Some(packet))) => {
+                    most_packets -= 1;
+                    coverage.packet(lab.world.now(), &packet);
+                }
+                Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
+                Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
+                Some((notice, _)) => {
+                    clients.note(lab.world.now(), &notice);
+                    coverage.notice(lab.world.now(), &notice);
+                }
+                None if clients.next_at() <= until => clients.act(lab),
+                None => return true,
+            }
+        }
+        false
+    }
 }
 
-/// Returns false if it gave up, having seen `most_packets`.
-fn advance(
-    until: Micros,
-    mut most_packets: usize,
-    lab: &mut Lab,
-    clients: &mut Clients,
-    coverage: &mut Coverage,
-) -> bool {
-    while most_packets > 0 {
-        match lab.run_until(until.min(clients.next_at())) {
-            Some((_, Some(packet))) => {
-                most_packets -= 1;
-                coverage.packet(lab.world.now(), &packet);
-            }
-            Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
-            Some((notice, _)) => {
-                clients.note(lab.world.now(), &notice);
-                coverage.notice(lab.world.now(), &notice);
-            }
-            None if clients.next_at() <= until => clients.act(lab),
-            None => return true,
-        }
+#[cfg(test)]
+mod tests {
+    use keybraid_core::Limits;
+
+    use super::*;
+    use crate::search::mishaps::Planned;
+    use crate::world::{Fault, Noise};
+
+    const QUOTA: u32 = 20;
+    const LIFETIME_S: u64 = 100;
+
+    /// One master loses every reply for 10 s, which fills its quota. The nodes' limits are `actual`.
+    fn lose_every_reply(actual: impl FnOnce(&mut Limits)) -> Verdict {
+        let mut trial = Trial::draw(0);
+        trial.limits = Limits { quota_keys: QUOTA, key_lifetime_s: LIFETIME_S, ..Limits::default() };
+        (trial.healed_at, trial.slowness) = (10 * SECOND, 1);
+        trial.faults = vec![Planned { at: 0, lasts: trial.healed_at, fault: Fault::Noise(Noise::default()) }];
+        trial.pairs.truncate(1);
+        let pair = &mut trial.pairs[0];
+        (pair.request.count, pair.request.key_bytes, pair.request.refuse_single_path) = (1, 32, false);
+        (pair.request.grade, pair.servable) = (Default::default(), true);
+        pair.other_request = pair.request.clone();
+        (pair.starts_at, pair.gap) = (0, 100 * MILLISECOND);
+        (pair.flakiness, pair.sends_idempotency_key) = (1.0, false);
+
+        let mut limits = trial.limits;
+        actual(&mut limits);
+        let lab = Lab::new(&trial.scenario, limits);
+        trial.run_in(lab)
     }
-    false
+
+    #[test]
+    fn a_master_that_lost_its_replies_gets_keys_again_once_they_expire() {
+        let verdict = lose_every_reply(|_| {});
+        assert_eq!(verdict.violations, []);
+        assert!(verdict.keys >= 2 && verdict.ran_for > LIFETIME_S * SECOND, "{verdict:?}");
+    }
+
+    #[test]
+    fn a_refusal_one_key_early_is_caught() {
+        let first = &lose_every_reply(|limits| limits.quota_keys -= 1).violations[0];
+        assert_eq!(first.kind, ViolationKind::FalseQuota);
+        assert!(first.at_s < 10.0 && first.detail.contains("at most 19 uncollected"), "{first}");
+    }
+
+    #[test]
+    fn keys_that_count_after_they_have_expired_are_caught() {
+        let first = &lose_every_reply(|limits| limits.key_lifetime_s += 3).violations[0];
+        assert_eq!(first.kind, ViolationKind::FalseQuota);
+        assert!(first.at_s > LIFETIME_S as f64, "{first}");
+    }
 }

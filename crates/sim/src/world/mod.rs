@@ -56,6 +56,8 @@ pub enum Notice {
     },
     /// An application's call has ended.
     Answered(RequestId, Answer),
+    /// A reply that its application will not read. The call's [`Answered`](Self::Answered) follows.
+    ReplyLost(RequestId, Result<Served, Denied>),
     Alarm {
         node: NodeId,
         alarm: Alarm,
@@ -251,7 +253,12 @@ impl World {
             let completed = call.delivery != Delivery::Broken;
             self.give(LOCAL_DELAY, process, Input::Replied { request: id, completed });
         }
-        self.notices.push_back(Notice::Answered(id, (call.delivery == Delivery::Whole).then_some(reply)));
+        match call.delivery {
+            Delivery::Whole => self.notices.push_back(Notice::Answered(id, Some(reply))),
+            Delivery::Broken | Delivery::Unread => {
+                self.notices.extend([Notice::ReplyLost(id, reply), Notice::Answered(id, None)])
+            }
+        }
     }
 
     fn break_calls(&mut self, node: NodeId) {
