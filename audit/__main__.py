@@ -2,34 +2,32 @@
 
 import argparse
 import asyncio
-import gc
-import json
 import shutil
 import signal
 import sys
 import tempfile
 import time
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from audit import leaks, mutations, plan, record, recorder, safety, service
+from audit import beacon, plan, recorder
 from audit.cluster import Cluster, deployed_identities
+from audit.report import judge
 
 ROOT = Path(__file__).resolve().parent.parent
-EXAMPLES_SHOWN = 2
 
 
-def job(chosen: dict[str, Any], net: Path, folder: Path) -> recorder.Job:
+def job(chosen: dict[str, Any], net: Path, folder: Path, local: bool) -> recorder.Job:
     pairs = plan.pairs(chosen)
     apps: dict[str, str] = {}
     for pair in pairs:
         apps |= {pair.master: pair.source, pair.slave: pair.target}
         apps |= {plan.outsider(node): node for node in (pair.source, pair.target)}
     start = time.time() + chosen["head_start_s"]
-    end, identities = start + chosen["duration_s"], deployed_identities(net, apps)
-    print(f"{len(pairs)} pairs, from {start:.1f} to {end:.1f}; record in {folder}")
-    return recorder.Job(pairs, identities, folder, chosen["seed"], start, end)
+    turns, identities = chosen["duration_s"], deployed_identities(net, apps)
+    print(f"{len(pairs)} pairs, for {turns} s from {start:.1f}; record in {folder}")
+    links, seed = plan.links(chosen), chosen["seed"]
+    return recorder.Job(pairs, links, identities, folder, seed, start, turns, local)
 
 
 async def run(chosen: dict[str, Any], cluster: Cluster) -> None:
@@ -40,55 +38,11 @@ async def run(chosen: dict[str, Any], cluster: Cluster) -> None:
         cluster.stop()
         await cluster.reroute(chosen["fault"])
         await cluster.up()
-        load = job(chosen, cluster.dir, cluster.folder)
+        load = job(chosen, cluster.dir, cluster.folder, local=True)
         faults = [cluster.inject(fault, load.start) for fault in chosen["fault"]]
         await asyncio.gather(recorder.record(load), *faults)
     finally:
         cluster.stop()
-
-
-def percentiles(waits: list[float]) -> str:
-    waits = sorted(waits)
-    shares = {"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1} if waits else {}
-    return ", ".join(
-        f"{name} {waits[int(share * (len(waits) - 1))] * 1000:.1f} ms"
-        for name, share in shares.items()
-    )
-
-
-def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
-    """Prints the report, and returns whether the promises held."""
-    gc.disable()  # The record is millions of objects, with no cycles.
-    seen = record.read(folder)
-    timing = service.check(seen)
-    findings = safety.check(seen) + timing.findings
-    findings += leaks.check(seen, files) if files else []
-    print(f"\n{len(seen.calls)} calls, {timing.outcomes.total()} rekeys")
-    for outcome, count in timing.outcomes.most_common():
-        print(f"{count:>9}  {outcome}")
-    print("Wait of served rekeys that had no excuse:", percentiles(timing.waits))
-    print("Time to a refusal:", percentiles(timing.refusal_waits))
-    print("Stalls of the machine:", percentiles([b - a for a, b in seen.stalls]))
-    for second, causes in sorted(timing.misses.items()):
-        print(f"  misses at {second} s: {dict(causes)}")
-    with (folder / "findings.jsonl").open("w") as file:
-        file.writelines(json.dumps(finding) + "\n" for finding in findings)
-    broken = []
-    for kind, count in Counter(finding.kind for finding in findings).items():
-        print(f"{count:>9}  {kind}")
-        if not kind.startswith("allowed"):
-            broken.append(kind)
-            for finding in [f for f in findings if f.kind == kind][:EXAMPLES_SHOWN]:
-                for call in finding.calls[:3] + finding.calls[3:][-2:]:
-                    print("     ", tuple(seen.pairs[call.pair]), *call[1:])
-    if timed and timing.misses:
-        broken.append("misses")
-    if not broken:
-        planted = mutations.check(seen)
-        broken = [f"the check for {kind}" for kind, caught in planted if not caught]
-        print(f"Caught {len(planted) - len(broken)} of {len(planted)} planted defects")
-    print(f"BROKEN: {', '.join(broken)}" if broken else "No safety promise was broken")
-    return not broken
 
 
 def arguments() -> argparse.Namespace:
@@ -110,7 +64,16 @@ def arguments() -> argparse.Namespace:
     local.add_argument("--keep", action="store_true", help="keep a record that passes")
     remote.add_argument("--dir", type=Path, required=True, help="what `bundle` made")
     remote.add_argument("--duration", type=int, help="seconds; by default the plan's")
-    for command in remote, check:
+    remote.add_argument("--shard", type=int, default=0, help="this machine's, from 0")
+    remote.add_argument("--shards", type=int, default=1, help="recording machines")
+    signs = commands.add_parser("beacon", help="send signs of life from a machine")
+    signs.add_argument("--host", required=True, help="this machine")
+    signs.add_argument("--peers", nargs="+", required=True, help="all that run beacons")
+    signs.add_argument("--listener", required=True, help="where `listen` runs")
+    signs.add_argument("--nodes", nargs="*", default=[], help="none for the simulator")
+    signs.add_argument("--disk", choices=["kept", "old", "empty"], default="kept")
+    listen = commands.add_parser("listen", help="record beacons, until stopped")
+    for command in remote, check, listen:
         command.add_argument("folder", type=Path, help="the record's folder")
     return parser.parse_args()
 
@@ -119,15 +82,20 @@ def main() -> bool:
     args = arguments()
     if args.command == "check":
         return judge(args.folder, {}, args.timed)
+    if args.command == "beacon":
+        beacon.send(args.host, args.peers, args.listener, args.nodes, args.disk)
+    if args.command == "listen":
+        beacon.listen(args.folder)
     named = ROOT / "audit/plans" / f"{args.plan}.toml"
     chosen = plan.load(named if named.exists() else Path(args.plan))
     if args.command == "network":
         print(plan.network_text(chosen), end="")
         return True
     if args.command == "record":
-        args.folder.mkdir(parents=True)
+        args.folder.mkdir(parents=True, exist_ok=True)
         chosen["duration_s"] = args.duration or chosen["duration_s"]
-        asyncio.run(recorder.record(job(chosen, args.dir, args.folder)))
+        load = job(chosen, args.dir, args.folder, local=False)
+        asyncio.run(recorder.record(load, args.shard, args.shards))
         return True
     # /tmp is often in memory, where a sync costs nothing.
     folder = Path(tempfile.mkdtemp(prefix="keybraid-audit-", dir="/var/tmp"))

@@ -4,16 +4,18 @@ import asyncio
 import json
 import re
 import ssl
+import time
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
+from audit.connection import Connection
 from audit.record import BROKEN, HUNG_UP, TIMED_OUT, UNSENT
 
 # Four times the 2 s within which a node promises at least a refusal.
 PATIENCE_S = 8.0
 LENGTH = re.compile(rb"content-length: *(\d+)")
-Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+MOST_IDLE = 4
 
 
 class Identity(NamedTuple):
@@ -27,6 +29,7 @@ class Reply(NamedTuple):
     status: int
     note: str
     keys: list[list[str]]
+    opened: float = 0.0  # When its connection was dialled.
 
 
 def parse(head: bytes, body: bytes) -> Reply:
@@ -40,6 +43,17 @@ def parse(head: bytes, body: bytes) -> Reply:
     return Reply(status, content["message"], [])
 
 
+async def read_reply(connection: Connection) -> Reply:
+    data = b""
+    while b"\r\n\r\n" not in data:
+        data += await connection.receive()
+    head, body = data.split(b"\r\n\r\n", 1)
+    length = int(LENGTH.findall(head.lower())[0])
+    while len(body) < length:
+        body += await connection.receive()
+    return parse(head.lower(), body)
+
+
 class Application:
     def __init__(self, identity: Identity) -> None:
         self.url = urlsplit(identity.url)
@@ -49,15 +63,12 @@ class Application:
         self.idle: list[Connection] = []
 
     async def connect(self) -> Connection:
-        while self.idle:
-            reader, writer = self.idle.pop()
-            if not (reader.at_eof() or writer.is_closing()):
-                return reader, writer
-            writer.transport.abort()
-        host, port = self.url.hostname, self.url.port
-        return await asyncio.open_connection(host, port, ssl=self.tls)
+        host, port = str(self.url.hostname), self.url.port or 443
+        return await Connection.open(self.tls, host, port)
 
-    async def post(self, path: str, content: Any, token: str, hang_up: bool) -> Reply:
+    async def post(
+        self, path: str, content: Any, token: str = "", hang_up: bool = False
+    ) -> Reply:
         """Makes one call. With `hang_up`, closes without reading the reply."""
         body = json.dumps(content)
         request = (
@@ -66,21 +77,23 @@ class Application:
             + (f"Idempotency-Key: {token}\r\n" if token else "")
             + f"\r\n{body}"
         )
-        writer = None
+        connection = None
         try:
             async with asyncio.timeout(PATIENCE_S):
-                reader, writer = await self.connect()
-                writer.write(request.encode())
+                connection = self.idle.pop() if self.idle else await self.connect()
+                connection.send(request.encode())
                 if hang_up:
-                    writer.transport.abort()
-                    return Reply(HUNG_UP, "", [])
-                head = (await reader.readuntil(b"\r\n\r\n")).lower()
-                answer = await reader.readexactly(int(LENGTH.findall(head)[0]))
+                    reply = Reply(HUNG_UP, "", [])
+                else:
+                    reply = await read_reply(connection)
+        except TimeoutError:
+            reply = Reply(TIMED_OUT, "", [])
         except (OSError, EOFError) as error:
-            if writer:
-                writer.transport.abort()
-            if isinstance(error, TimeoutError):
-                return Reply(TIMED_OUT, "", [])
-            return Reply(BROKEN if writer else UNSENT, type(error).__name__, [])
-        self.idle.append((reader, writer))
-        return parse(head, answer)
+            reply = Reply(BROKEN if connection else UNSENT, type(error).__name__, [])
+        if not connection:
+            return reply._replace(opened=time.time())
+        if reply.status > 0 and len(self.idle) < MOST_IDLE:
+            self.idle.append(connection)
+        else:
+            connection.close()
+        return reply._replace(opened=connection.opened)

@@ -132,6 +132,7 @@ class Cluster:
 
     async def inject(self, fault: dict[str, Any], zero: float) -> None:
         kind, disk, alarm = fault["kind"], fault.get("disk", "kept"), None
+        factor = fault.get("factor", 0.0)
         names = fault.get("link") or fault["nodes"]
         names = list(self.nodes) if names == "all" else names
         at = zero + fault["at_s"]
@@ -166,5 +167,5 @@ class Cluster:
             if kind in ALARMS:
                 alarm = await asyncio.to_thread(self.alarmed, names, ALARMS[kind])
             await sleep_until(end)
-        self.log(Fault(kind, names, at, time.time(), disk, alarm))
+        self.log(Fault(kind, names, at, time.time(), disk, alarm, factor))
         print(f"{fault['at_s']:>5} s  {kind} {fault.get('link') or fault['nodes']}")

@@ -1,10 +1,14 @@
 """What the faults excuse."""
 
+from functools import cache
+
 from audit.plan import Pair
-from audit.record import Fault
+from audit.record import Call, Fault
 
 AFTER_FAULT_S = 2.0
 AFTER_LOST_DISK_S = 10.0
+# A kill is dated from the last sign of life, which comes a little before it.
+DYING_S = 0.5
 
 
 def until(fault: Fault) -> float:
@@ -15,29 +19,41 @@ def overlaps(fault: Fault, start: float, end: float) -> bool:
     return fault.start <= end and start <= until(fault)
 
 
+def parts(fault: Fault, a: str, b: str) -> bool:
+    """Whether it stops either node, or the traffic between them."""
+    inside = (a in fault.nodes) + (b in fault.nodes)
+    return (
+        (fault.kind.startswith("node-") and inside > 0)
+        or (fault.kind == "partition" and inside == 1)
+        # Damage beneath TLS breaks the connection between the two ends.
+        or (fault.kind == "link-corrupt" and inside == 2)
+    )
+
+
 class Excuses:
     def __init__(self, faults: list[Fault]) -> None:
         self.faults = faults
+        self.parting = cache(lambda a, b: [f for f in faults if parts(f, a, b)])
 
     def node_down(self, node: str, start: float, end: float) -> bool:
         return any(
-            f.kind.startswith("node-") and node in f.nodes and overlaps(f, start, end)
-            for f in self.faults
+            f.kind.startswith("node-") and overlaps(f, start, end)
+            for f in self.parting(node, node)
+        )
+
+    def outlived_node(self, call: Call, node: str) -> bool:
+        """Whether the call went on a connection to a process that was dead by then."""
+        return call.found_dead and any(
+            f.kind == "node-kill"
+            and call.opened < f.end
+            and min(f.start + DYING_S, f.end) < call.start
+            for f in self.parting(node, node)
         )
 
     def pair(self, pair: Pair, start: float, end: float) -> bool:
         """Whether one of its nodes was dead, paused or cut off from the other."""
-        for fault in self.faults:
-            if overlaps(fault, start, end):
-                inside = (pair.source in fault.nodes) + (pair.target in fault.nodes)
-                if (
-                    (fault.kind.startswith("node-") and inside)
-                    or (fault.kind == "partition" and inside == 1)
-                    # Damage beneath TLS breaks the connection between the two ends.
-                    or (fault.kind == "link-corrupt" and inside == 2)
-                ):
-                    return True
-        return False
+        faults = self.parting(pair.source, pair.target)
+        return any(overlaps(fault, start, end) for fault in faults)
 
     def both_disks_lost(self, pair: Pair, start: float, end: float) -> bool:
         losses = [

@@ -8,7 +8,8 @@ from random import randbytes
 from tempfile import NamedTemporaryFile
 
 from audit import leaks, safety, service
-from audit.record import BROKEN, TIMED_OUT, Call, Fault, Record
+from audit.plan import Link, Pair
+from audit.record import BROKEN, TIMED_OUT, Call, Fault, Record, Stall
 
 
 def with_key(call: Call, key: bytes) -> Call:
@@ -55,10 +56,46 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
     yield "no-keys", []
     yield "no-alarm", [enc, dec]
     yield "key-in-file", [enc._replace(style="abandoned")]
-    yield "miss: late", [enc, dec._replace(end=dec.due + 0.21)]
+    yield "incomplete-record", [enc, dec]
+    yield "miss: late; supply was ample", [enc, dec._replace(end=dec.due + 0.21)]
     refusal = enc._replace(status=503, note="overloaded")
-    yield "miss: overloaded", [refusal]
-    yield "stopped", [refusal._replace(due=enc.due + n) for n in range(10)]
+    yield "miss: overloaded; supply was ample", [refusal]
+    for note in "overloaded", "shortage":
+        yield (
+            "stopped",
+            [refusal._replace(due=enc.due + n, note=note) for n in range(10)],
+        )
+
+
+def misexcused(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record]]:
+    """Defects beside a fault, stall or shortage that comes close to excusing them."""
+    now, one = enc.due, Pair(enc.pair, "a", "b")
+    base = replace(base, pairs=[one] * (enc.pair + 1))
+    kills = replace(base, faults=[Fault("node-kill", ["a", "b"], now - 9, now - 8)])
+    reset = enc._replace(status=BROKEN, opened=now - 7)
+    yield "dropped-call", replace(kills, calls=[reset])
+    unseen = dec._replace(status=BROKEN, opened=now - 10, token="", keys=[])
+    yield "lost", replace(kills, calls=[enc, unseen, unseen._replace(status=400)])
+    late = replace(base, calls=[enc, dec._replace(end=now + 0.3)])
+    for stall in Stall("relay", now, now + 0.3), Stall("a", now, now + 0.05):
+        yield "miss: late; supply was ample", replace(late, stalls=[stall])
+
+    refusal = enc._replace(pair=0, status=503, note="shortage", end=now)
+    pairs = [Pair(0, "a", "b"), Pair(1, "b", "c")]
+    line = replace(base, pairs=pairs, calls=[refusal])
+    for a_b, b_c, text in [
+        (0.28, 1, "supply was ample"),
+        (0.26, 1, "supply was marginal"),
+        (1, 0.1, "only other pairs were short"),
+    ]:
+        links = [Link("a", "b", a_b), Link("b", "c", b_c)]
+        yield f"miss: shortage; {text}", replace(line, links=links)
+    line = replace(line, links=[Link("a", "b", 1), Link("b", "c", 1)])
+    cut = Fault("link-cut", ["a", "b"], now - 9, now - 5.5)
+    yield "miss: shortage; supply was ample", replace(line, faults=[cut])
+    slow = replace(line, calls=[refusal._replace(end=now + 0.21)])
+    cut = cut._replace(end=now)
+    yield "miss: slow shortage; no path survived", replace(slow, faults=[cut])
 
 
 def check(record: Record) -> list[tuple[str, bool]]:
@@ -68,17 +105,19 @@ def check(record: Record) -> list[tuple[str, bool]]:
         for calls in safety.rekeys(replace(record, calls=record.calls[:20_000]))
         if [(c.style, c.status) for c in calls] == [("plain", 200)] * 2
     ]
+    enc, dec = clean[0]
+    # One fat link keeps the sums about supply short.
+    pairs = [Pair(n, "a", "b") for n in range(len(record.pairs) + 1)]
+    base = Record(pairs, [Link("a", "b", 1e6)], 1, 1, [], [], [])
+    mutants = list(misexcused(enc, dec, base))
+    for kind, calls in spoilt(clean):
+        fault = Fault("link-diverge", [], 0, 0, alarm=kind != "no-alarm")
+        mutants.append((kind, replace(base, calls=calls, faults=[fault])))
     results = []
     with NamedTemporaryFile(buffering=0) as file:
-        file.write(key_of(clean[0][0]))
-        files = {
-            node: [Path(file.name)]
-            for p in record.pairs
-            for node in (p.source, p.target)
-        }
-        for kind, calls in spoilt(clean):
-            fault = Fault("link-diverge", [], 0, 0, alarm=kind != "no-alarm")
-            mutant = Record(record.pairs, calls, [fault], [])
+        file.write(key_of(enc))
+        files = {node: [Path(file.name)] for node in "ab"}
+        for kind, mutant in mutants:
             timing = service.check(mutant)
             found = [
                 *safety.check(mutant),

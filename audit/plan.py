@@ -22,6 +22,12 @@ class Pair(NamedTuple):
         return f"slave-{self.number}"
 
 
+class Link(NamedTuple):
+    a: str
+    b: str
+    kbps: float
+
+
 def outsider(node: str) -> str:
     """An enrolled application that belongs to no pair."""
     return f"outsider-{node}"
@@ -38,6 +44,11 @@ def load(path: Path) -> dict[str, Any]:
 def pairs(plan: dict[str, Any]) -> list[Pair]:
     ends = [(t["from"], t["to"]) for t in plan["traffic"] for _ in range(t["pairs"])]
     return [Pair(number, *nodes) for number, nodes in enumerate(ends)]
+
+
+def links(plan: dict[str, Any]) -> list[Link]:
+    rows = plan["network"]["link"]
+    return [Link(row["ends"][0], row["ends"][1], row["kbps"]) for row in rows]
 
 
 def network_text(plan: dict[str, Any]) -> str:

@@ -1,11 +1,13 @@
 """The record of a run: a folder of JSON lines. Times are Unix seconds."""
 
+import gzip
 import json
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from audit.plan import Pair
+from audit.plan import Link, Pair
 
 # Statuses of calls that got no HTTP reply.
 BROKEN = 0
@@ -32,6 +34,12 @@ class Call(NamedTuple):
     note: str  # The reason for a refusal, or the names of the reply's extensions.
     asked: list[str]
     keys: list[list[str]]  # [ID, key in base64]
+    opened: float  # When its connection was dialled.
+
+    @property
+    def found_dead(self) -> bool:
+        """Whether a kept connection failed it, so that it was made again at once."""
+        return self.status == BROKEN and self.opened < self.start
 
 
 class Fault(NamedTuple):
@@ -41,25 +49,43 @@ class Fault(NamedTuple):
     end: float
     disk: str = "kept"
     alarm: bool | None = None  # Whether a link's alarm was seen, if one is promised.
+    factor: float = 0.0  # The share of its rate that a faulty link keeps.
+
+
+class Stall(NamedTuple):
+    """A time that `who` stood still: a recording process, a node's machine or the disk."""
+
+    who: str
+    start: float
+    end: float
 
 
 @dataclass
 class Record:
     pairs: list[Pair]
+    links: list[Link]
+    processes: int  # Pair n was played by process n modulo this.
+    turns: int  # How many rekeys each pair was due.
     calls: list[Call]
     faults: list[Fault]
-    stalls: list[list[float]]  # [start, end] of each time that the machine stood still.
+    stalls: list[Stall]
 
 
-def lines(folder: Path, pattern: str) -> list[Any]:
-    files = sorted(folder.glob(pattern))
-    return [json.loads(line) for f in files for line in f.read_text().splitlines()]
+def lines(folder: Path, pattern: str) -> Iterator[Any]:
+    """The rows of each matching file, which may have been through gzip."""
+    for path in sorted(folder.glob(pattern + "*")):
+        with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as file:
+            yield from map(json.loads, file)
 
 
 def read(folder: Path) -> Record:
+    run = next(lines(folder, "run.json"))
     return Record(
-        [Pair(*row) for row in lines(folder, "pairs.jsonl")],
+        [Pair(*row) for row in run["pairs"]],
+        [Link(*row) for row in run["links"]],
+        run["processes"],
+        run["turns"],
         [Call(*row) for row in lines(folder, "calls-*.jsonl")],
         [Fault(**row) for row in lines(folder, "faults.jsonl")],
-        lines(folder, "stalls-*.jsonl"),
+        [Stall(*row) for row in lines(folder, "stalls-*.jsonl")],
     )

@@ -16,8 +16,8 @@ from pathlib import Path
 from typing import Any, TextIO
 
 from audit.client import Application, Identity, Reply
-from audit.plan import Pair, outsider
-from audit.record import BROKEN, HUNG_UP, Call
+from audit.plan import Link, Pair, outsider
+from audit.record import BROKEN, HUNG_UP, Call, Stall
 
 # How often, in 1,000 rekeys, a pair behaves in each way. audit/README.md explains them.
 STYLES = {
@@ -40,18 +40,25 @@ REQUESTS: dict[str, Any] = {
 }
 LONGEST_DELAY_S = 20.0
 COLLECT_AFTER_END_S = 30.0
-PAIRS_PER_PROCESS = 375
-STALL_S = 0.05
+# Few enough that a process remakes all its connections well within the 2 s of grace.
+PAIRS_PER_PROCESS = 125
+STALL_S = 0.02
 
 
 @dataclass
 class Job:
     pairs: list[Pair]
+    links: list[Link]
     identities: dict[str, Identity]
     folder: Path
     seed: int
     start: float
-    end: float
+    turns: int
+    shares_disk: bool  # With the nodes, so that its slow syncs are theirs too.
+
+    @property
+    def end(self) -> float:
+        return self.start + self.turns
 
 
 @dataclass
@@ -73,27 +80,37 @@ class Player:
         self.job, self.calls, self.tasks = job, calls, tasks
         self.app = cache(lambda name: Application(job.identities[name]))
 
-    def write(self, r: Rekey, op: str, token: str, start: float, reply: Reply) -> None:
-        head = r.pair.number, r.due, r.style, op, token, start, time.time()
-        call = Call(*head, reply.status, reply.note, r.ids, reply.keys)
+    def write(self, r: Rekey, op: str, token: str, start: float, reply: Reply) -> Call:
+        due, start, end, opened = (
+            round(moment, 5) for moment in (r.due, start, time.time(), reply.opened)
+        )
+        head = r.pair.number, due, r.style, op, token, start, end
+        call = Call(*head, reply.status, reply.note, r.ids, reply.keys, opened)
         self.calls.write(json.dumps(call) + "\n")
+        return call
 
-    async def enc(self, r: Rekey) -> Reply:
-        start, path = time.time(), f"{r.pair.slave}/enc_keys"
-        request = REQUESTS.get(r.style, {})
-        reply = await self.app(r.pair.master).post(path, request, r.token, False)
-        self.write(r, "enc", r.token, start, reply)
-        return reply
+    async def call(
+        self, r: Rekey, op: str, token: str, caller: str, path: str, request: Any
+    ) -> Call:
+        """Repeats a call for as long as kept connections fail it, and records each try."""
+        hang_up = op == "hang-up"
+        while True:
+            start = time.time()
+            reply = await self.app(caller).post(path, request, token, hang_up)
+            call = self.write(r, "dec" if hang_up else op, token, start, reply)
+            if not call.found_dead:
+                return call
+
+    async def enc(self, r: Rekey) -> Call:
+        path, request = f"{r.pair.slave}/enc_keys", REQUESTS.get(r.style, {})
+        return await self.call(r, "enc", r.token, r.pair.master, path, request)
 
     async def dec(
         self, r: Rekey, op: str, token: str, who: tuple[str, str] | None = None
-    ) -> Reply:
+    ) -> Call:
         caller, master = who or (r.pair.slave, r.pair.master)
-        start, request = time.time(), {"key_IDs": [{"key_ID": i} for i in r.ids]}
-        path, hang_up = f"{master}/dec_keys", op == "hang-up"
-        reply = await self.app(caller).post(path, request, token, hang_up)
-        self.write(r, "dec" if hang_up else op, token, start, reply)
-        return reply
+        request = {"key_IDs": [{"key_ID": i} for i in r.ids]}
+        return await self.call(r, op, token, caller, f"{master}/dec_keys", request)
 
     async def insist(self, r: Rekey, op: str, token: str) -> None:
         """Asks until the node gives the key or a final answer."""
@@ -153,12 +170,14 @@ class Player:
         await sleep_until(self.job.start - 5 + 3 * phase)
         for app in self.app(pair.master), self.app(pair.slave):
             app.idle.append(await app.connect())
-        for turn in range(round(self.job.end - self.job.start)):
+        for turn in range(self.job.turns):
             due = self.job.start + phase + turn
             style = chance.choices(list(STYLES), list(STYLES.values()))[0]
             careful = pair.number % 2 == 0 or style in ("retried", "hung-up")
             # Pairs share their tokens' values, which nodes must keep apart.
-            token = f"{self.job.start}-{turn}" if careful and style != "raced" else ""
+            token = (
+                f"{self.job.start:.0f}-{turn}" if careful and style != "raced" else ""
+            )
             r = Rekey(pair, due, style, token, [], chance.uniform(1, LONGEST_DELAY_S))
             await sleep_until(due)
             if time.time() < due + 1:
@@ -171,16 +190,16 @@ async def note_stalls(job: Job, name: str, probe: Callable[[], None]) -> None:
     """Notes when a timer, and then `probe`, take long: the machine's own delays."""
     await sleep_until(job.start)
     with (job.folder / f"stalls-{name}.jsonl").open("w") as stalls:
-        while (start := time.time() + 0.02) < job.end + 1:
-            await asyncio.sleep(0.02)
+        while (start := time.time() + 0.01) < job.end + 1:
+            await asyncio.sleep(0.01)
             probe()
             if (end := time.time()) > start + STALL_S:
-                print([start, end], file=stalls)
+                print(json.dumps(Stall(name, start, end)), file=stalls)
 
 
 async def play_all(job: Job) -> None:
     name = str(job.pairs[0].number)
-    with (job.folder / f"calls-{name}.jsonl").open("w") as calls:
+    with (job.folder / f"calls-{name}.jsonl").open("x") as calls:
         async with asyncio.TaskGroup() as tasks:
             player = Player(job, calls, tasks)
             for pair in job.pairs:
@@ -207,14 +226,15 @@ def work(task: Callable[[Job], Coroutine[None, None, None]], job: Job) -> None:
     asyncio.run(task(job))
 
 
-async def record(job: Job) -> None:
-    rows = "".join(json.dumps(pair) + "\n" for pair in job.pairs)
-    (job.folder / "pairs.jsonl").write_text(rows)
-    count = -(-len(job.pairs) // PAIRS_PER_PROCESS)
-    shards = [replace(job, pairs=job.pairs[n::count]) for n in range(count)]
+async def record(job: Job, shard: int = 0, shards: int = 1) -> None:
+    """Plays one of `shards` equal parts of the pairs. Their files make one record."""
+    count = shards * -(-len(job.pairs) // (PAIRS_PER_PROCESS * shards))
+    run = {"pairs": job.pairs, "links": job.links, "turns": job.turns}
+    (job.folder / "run.json").write_text(json.dumps(run | {"processes": count}))
+    parts = [replace(job, pairs=job.pairs[n::count]) for n in range(count)]
+    work_list = [(play_all, part) for part in parts[shard::shards]]
+    if job.shares_disk:
+        work_list.append((watch_disk, job))
     loop = asyncio.get_running_loop()
-    with ProcessPoolExecutor(count + 1, get_context("spawn")) as pool:
-        await asyncio.gather(
-            loop.run_in_executor(pool, work, watch_disk, job),
-            *(loop.run_in_executor(pool, work, play_all, shard) for shard in shards),
-        )
+    with ProcessPoolExecutor(len(work_list), get_context("spawn")) as pool:
+        await asyncio.gather(*(loop.run_in_executor(pool, work, *w) for w in work_list))

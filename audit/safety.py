@@ -54,7 +54,8 @@ def check_reply(call: Call, pair: Pair, excuses: Excuses) -> Iterator[str]:
             yield "unexplained-error"
     elif call.status != HUNG_UP and call.op != "steal":
         node = pair.source if call.op == "enc" else pair.target
-        if not excuses.node_down(node, call.start, call.end):
+        down = excuses.node_down(node, call.start, call.end)
+        if not down and not excuses.outlived_node(call, node):
             yield "hang" if call.status == TIMED_OUT else "dropped-call"
 
 
@@ -63,6 +64,7 @@ def check_loss(calls: list[Call], pair: Pair, excuses: Excuses) -> str:
     if excuses.both_disks_lost(pair, calls[0].start, calls[-1].end):
         return "allowed: lost with both disks"
     tries = [c for c in calls if c.op == "dec" and c.status != UNSENT]
+    tries = [c for c in tries if not excuses.outlived_node(c, pair.target)]
     unheard = [c for c in tries if c.status <= BROKEN]
     if unheard and tries[-1].status == 400:
         first, last = unheard[0], tries[-1]
@@ -75,7 +77,6 @@ def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str
     issued = [c for c in calls if c.op == "enc" and c.status == 200]
     if not issued:
         return
-    troubled = excuses.pair(pair, calls[0].start, calls[-1].end)
     if issued[-1].keys != issued[0].keys:
         yield "inexact-retry"
     got = [c for c in calls if c.op in ("dec", "again") and c.status == 200]
@@ -86,7 +87,9 @@ def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str
     if len(got) > 1 and not (got[0].token and got[0].token == got[1].token):
         if not any("possible_repeat" in c.note for c in got):
             yield "delivered-twice"
-        elif troubled or calls[0].style == "raced":
+        elif calls[0].style == "raced" or excuses.pair(
+            pair, calls[0].start, calls[-1].end
+        ):
             yield "allowed: repeat marked as possible"
         else:
             yield "repeat-without-doubt"
@@ -135,7 +138,10 @@ def check_bits(issues: list[Call]) -> Iterator[Finding]:
 
 def check(record: Record) -> list[Finding]:
     excuses, findings, issues = Excuses(record.faults), [], []
-    for calls in rekeys(record):
+    played = rekeys(record)
+    if len(played) != len(record.pairs) * record.turns:
+        findings.append(Finding("incomplete-record", []))
+    for calls in played:
         pair = record.pairs[calls[0].pair]
         kinds = {kind for call in calls for kind in check_reply(call, pair, excuses)}
         kinds.update(check_rekey(calls, pair, excuses))

@@ -4,8 +4,9 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from audit.excuses import Excuses
-from audit.record import Call, Record
+from audit.record import Call, Record, Stall
 from audit.safety import Finding, rekeys
+from audit.supply import Supply
 
 DEADLINE_S = 0.2
 # A stream that gets no key for this long has stopped, whatever the machine was doing.
@@ -19,14 +20,13 @@ class Service:
     outcomes: Counter[str] = field(default_factory=Counter)
     waits: list[float] = field(default_factory=list)
     refusal_waits: list[float] = field(default_factory=list)
-    misses: dict[int, Counter[str]] = field(
-        default_factory=lambda: defaultdict(Counter)
-    )
+    misses: list[Finding] = field(default_factory=list)
     findings: list[Finding] = field(default_factory=list)
 
 
 def deciding_call(calls: list[Call]) -> Call:
     """The call that served the rekey, or else the first that failed."""
+    calls = [c for c in calls if not c.found_dead] or calls
     if calls[0].status != 200 or calls[0].style in UNTIMED_SLAVES:
         return calls[0]
     tries = [c for c in calls if c.op == "dec"]
@@ -35,14 +35,53 @@ def deciding_call(calls: list[Call]) -> Call:
     return tries[0] if tries else calls[0]
 
 
-def tenths(start: float, end: float) -> range:
-    return range(int(start * 10), int(end * 10) + 1)
+def stalled_s(stalls: list[Stall], start: float, end: float) -> float:
+    """How much of the time from `start` to `end` lies in at least one stall."""
+    total = 0.0
+    for stall in sorted(stalls, key=lambda s: s.start):
+        if (upto := min(stall.end, end)) > max(stall.start, start):
+            total += upto - max(stall.start, start)
+            start = upto
+    return total
+
+
+class Judge:
+    """Says why a rekey with no excuse was not served in time."""
+
+    def __init__(self, record: Record) -> None:
+        self.record, self.supply = record, Supply(record)
+        self.stalls: dict[tuple[str, int], list[Stall]] = defaultdict(list)
+        for stall in record.stalls:
+            for second in range(int(stall.start), int(stall.end) + 1):
+                self.stalls[stall.who, second].append(stall)
+
+    def prompt_but_for_stalls(self, call: Call) -> bool:
+        pair = self.record.pairs[call.pair]
+        player = str(pair.number % self.record.processes)
+        stalls = [
+            stall
+            for who in (player, pair.source, pair.target, "disk")
+            for second in range(int(call.due), int(call.end) + 1)
+            for stall in self.stalls.get((who, second), [])
+        ]
+        return call.end - call.due - stalled_s(stalls, call.due, call.end) <= DEADLINE_S
+
+    def outcome(self, call: Call) -> str:
+        prompt = call.end - call.due <= DEADLINE_S or self.prompt_but_for_stalls(call)
+        if prompt and (call.status == 200 or call.op == "skip"):
+            return "late only by a stall of the recorder or a machine"
+        cause = "late" if call.status == 200 else call.note or f"status {call.status}"
+        shielded = call.style == "shielded" and call.op == "enc"
+        lack = self.supply.lack(self.record.pairs[call.pair], call.due, shielded)
+        if cause == "shortage" and lack.real:
+            if prompt:
+                return f"shed: {lack.text}"
+            cause = "slow shortage"
+        return f"miss: {cause}; {lack.text}"
 
 
 def check(record: Record) -> Service:
-    excuses, service = Excuses(record.faults), Service()
-    stalled = {tenth for start, end in record.stalls for tenth in tenths(start, end)}
-    zero = min((call.due for call in record.calls), default=0)
+    excuses, judge, service = Excuses(record.faults), Judge(record), Service()
     unserved: dict[int, list[Call]] = defaultdict(list)
     for calls in rekeys(record):
         call = deciding_call(calls)
@@ -52,24 +91,17 @@ def check(record: Record) -> Service:
             service.waits.append(wait)
         if call.status == 503:
             service.refusal_waits.append(call.end - call.start)
+        if served and wait <= DEADLINE_S:
+            outcome = "served in time"
+        else:
+            outcome = "excused" if excused else judge.outcome(call)
+        service.outcomes[outcome] += 1
+        if outcome.startswith("miss"):
+            service.misses.append(Finding(outcome, calls))
         if served or excused:
             unserved[call.pair].clear()
-        elif call.note != "shortage":
+        elif not outcome.startswith(("shed", "miss: slow shortage")):
             unserved[call.pair].append(call)
             if len(unserved[call.pair]) == STOPPED_REKEYS:
                 service.findings.append(Finding("stopped", unserved[call.pair][:]))
-        if served and wait <= DEADLINE_S:
-            outcome = "served in time"
-        elif excused:
-            outcome = "excused"
-        else:
-            cause = "late" if served else call.note or f"status {call.status}"
-            cause += " (shielded)" if call.style == "shielded" and not served else ""
-            during_stall = not stalled.isdisjoint(tenths(call.due, call.end))
-            if during_stall and not cause.startswith("shortage"):
-                outcome = f"{cause}, while the machine stalled"
-            else:
-                outcome = f"miss: {cause}"
-                service.misses[int(call.due - zero)][cause] += 1
-        service.outcomes[outcome] += 1
     return service

@@ -1,0 +1,64 @@
+"""Signs of life from each machine, from which `outages` works out the faults.
+
+A beacon starts with a machine's nodes, and suffers whatever they do. It shares nothing
+else with them, so a node that dies or stalls by itself is not excused.
+"""
+
+import contextlib
+import json
+import socket
+import time
+from itertools import count
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+PEER_PORT, LISTENER_PORT = 14000, 14001
+PERIOD_S = 0.025
+DEAF_AFTER_S = 0.25
+
+
+class Beat(NamedTuple):
+    host: str
+    nodes: list[str]
+    disk: str  # What the nodes were started with.
+    started: float
+    number: int
+    at: float
+    deaf_to: list[str]  # The machines that it has not heard lately.
+
+
+def bound(port: int) -> socket.socket:
+    udp = socket.socket(type=socket.SOCK_DGRAM)
+    udp.bind(("", port))
+    return udp
+
+
+def send(
+    host: str, peers: list[str], listener: str, nodes: list[str], disk: str
+) -> NoReturn:
+    udp, started = bound(PEER_PORT), time.time()
+    udp.setblocking(False)
+    heard = {peer: started for peer in peers if peer != host}
+    targets = [(socket.gethostbyname(peer), PEER_PORT) for peer in heard]
+    report_to = socket.gethostbyname(listener), LISTENER_PORT
+    numbers = count()
+    while True:
+        now = round(time.time(), 4)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                heard[udp.recv(256).decode()] = now
+        deaf_to = [peer for peer, at in heard.items() if at < now - DEAF_AFTER_S]
+        beat = Beat(host, nodes, disk, started, next(numbers), now, deaf_to)
+        messages = [(host, target) for target in targets]
+        for text, target in [(json.dumps(beat), report_to), *messages]:
+            with contextlib.suppress(OSError):  # A partition can fail the send itself.
+                udp.sendto(text.encode(), target)
+        time.sleep(PERIOD_S)
+
+
+def listen(folder: Path) -> NoReturn:
+    folder.mkdir(parents=True, exist_ok=True)
+    udp = bound(LISTENER_PORT)
+    with (folder / "beats.jsonl").open("ab", buffering=0) as beats:
+        while True:
+            beats.write(udp.recv(65536) + b"\n")

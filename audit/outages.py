@@ -1,0 +1,89 @@
+"""Works out from the machines' beacons which faults struck, and when."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from audit.beacon import DEAF_AFTER_S, PERIOD_S, Beat
+from audit.record import Fault, Stall
+from audit.recorder import STALL_S
+
+# A longer silence is a pause. The report lists each, to be compared with those meant.
+PAUSE_S = 1.0
+# Peers go on hearing, or not hearing, a machine for a moment after it stops or starts.
+SETTLE_S = 0.5
+
+
+def neighbours(beats: list[Beat]) -> Iterator[tuple[Beat, Beat]]:
+    for before, after in pairwise(sorted(beats, key=lambda b: (b.host, b.at))):
+        if before.host == after.host:
+            yield before, after
+
+
+def stood_still_s(before: Beat, after: Beat) -> float:
+    """Beats that were only lost on the way count for nothing."""
+    unbroken = (after.started, after.number) == (before.started, before.number + 1)
+    return after.at - before.at - PERIOD_S if unbroken else 0.0
+
+
+def stalls(beats: list[Beat]) -> list[Stall]:
+    return [
+        Stall(node, before.at + PERIOD_S, after.at)
+        for before, after in neighbours(beats)
+        if STALL_S < stood_still_s(before, after) < PAUSE_S
+        for node in before.nodes
+    ]
+
+
+def stops(beats: list[Beat]) -> Iterator[tuple[str, Fault]]:
+    for before, after in neighbours(beats):
+        host, nodes = after.host, after.nodes
+        if after.started != before.started:
+            kind = "node-kill" if nodes else "devices-down"
+            yield host, Fault(kind, nodes, before.at, after.started, after.disk)
+        elif after.at - before.at >= PAUSE_S + PERIOD_S:
+            kind = "node-pause" if nodes else "devices-down"
+            yield host, Fault(kind, nodes, before.at, after.at)
+
+
+def deafness(beats: list[Beat]) -> list[tuple[float, str, str]]:
+    """Each moment at which one running machine could not hear another."""
+    stopped = defaultdict(list)
+    for host, fault in stops(beats):
+        stopped[host].append((fault.start - SETTLE_S, fault.end + SETTLE_S))
+    # A machine that has not yet started is not cut off.
+    first = {beat.host: beat.at for beat in sorted(beats, key=lambda b: -b.at)}
+    return sorted(
+        (beat.at, beat.host, peer)
+        for beat in beats
+        for peer in beat.deaf_to
+        if beat.at > first[peer] + SETTLE_S
+        and not any(a <= beat.at <= b for a, b in stopped[peer] + stopped[beat.host])
+    )
+
+
+def partitions(beats: list[Beat]) -> Iterator[Fault]:
+    """One fault for each side but the largest. One-way loss parts both ways, as for TCP."""
+    nodes = {beat.host: beat.nodes for beat in beats}
+    episodes: list[list[tuple[float, str, str]]] = []
+    for moment in deafness(beats):
+        if not episodes or moment[0] > episodes[-1][-1][0] + SETTLE_S:
+            episodes.append([])
+        episodes[-1].append(moment)
+    for episode in episodes:
+        start, end = episode[0][0] - DEAF_AFTER_S - PERIOD_S, episode[-1][0]
+        if end - start < PAUSE_S:
+            continue
+        parted: dict[str, set[str]] = defaultdict(set)
+        sides: dict[frozenset[str], list[str]] = defaultdict(list)
+        for _, a, b in episode:
+            parted[a].add(b)
+            parted[b].add(a)
+        for host, others in parted.items():
+            sides[frozenset(others)] += nodes[host]
+        for side in sorted(sides.values(), key=len)[:-1]:
+            yield Fault("partition", sorted(side), start, end)
+
+
+def faults(beats: list[Beat]) -> list[Fault]:
+    return [*(fault for _, fault in stops(beats)), *partitions(beats)]
