@@ -1,10 +1,10 @@
 //! Moves shipments hop by hop: reserves pad along a path, then re-encrypts frames along it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::env::Env;
-use crate::link::{Incoming, Link};
-use crate::routing::{Prices, admission};
+use crate::link::{Encrypted, Incoming, Link};
+use crate::routing::{News, Prices, Reading, admission};
 use crate::wire::{Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Reservation, Ticket};
 use crate::{NodeId, Path, Secret};
 
@@ -18,22 +18,12 @@ pub(crate) struct Relay {
     pub links: BTreeMap<NodeId, Link>,
     pub prices: Prices,
     pub events: Vec<RelayEvent>,
-    /// The neighbours that have been sent everything in `prices` since their link was last down.
-    briefed: BTreeSet<NodeId>,
-}
-
-/// The nodes before and after `me` on `path`.
-fn neighbours_on(path: &[NodeId], me: NodeId) -> (Option<NodeId>, Option<NodeId>) {
-    match path.iter().position(|node| *node == me) {
-        Some(index) => (index.checked_sub(1).map(|before| path[before]), path.get(index + 1).copied()),
-        None => (None, None),
-    }
 }
 
 impl Relay {
     pub fn new(env: &mut Env) -> Self {
         let prices = Prices::new(env.config.topology.clone());
-        let mut relay = Self { links: BTreeMap::new(), prices, events: Vec::new(), briefed: BTreeSet::new() };
+        let mut relay = Self { links: BTreeMap::new(), prices, events: Vec::new() };
         relay.reconfigure(env);
         relay
     }
@@ -65,15 +55,17 @@ impl Relay {
         for incoming in link.on_envelope(env, envelope, sealed) {
             match incoming {
                 Incoming::Relay(message) => self.on_message(env, from, message),
-                Incoming::WantsGossip => _ = self.briefed.remove(&from),
-                Incoming::Gossip(reports) => {
-                    for report in reports {
-                        let me = env.me();
-                        if let Some((report, urgent)) = self.prices.learn(me, report, env.now) {
-                            self.spread(report, urgent, Some(from).filter(|_| report.reporter != me));
-                        }
-                    }
-                }
+                Incoming::Gossip(reports) => self.on_gossip(env, from, reports),
+            }
+        }
+    }
+
+    fn on_gossip(&mut self, env: &Env, from: NodeId, reports: Vec<LinkReport>) {
+        for report in reports {
+            if let Some(news) = self.prices.learn(env, report) {
+                // A report that overrules an earlier run of this node is news to the sender too.
+                let has_heard = (news.report.reporter != env.me()).then_some(from);
+                self.spread(news, has_heard);
             }
         }
     }
@@ -81,13 +73,15 @@ impl Relay {
     fn on_message(&mut self, env: &mut Env, from: NodeId, message: RelayMessage) {
         match message {
             RelayMessage::Reserve(reservation) => {
-                if neighbours_on(&reservation.path, env.me()).0 == Some(from) {
+                if before(env.me(), &reservation.path) == Some(from) {
                     self.reserve(env, reservation);
                 }
             }
             RelayMessage::Declined { ticket, path, levels } => {
-                if neighbours_on(&path, env.me()).1 == Some(from) {
-                    self.link(from).map(|link| link.release(ticket));
+                if after(env.me(), &path) == Some(from) {
+                    if let Some(link) = self.link(from) {
+                        link.release(ticket);
+                    }
                     self.decline(env, ticket, path, levels);
                 }
             }
@@ -95,7 +89,7 @@ impl Relay {
             RelayMessage::Frame(frame) => {
                 let plain = self.link(from).and_then(|link| link.decrypt(&frame.pad, &frame.ciphertext));
                 if let Some(plain) = plain
-                    && neighbours_on(&frame.path, env.me()).0 == Some(from)
+                    && before(env.me(), &frame.path) == Some(from)
                 {
                     self.forward(env, frame.ticket, frame.path, frame.manifest, plain);
                 }
@@ -105,7 +99,7 @@ impl Relay {
 
     /// Reserves pad on the next hop, or tells the first node that the whole lane is ready.
     pub fn reserve(&mut self, env: &mut Env, mut reservation: Reservation) {
-        let Some(next) = neighbours_on(&reservation.path, env.me()).1 else {
+        let Some(next) = after(env.me(), &reservation.path) else {
             let Reservation { ticket, levels, path, .. } = reservation;
             return env.send(path[0], &Packet::Reserved { ticket, levels });
         };
@@ -125,7 +119,7 @@ impl Relay {
     }
 
     fn decline(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>) {
-        match neighbours_on(&path, env.me()).0 {
+        match before(env.me(), &path) {
             Some(previous) => self.send(previous, RelayMessage::Declined { ticket, path, levels }),
             None => {
                 self.prices.sight_path(&path, &levels, env.now);
@@ -146,11 +140,11 @@ impl Relay {
 
     /// Sends a lane's bytes over the next hop, or hands them over if this is the last node.
     pub fn forward(&mut self, env: &Env, ticket: Ticket, path: Path, manifest: Manifest, plain: Secret) {
-        let Some(next) = neighbours_on(&path, env.me()).1 else {
+        let Some(next) = after(env.me(), &path) else {
             return self.events.push(RelayEvent::Landed(ticket, manifest, plain));
         };
         if let Some(link) = self.link(next)
-            && let Some((pad, ciphertext)) = link.encrypt(env.now, ticket, &plain)
+            && let Some(Encrypted { pad, ciphertext }) = link.encrypt(env.now, ticket, &plain)
         {
             link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext }));
         }
@@ -162,13 +156,10 @@ impl Relay {
         }
     }
 
-    fn spread(&mut self, report: LinkReport, urgent: bool, except: Option<NodeId>) {
-        for (peer, link) in &mut self.links {
-            if Some(*peer) != except && self.briefed.contains(peer) {
-                link.gossip.push(report);
-                if urgent {
-                    link.send_now();
-                }
+    fn spread(&mut self, news: News, except: Option<NodeId>) {
+        for (&peer, link) in &mut self.links {
+            if Some(peer) != except {
+                link.tell(news);
             }
         }
     }
@@ -177,31 +168,15 @@ impl Relay {
     pub fn advance(&mut self, env: &mut Env) {
         while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.stirred) {
             link.stirred = false;
-            let mut declined = Vec::new();
-            while let Some((reservation, held)) = link.next_settled(env.now) {
-                match held {
-                    true => link.send(RelayMessage::Reserve(reservation)),
-                    false => declined.push(reservation),
-                }
-            }
+            let lapsed = link.settle_reservations(env.now);
             link.advance(env);
             let level = link.is_usable(env.now).then(|| link.level(env));
-            let news = self.prices.observe_own(
-                (env.me(), peer),
-                (level, link.bridge(env.now)),
-                env.now,
-                env.unix_ms,
-            );
-            if level.is_none() {
-                self.briefed.remove(&peer);
-            } else if self.briefed.insert(peer) {
-                link.gossip = self.prices.all_reports();
-                link.send_now();
+            let news = self.prices.observe_own(env, peer, Reading { level, bridge: link.bridge(env.now) });
+            link.brief(env.now, &self.prices);
+            if let Some(news) = news {
+                self.spread(news, None);
             }
-            if let Some((report, urgent)) = news {
-                self.spread(report, urgent, None);
-            }
-            for Reservation { ticket, path, mut levels, .. } in declined {
+            for Reservation { ticket, path, mut levels, .. } in lapsed {
                 // The key is there but out of reach, so the source should look elsewhere.
                 levels.pop();
                 levels.push(0);
@@ -209,4 +184,14 @@ impl Relay {
             }
         }
     }
+}
+
+fn before(node: NodeId, path: &[NodeId]) -> Option<NodeId> {
+    let place = path.iter().position(|other| *other == node)?;
+    path[..place].last().copied()
+}
+
+fn after(node: NodeId, path: &[NodeId]) -> Option<NodeId> {
+    let place = path.iter().position(|other| *other == node)?;
+    path.get(place + 1).copied()
 }

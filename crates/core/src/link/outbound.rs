@@ -10,13 +10,32 @@ const HOLD: Micros = 2 * SECOND;
 /// How long a reservation may wait for a grant, or for the other end to give up pad.
 const PARK: Micros = 100 * MILLISECOND;
 
+pub(super) enum Settled {
+    Held(Reservation),
+    /// No pad came in time.
+    Lapsed(Reservation),
+}
+
+struct Hold {
+    bytes: u32,
+    until: Micros,
+}
+
+/// A reservation that is waiting for pad.
+struct Parked {
+    reservation: Reservation,
+    until: Micros,
+}
+
 #[derive(Default)]
 pub(super) struct Outbound {
     spans: VecDeque<Span>,
+    /// The sum of `spans`.
     bytes: u32,
-    holds: BTreeMap<Ticket, (u32, Micros)>,
+    holds: BTreeMap<Ticket, Hold>,
+    /// The sum of `holds`.
     held: u32,
-    parked: VecDeque<(Reservation, Micros)>,
+    parked: VecDeque<Parked>,
 }
 
 impl Outbound {
@@ -31,7 +50,7 @@ impl Outbound {
 
     /// Pad that is promised, whether or not it is here yet.
     pub fn committed(&self) -> u32 {
-        self.held + self.parked.iter().map(|(reservation, _)| reservation.bytes).sum::<u32>()
+        self.held + self.parked.iter().map(|parked| parked.reservation.bytes).sum::<u32>()
     }
 
     pub fn has_parked(&self) -> bool {
@@ -73,33 +92,35 @@ impl Outbound {
     }
 
     pub fn park(&mut self, now: Micros, reservation: Reservation) {
-        self.parked.push_back((reservation, now + PARK));
+        self.parked.push_back(Parked { reservation, until: now + PARK });
     }
 
-    /// The next parked reservation that is settled, and whether pad is now held for it.
-    pub fn next_settled(&mut self, now: Micros) -> Option<(Reservation, bool)> {
+    /// The next parked reservation that there is pad for, or that has waited too long.
+    pub fn next_settled(&mut self, now: Micros) -> Option<Settled> {
         let spare = self.spare();
-        let settled =
-            |(reservation, until): &(Reservation, Micros)| reservation.bytes <= spare || now >= *until;
-        let (reservation, _) = self.parked.remove(self.parked.iter().position(settled)?)?;
-        let fits = reservation.bytes <= spare;
-        if fits {
-            self.release(reservation.ticket);
-            self.holds.insert(reservation.ticket, (reservation.bytes, now + HOLD));
-            self.held += reservation.bytes;
+        let is_settled = |parked: &Parked| parked.reservation.bytes <= spare || now >= parked.until;
+        let index = self.parked.iter().position(is_settled)?;
+        let Parked { reservation, .. } = self.parked.remove(index)?;
+        if reservation.bytes > spare {
+            return Some(Settled::Lapsed(reservation));
         }
-        Some((reservation, fits))
+        self.release(reservation.ticket);
+        self.holds.insert(reservation.ticket, Hold { bytes: reservation.bytes, until: now + HOLD });
+        self.held += reservation.bytes;
+        Some(Settled::Held(reservation))
     }
 
-    /// Returns whether pad was held, in which case later hops may hold some too.
+    /// Returns whether pad was held.
     pub fn release(&mut self, ticket: Ticket) -> bool {
-        self.parked.retain(|(reservation, _)| reservation.ticket != ticket);
-        self.holds.remove(&ticket).inspect(|(bytes, _)| self.held -= bytes).is_some()
+        self.parked.retain(|parked| parked.reservation.ticket != ticket);
+        let Some(hold) = self.holds.remove(&ticket) else { return false };
+        self.held -= hold.bytes;
+        true
     }
 
     pub fn expire(&mut self, now: Micros) {
-        for (_, (bytes, _)) in self.holds.extract_if(.., |_, (_, until)| now >= *until) {
-            self.held -= bytes;
+        for (_, hold) in self.holds.extract_if(.., |_, hold| now >= hold.until) {
+            self.held -= hold.bytes;
         }
     }
 }

@@ -41,6 +41,13 @@ pub(crate) fn floor(link: &LinkSpec, claim: Claim) -> u32 {
     seconds(link, bottom + (top - bottom) * height + detour)
 }
 
+pub(super) fn as_detour(mut claim: Claim) -> Claim {
+    if let Claim::Share { is_detour, .. } = &mut claim {
+        *is_detour = true;
+    }
+    claim
+}
+
 pub(super) fn headroom(link: &LinkSpec) -> u32 {
     seconds(link, HEADROOM_SECONDS)
 }

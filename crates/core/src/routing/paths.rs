@@ -5,9 +5,25 @@ use std::collections::BinaryHeap;
 
 use crate::{NodeId, Topology};
 
-/// A link's cost to enter a node, or `None` if it must not be used.
-pub(super) trait Cost: Fn(usize, NodeId) -> Option<f32> {}
-impl<F: Fn(usize, NodeId) -> Option<f32>> Cost for F {}
+/// One link, in one direction.
+#[derive(Clone, Copy)]
+pub(super) struct Hop {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// Its index in the topology.
+    pub link: usize,
+}
+
+/// A hop's cost, or `None` if it must not be used.
+pub(super) trait Cost: Fn(Hop) -> Option<f32> {}
+impl<F: Fn(Hop) -> Option<f32>> Cost for F {}
+
+/// Whether two paths may have a relay in common.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SharedRelay {
+    Forbidden,
+    Costs(f32),
+}
 
 pub(super) fn cheapest(
     topology: &Topology,
@@ -15,92 +31,165 @@ pub(super) fn cheapest(
     to: NodeId,
     cost: impl Cost,
 ) -> Option<Vec<NodeId>> {
-    search(topology, from, to, |_, _, link, next| Some((cost(link, next)?, false)))
+    search(topology, from, to, |hop, _| Some((cost(hop)?, Next::Anywhere)))
 }
 
-/// The cheapest path that shares no link with `first`. Passing one of its relays costs `overlap`
-/// extra, or is ruled out if that is `None`.
-pub(super) fn beside(
+/// The cheapest path that shares no link with `first`. If `first` itself blocks every other path,
+/// two that use parts of it.
+pub(super) fn disjoint_pair(
     topology: &Topology,
     first: &[NodeId],
-    overlap: Option<f32>,
+    shared_relay: SharedRelay,
+    cost: impl Cost,
+) -> Option<Pair> {
+    match beside(topology, first, shared_relay, &cost) {
+        Some(second) => Some(Pair::Beside(second)),
+        None => untangle(topology, first, shared_relay, &cost).map(Pair::Instead),
+    }
+}
+
+pub(super) enum Pair {
+    /// A second path, to go with the first.
+    Beside(Vec<NodeId>),
+    /// Two paths that replace the first.
+    Instead([Vec<NodeId>; 2]),
+}
+
+fn beside(
+    topology: &Topology,
+    first: &[NodeId],
+    shared_relay: SharedRelay,
     cost: impl Cost,
 ) -> Option<Vec<NodeId>> {
     let (from, to) = (first[0], first[first.len() - 1]);
-    search(topology, from, to, |at, _, link, next| match first.iter().position(|node| *node == next) {
-        None => Some((cost(link, next)?, false)),
-        Some(index) if index == 0 || first[index - 1] == at || first.get(index + 1) == Some(&at) => None,
-        Some(_) => Some((cost(link, next)? + if next == to { 0.0 } else { overlap? }, false)),
+    cheapest(topology, from, to, |hop: Hop| {
+        if !first.contains(&hop.to) {
+            return cost(hop);
+        }
+        if hop.to == from || has_hop(first, hop.from, hop.to) || has_hop(first, hop.to, hop.from) {
+            return None;
+        }
+        match shared_relay {
+            _ if hop.to == to => cost(hop),
+            SharedRelay::Costs(extra) => Some(cost(hop)? + extra),
+            SharedRelay::Forbidden => None,
+        }
     })
 }
 
-/// Two disjoint paths where `first` itself blocks every second one. As in a maximum flow, the
-/// search may undo hops of `first` by walking them backwards.
-pub(super) fn untangle(
+/// As in a maximum flow, the search may undo hops of `first` by walking them backwards.
+fn untangle(
     topology: &Topology,
     first: &[NodeId],
-    share_relays: bool,
+    shared_relay: SharedRelay,
     cost: impl Cost,
 ) -> Option<[Vec<NodeId>; 2]> {
     let (from, to) = (first[0], first[first.len() - 1]);
-    let uses = |path: &[NodeId], a: NodeId, b: NodeId| path.windows(2).any(|hop| hop == [a, b]);
-    let second = search(topology, from, to, |at, must_undo, link, next| {
-        if uses(first, next, at) {
-            return Some((0.0, false));
+    let second = search(topology, from, to, |hop, allowed| {
+        if has_hop(first, hop.to, hop.from) {
+            return Some((0.0, Next::Anywhere));
         }
-        let joins_first = !share_relays && next != to && first.contains(&next);
-        (!must_undo && !uses(first, at, next)).then_some((cost(link, next)?, joins_first))
+        if allowed == Next::OnlyBack || has_hop(first, hop.from, hop.to) {
+            return None;
+        }
+        let must_undo = shared_relay == SharedRelay::Forbidden && hop.to != to && first.contains(&hop.to);
+        Some((cost(hop)?, if must_undo { Next::OnlyBack } else { Next::Anywhere }))
     })?;
-    let kept = |path: &[NodeId], other: &[NodeId]| -> Vec<(NodeId, NodeId)> {
-        path.windows(2).map(|hop| (hop[0], hop[1])).filter(|&(a, b)| !uses(other, b, a)).collect()
-    };
-    let mut hops = [kept(first, &second), kept(&second, first)].concat();
-    let mut walk = || {
-        let mut path = vec![from];
-        while let Some(&at) = path.last().filter(|at| **at != to) {
-            let (_, next) = hops.remove(hops.iter().position(|(start, _)| *start == at)?);
-            path.truncate(path.iter().position(|node| *node == next).unwrap_or(path.len()));
-            path.push(next);
-        }
-        Some(path)
-    };
-    Some([walk()?, walk()?])
+    let mut hops: Vec<_> = not_undone(first, &second).chain(not_undone(&second, first)).collect();
+    Some([take_path(&mut hops, from, to)?, take_path(&mut hops, from, to)?])
 }
 
-/// Dijkstra's search over nodes that each carry a flag. `step` takes the node and flag, a link and
-/// the next node, and gives the cost and the next flag.
+fn has_hop(path: &[NodeId], from: NodeId, to: NodeId) -> bool {
+    path.windows(2).any(|hop| hop == [from, to])
+}
+
+/// The hops of `path` that `other` does not walk backwards.
+fn not_undone<'a>(path: &'a [NodeId], other: &[NodeId]) -> impl Iterator<Item = &'a [NodeId]> {
+    path.windows(2).filter(|hop| !has_hop(other, hop[1], hop[0]))
+}
+
+/// Removes the hops of one walk between two nodes, and returns it without its loops.
+fn take_path(hops: &mut Vec<&[NodeId]>, from: NodeId, to: NodeId) -> Option<Vec<NodeId>> {
+    let (mut path, mut at) = (vec![from], from);
+    while at != to {
+        let onward = hops.iter().position(|hop| hop[0] == at)?;
+        at = hops.remove(onward)[1];
+        if let Some(earlier_visit) = path.iter().position(|node| *node == at) {
+            path.truncate(earlier_visit);
+        }
+        path.push(at);
+    }
+    Some(path)
+}
+
+/// Where a search may go from the node that it has reached.
+#[derive(Clone, Copy, PartialEq)]
+enum Next {
+    Anywhere,
+    /// It has met the first path at a relay that cannot be shared.
+    OnlyBack,
+}
+
+/// A node and a [`Next`], packed as an index.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct State(u32);
+
+impl State {
+    fn new(node: NodeId, next: Next) -> Self {
+        Self(2 * u32::from(node.0) + next as u32)
+    }
+
+    fn node(self) -> NodeId {
+        NodeId((self.0 / 2) as u16)
+    }
+
+    fn next(self) -> Next {
+        if self.0.is_multiple_of(2) { Next::Anywhere } else { Next::OnlyBack }
+    }
+
+    fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Clone, Copy)]
+struct BestWay {
+    cost: f32,
+    previous: State,
+}
+
+/// Dijkstra's search. `step` gives a hop's cost, and where the search may go after it.
 fn search(
     topology: &Topology,
     from: NodeId,
     to: NodeId,
-    step: impl Fn(NodeId, bool, usize, NodeId) -> Option<(f32, bool)>,
+    step: impl Fn(Hop, Next) -> Option<(f32, Next)>,
 ) -> Option<Vec<NodeId>> {
-    let node_of = |state: u32| NodeId((state / 2) as u16);
-    let mut best = vec![(f32::INFINITY, 0u32); 2 * topology.node_slots()];
-    let start = 2 * u32::from(from.0);
-    *best.get_mut(start as usize)? = (0.0, start);
+    let start = State::new(from, Next::Anywhere);
+    let mut best = vec![BestWay { cost: f32::INFINITY, previous: start }; 2 * topology.node_slots()];
+    best.get_mut(start.index())?.cost = 0.0;
     // Costs are never negative, so their bits sort as they do.
     let mut frontier = BinaryHeap::with_capacity(64);
     frontier.push(Reverse((0, start)));
-    while let Some(Reverse((cost, state))) = frontier.pop() {
-        let (cost, at) = (f32::from_bits(cost), node_of(state));
+    while let Some(Reverse((cost_bits, state))) = frontier.pop() {
+        let (cost_so_far, at) = (f32::from_bits(cost_bits), state.node());
         if at == to {
-            let back =
-                std::iter::successors(Some(state), |&state| (state != start).then(|| best[state as usize].1));
-            let mut path: Vec<_> = back.map(node_of).collect();
+            let previous = |&state: &State| (state != start).then(|| best[state.index()].previous);
+            let mut path: Vec<_> = std::iter::successors(Some(state), previous).map(State::node).collect();
             path.reverse();
             return Some(path);
         }
-        if cost > best[state as usize].0 {
+        if cost_so_far > best[state.index()].cost {
             continue;
         }
-        for &(next, link) in topology.neighbours(at) {
-            if let Some((extra, flag)) = step(at, state % 2 == 1, link, next) {
-                let next_state = 2 * u32::from(next.0) + u32::from(flag);
-                if cost + extra < best[next_state as usize].0 {
-                    best[next_state as usize] = (cost + extra, state);
-                    frontier.push(Reverse(((cost + extra).to_bits(), next_state)));
-                }
+        for &(neighbour, link) in topology.neighbours(at) {
+            let Some((extra, next)) = step(Hop { from: at, to: neighbour, link }, state.next()) else {
+                continue;
+            };
+            let (reached, cost) = (State::new(neighbour, next), cost_so_far + extra);
+            if cost < best[reached.index()].cost {
+                best[reached.index()] = BestWay { cost, previous: state };
+                frontier.push(Reverse((cost.to_bits(), reached)));
             }
         }
     }
@@ -131,15 +220,17 @@ mod tests {
             let costs: Vec<f32> = edges.values().map(|cost| f32::from(*cost).powi(2)).collect();
             let topology = Topology::new(edges.keys().map(|&ends| LinkSpec { ends, bytes_per_s: 1 }).collect(), BTreeSet::new());
             let (from, to) = (NodeId(0), NodeId(8));
-            let cost = |link: usize, _| Some(costs[link]);
+            let cost = |hop: Hop| Some(costs[hop.link]);
             let Some(first) = cheapest(&topology, from, to, cost) else { return Ok(()) };
 
-            let survives_link = |cut| cheapest(&topology, from, to, |link, _| (link != cut).then_some(1.0)).is_some();
-            let survives_relay = |cut| cheapest(&topology, from, to, |_, node| (node != NodeId(cut)).then_some(1.0)).is_some();
+            let survives_link = |cut| cheapest(&topology, from, to, |hop: Hop| (hop.link != cut).then_some(1.0)).is_some();
+            let survives_relay = |cut| cheapest(&topology, from, to, |hop: Hop| (hop.to != NodeId(cut)).then_some(1.0)).is_some();
             let exist = (0..costs.len()).all(survives_link) && (share_relays || (1..8).all(survives_relay));
-            let found = beside(&topology, &first, share_relays.then_some(1.0), cost)
-                .map(|second| [first.clone(), second])
-                .or_else(|| untangle(&topology, &first, share_relays, cost));
+            let shared_relay = if share_relays { SharedRelay::Costs(1.0) } else { SharedRelay::Forbidden };
+            let found = disjoint_pair(&topology, &first, shared_relay, cost).map(|pair| match pair {
+                Pair::Beside(second) => [first, second],
+                Pair::Instead(both) => both,
+            });
             prop_assert_eq!(found.is_some(), exist);
             if let Some([a, b]) = found {
                 prop_assert!(links_of(&a).is_disjoint(&links_of(&b)));

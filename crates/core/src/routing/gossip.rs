@@ -1,0 +1,202 @@
+//! What is said of one link, and which of it is worth passing on.
+//!
+//! Both ends say whether the link is usable. Only its leader reports the level.
+
+use crate::wire::LinkReport;
+use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND};
+
+/// Small changes travel this many hops. Farther nodes hear only of outages and of levels that
+/// halve or double, so a node's gossip follows its neighbourhood, not the size of the network.
+const REACH: u8 = 8;
+/// A version's high bits are its epoch, which counts restarts and changes between usable and unusable.
+const EPOCH_SHIFT: u32 = 26;
+/// Leaves room for later epochs, however wrong the clock is.
+const MAX_CLOCK_EPOCH: u64 = 1 << 36;
+const REPORT_SPACING: Micros = SECOND / 2;
+const REPORT_AT_LEAST: Micros = 10 * SECOND;
+/// A level is reported again once it has moved by this fraction.
+const LEVEL_STEP: u32 = 20;
+/// So is a bridge that has moved by this fraction of the level.
+const BRIDGE_STEP: u32 = 8;
+/// A link has filled if its level has grown this many times over.
+const FILLED_GROWTH: u64 = 4;
+/// A link comes up empty. For this long, news that it has filled is as urgent as that it is up.
+const FILLING_TIME: Micros = SECOND;
+
+/// A report that neighbours should hear.
+#[derive(Clone, Copy)]
+pub(crate) struct News {
+    pub report: LinkReport,
+    /// It should not wait for a segment that is leaving anyway.
+    pub is_urgent: bool,
+}
+
+/// What a node sees of one of its own links.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    /// `None` if the link cannot be used.
+    pub level: Option<u32>,
+    pub bridge: u32,
+}
+
+/// The latest word from one end.
+#[derive(Clone, Copy, Default)]
+struct Word {
+    /// 0 if that end has not been heard.
+    version: u64,
+    usable: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Gossip {
+    pub ends: LinkEnds,
+    pub level: u32,
+    pub bridge: u32,
+    pub reported_at: Micros,
+    leader: Word,
+    follower: Word,
+    /// The last level that was passed on whatever its reach.
+    level_sent_far: u32,
+    filling_until: Micros,
+}
+
+impl Gossip {
+    pub fn new(ends: LinkEnds) -> Self {
+        let (leader, follower) = Default::default();
+        Self {
+            ends,
+            level: 0,
+            bridge: 0,
+            reported_at: 0,
+            leader,
+            follower,
+            level_sent_far: 0,
+            filling_until: 0,
+        }
+    }
+
+    pub fn is_usable(&self) -> bool {
+        self.leader.usable && self.follower.usable
+    }
+
+    /// Takes a reading at `me`, which is one of the link's ends.
+    pub fn observe(&mut self, me: NodeId, reading: Reading, now: Micros, unix_ms: u64) -> Option<News> {
+        let (leads, usable) = (me == self.ends.leader, reading.level.is_some());
+        let level = reading.level.unwrap_or(0);
+        let has_filled = u64::from(level) > FILLED_GROWTH * u64::from(self.level);
+        // An empty link's first key is worth telling at once: nothing can use it until then.
+        let has_moved =
+            (has_filled && now > self.reported_at) || self.is_outdated(level, reading.bridge, now);
+
+        let word = self.word_mut(me);
+        let is_new_epoch = word.usable != usable || word.version == 0;
+        if is_new_epoch {
+            let by_clock = (unix_ms / 1000).min(MAX_CLOCK_EPOCH) << EPOCH_SHIFT;
+            *word = Word { version: next_epoch(word.version.max(by_clock), usable), usable };
+            self.filling_until = now + FILLING_TIME;
+        } else if leads && usable && has_moved {
+            word.version += 1;
+        } else {
+            return None;
+        }
+        if leads {
+            (self.level, self.bridge, self.reported_at) = (level, reading.bridge, now);
+        }
+        let is_urgent = is_new_epoch || (has_filled && now < self.filling_until);
+        Some(News { report: self.report(me, REACH), is_urgent })
+    }
+
+    /// Takes a report that is newer than any from its reporter.
+    pub fn hear(&mut self, link: &LinkSpec, report: LinkReport, now: Micros) -> Option<News> {
+        let word = self.word_mut(report.reporter);
+        let is_new_epoch = report.version >> EPOCH_SHIFT != word.version >> EPOCH_SHIFT;
+        *word = Word { version: report.version, usable: report.level.is_some() };
+        if is_new_epoch {
+            self.filling_until = now + FILLING_TIME;
+        }
+        let mut goes_far = is_new_epoch;
+        if report.reporter == self.ends.leader {
+            (self.level, self.bridge, self.reported_at) = (report.level.unwrap_or(0), report.bridge, now);
+            goes_far |= self.has_halved_or_doubled(link);
+            if goes_far {
+                self.level_sent_far = self.level;
+            }
+        }
+        let reach = report.reach.saturating_sub(1);
+        let is_urgent = goes_far && now < self.filling_until;
+        (goes_far || reach > 0).then_some(News { report: LinkReport { reach, ..report }, is_urgent })
+    }
+
+    /// Outranks a report by an earlier run of this node, whose clock was ahead of this one's.
+    pub fn overrule(&mut self, own: LinkReport) -> News {
+        let word = self.word_mut(own.reporter);
+        word.version = next_epoch(own.version, word.usable);
+        News { report: self.report(own.reporter, REACH), is_urgent: true }
+    }
+
+    pub fn is_news(&self, report: &LinkReport) -> bool {
+        report.version > self.word(report.reporter).version
+    }
+
+    /// The latest word from each end that has been heard.
+    pub fn reports(&self) -> impl Iterator<Item = LinkReport> {
+        let reports = [self.ends.leader, self.ends.follower].map(|end| self.report(end, 0));
+        reports.into_iter().filter(|report| report.version > 0)
+    }
+
+    fn is_outdated(&self, level: u32, bridge: u32, now: Micros) -> bool {
+        let has_moved = level.abs_diff(self.level) > self.level / LEVEL_STEP
+            || bridge.abs_diff(self.bridge) > level / BRIDGE_STEP;
+        now >= self.reported_at + if has_moved { REPORT_SPACING } else { REPORT_AT_LEAST }
+    }
+
+    /// A second of the link's rate is allowed for, since a nearly empty link doubles all the time.
+    fn has_halved_or_doubled(&self, link: &LinkSpec) -> bool {
+        let (low, high) = (self.level.min(self.level_sent_far), self.level.max(self.level_sent_far));
+        u64::from(high) > 2 * u64::from(low) + u64::from(link.bytes_per_s)
+    }
+
+    fn report(&self, reporter: NodeId, reach: u8) -> LinkReport {
+        let peer = if reporter == self.ends.leader { self.ends.follower } else { self.ends.leader };
+        let Word { version, usable } = self.word(reporter);
+        LinkReport {
+            reporter,
+            peer,
+            version,
+            level: usable.then_some(self.level),
+            bridge: self.bridge,
+            reach,
+        }
+    }
+
+    fn word(&self, end: NodeId) -> Word {
+        if end == self.ends.leader { self.leader } else { self.follower }
+    }
+
+    fn word_mut(&mut self, end: NodeId) -> &mut Word {
+        if end == self.ends.leader { &mut self.leader } else { &mut self.follower }
+    }
+}
+
+/// An epoch is odd if the link is usable. Two runs of a node may pick the same one, and must then agree.
+fn next_epoch(version: u64, usable: bool) -> u64 {
+    let next = (version >> EPOCH_SHIFT) + 1;
+    let epoch = if next % 2 == u64::from(usable) { next } else { next + 1 };
+    epoch << EPOCH_SHIFT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Found by the fault search: nodes that had heard one run ignored the other for good.
+    #[test]
+    fn two_runs_in_one_second_never_give_one_version_two_meanings() {
+        let ends = LinkEnds::new(NodeId(0), NodeId(1));
+        let first_version = |level| {
+            let news = Gossip::new(ends).observe(ends.leader, Reading { level, bridge: 0 }, 0, 1000);
+            news.unwrap().report.version
+        };
+        assert_ne!(first_version(None), first_version(Some(5)));
+    }
+}
