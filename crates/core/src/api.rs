@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::wire::StockId;
 use crate::{Grade, KeyId, LinkEnds, NodeId, Secret, Topology};
 
 pub const MIN_KEY_BYTES: u32 = 2;
@@ -137,6 +138,12 @@ pub struct IssueRequest {
     pub retry: Option<RetryToken>,
 }
 
+impl IssueRequest {
+    pub(crate) fn stock_at(&self, source: NodeId) -> StockId {
+        StockId { source, destination: self.slave_node, grade: self.grade }
+    }
+}
+
 /// The driver has authenticated `slave`. `ids` has 1 to [`MAX_KEYS_PER_REQUEST`] distinct IDs.
 #[derive(Clone, Debug)]
 pub struct CollectRequest {
@@ -241,7 +248,6 @@ pub type Path = Arc<[NodeId]>;
 pub enum AuditEvent {
     /// Handed to the master.
     Issued,
-
     /// Handed to the slave.
     Delivered,
     Expired,

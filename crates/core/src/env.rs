@@ -64,9 +64,14 @@ impl Env {
     /// Whether `at` has come. If not, the node will be polled then.
     pub fn reached(&mut self, at: Micros) -> bool {
         if self.now < at {
-            self.wake = self.wake.min(at);
+            self.wake_at(at);
         }
         self.now >= at
+    }
+
+    /// Asks for the node to be polled at this time.
+    pub fn wake_at(&mut self, at: Micros) {
+        self.wake = self.wake.min(at);
     }
 
     pub fn send(&mut self, to: NodeId, packet: &Packet) {

@@ -18,7 +18,7 @@ pub(crate) enum Record {
     Secrets(ChannelId),
     Reserve(ChannelId, Span),
     Intake { peer: NodeId, slot: u8 },
-    Key(KeyId),
+    Key(StockId, KeyId),
     Watermark(StockId),
 }
 

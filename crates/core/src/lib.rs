@@ -19,6 +19,7 @@ mod pool;
 mod relay;
 mod routing;
 mod secret;
+mod site;
 mod status;
 mod stock;
 mod topology;

@@ -48,6 +48,17 @@ pub struct StockId {
     pub grade: Grade,
 }
 
+impl StockId {
+    /// The other end, if `node` shares this stock with another.
+    pub(crate) fn peer_of(self, node: NodeId) -> Option<NodeId> {
+        match (self.source == node, self.destination == node) {
+            (true, false) => Some(self.destination),
+            (false, true) => Some(self.source),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Packet {
     Sealed(Envelope),

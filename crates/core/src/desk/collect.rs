@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use super::Deferred;
 use crate::env::REQUEST_DEADLINE;
-use crate::ledger::{self, Ending, Issued, LINGER};
-use crate::node::Site;
+use crate::ledger::{Arrival, Ending, Issued, LINGER};
 use crate::planted::{self, Bug};
+use crate::site::Site;
 use crate::stock::Stocks;
 use crate::wire::StockId;
 use crate::witness::Standing;
 use crate::{
-    AuditEvent, CollectRequest, Denied, KeyId, Micros, Output, Refusal, RequestId, RetryToken, Served,
+    AuditEvent, CollectRequest, Denied, KeyId, Micros, NodeId, Output, Refusal, RequestId, RetryToken, Served,
 };
 
 struct Delivery {
@@ -42,11 +42,12 @@ impl Collections {
 
     pub fn on_replied(&mut self, site: &mut Site, id: RequestId, completed: bool) {
         let Some((request, served)) = self.replying.remove(&id) else { return };
-        for slot in request.ids.iter().map(|id| id.slot()) {
+        for id in &request.ids {
+            let Some(stock) = stock_of(*id, site.env.me()) else { continue };
             if completed {
                 site.env.counters.keys_delivered += 1;
-                site.ledger.finish(&mut site.env, slot, Ending::Collected);
-            } else if let Some(entry) = site.ledger.get_mut(slot) {
+                site.ledger.finish(&mut site.env, stock, id.slot(), Ending::Collected);
+            } else if let Some(entry) = site.ledger.get_mut(stock, id.slot()) {
                 (entry.delivering, entry.in_doubt) = (false, true);
             }
         }
@@ -72,9 +73,18 @@ impl Collections {
         }
         let (mut denied, mut unsure) = (None, None);
         for key in &request.ids {
-            match find(site, stocks, request, *key) {
+            let Some(stock) = stock_of(*key, site.env.me()) else {
+                denied = denied.or(Some(Denied::NotFound));
+                continue;
+            };
+            match find(site, stock, request, *key) {
                 Finding::Ready => {}
-                Finding::Unsure(refusal) => unsure = Some(refusal),
+                Finding::Unsure(refusal) => {
+                    unsure = Some(refusal);
+                    if !is_caught_up(site, stock) {
+                        stocks.stir(&mut site.env, stock).connect(&mut site.env);
+                    }
+                }
                 Finding::Denied(Denied::WrongPair) => denied = Some(Denied::WrongPair),
                 Finding::Denied(other) => denied = denied.or(Some(other)),
             }
@@ -89,13 +99,14 @@ impl Collections {
     fn deliver(&mut self, site: &mut Site, request_id: RequestId, request: CollectRequest) {
         let mut served = Served::default();
         for &id in &request.ids {
-            let entry = site.ledger.get_mut(id.slot()).expect("the key was just found");
+            let entry = stock_of(id, site.env.me()).and_then(|stock| site.ledger.get_mut(stock, id.slot()));
+            let entry = entry.expect("the key was just found");
             let key = entry.bound.key.clone().expect("the key was just found");
             entry.delivering = true;
             served.single_path |= entry.bound.single_path;
             served.possible_repeat |= entry.in_doubt;
             let to = Issued { id, master: request.master.clone(), slave: request.slave.clone(), retry: None };
-            ledger::audit(&mut site.env, AuditEvent::Delivered, &to, &key, Vec::new());
+            to.audit(&mut site.env, AuditEvent::Delivered, &key, Vec::new());
             served.keys.push((id, key));
         }
         let kept = request.retry.map(|_| served.clone());
@@ -104,38 +115,43 @@ impl Collections {
     }
 }
 
-fn find(site: &mut Site, stocks: &mut Stocks, request: &CollectRequest, id: KeyId) -> Finding {
-    let me = site.env.me();
-    let Some((source, grade)) = id.origin() else { return Finding::Denied(Denied::NotFound) };
-    let stock = StockId { source, destination: me, grade };
-    let account = site.ledger.find_account(stock);
-    let caught_up = source == me || account.is_some_and(|account| account.reconciled);
-    let finding = match site.ledger.get(id.slot()) {
-        None if caught_up
-            || account.is_some_and(|account| id.slot() <= account.complete_to)
-            || site.env.config.topology.neighbours(source).is_empty() =>
-        {
-            Finding::Denied(Denied::NotFound)
-        }
-        None => Finding::Unsure(Refusal::CatchingUp),
-        Some(entry) if entry.bound.stock != stock => Finding::Denied(Denied::WrongPair),
-        Some(entry) if entry.bound.key.is_none() => Finding::Unsure(Refusal::CatchingUp),
-        Some(entry)
-            if !entry.bound.tag_key.confirms(id, &request.master, &request.slave)
-                && !planted::has(Bug::WrongPair) =>
-        {
-            Finding::Denied(Denied::WrongPair)
-        }
-        Some(entry) if entry.delivering => Finding::Unsure(Refusal::Overloaded),
-        Some(entry) => match site.witnesses.standing {
-            Standing::Unknown | Standing::Old if entry.loaded && !caught_up => {
-                Finding::Unsure(Refusal::CatchingUp)
-            }
-            _ => Finding::Ready,
-        },
-    };
-    if matches!(finding, Finding::Unsure(_)) && !caught_up {
-        stocks.stir(&mut site.env, stock).connect(&mut site.env);
+/// The stock from which this node would hold the key, if any node could have issued its ID.
+fn stock_of(id: KeyId, me: NodeId) -> Option<StockId> {
+    id.origin().map(|(source, grade)| StockId { source, destination: me, grade })
+}
+
+/// Whether this node knows of every key of the stock that the source does.
+fn is_caught_up(site: &Site, stock: StockId) -> bool {
+    stock.source == stock.destination
+        || site.ledger.find_account(stock).is_some_and(|account| account.reconciled)
+}
+
+fn find(site: &Site, stock: StockId, request: &CollectRequest, id: KeyId) -> Finding {
+    let Some(entry) = site.ledger.get(stock, id.slot()) else { return explain_absence(site, stock, id) };
+    let is_theirs = || entry.bound.tag_key.confirms(id, &request.master, &request.slave);
+    let disk_may_be_old = matches!(site.witnesses.standing, Standing::Unknown | Standing::Old);
+    if entry.bound.key.is_none() {
+        Finding::Unsure(Refusal::CatchingUp)
+    } else if !is_theirs() && !planted::has(Bug::WrongPair) {
+        Finding::Denied(Denied::WrongPair)
+    } else if entry.delivering {
+        Finding::Unsure(Refusal::Overloaded)
+    } else if entry.arrival == Arrival::Loaded && disk_may_be_old && !is_caught_up(site, stock) {
+        Finding::Unsure(Refusal::CatchingUp)
+    } else {
+        Finding::Ready
     }
-    finding
+}
+
+fn explain_absence(site: &Site, stock: StockId, id: KeyId) -> Finding {
+    let is_finished = site.ledger.find_account(stock).is_some_and(|account| id.slot() <= account.complete_to);
+    let source_is_retired = site.env.config.topology.neighbours(stock.source).is_empty();
+    if stock.source == site.env.me() && site.ledger.has_from(stock.source, id.slot()) {
+        // Its slave is at another node.
+        Finding::Denied(Denied::WrongPair)
+    } else if is_finished || source_is_retired || is_caught_up(site, stock) {
+        Finding::Denied(Denied::NotFound)
+    } else {
+        Finding::Unsure(Refusal::CatchingUp)
+    }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Deferred, Slot};
 use crate::env::REQUEST_DEADLINE;
 use crate::ledger::{BoundKey, Replay, TagKey};
-use crate::node::Site;
+use crate::site::Site;
 use crate::stock::Stocks;
 use crate::wire::StockId;
 use crate::{Denied, IssueRequest, KeyId, Micros, Output, Refusal, RequestId, RetryToken};
@@ -63,12 +63,12 @@ impl Issuance {
 
     fn consider(&mut self, site: &mut Site, stocks: &mut Stocks, asking: Asking) {
         let request = &asking.request;
-        let stock = StockId { source: site.env.me(), destination: request.slave_node, grade: request.grade };
+        let stock = request.stock_at(site.env.me());
         let is_local = stock.destination == stock.source;
+        if request.retry.is_some_and(|token| self.unanswered_tokens.contains(&token)) {
+            return self.defer(site, asking, Refusal::Overloaded);
+        }
         match request.retry.map_or(Replay::New, |token| site.ledger.replay(token, request.count)) {
-            _ if request.retry.is_some_and(|token| self.unanswered_tokens.contains(&token)) => {
-                return self.defer(site, asking, Refusal::Overloaded);
-            }
             Replay::New => {}
             // The first attempt may have been refused because its write was not durable.
             Replay::Same(_) if !site.replies.is_settled(&site.env, request) => {
@@ -106,12 +106,8 @@ fn issue_locally(site: &mut Site, stock: StockId, asking: Asking) {
     let tag_key = TagKey::random(env);
     let make = |_| {
         let id = KeyId::new(witnesses.serials.take(), stock.source, stock.grade);
-        let key = Some(env.random_secret(asking.request.key_bytes as usize));
-        ledger.bind(
-            env,
-            id,
-            BoundKey { stock, key, tag_key: tag_key.clone(), single_path: false, issued: None },
-        );
+        let key = env.random_secret(asking.request.key_bytes as usize);
+        ledger.bind(env, stock, id, BoundKey::new(key, &tag_key, false));
         Slot { id, single_path: false, paths: Vec::new(), bound_at: env.now }
     };
     let slots = (0..asking.request.count).map(make).collect();

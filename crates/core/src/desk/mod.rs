@@ -39,7 +39,7 @@ impl<Request> Deferred<Request> {
         }
         if self.requests.is_empty() {
             self.next_look = env.now + RECONSIDER_EVERY;
-            env.reached(self.next_look);
+            env.wake_at(self.next_look);
         }
         self.requests.push(request);
     }

@@ -62,17 +62,14 @@ impl Replies {
         slots: Vec<Slot>,
         bound: Fence,
     ) {
-        let IssueRequest { master, slave, retry, count, .. } = &asking.request;
+        let IssueRequest { master, slave, retry, .. } = &asking.request;
         let latest = self.latest.entry((master.clone(), slave.clone())).or_default();
         let mut served = Served::default();
         for slot in slots {
             assert!(slot.id > latest.slot, "a pair's IDs increase");
             latest.slot = slot.id;
             served.single_path |= slot.single_path;
-            served.keys.extend(ledger.issue(env, slot.id, (master, slave), *retry, slot.paths));
-        }
-        if served.keys.len() < *count as usize {
-            return env.refuse(asking.id, Refusal::PeerUnreachable);
+            served.keys.push(ledger.issue(env, &asking.request, slot.id, slot.paths));
         }
         if planted::has(Bug::RepeatId) && latest.slot.serial().is_multiple_of(16) {
             served.keys[0].0 = KeyId::new(0, env.me(), asking.request.grade);
@@ -82,7 +79,7 @@ impl Replies {
         match env.journal.is_durable(latest.held_for) {
             true => send(env, &asking, served),
             false => {
-                env.reached(asking.deadline);
+                env.wake_at(asking.deadline);
                 self.held.push_back((latest.held_for, asking, served));
             }
         }

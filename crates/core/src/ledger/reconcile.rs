@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{BoundKey, Ending, Ledger, TagKey};
+use super::{BoundKey, Ending, Entry, Ledger};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{StockId, StockMessage};
@@ -21,6 +21,8 @@ const IDS_PER_MESSAGE: usize = 16_384;
 pub(crate) struct Listing {
     pub held: BTreeSet<KeyId>,
     pub missing: BTreeSet<KeyId>,
+    /// Any key up to this one that is in neither set is finished.
+    pub complete_to: KeyId,
 }
 
 impl Ledger {
@@ -28,47 +30,43 @@ impl Ledger {
     pub fn listing(&mut self, stock: StockId) -> Vec<StockMessage> {
         let account = self.account(stock);
         account.to_report.clear();
-        let complete_to = Some(account.complete_to);
-        let part = |keys: &[(KeyId, bool)]| {
-            let ids = |held| keys.iter().filter(|key| key.1 == held).map(|key| key.0).collect();
-            StockMessage::Ledger { held: ids(true), missing: ids(false), complete_to: None }
+        let entries: Vec<_> = account.entries.iter().collect();
+        let part = |entries: &[(&KeyId, &Entry)]| {
+            let (mut held, mut missing) = (Vec::new(), Vec::new());
+            for (slot, entry) in entries {
+                if entry.bound.key.is_some() { &mut held } else { &mut missing }.push(**slot);
+            }
+            StockMessage::Ledger { held, missing, complete_to: None }
         };
+        let complete_to = Some(account.complete_to);
         let last = StockMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
-        self.keys_of(stock).chunks(IDS_PER_MESSAGE).map(part).chain([last]).collect()
+        entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]).collect()
     }
 
     /// Returns the keys that this node must send again.
-    pub fn reconcile(
-        &mut self,
-        env: &mut Env,
-        stock: StockId,
-        theirs: Listing,
-        complete_to: KeyId,
-    ) -> BTreeSet<KeyId> {
-        let ours_complete_to = self.account(stock).complete_to;
-        let mut owed = BTreeSet::new();
-        for (id, held) in self.keys_of(stock).into_iter().filter(|(id, _)| !theirs.held.contains(id)) {
-            if held && (id > complete_to || theirs.missing.contains(&id)) {
-                owed.insert(id);
+    pub fn reconcile(&mut self, env: &mut Env, stock: StockId, theirs: Listing) -> BTreeSet<KeyId> {
+        let account = self.account(stock);
+        let ours_complete_to = account.complete_to;
+        let (mut owed, mut finished) = (BTreeSet::new(), Vec::new());
+        for (&slot, entry) in account.entries.iter().filter(|(slot, _)| !theirs.held.contains(slot)) {
+            let they_lack_it = slot > theirs.complete_to || theirs.missing.contains(&slot);
+            if they_lack_it && entry.bound.key.is_some() {
+                owed.insert(slot);
             } else {
-                self.finish(env, id, Ending::Reported);
+                finished.push(slot);
             }
         }
-        let is_new = |id: &KeyId| ours_complete_to < *id && *id <= complete_to && self.is_vacant(stock, *id);
-        for id in theirs.held.into_iter().filter(is_new).collect::<Vec<_>>() {
-            let awaited =
-                BoundKey { stock, key: None, tag_key: TagKey::default(), single_path: false, issued: None };
-            self.restore(env, id, awaited);
+        for slot in finished {
+            self.finish(env, stock, slot, Ending::Reported);
         }
-        self.store_watermark(env, stock, complete_to);
-        self.account(stock).reconciled = true;
+        for slot in theirs.held {
+            if ours_complete_to < slot && slot <= theirs.complete_to && self.is_vacant(stock, slot) {
+                self.restore(env, stock, slot, BoundKey::default());
+            }
+        }
+        let account = self.account(stock);
+        account.store_watermark(env, stock, theirs.complete_to);
+        account.reconciled = true;
         owed
-    }
-
-    /// A stock's unfinished keys, and whether each one's bytes are here.
-    fn keys_of(&mut self, stock: StockId) -> Vec<(KeyId, bool)> {
-        let count = self.account(stock).keys;
-        let entries = self.entries.iter().filter(|(_, entry)| entry.bound.stock == stock).take(count);
-        entries.map(|(id, entry)| (*id, entry.bound.key.is_some())).collect()
     }
 }

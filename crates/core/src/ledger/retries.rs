@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use super::{BoundKey, Issued, Ledger};
+use super::{BoundKey, Ending, Issued, Ledger};
+use crate::wire::StockId;
 use crate::{KeyId, Micros, RetryToken, SECOND, Served};
 
 /// How long after collection a key stays in memory for a retry. It leaves the disk regardless.
 pub(crate) const LINGER: Micros = 3 * SECOND;
 
-#[derive(Default)]
 struct Reply {
+    stock: StockId,
     ids: Vec<KeyId>,
     /// How many of `ids` are still in the ledger or lingering.
     left: u32,
@@ -30,18 +31,18 @@ pub(crate) enum Replay {
 }
 
 impl Retries {
-    pub fn remember(&mut self, issued: &Issued) {
+    pub fn remember(&mut self, stock: StockId, issued: &Issued) {
         if let Some(token) = issued.retry {
-            let reply = self.replies.entry(token).or_default();
+            let reply = self.replies.entry(token).or_insert(Reply { stock, ids: Vec::new(), left: 0 });
             reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < issued.id), issued.id);
             reply.left += 1;
         }
     }
 
-    pub fn finish(&mut self, now: Micros, bound: BoundKey, linger: bool) {
+    pub fn finish(&mut self, now: Micros, bound: BoundKey, ending: Ending) {
         match bound.issued {
-            Some(Issued { id, retry: Some(_), .. }) if linger => {
-                _ = self.lingering.insert(id, (bound, now + LINGER))
+            Some(Issued { id, retry: Some(_), .. }) if ending != Ending::Expired => {
+                self.lingering.insert(id, (bound, now + LINGER));
             }
             _ => self.release(&bound),
         }
@@ -70,7 +71,8 @@ impl Ledger {
         let mut served = Served::default();
         for &id in &reply.ids {
             let lingering = || self.retries.lingering.get(&id).map(|(bound, _)| bound);
-            if let Some(bound) = self.get(id.slot()).map(|entry| &entry.bound).or_else(lingering) {
+            if let Some(bound) = self.get(reply.stock, id.slot()).map(|entry| &entry.bound).or_else(lingering)
+            {
                 served.keys.extend(bound.key.clone().map(|key| (id, key)));
                 served.single_path |= bound.single_path;
             }

@@ -1,14 +1,21 @@
 //! Shipments on their way out: first reserved along both lanes, then sent.
 
-use sha2::{Digest, Sha256};
-
+use super::block::{self, Block};
 use super::lots::Lot;
+use super::restoring::Resent;
 use crate::channel::Channel;
-use crate::node::Site;
+use crate::env::Env;
+use crate::planted::{self, Bug};
 use crate::routing::Route;
-use crate::wire::{BlockId, Claim, HMAC_SECRET_BYTES, Manifest, Receipt, Reservation, Span, StockId, Ticket};
-use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
+use crate::site::Site;
+use crate::wire::{BlockId, Claim, Manifest, Receipt, Reservation, RunId, Span, StockId, Ticket};
+use crate::{MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
+const MAX_LIVE: usize = 32;
+/// Bounds the key that is burnt on replacements while shipments are not arriving.
+const MAX_STALLED: usize = 16;
+/// For how long a stalled shipment counts toward that, and casts suspicion on its relays.
+const STALL_REMEMBERED: Micros = 2 * SECOND;
 /// A shipment that a request waits for is replaced after this long, plus a little for each hop.
 const URGENT_STALL: Micros = 40 * MILLISECOND;
 const STALL_PER_HOP: Micros = 2 * MILLISECOND;
@@ -21,15 +28,13 @@ pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
 const FAR_NODES: usize = 16;
 const MAX_UNRESERVED_BYTES: u32 = 256;
 const UNRESERVED_RICH_SECONDS: u32 = 4;
-const MAX_CHECK_BYTES: u32 = 8;
-/// A full check value and a receipt, since a shielded key's relays are not trusted.
-const SHIELDED_CHECK_BYTES: u8 = 16;
 
+#[derive(PartialEq, Eq)]
 pub(super) enum Purpose {
     Working,
     Reserve,
-    /// Keys that the other node has lost, each with how many of its bytes are in each lane.
-    Restore(Vec<(KeyId, u32, u32)>),
+    /// Keys that the other node has lost.
+    Restore(Vec<Resent>),
 }
 
 /// What to ship. The last `second_bytes` of `key` take the second lane.
@@ -45,6 +50,7 @@ pub(super) struct Cargo {
 struct Lane {
     path: Path,
     bytes: u32,
+    claim: Claim,
     reserved: bool,
 }
 
@@ -59,35 +65,32 @@ pub(super) struct Shipment {
     stalled: bool,
 }
 
-impl Manifest {
-    pub(super) fn header_bytes(&self) -> u32 {
-        u32::from(self.check_bytes) + if self.has_secret { HMAC_SECRET_BYTES } else { 0 }
-    }
-
-    /// Parts a block's first `check_bytes` into its check value and its receipt. `None` if there
-    /// are too few for the stock's grade.
-    pub(super) fn split_check<'a>(&self, block: &'a [u8]) -> Option<(&'a [u8], Receipt)> {
-        let front = block.get(..self.check_bytes.into())?;
-        match self.stock.grade.shielded {
-            true if self.check_bytes != SHIELDED_CHECK_BYTES => None,
-            true => front.split_last_chunk().map(|(check, receipt)| (check, Some(*receipt))),
-            false => (!front.is_empty()).then_some((front, None)),
-        }
-    }
-}
-
-/// The most that a shipment adds to its key.
-pub(super) fn overhead(stock: StockId, has_secret: bool) -> u32 {
-    let check_bytes = if stock.grade.shielded { SHIELDED_CHECK_BYTES.into() } else { MAX_CHECK_BYTES };
-    check_bytes + if has_secret { HMAC_SECRET_BYTES } else { 0 }
-}
-
-/// Catches a fault in a relay or in pad. It stops only a forger who cannot read the block.
-pub(super) fn check_value(block: BlockId, rest: &[u8]) -> [u8; 32] {
-    Sha256::new().chain_update(block.to_le_bytes()).chain_update(rest).finalize().into()
-}
-
 impl Shipment {
+    fn new(env: &mut Env, stock: StockId, run: RunId, route: Route, mut cargo: Cargo) -> Self {
+        let shielded = stock.grade.shielded;
+        if shielded || route.second.is_none() {
+            cargo.second_bytes = 0;
+        }
+        let second_path = route.second.filter(|_| shielded || cargo.second_bytes > 0);
+        let manifest = Manifest {
+            stock,
+            run,
+            lanes: 1 + u8::from(second_path.is_some()),
+            check_bytes: block::check_bytes(stock, cargo.key.len() as u32),
+            has_secret: cargo.has_secret,
+        };
+        let total = manifest.header_bytes() + cargo.key.len() as u32;
+        let lane = |path, bytes, claim| Lane { path, bytes, claim, reserved: false };
+        let mut lanes = vec![lane(route.first, total - cargo.second_bytes, route.claim)];
+        lanes.extend(second_path.map(|path| match shielded {
+            true => lane(path, total, route.claim),
+            false => lane(path, cargo.second_bytes, Claim::Essential),
+        }));
+        let (block, started) = (env.random(), env.now);
+        Self { block, cargo, manifest, receipt: None, lanes, started, launched: false, stalled: false }
+    }
+
+    /// Where in its block the key lies.
     pub fn span(&self) -> Span {
         Span { block: self.block, offset: self.manifest.header_bytes(), len: self.cargo.key.len() as u32 }
     }
@@ -96,8 +99,13 @@ impl Shipment {
         let mut second = self.span();
         let first = second.split_front(second.len - self.cargo.second_bytes);
         let paths = self.lanes.iter().map(|lane| lane.path.clone()).collect();
-        let pretend = crate::planted::has(crate::planted::Bug::UnmarkedSinglePath);
+        let pretend = planted::has(Bug::UnmarkedSinglePath);
         Lot { first, second, paths, mixed: self.manifest.stock.grade.shielded || pretend }
+    }
+
+    /// In nodes.
+    fn longest_lane(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.path.len()).max().unwrap_or(0)
     }
 
     fn tickets(&self) -> impl Iterator<Item = Ticket> + use<> {
@@ -108,26 +116,12 @@ impl Shipment {
     /// Returns its paths, with the bytes on each.
     fn launch(&mut self, site: &mut Site, channel: &mut Channel) -> Vec<(Path, u32)> {
         self.launched = true;
-        let (check_bytes, header) =
-            (usize::from(self.manifest.check_bytes), self.manifest.header_bytes() as usize);
-        let mut block = Secret::concat(&[site.env.random_secret(header).expose(), self.cargo.key.expose()]);
-        if self.manifest.has_secret {
-            channel.install_secret(&mut site.env, self.block, &block.expose()[check_bytes..header]);
+        let block = Block::pack(&mut site.env, self.block, self.manifest, &self.cargo.key);
+        if let Some(secret) = block.secret() {
+            channel.install_secret(&mut site.env, self.block, secret);
         }
-        let (check, receipt) =
-            self.manifest.split_check(block.expose()).expect("this node made the manifest");
-        let check_len = check.len();
-        self.receipt = receipt;
-        let (check, rest) = block.expose_mut().split_at_mut(check_len);
-        check.copy_from_slice(&check_value(self.block, rest)[..check_len]);
-        let shares = if self.manifest.stock.grade.shielded {
-            let mask = site.env.random_secret(block.len());
-            block.xor(mask.expose());
-            [block, mask]
-        } else {
-            let (first, second) = block.expose().split_at(self.lanes[0].bytes as usize);
-            [Secret::copy_of(first), Secret::copy_of(second)]
-        };
+        self.receipt = block.receipt();
+        let shares = block.into_lanes(&mut site.env, self.lanes[0].bytes);
         for ((ticket, lane), share) in self.tickets().zip(&self.lanes).zip(shares) {
             site.relay.forward(&site.env, ticket, lane.path.clone(), self.manifest, share);
         }
@@ -148,6 +142,23 @@ impl Shipping {
         self.shipments.iter().filter(|shipment| !shipment.stalled)
     }
 
+    /// The bytes of key that are expected soon for this purpose.
+    pub fn bytes_for(&self, purpose: &Purpose) -> u32 {
+        self.live()
+            .filter(|shipment| shipment.cargo.purpose == *purpose)
+            .map(|shipment| shipment.span().len)
+            .sum()
+    }
+
+    /// Whether a new HMAC secret is expected to arrive soon.
+    pub fn has_secret(&self) -> bool {
+        self.live().any(|shipment| shipment.cargo.has_secret)
+    }
+
+    pub fn has_room(&self, now: Micros) -> bool {
+        self.live().count() < MAX_LIVE && self.recently_stalled(now).count() < MAX_STALLED
+    }
+
     pub fn is_empty(&self) -> bool {
         self.shipments.is_empty()
     }
@@ -157,7 +168,9 @@ impl Shipping {
     }
 
     pub fn recently_stalled(&self, now: Micros) -> impl Iterator<Item = &Shipment> {
-        self.shipments.iter().filter(move |shipment| shipment.stalled && now < shipment.started + 2 * SECOND)
+        self.shipments
+            .iter()
+            .filter(move |shipment| shipment.stalled && now < shipment.started + STALL_REMEMBERED)
     }
 
     /// The relays of shipments that have lately stalled. One of them is probably at fault.
@@ -171,63 +184,36 @@ impl Shipping {
     pub fn start(
         &mut self,
         site: &mut Site,
-        (stock, channel): (StockId, &mut Channel),
+        stock: StockId,
+        channel: &mut Channel,
         route: Route,
-        mut cargo: Cargo,
+        cargo: Cargo,
     ) {
-        let (shielded, claim) = (stock.grade.shielded, route.claim);
-        if shielded || route.second.is_none() {
-            cargo.second_bytes = 0;
-        }
-        let second_path = route.second.filter(|_| shielded || cargo.second_bytes > 0);
-        let manifest = Manifest {
-            stock,
-            run: channel.run,
-            lanes: 1 + u8::from(second_path.is_some()),
-            check_bytes: match shielded {
-                true => SHIELDED_CHECK_BYTES,
-                false => (cargo.key.len() as u32 / 128).clamp(1, MAX_CHECK_BYTES) as u8,
-            },
-            has_secret: cargo.has_secret,
-        };
-        let total = manifest.header_bytes() + cargo.key.len() as u32;
+        let is_rich = route.seconds_held >= UNRESERVED_RICH_SECONDS;
+        let mut shipment = Shipment::new(&mut site.env, stock, channel.run, route, cargo);
         // A frame that finds no pad is dropped. Its shipment stalls, and the next one reserves.
-        let skips_reserving = cargo.is_first
-            && route.first.len().max(second_path.as_ref().map_or(0, |path| path.len())) >= FAR_NODES
-            && total <= MAX_UNRESERVED_BYTES
-            && route.seconds_held >= UNRESERVED_RICH_SECONDS
+        let skips_reserving = shipment.cargo.is_first
+            && shipment.longest_lane() >= FAR_NODES
+            && shipment.span().end() <= MAX_UNRESERVED_BYTES
+            && is_rich
             && self.shipments.is_empty();
-        let first = (route.first, total - cargo.second_bytes, claim);
-        let second = second_path.map(|path| match shielded {
-            true => (path, total, claim),
-            false => (path, cargo.second_bytes, Claim::Essential),
-        });
-        let block = site.env.random();
-        let mut lanes = Vec::new();
-        for (lane, (path, bytes, claim)) in (0..).zip([first].into_iter().chain(second)) {
-            site.relay.prices.charge(&path, bytes, site.env.now);
-            lanes.push(Lane { path: path.clone(), bytes, reserved: false });
+        for (ticket, Lane { path, bytes, claim, .. }) in shipment.tickets().zip(&shipment.lanes) {
+            site.relay.prices.charge(path, *bytes, site.env.now);
             if !skips_reserving {
-                let reservation =
-                    Reservation { ticket: Ticket { block, lane }, path, bytes, claim, levels: Vec::new() };
+                let reservation = Reservation {
+                    ticket,
+                    path: path.clone(),
+                    bytes: *bytes,
+                    claim: *claim,
+                    levels: Vec::new(),
+                };
                 site.relay.reserve(&mut site.env, reservation);
             }
         }
-        site.env.counters.shipments += 1;
-        let started = site.env.now;
-        let mut shipment = Shipment {
-            block,
-            cargo,
-            manifest,
-            receipt: None,
-            lanes,
-            started,
-            launched: false,
-            stalled: false,
-        };
         if skips_reserving {
             self.last_paths = shipment.launch(site, channel);
         }
+        site.env.counters.shipments += 1;
         self.shipments.push(shipment);
     }
 
@@ -262,7 +248,7 @@ impl Shipping {
     /// Marks slow shipments as stalled, and gives up on hopeless ones.
     pub fn check_progress(&mut self, site: &mut Site, urgent: bool) {
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
-            let hops = shipment.lanes.iter().map(|lane| lane.path.len() as u64).max().unwrap_or(0);
+            let hops = shipment.longest_lane() as u64;
             shipment.stalled = match urgent {
                 true => site.env.reached(shipment.started + URGENT_STALL + hops * STALL_PER_HOP),
                 false => site.env.now >= shipment.started + ROUTINE_STALL,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Stock;
 use crate::env::Env;
-use crate::node::Site;
+use crate::site::Site;
 use crate::wire::{StockId, Ticket};
 use crate::{Micros, NodeId};
 
@@ -38,15 +38,6 @@ impl Stocks {
         self.stirred.extend(&self.waiting);
     }
 
-    /// Runs `action` on each stock, and marks those for which it returns true.
-    pub fn stir_where(&mut self, mut action: impl FnMut(StockId, &mut Stock) -> bool) {
-        for (id, stock) in &mut self.stocks {
-            if action(*id, stock) {
-                self.stirred.insert(*id);
-            }
-        }
-    }
-
     /// The stock with a shipment under this ticket, marked as needing attention.
     pub fn stir_shipper(&mut self, ticket: Ticket) -> Option<&mut Stock> {
         let ships = |id: &&StockId| self.stocks.get(id).is_some_and(|stock| stock.ships(ticket));
@@ -56,18 +47,34 @@ impl Stocks {
     }
 
     pub fn on_connected(&mut self, env: &mut Env, peer: NodeId) {
-        self.stir_where(|id, stock| {
-            let shared = id.source == peer || id.destination == peer;
-            if shared {
-                stock.probe(env);
-            }
-            shared
-        });
+        for (id, stock) in
+            self.stocks.iter_mut().filter(|(id, _)| id.source == peer || id.destination == peer)
+        {
+            stock.probe(env);
+            self.stirred.insert(*id);
+        }
     }
 
     pub fn on_disconnected(&mut self, now: Micros, peer: NodeId) {
         let toward_peer = self.stocks.iter_mut().filter(|(id, _)| id.destination == peer);
         toward_peer.for_each(|(_, stock)| stock.on_disconnected(now));
+    }
+
+    pub fn discard_unissued(&mut self, site: &mut Site) {
+        self.stocks.values_mut().for_each(|stock| stock.discard_unissued(site));
+    }
+
+    pub fn discard_reserves(&mut self, env: &mut Env) {
+        self.stocks.values_mut().for_each(|stock| stock.discard_reserve(env));
+        self.stirred.extend(self.stocks.keys());
+    }
+
+    pub fn tick(&mut self, site: &mut Site) {
+        for (id, stock) in &mut self.stocks {
+            if stock.tick(site) {
+                self.stirred.insert(*id);
+            }
+        }
     }
 
     pub fn expire(&mut self, site: &mut Site) {
@@ -79,16 +86,17 @@ impl Stocks {
         let any = !self.stirred.is_empty();
         while let Some(id) = self.stirred.pop_first() {
             let Some(stock) = self.stocks.get_mut(&id) else { continue };
-            let is_waiting = stock.advance(site);
-            for (set, is_member) in
-                [(&mut self.waiting, is_waiting), (&mut self.shipping, stock.is_shipping())]
-            {
-                match is_member {
-                    true => set.insert(id),
-                    false => set.remove(&id),
-                };
-            }
+            stock.advance(site);
+            mark(&mut self.waiting, id, stock.is_waiting());
+            mark(&mut self.shipping, id, stock.is_shipping());
         }
         any
     }
+}
+
+fn mark(set: &mut BTreeSet<StockId>, id: StockId, is_member: bool) {
+    match is_member {
+        true => set.insert(id),
+        false => set.remove(&id),
+    };
 }

@@ -2,6 +2,7 @@
 //!
 //! Stock cannot be moved to another destination, so it is kept to seconds of demand.
 
+use super::supply::Size;
 use crate::decay::Fading;
 use crate::ledger::UNISSUED_LIFETIME;
 use crate::{Micros, SECOND};
@@ -28,6 +29,13 @@ const STEADY_REQUESTS: u32 = 32;
 /// node's slowest link gives a key in a sixteenth of a second.
 pub(super) const MAX_HINTED_BYTES: u32 = 64 * DEFAULT_KEY_BYTES;
 
+#[derive(Clone, Copy)]
+struct Request {
+    at: Micros,
+    count: u32,
+    key_bytes: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Demand {
     bytes: Fading<MEMORY_SECONDS>,
@@ -35,9 +43,9 @@ pub(super) struct Demand {
     /// Shows that a pair which asks only every few minutes does come back.
     bytes_ever: Fading<1200>,
     served: Fading<MEMORY_SECONDS>,
-    /// When the current spell of requests began, and when its latest came.
-    spell: (Micros, Micros),
-    last_request: Option<(u32, u32)>,
+    /// When the current spell of requests began.
+    spell_began: Micros,
+    last: Option<Request>,
     until_steady: u32,
     unpredictable_until: Micros,
     hinted_bytes: u32,
@@ -46,13 +54,14 @@ pub(super) struct Demand {
 
 impl Demand {
     pub fn asked(&mut self, now: Micros, count: u32, key_bytes: u32) {
-        self.until_steady = match self.last_request {
-            Some((_, last)) if last != key_bytes => STEADY_REQUESTS,
+        self.until_steady = match self.last {
+            Some(last) if last.key_bytes != key_bytes => STEADY_REQUESTS,
             _ => self.until_steady.saturating_sub(1),
         };
-        let continues = self.last_request.is_some() && now < self.spell.1 + MEMORY_SECONDS * SECOND;
-        self.spell = (if continues { self.spell.0 } else { now }, now);
-        self.last_request = Some((count, key_bytes));
+        if self.last.is_none_or(|last| now >= last.at + MEMORY_SECONDS * SECOND) {
+            self.spell_began = now;
+        }
+        self.last = Some(Request { at: now, count, key_bytes });
         self.hinted_bytes = 0;
         self.bytes.add(now, count * key_bytes);
         self.bytes_ever.add(now, count * key_bytes);
@@ -61,7 +70,7 @@ impl Demand {
 
     /// An application has asked for `status`, so it will probably ask for keys.
     pub fn hint(&mut self, now: Micros, slowest_link_bytes_per_s: u32) {
-        if self.last_request.is_none() {
+        if self.last.is_none() {
             let most = (slowest_link_bytes_per_s / 16).clamp(MAX_HINTED_BYTES, MAX_LOT);
             self.hinted_bytes = (self.hinted_bytes(now) + DEFAULT_KEY_BYTES).min(most);
             self.hinted_at = now;
@@ -80,7 +89,7 @@ impl Demand {
 
     pub fn per_second(&self, now: Micros) -> f64 {
         // A young spell has not filled the memory yet. One burst, though, is no evidence of a rate.
-        let seconds = (self.spell.1 - self.spell.0) as f64 / SECOND as f64;
+        let seconds = self.spell_length() as f64 / SECOND as f64;
         let filled = match seconds {
             0.9.. => 1.0 - (-(seconds + 1.0) / MEMORY_SECONDS as f64).exp(),
             0.02.. if self.keys.total(now) > FLOOD_KEYS => (seconds + 0.05) / MEMORY_SECONDS as f64,
@@ -94,7 +103,7 @@ impl Demand {
     }
 
     pub fn last_key_bytes(&self) -> u32 {
-        self.last_request.map_or(DEFAULT_KEY_BYTES, |(_, key_bytes)| key_bytes)
+        self.last.map_or(DEFAULT_KEY_BYTES, |last| last.key_bytes)
     }
 
     pub fn usual_key_bytes(&self, now: Micros) -> u32 {
@@ -117,7 +126,7 @@ impl Demand {
 
     /// Nothing is kept ahead for a destination until it has been asked for more than once.
     pub fn low_water(&self, now: Micros) -> u32 {
-        let last = self.last_request.map_or(0.0, |(count, key_bytes)| f64::from(count * key_bytes));
+        let last = self.last.map_or(0.0, |last| f64::from(last.count * last.key_bytes));
         match self.bytes.total(now) > 1.5 * last {
             true => (LOW_SECONDS * self.per_second(now)).clamp(last, MAX_LOW) as u32,
             false => 0,
@@ -125,15 +134,20 @@ impl Demand {
     }
 
     /// The smallest shipment worth making ahead of need, and the largest.
-    pub fn lot(&self, now: Micros) -> (u32, u32) {
+    pub fn lot(&self, now: Micros) -> Size {
         let rate = self.per_second(now);
         let habitual = (self.bytes_ever.total(now) / 2.0).min(WORTHWHILE_LOT);
         let most = (LOT_SECONDS * rate).min(USUAL_LOT).max(rate / 4.0).max(habitual).min(MAX_LOT.into());
-        ((rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32, most as u32)
+        Size { least: (rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32, most: most as u32 }
     }
 
-    pub fn reserve(&self, now: Micros) -> u64 {
-        let established = self.spell.1 - self.spell.0 >= MEMORY_SECONDS * SECOND;
-        if established { (RESERVE_SECONDS * self.per_second(now)).min(MAX_LOT.into()) as u64 } else { 0 }
+    /// The bytes to keep on disk.
+    pub fn reserve(&self, now: Micros) -> u32 {
+        let established = self.spell_length() >= MEMORY_SECONDS * SECOND;
+        if established { (RESERVE_SECONDS * self.per_second(now)).min(MAX_LOT.into()) as u32 } else { 0 }
+    }
+
+    fn spell_length(&self) -> Micros {
+        self.last.map_or(0, |last| last.at - self.spell_began)
     }
 }

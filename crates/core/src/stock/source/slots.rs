@@ -3,14 +3,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::Shared;
-use super::lots::Piece;
 use crate::KeyId;
 use crate::desk::Slot;
 use crate::journal::Fence;
 use crate::ledger::{BoundKey, Ending, TagKey};
-use crate::node::Site;
-use crate::wire::{Cut, StockMessage};
+use crate::site::Site;
+use crate::stock::Shared;
+use crate::stock::lots::Piece;
+use crate::wire::{Cut, StockId, StockMessage};
 
 struct Bind {
     key_bytes: u32,
@@ -18,8 +18,8 @@ struct Bind {
     written: Fence,
 }
 
-#[derive(Default)]
 pub(super) struct Slots {
+    stock: StockId,
     /// By key size, oldest first.
     ready: BTreeMap<u32, VecDeque<Slot>>,
     binding: VecDeque<Bind>,
@@ -28,6 +28,10 @@ pub(super) struct Slots {
 }
 
 impl Slots {
+    pub fn new(stock: StockId) -> Self {
+        Self { stock, ready: BTreeMap::new(), binding: VecDeque::new(), confirmed: KeyId::default() }
+    }
+
     /// Keys of this size, ready or about to be.
     pub fn count(&self, key_bytes: u32) -> u32 {
         let binding =
@@ -45,18 +49,13 @@ impl Slots {
 
     /// Spends these pieces of stock, as keys that both nodes store. Serials must be leased for them.
     pub fn bind(&mut self, site: &mut Site, shared: &mut Shared, key_bytes: u32, pieces: Vec<Piece>) {
-        let (stock, env) = (shared.id, &mut site.env);
+        let (stock, env) = (self.stock, &mut site.env);
         let tag_key = TagKey::random(env);
         let (mut cuts, mut slots) = (Vec::new(), Vec::new());
         for Piece { spans, paths, single_path } in pieces {
             let id = KeyId::new(site.witnesses.serials.take(), stock.source, stock.grade);
-            let key = shared.pool.working.take(&spans);
-            assert!(key.is_some(), "lots name only key in the working pool");
-            site.ledger.bind(
-                env,
-                id,
-                BoundKey { stock, key, tag_key: tag_key.clone(), single_path, issued: None },
-            );
+            let key = shared.pool.working.take(&spans).expect("lots name only key in the working pool");
+            site.ledger.bind(env, stock, id, BoundKey::new(key, &tag_key, single_path));
             cuts.push(Cut { id, spans, single_path });
             slots.push(Slot { id, single_path, paths, bound_at: env.now });
         }
@@ -80,12 +79,9 @@ impl Slots {
         }
     }
 
-    /// Discards the oldest ready keys of this size for as long as they are `unfit`. Returns how many.
-    pub fn discard_while(&mut self, site: &mut Site, key_bytes: u32, unfit: impl Fn(&Slot) -> bool) -> usize {
-        let Some(ready) = self.ready.get_mut(&key_bytes) else { return 0 };
-        let count = ready.iter().take_while(|slot| unfit(slot)).count();
-        ready.drain(..count).for_each(|slot| site.ledger.finish(&mut site.env, slot.id, Ending::Unused));
-        count
+    /// Whether the next key of this size is too old for a pair whose last key was `last`.
+    pub fn is_overtaken(&self, key_bytes: u32, last: KeyId) -> bool {
+        self.ready.get(&key_bytes).and_then(VecDeque::front).is_some_and(|slot| slot.id <= last)
     }
 
     /// The oldest `count` ready keys of this size, if there are that many. Any among them that are
@@ -97,32 +93,37 @@ impl Slots {
         count: u32,
         unfit: impl Fn(&Slot) -> bool,
     ) -> Option<Vec<Slot>> {
-        let ready = self.ready.get_mut(&key_bytes)?;
-        // The destination reports as finished any key that it could not bind.
-        while let Some(index) = ready
-            .iter()
-            .take(count as usize)
-            .position(|slot| unfit(slot) || site.ledger.get(slot.id).is_none())
-        {
-            let slot = ready.remove(index)?;
-            site.ledger.finish(&mut site.env, slot.id, Ending::Unused);
+        let (ready, count) = (self.ready.get_mut(&key_bytes)?, count as usize);
+        let mut fit = 0;
+        while fit < count {
+            let slot = ready.get(fit)?;
+            // The destination reports as finished any key that it could not bind.
+            if unfit(slot) || site.ledger.get(self.stock, slot.id).is_none() {
+                discard(site, self.stock, ready.remove(fit));
+            } else {
+                fit += 1;
+            }
         }
-        (ready.len() >= count as usize).then(|| ready.drain(..count as usize).collect())
+        Some(ready.drain(..count).collect())
     }
 
     pub fn expire(&mut self, site: &mut Site) {
         let now = site.env.now;
         for ready in self.ready.values_mut() {
-            while let Some(slot) = ready.pop_front_if(|slot| slot.is_stale(now)) {
-                site.ledger.finish(&mut site.env, slot.id, Ending::Unused);
-            }
+            discard(site, self.stock, std::iter::from_fn(|| ready.pop_front_if(|slot| slot.is_stale(now))));
         }
         self.ready.retain(|_, ready| !ready.is_empty());
     }
 
     pub fn discard_all(&mut self, site: &mut Site) {
-        let Self { ready, binding, .. } = std::mem::take(self);
-        let slots = ready.into_values().flatten().chain(binding.into_iter().flat_map(|bind| bind.slots));
-        slots.for_each(|slot| site.ledger.finish(&mut site.env, slot.id, Ending::Unused));
+        let Self { stock, ready, binding, .. } = std::mem::replace(self, Self::new(self.stock));
+        discard(site, stock, ready.into_values().flatten());
+        discard(site, stock, binding.into_iter().flat_map(|bind| bind.slots));
+    }
+}
+
+fn discard(site: &mut Site, stock: StockId, slots: impl IntoIterator<Item = Slot>) {
+    for slot in slots {
+        site.ledger.finish(&mut site.env, stock, slot.id, Ending::Unused);
     }
 }

@@ -1,0 +1,60 @@
+//! Gives each packet from another node to the link, stock or witness that it is for.
+
+use super::Node;
+use crate::site::Site;
+use crate::wire::{ChannelId, Packet, StockId, WitnessMessage};
+use crate::{LinkEnds, NodeId};
+
+impl Node {
+    pub(super) fn on_packet(&mut self, from: NodeId, bytes: &[u8]) {
+        let Self { site, stocks, .. } = self;
+        let Site { env, relay, .. } = site;
+        let me = env.me();
+        // A node may speak only on the channels of which it is the other end.
+        let is_link = |channel| channel == ChannelId::Link(LinkEnds::new(me, from));
+        let stock_of = |channel| -> Option<StockId> {
+            let ChannelId::Stock(stock) = channel else { return None };
+            (stock.peer_of(me) == Some(from)).then_some(stock)
+        };
+        match Packet::decode(bytes).map(|(packet, _)| packet) {
+            Some(Packet::Sealed(envelope)) if is_link(envelope.channel) => {
+                relay.on_envelope(env, from, envelope, bytes)
+            }
+            Some(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
+                stocks.stir(env, stock).on_envelope(site, envelope, bytes)
+            }
+            Some(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
+                stocks.stir(env, stock).on_hello(env, &hello)
+            }
+            Some(Packet::Reserved { ticket, levels }) => {
+                if let Some(stock) = stocks.stir_shipper(ticket) {
+                    stock.on_reserved(site, ticket, &levels);
+                }
+            }
+            Some(Packet::Witness(message)) => self.on_witness_message(from, message),
+            packet => {
+                let Some(link) = relay.link(from) else { return };
+                match packet {
+                    Some(Packet::Hello(hello)) if is_link(hello.channel) => link.on_hello(env, &hello),
+                    Some(Packet::Seed(offer)) => link.on_seed(offer),
+                    Some(Packet::SeedRefused { diverged, .. }) => link.on_seed_refused(env, diverged),
+                    // No node sends this, so it was altered on the way.
+                    _ => link.quarantine(env),
+                }
+            }
+        }
+    }
+
+    fn on_witness_message(&mut self, from: NodeId, message: WitnessMessage) {
+        let Site { env, witnesses, .. } = &mut self.site;
+        match message {
+            WitnessMessage::Ask { run } => self.notary.answer(env, from, run),
+            WitnessMessage::Record { run, note } => self.notary.record(env, from, run, note),
+            WitnessMessage::Answer { run, note, first_hand } => {
+                witnesses.on_answer(env, from, run, note, first_hand)
+            }
+            WitnessMessage::Recorded { run, note } => witnesses.on_recorded(env, from, run, note),
+        }
+        self.progress = true;
+    }
+}

@@ -1,0 +1,50 @@
+//! Whether the destination is there to hand over the keys that the source issues.
+
+use crate::channel::Channel;
+use crate::{Micros, SECOND};
+
+/// Keys are issued without asking the destination only if it has been heard this recently.
+const TRUST_SILENCE: Micros = 3 * SECOND;
+/// A destination is no longer held to be unreachable once nobody has asked for it in this long.
+const SUSPICION_LASTS: Micros = 3 * SECOND;
+
+#[derive(Clone, Copy)]
+struct Suspicion {
+    since: Micros,
+    until: Micros,
+}
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// When the connection last broke.
+    disconnected: Option<Micros>,
+    /// It has left a request unanswered, so others are refused without waiting.
+    suspicion: Option<Suspicion>,
+}
+
+impl Reach {
+    pub fn is_answering(&self, channel: &Channel, now: Micros) -> bool {
+        channel.is_open()
+            && now < channel.heard + TRUST_SILENCE
+            && self.disconnected.is_none_or(|at| channel.heard > at)
+    }
+
+    pub fn on_disconnected(&mut self, now: Micros) {
+        self.disconnected = Some(now);
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.suspicion.is_some()
+    }
+
+    /// Begins a suspicion, or makes one last longer.
+    pub fn suspect(&mut self, now: Micros) {
+        let since = self.suspicion.map_or(now, |suspicion| suspicion.since);
+        self.suspicion = Some(Suspicion { since, until: now + SUSPICION_LASTS });
+    }
+
+    /// Any sign of life ends a suspicion.
+    pub fn review(&mut self, channel: &Channel, now: Micros) {
+        self.suspicion.take_if(|suspicion| channel.last_sign() > suspicion.since || now >= suspicion.until);
+    }
+}

@@ -1,0 +1,54 @@
+//! Decides when a stock has gone without a second path for long enough to make do with one.
+
+use crate::env::Env;
+use crate::{MILLISECOND, Micros, SECOND};
+
+/// A second path is often missing for just a moment, as while a node's links come back up.
+const URGENT_WAIT: Micros = 80 * MILLISECOND;
+const ROUTINE_WAIT: Micros = SECOND;
+/// For how long routing's finding is trusted.
+const RECHECK_AFTER: Micros = 250 * MILLISECOND;
+
+#[derive(Clone, Copy, Default)]
+pub(super) enum SecondPath {
+    #[default]
+    Found,
+    Missing {
+        since: Micros,
+        checked: Micros,
+    },
+}
+
+impl SecondPath {
+    pub fn on_routed(&mut self, now: Micros, found: bool) {
+        *self = match *self {
+            _ if found => Self::Found,
+            Self::Found => Self::Missing { since: now, checked: now },
+            Self::Missing { since, .. } => Self::Missing { since, checked: now },
+        };
+    }
+
+    /// Routing found no path at all, so a second one that was missing still is.
+    pub fn on_no_route(&mut self, now: Micros) {
+        self.on_routed(now, self.is_found());
+    }
+
+    pub fn is_found(self) -> bool {
+        matches!(self, Self::Found)
+    }
+
+    /// Whether keys may be cut from one path: routing has just confirmed that there is no other.
+    pub fn is_given_up(self, now: Micros) -> bool {
+        matches!(self, Self::Missing { since, checked } if now >= since + URGENT_WAIT && now < checked + RECHECK_AFTER)
+    }
+
+    /// Whether a shipment for a waiting request should hold on for it.
+    pub fn holds_up_request(self, env: &mut Env) -> bool {
+        matches!(self, Self::Missing { since, .. } if !env.reached(since + URGENT_WAIT))
+    }
+
+    /// Whether a shipment ahead of need should hold on for it.
+    pub fn holds_up_top_up(self, now: Micros) -> bool {
+        matches!(self, Self::Missing { since, .. } if now < since + ROUTINE_WAIT)
+    }
+}

@@ -1,0 +1,232 @@
+//! Orders key for a stock: finds a route and ships, or draws on the reserve.
+
+use super::demand::{Demand, MAX_LOT};
+use super::second_path::SecondPath;
+use crate::routing::{self, Order, Route};
+use crate::site::Site;
+use crate::stock::lots::Lots;
+use crate::stock::shipping::{Cargo, Purpose};
+use crate::stock::{Shared, block};
+use crate::wire::Claim;
+use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, Refusal, SECOND};
+
+/// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
+const MAX_DECLINES: u32 = 6;
+pub(super) const RETRY_AFTER: Micros = 200 * MILLISECOND;
+/// A large request is met by several shipments, so that it can use several paths.
+pub(super) const LARGEST_MINIMUM: u32 = 1024;
+/// The second lane carries at least one byte in this many.
+const BYTES_PER_SECOND_LANE_BYTE: u32 = 32;
+/// How long a request waits for the reserve before key is shipped as well.
+const GRANT_PATIENCE: Micros = 40 * MILLISECOND;
+/// A secret is replaced after this long, once its cost is small beside the key shipped under it.
+const SECRET_LIFETIME: Micros = 600 * SECOND;
+const SECRET_BYTES_SHIPPED: u64 = 8 << 10;
+
+/// The requests that are waiting for key.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Need {
+    pub bytes: u32,
+    pub keys: u32,
+}
+
+/// The bytes of key that a shipment may hold. Routing chooses between them.
+#[derive(Clone, Copy)]
+pub(super) struct Size {
+    pub least: u32,
+    pub most: u32,
+}
+
+impl Size {
+    pub fn exactly(bytes: u32) -> Self {
+        Self { least: bytes, most: bytes }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Awaited,
+    Ahead,
+}
+
+#[derive(Default)]
+pub(super) struct Supply {
+    pub demand: Demand,
+    pub lots: Lots,
+    pub second_path: SecondPath,
+    /// Shipments that have been declined since one last arrived.
+    pub declines: u32,
+    pub next_top_up: Micros,
+    pub next_stocking: Micros,
+    grant_started: Micros,
+    secret_born: Micros,
+    shipped_under_secret: u64,
+}
+
+impl Supply {
+    /// The bytes that will be in hand once those on their way are here, or 0 if none are.
+    pub fn expected(&self, shared: &Shared) -> u32 {
+        let coming = shared.shipping.bytes_for(&Purpose::Working) + shared.pool.granting_bytes() as u32;
+        if coming > 0 { coming + self.lots.bytes() } else { 0 }
+    }
+
+    /// Gets key on its way for waiting requests, or says why none can come.
+    pub fn meet(
+        &mut self,
+        site: &mut Site,
+        shared: &mut Shared,
+        need: Need,
+        can_bind: bool,
+    ) -> Result<(), Refusal> {
+        let now = site.env.now;
+        loop {
+            let coming = self.granted_soon(site, shared) + shared.shipping.bytes_for(&Purpose::Working);
+            let short = need.bytes.saturating_sub(self.lots.bytes() + coming);
+            let lacks_secret = shared.channel.needs_seed(now) && !shared.shipping.has_secret();
+            let has_enough = short == 0 && !lacks_secret;
+            if has_enough && (coming > 0 || !can_bind) {
+                return Ok(());
+            }
+            if self.draw_on_reserve(site, shared, short) {
+                continue;
+            }
+            if !shared.shipping.has_room(now) {
+                return Ok(());
+            }
+            let route = self.route_for_need(site, shared, short, need.keys)?;
+            if self.second_path.holds_up_request(&mut site.env)
+                || (has_enough && !self.second_path.is_found())
+            {
+                return Ok(());
+            }
+            site.env.counters.urgent_shipments += 1;
+            self.ship(site, shared, route, Purpose::Working, need.keys);
+        }
+    }
+
+    /// Ships nothing but a secret, so that a session can open.
+    pub fn seed(&mut self, site: &mut Site, shared: &mut Shared) {
+        let now = site.env.now;
+        if now >= self.next_top_up && !shared.shipping.has_secret() && shared.shipping.has_room(now) {
+            self.next_top_up = now + RETRY_AFTER;
+            if let Ok(route) = self.route(site, shared, Size::exactly(0), Urgency::Awaited) {
+                self.ship(site, shared, route, Purpose::Working, 0);
+            }
+        }
+    }
+
+    /// Returns whether a new grant has started.
+    pub fn draw_on_reserve(&mut self, site: &mut Site, shared: &mut Shared, bytes: u32) -> bool {
+        if shared.pool.granting_bytes() > 0 {
+            return false;
+        }
+        self.grant_started = site.env.now;
+        shared.pool.grant(&mut site.env, &shared.channel, bytes.max(1).into());
+        shared.pool.granting_bytes() > 0
+    }
+
+    /// The bytes in a grant that is not overdue.
+    fn granted_soon(&self, site: &mut Site, shared: &Shared) -> u32 {
+        let granting = shared.pool.granting_bytes() as u32;
+        if granting > 0 && !site.env.reached(self.grant_started + GRANT_PATIENCE) { granting } else { 0 }
+    }
+
+    /// Tries for a lot of a worthwhile size, and then for no more than the requests lack.
+    fn route_for_need(
+        &mut self,
+        site: &Site,
+        shared: &Shared,
+        short: u32,
+        keys: u32,
+    ) -> Result<Route, Refusal> {
+        let lot = self.demand.lot(site.env.now);
+        // With enough bytes in hand, what is missing is a second lane: a byte or two a key.
+        let lacking = if short > 0 { short } else { 2 * keys };
+        let least = lacking.min(LARGEST_MINIMUM.max(lot.most));
+        let worthwhile =
+            Size { least: least.max(lot.least), most: short.clamp(lot.most, MAX_LOT).max(least) };
+        let mut route = self.route(site, shared, worthwhile, Urgency::Awaited);
+        if route.is_err() && least < lot.least && self.declines == 0 {
+            route = self.route(site, shared, Size::exactly(least), Urgency::Awaited);
+        }
+        route.inspect_err(|_| self.second_path.on_no_route(site.env.now))
+    }
+
+    /// The route's `bytes` is of key alone, without the block's overhead.
+    pub fn route(
+        &mut self,
+        site: &Site,
+        shared: &Shared,
+        size: Size,
+        urgency: Urgency,
+    ) -> Result<Route, Refusal> {
+        let now = site.env.now;
+        if self.declines >= MAX_DECLINES {
+            self.declines = 0;
+            return Err(Refusal::Shortage);
+        }
+        let overhead = block::overhead(shared.id, self.wants_secret(shared, now));
+        let order = Order {
+            to: shared.id.destination,
+            claim: self.claim(site, shared),
+            shielded: shared.id.grade.shielded,
+            least: size.least + overhead,
+            most: size.most.max(size.least) + overhead,
+            // Anything more than the usual lot, or with no request yet, is not a guess from demand.
+            demand: (size.most <= self.demand.lot(now).most).then(|| self.demand.per_second(now) as f32),
+            is_ahead: urgency == Urgency::Ahead,
+            avoid: &shared.shipping.suspects(now),
+        };
+        let mut route = routing::route(&site.relay.prices, site.env.me(), &order, now)?;
+        route.bytes -= overhead;
+        // Whole keys, so that no scrap is left to wait for the next shipment.
+        route.bytes = (route.bytes - route.bytes % self.demand.usual_key_bytes(now)).max(size.least);
+        self.second_path.on_routed(now, route.second.is_some());
+        Ok(route)
+    }
+
+    pub fn ship(
+        &mut self,
+        site: &mut Site,
+        shared: &mut Shared,
+        route: Route,
+        purpose: Purpose,
+        keys_waiting: u32,
+    ) {
+        let now = site.env.now;
+        // One byte could not take both lanes.
+        let bytes = if route.bytes == 1 { MIN_KEY_BYTES } else { route.bytes };
+        // One byte for each key that this lot will serve, and more if the second path is cheap.
+        let least_second = match bytes <= 2 * keys_waiting {
+            true => bytes / 2,
+            false => bytes.div_ceil(self.demand.usual_key_bytes(now).min(BYTES_PER_SECOND_LANE_BYTE)),
+        };
+        let second_bytes = least_second.max((bytes as f32 * route.second_share) as u32).min(bytes / 2);
+        let has_secret = self.wants_secret(shared, now);
+        if has_secret {
+            (self.secret_born, self.shipped_under_secret) = (now, 0);
+        }
+        self.shipped_under_secret += u64::from(bytes);
+        let key = site.env.random_secret(bytes as usize);
+        let is_first = keys_waiting > 0 && !shared.channel.is_open();
+        shared.ship(site, route, Cargo { key, second_bytes, has_secret, is_first, purpose });
+    }
+
+    fn claim(&self, site: &Site, shared: &Shared) -> Claim {
+        // Acknowledged keys cannot be restored without a session.
+        if shared.channel.needs_seed(site.env.now) && site.ledger.holds_keys(shared.id) {
+            return Claim::Essential;
+        }
+        Claim::Share {
+            priority: shared.id.grade.priority,
+            bytes_per_s: self.demand.served_per_second(site.env.now),
+            is_detour: false,
+        }
+    }
+
+    fn wants_secret(&self, shared: &Shared, now: Micros) -> bool {
+        let worn =
+            now >= self.secret_born + SECRET_LIFETIME && self.shipped_under_secret >= SECRET_BYTES_SHIPPED;
+        (worn || shared.channel.needs_seed(now)) && !shared.shipping.has_secret()
+    }
+}
