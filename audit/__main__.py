@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from audit import beacon, plan, recorder
+from audit import beacon, plan, probing, recorder
 from audit.cluster import Cluster, deployed_identities
 from audit.report import judge
 
@@ -51,6 +51,7 @@ def arguments() -> argparse.Namespace:
     local = commands.add_parser(
         "run", help="start a cluster, break it, record and check"
     )
+    probe = commands.add_parser("probe", help="try expiry, quotas, revocation and more")
     network = commands.add_parser("network", help="print a network file for `bundle`")
     remote = commands.add_parser("record", help="record against a deployed cluster")
     check = commands.add_parser("check", help="check a record")
@@ -58,10 +59,10 @@ def arguments() -> argparse.Namespace:
         command.add_argument("plan", help="a name in audit/plans, or a file")
     for command in local, check:
         command.add_argument("--timed", action="store_true", help="fail on a miss too")
-    local.add_argument(
-        "--keybraid", type=Path, default=ROOT / "target/release/keybraid"
-    )
-    local.add_argument("--keep", action="store_true", help="keep a record that passes")
+    for command in local, probe:
+        built = ROOT / "target/release/keybraid"
+        command.add_argument("--keybraid", type=Path, default=built)
+        command.add_argument("--keep", action="store_true", help="keep what passes too")
     remote.add_argument("--dir", type=Path, required=True, help="what `bundle` made")
     remote.add_argument("--duration", type=int, help="seconds; by default the plan's")
     remote.add_argument("--shard", type=int, default=0, help="this machine's, from 0")
@@ -78,37 +79,47 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> bool:
-    args = arguments()
-    if args.command == "check":
-        return judge(args.folder, {}, args.timed)
-    if args.command == "beacon":
-        beacon.send(args.host, args.peers, args.listener, args.nodes, args.disk)
-    if args.command == "listen":
-        beacon.listen(args.folder)
-    named = ROOT / "audit/plans" / f"{args.plan}.toml"
-    chosen = plan.load(named if named.exists() else Path(args.plan))
-    if args.command == "network":
-        print(plan.network_text(chosen), end="")
-        return True
-    if args.command == "record":
-        args.folder.mkdir(parents=True, exist_ok=True)
-        chosen["duration_s"] = args.duration or chosen["duration_s"]
-        load = job(chosen, args.dir, args.folder, local=False)
-        asyncio.run(recorder.record(load, args.shard, args.shards))
-        return True
-    # /tmp is often in memory, where a sync costs nothing.
-    folder = Path(tempfile.mkdtemp(prefix="keybraid-audit-", dir="/var/tmp"))
+def read_plan(name: str) -> dict[str, Any]:
+    named = ROOT / "audit/plans" / f"{name}.toml"
+    return plan.load(named if named.exists() else Path(name))
+
+
+def on_this_machine(args: argparse.Namespace, folder: Path) -> bool:
+    if args.command == "probe":
+        print(f"Networks in {folder}")
+        return asyncio.run(probing.run(args.keybraid.resolve(), folder))
     cluster = Cluster(args.keybraid.resolve(), folder)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    asyncio.run(run(chosen, cluster))
+    asyncio.run(run(read_plan(args.plan), cluster))
     files = {
         name: [Path(node["log"]), *Path(node["data"]).iterdir()]
         for name, node in cluster.nodes.items()
     }
-    held = judge(folder, files, args.timed)
-    if held and not args.keep:
-        shutil.rmtree(folder)
+    return judge(folder, files, args.timed)
+
+
+def main() -> bool:
+    args, held = arguments(), True
+    if args.command == "check":
+        held = judge(args.folder, {}, args.timed)
+    elif args.command == "beacon":
+        beacon.send(args.host, args.peers, args.listener, args.nodes, args.disk)
+    elif args.command == "listen":
+        beacon.listen(args.folder)
+    elif args.command == "network":
+        print(plan.network_text(read_plan(args.plan)), end="")
+    elif args.command == "record":
+        args.folder.mkdir(parents=True, exist_ok=True)
+        chosen = read_plan(args.plan)
+        chosen["duration_s"] = args.duration or chosen["duration_s"]
+        load = job(chosen, args.dir, args.folder, local=False)
+        asyncio.run(recorder.record(load, args.shard, args.shards))
+    else:
+        # /tmp is often in memory, where a sync costs nothing.
+        folder = Path(tempfile.mkdtemp(prefix="keybraid-audit-", dir="/var/tmp"))
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        held = on_this_machine(args, folder)
+        if held and not args.keep:
+            shutil.rmtree(folder)
     return held
 
 

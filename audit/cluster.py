@@ -95,7 +95,11 @@ class Cluster:
         with (self.folder / "faults.jsonl").open("a") as faults:
             print(json.dumps(fault._asdict()), file=faults)
 
-    async def copy_disk(self, name: str, copy: Path) -> None:
+    def old_disk(self, name: str) -> Path:
+        return self.folder / f"old-{name}"
+
+    async def copy_disk(self, name: str) -> None:
+        copy = self.old_disk(name)
         start = time.time()
         self.signal([name], signal.SIGSTOP)
         while self.states(name) - {"T"}:
@@ -104,30 +108,43 @@ class Cluster:
         self.signal([name], signal.SIGCONT)
         self.log(Fault("node-pause", [name], start, time.time()))
 
-    async def kill(self, names: list[str], disk: str, at: float, end: float) -> None:
-        copies = {name: self.folder / f"old-{name}-{at}" for name in names}
+    async def restart(self, name: str, disk: str) -> None:
+        """Starts a killed node again."""
+        node = self.nodes[name]
+        while self.states(name):
+            await asyncio.sleep(0.01)
+        if disk != "kept":
+            shutil.rmtree(node["data"])
         if disk == "old":
-            await asyncio.gather(*(self.copy_disk(*copy) for copy in copies.items()))
+            self.old_disk(name).rename(node["data"])
+        node["pid"] = self.spawn(node["start"], Path(node["log"]))
+
+    async def kill(self, names: list[str], disk: str, at: float, end: float) -> None:
+        if disk == "old":
+            await asyncio.gather(*map(self.copy_disk, names))
         await sleep_until(at)
         self.signal(names, signal.SIGKILL)
         await sleep_until(end)
         for name in names:
-            node = self.nodes[name]
-            while self.states(name):
-                await asyncio.sleep(0.01)
-            if disk != "kept":
-                shutil.rmtree(node["data"])
-            if disk == "old":
-                copies[name].rename(node["data"])
-            node["pid"] = self.spawn(node["start"], Path(node["log"]))
+            await self.restart(name, disk)
+
+    def monitor(self, name: str, path: str) -> str:
+        url = self.nodes[name]["monitor"] + path
+        with build_opener(ProxyHandler({})).open(url, timeout=10) as page:
+            return str(page.read().decode())
+
+    def ready(self, name: str) -> bool:
+        try:
+            self.monitor(name, "/readyz")
+        except OSError:
+            return False
+        return True
 
     def alarmed(self, link: list[str], kind: str) -> bool:
         for name, peer in permutations(link):
-            url = self.nodes[name]["monitor"] + "/metrics"
-            with build_opener(ProxyHandler({})).open(url, timeout=10) as page:
-                for line in page.read().decode().splitlines():
-                    if f'"{kind}"' in line and f'"{peer}"' in line:
-                        return float(line.split()[-1]) == 1
+            for line in self.monitor(name, "/metrics").splitlines():
+                if f'"{kind}"' in line and f'"{peer}"' in line:
+                    return float(line.split()[-1]) == 1
         return False
 
     async def inject(self, fault: dict[str, Any], zero: float) -> None:

@@ -1,14 +1,22 @@
 """What the faults excuse."""
 
 from functools import cache
+from math import inf
 
 from audit.plan import Pair
 from audit.record import Call, Fault
 
 AFTER_FAULT_S = 2.0
 AFTER_LOST_DISK_S = 10.0
-# A kill is dated from the last sign of life, which comes a little before it.
+# Signs of life date a fault a little early, and its end a little late.
 DYING_S = 0.5
+# Across a one-way partition, a node hears its peer until their connection is dropped, 1 s on.
+NOTICED_WITHIN_S = {
+    "node-kill": 3,
+    "node-pause": 3,
+    "partition": 4,
+    "link-corrupt": inf,
+}
 
 
 def until(fault: Fault) -> float:
@@ -54,6 +62,15 @@ class Excuses:
         """Whether one of its nodes was dead, paused or cut off from the other."""
         faults = self.parting(pair.source, pair.target)
         return any(overlaps(fault, start, end) for fault in faults)
+
+    def long_parted(self, pair: Pair, call: Call) -> bool:
+        """Whether the master's node should have known that the slave's was gone."""
+        return any(
+            pair.source not in f.nodes or f.kind == "partition"
+            for f in self.parting(pair.source, pair.target)
+            if f.start + NOTICED_WITHIN_S[f.kind] + DYING_S < call.start
+            and call.end < f.end - DYING_S
+        )
 
     def both_disks_lost(self, pair: Pair, start: float, end: float) -> bool:
         losses = [

@@ -79,6 +79,13 @@ def misexcused(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
     late = replace(base, calls=[enc, dec._replace(end=now + 0.3)])
     for stall in Stall("relay", now, now + 0.3), Stall("a", now, now + 0.05):
         yield "miss: late; supply was ample", replace(late, stalls=[stall])
+    away = replace(base, faults=[Fault("node-pause", ["b"], now - 4, now + 9)])
+    yield "issued-for-absent-node", replace(away, calls=[enc, dec])
+    tardy = enc._replace(status=503, note="peer_unreachable", end=enc.start + 0.21)
+    yield (
+        "miss: excused, but a running node was slow to answer",
+        replace(away, calls=[tardy]),
+    )
 
     refusal = enc._replace(pair=0, status=503, note="shortage", end=now)
     pairs = [Pair(0, "a", "b"), Pair(1, "b", "c")]

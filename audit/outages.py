@@ -51,6 +51,7 @@ def deafness(beats: list[Beat]) -> list[tuple[float, str, str]]:
     stopped = defaultdict(list)
     for host, fault in stops(beats):
         stopped[host].append((fault.start - SETTLE_S, fault.end + SETTLE_S))
+    with_nodes = {beat.host for beat in beats if beat.nodes}
     # A machine that has not yet started is not cut off.
     first = {beat.host: beat.at for beat in sorted(beats, key=lambda b: -b.at)}
     return sorted(
@@ -58,6 +59,7 @@ def deafness(beats: list[Beat]) -> list[tuple[float, str, str]]:
         for beat in beats
         for peer in beat.deaf_to
         if beat.at > first[peer] + SETTLE_S
+        and {beat.host, peer} <= with_nodes
         and not any(a <= beat.at <= b for a, b in stopped[peer] + stopped[beat.host])
     )
 

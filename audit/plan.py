@@ -57,8 +57,12 @@ def network_text(plan: dict[str, Any]) -> str:
         apps.setdefault(pair.source, [outsider(pair.source)]).append(pair.master)
         apps.setdefault(pair.target, [outsider(pair.target)]).append(pair.slave)
     network = plan["network"]
-    tables = [("node", n | {"apps": apps.get(n["name"], [])}) for n in network["node"]]
-    tables += [("link", link) for link in network["link"]]
+    nodes = [n | {"apps": apps.get(n["name"], [])} for n in network["node"]]
+    return toml(nodes, network["link"])
+
+
+def toml(nodes: list[dict[str, Any]], links: list[dict[str, Any]]) -> str:
+    tables = [("node", node) for node in nodes] + [("link", link) for link in links]
     lines = ['name = "audit"']
     for kind, table in tables:
         lines.append(f"[[{kind}]]")

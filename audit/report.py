@@ -71,7 +71,8 @@ def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
     for outcome, count in timing.outcomes.most_common():
         print(f"{count:>9}  {outcome}")
     print("Wait of served rekeys that had no excuse:", percentiles(timing.waits))
-    print("Time to a refusal:", percentiles(timing.refusal_waits))
+    for reason, waits in timing.refusal_waits.items():
+        print(f"Time to {len(waits)} refusals as {reason}:", percentiles(waits))
     print("Stalls:", percentiles([stall.end - stall.start for stall in seen.stalls]))
     print_findings(findings, seen)
     broken = sorted({f.kind for f in findings if not f.kind.startswith("allowed")})

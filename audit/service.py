@@ -19,7 +19,9 @@ UNTIMED_SLAVES = {"late", "stolen", "hung-up", "abandoned"}
 class Service:
     outcomes: Counter[str] = field(default_factory=Counter)
     waits: list[float] = field(default_factory=list)
-    refusal_waits: list[float] = field(default_factory=list)
+    refusal_waits: dict[str, list[float]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
     misses: list[Finding] = field(default_factory=list)
     findings: list[Finding] = field(default_factory=list)
 
@@ -46,10 +48,11 @@ def stalled_s(stalls: list[Stall], start: float, end: float) -> float:
 
 
 class Judge:
-    """Says why a rekey with no excuse was not served in time."""
+    """Says why a rekey was not served in time."""
 
     def __init__(self, record: Record) -> None:
         self.record, self.supply = record, Supply(record)
+        self.excuses = Excuses(record.faults)
         self.stalls: dict[tuple[str, int], list[Stall]] = defaultdict(list)
         for stall in record.stalls:
             for second in range(int(stall.start), int(stall.end) + 1):
@@ -66,6 +69,22 @@ class Judge:
         ]
         return call.end - call.due - stalled_s(stalls, call.due, call.end) <= DEADLINE_S
 
+    def asked_node_down(self, call: Call) -> bool:
+        pair = self.record.pairs[call.pair]
+        node = pair.source if call.op == "enc" else pair.target
+        return self.excuses.node_down(node, call.start, call.end)
+
+    def excuse(self, call: Call) -> str:
+        """A running node must still answer an excused pair promptly."""
+        slow = call.status > 0 and call.end - call.start > DEADLINE_S
+        if (
+            slow
+            and not self.asked_node_down(call)
+            and not self.prompt_but_for_stalls(call._replace(due=call.start))
+        ):
+            return "miss: excused, but a running node was slow to answer"
+        return "excused"
+
     def outcome(self, call: Call) -> str:
         prompt = call.end - call.due <= DEADLINE_S or self.prompt_but_for_stalls(call)
         if prompt and (call.status == 200 or call.op == "skip"):
@@ -81,20 +100,20 @@ class Judge:
 
 
 def check(record: Record) -> Service:
-    excuses, judge, service = Excuses(record.faults), Judge(record), Service()
+    judge, service = Judge(record), Service()
     unserved: dict[int, list[Call]] = defaultdict(list)
     for calls in rekeys(record):
         call = deciding_call(calls)
         wait, served = call.end - call.due, call.status == 200
-        excused = excuses.pair(record.pairs[call.pair], call.due, call.end)
+        excused = judge.excuses.pair(record.pairs[call.pair], call.due, call.end)
         if served and not excused:
             service.waits.append(wait)
-        if call.status == 503:
-            service.refusal_waits.append(call.end - call.start)
+        if call.status == 503 and not judge.asked_node_down(call):
+            service.refusal_waits[call.note].append(call.end - call.start)
         if served and wait <= DEADLINE_S:
             outcome = "served in time"
         else:
-            outcome = "excused" if excused else judge.outcome(call)
+            outcome = judge.excuse(call) if excused else judge.outcome(call)
         service.outcomes[outcome] += 1
         if outcome.startswith("miss"):
             service.misses.append(Finding(outcome, calls))

@@ -1,0 +1,110 @@
+"""A four-node network for one probe, with the calls and commands that probes need."""
+
+import asyncio
+import json
+import signal
+import time
+from functools import cache
+from typing import Any
+
+from audit import plan
+from audit.client import Application, Reply
+from audit.cluster import Cluster, deployed_identities
+
+READY_WITHIN_S = 15.0
+
+
+class Bench:
+    """West and east are joined through north and through south."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.homes = {"alice": "west", "carol": "west", "bob": "east", "dave": "east"}
+        self.app = cache(
+            lambda name: Application(deployed_identities(cluster.dir, self.homes)[name])
+        )
+
+    async def start(
+        self,
+        kbps: float = 40,
+        limits: dict[str, int] | None = None,
+        priorities: dict[str, str] | None = None,
+    ) -> None:
+        """`priorities` enrols more masters at west."""
+        ends, relays = ["west", "east"], ["north", "south"]
+        nodes = [
+            {
+                "name": node,
+                "at_km": [place, 0],
+                "apps": [app for app, home in self.homes.items() if home == node],
+            }
+            for place, node in enumerate(ends + relays)
+        ]
+        links = [
+            {"ends": [a, b], "kbps": kbps, "swing": 0} for a in ends for b in relays
+        ]
+        (self.cluster.folder / "network.toml").write_text(plan.toml(nodes, links))
+        await self.cluster.up()
+        if limits:
+            settings = "".join(f"{key} = {value}\n" for key, value in limits.items())
+            for config in self.cluster.dir.glob("nodes/*/node.toml"):
+                config.write_text(f"{config.read_text()}\n[limits]\n{settings}")
+            await self.command("admin", "sync")
+        for name, priority in (priorities or {}).items():
+            await self.command(
+                "admin", "enrol", name, "--node", "west", "--priority", priority
+            )
+            self.homes[name] = "west"
+
+    async def run(self, *words: str) -> tuple[int, str]:
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            self.cluster.keybraid, *words, stdout=pipe, stderr=pipe
+        )
+        output, errors = await process.communicate()
+        status = await process.wait()
+        return status, (errors if status else output).decode()
+
+    async def command(self, *words: str) -> str:
+        status, output = await self.run(*words, "--dir", str(self.cluster.dir))
+        if status:
+            raise RuntimeError(f"keybraid {' '.join(words)}: {output}")
+        return output
+
+    async def enc(self, master: str, slave: str, **request: Any) -> Reply:
+        return await self.app(master).post(f"{slave}/enc_keys", request)
+
+    async def dec(self, slave: str, master: str, issued: Reply) -> Reply:
+        request = {"key_IDs": [{"key_ID": key_id} for key_id, _ in issued.keys]}
+        return await self.app(slave).post(f"{master}/dec_keys", request)
+
+    async def key(self, master: str, slave: str) -> Reply:
+        """A key that must be served, though the network may only just have started."""
+        give_up = time.time() + READY_WITHIN_S
+        while (reply := await self.enc(master, slave)).status != 200:
+            if time.time() > give_up:
+                raise RuntimeError(f"{master} got no key for {slave}: {reply}")
+            await asyncio.sleep(0.2)
+        return reply
+
+    async def restart(self, node: str, disk: str) -> None:
+        self.cluster.signal([node], signal.SIGKILL)
+        await self.cluster.restart(node, disk)
+        give_up = time.time() + READY_WITHIN_S
+        while not await asyncio.to_thread(self.cluster.ready, node):
+            if time.time() > give_up:
+                raise RuntimeError(f"{node} did not come back")
+            await asyncio.sleep(0.1)
+
+    async def trail(self) -> list[tuple[str, str, str, str]]:
+        text = await self.command("audit", "query", "--json")
+        rows = map(json.loads, text.splitlines())
+        return [(r["event"], r["id"], r["master"], r["slave"]) for r in rows]
+
+    async def verifies(self, export: str) -> bool:
+        file = self.cluster.folder / "export.jsonl"
+        file.write_text(export)
+        status, output = await self.run("audit", "verify", str(file))
+        if status not in (0, 1):
+            raise RuntimeError(f"keybraid audit verify: {output}")
+        return status == 0

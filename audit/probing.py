@@ -1,0 +1,40 @@
+"""Runs each probe twice, as it is and sabotaged, and prints the verdict."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+from audit.bench import Bench
+from audit.cluster import Cluster
+from audit.probes import PROBES, Broken
+
+Probe = Callable[[Bench, bool], Broken]
+
+
+async def findings(
+    probe: Probe, sabotaged: bool, keybraid: Path, folder: Path
+) -> list[str]:
+    folder /= probe.__name__ + "-sabotaged" * sabotaged
+    folder.mkdir()
+    cluster = Cluster(keybraid, folder)
+    try:
+        return [broken async for broken in probe(Bench(cluster), sabotaged)]
+    finally:
+        await asyncio.to_thread(cluster.stop)
+
+
+async def run(keybraid: Path, folder: Path) -> bool:
+    """Returns whether every promise held, and every sabotage was noticed."""
+    held = True
+    for probe in PROBES:
+        broken, noticed = await asyncio.gather(
+            *(
+                findings(probe, sabotaged, keybraid, folder)
+                for sabotaged in (False, True)
+            )
+        )
+        verdict = f"BROKEN: {'; '.join(broken)}" if broken else "held"
+        print(f"{probe.__name__}: {verdict}")
+        print(f"    sabotaged: {'; '.join(noticed) or 'NOT NOTICED'}", flush=True)
+        held &= not broken and bool(noticed)
+    return held
