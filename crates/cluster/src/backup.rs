@@ -4,10 +4,12 @@
 //! keys that would open a node's disk: only the files named here go in.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::io::Read;
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_node::config::NodeSettings;
+use zeroize::Zeroizing;
 
 use crate::files::{self, Durability};
 use crate::layout::PAIRS;
@@ -59,10 +61,40 @@ pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     ensure!(is_empty, "{} is not empty", dir.display());
     let backup = File::open(from).with_context(|| format!("cannot read {}", from.display()))?;
     files::create_folder(layout.root())?;
-    let unpacked = tar::Archive::new(backup).unpack(layout.root());
-    unpacked.with_context(|| format!("cannot unpack {}", from.display()))?;
-    let mut deployment =
-        Deployment::open(dir).with_context(|| format!("{} is not a whole backup", from.display()))?;
-    deployment.save()?;
+    let restored = unpack(backup, layout.root()).and_then(|()| open_whole(dir));
+    let restored = restored.with_context(|| format!("{} is not a whole backup", from.display()));
+    let saved = restored.and_then(|mut deployment| deployment.save().map(|()| deployment));
+    // Half a network would be in the way of the next attempt, and may hold the CA's key.
+    saved.inspect_err(|_| empty(dir))
+}
+
+fn open_whole(dir: &Path) -> Result<Deployment> {
+    let deployment = Deployment::open(dir)?;
+    for path in configuration_files(&deployment)? {
+        ensure!(path.is_file(), "it lacks {}", path.strip_prefix(deployment.layout.root())?.display());
+    }
     Ok(deployment)
+}
+
+fn empty(dir: &Path) {
+    for path in std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        let _ = std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path));
+    }
+}
+
+/// Takes only files and folders. A link could send later writes, of private keys, out of the directory.
+fn unpack(backup: File, root: &Path) -> Result<()> {
+    for member in tar::Archive::new(backup).entries()? {
+        let mut member = member?;
+        let (name, kind) = (member.path()?.into_owned(), member.header().entry_type());
+        let descends = name.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
+        ensure!(descends && (kind.is_file() || kind.is_dir()), "{name:?} is not a plain file of a network");
+        if kind.is_file() {
+            let mut contents = Zeroizing::new(Vec::new());
+            member.read_to_end(&mut contents)?;
+            ensure!(contents.len() as u64 == member.size(), "it ends in the middle of {name:?}");
+            files::replace(&root.join(name), &contents, Durability::Cached)?;
+        }
+    }
+    Ok(())
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use keybraid_node::config::Fingerprint;
+use keybraid_tls::ServerName;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
@@ -60,8 +61,29 @@ pub(crate) struct NodeRecord {
 impl Inventory {
     pub fn read(layout: &Layout) -> Result<Self> {
         layout.require_provisioned()?;
-        files::read_json(&layout.inventory())
+        let inventory: Self = files::read_json(&layout.inventory())?;
+        inventory.check(layout).with_context(|| layout.inventory().display().to_string())?;
+        Ok(inventory)
     }
+
+    fn check(&self, layout: &Layout) -> Result<()> {
+        ensure!(self.valid_days > 0, "`valid_days` must be at least 1");
+        self.nodes.iter().try_for_each(|node| check_host(&node.host))?;
+        self.simulators.keys().try_for_each(|host| {
+            let config = layout.simulator(host).config();
+            ensure!(
+                config.exists(),
+                "it lists a link simulator on {host:?}, but there is no {}",
+                config.display()
+            );
+            Ok(())
+        })
+    }
+}
+
+pub(crate) fn check_host(host: &str) -> Result<()> {
+    ensure!(ServerName::try_from(host).is_ok(), "{host:?} is not a DNS name or an IP address");
+    Ok(())
 }
 
 /// The one host of [`Placement::Loopback`].

@@ -2,6 +2,8 @@
 //! it accepts something that it should not. `fuzz/` runs the targets under libFuzzer, and this
 //! crate's tests run them on seeded changes to their examples.
 
+mod admin;
+mod cluster;
 mod edit;
 mod files;
 mod http;
@@ -18,12 +20,14 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 23] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
     storage::STORE_FILES,
     storage::AUDIT_EXPORT,
+    storage::AUDIT_QUERY,
+    admin::ADMIN_UPDATE,
     http::ETSI_REQUEST,
     http::DEVICE_REPLY,
     http::PEER_FRAMING,
@@ -36,6 +40,10 @@ pub const TARGETS: [Target; 17] = [
     files::DIRECTORY,
     files::LINKS_CONFIG,
     files::LINK_RECORD,
+    cluster::INVENTORY,
+    cluster::CLUSTER_FILE,
+    cluster::LOAD_KIT,
+    cluster::BACKUP,
 ];
 
 pub fn target(name: &str) -> &'static Target {

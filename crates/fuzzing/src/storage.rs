@@ -1,4 +1,4 @@
-//! A node's data folder, and the export of its audit trail.
+//! A node's data folder, and the queries and export of its audit trail.
 
 use std::ffi::OsString;
 use std::fs;
@@ -8,8 +8,8 @@ use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId, Secret};
 use keybraid_store::audit::{Block, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
 
-use crate::Target;
 use crate::edit::{Edit, harmless};
+use crate::{Target, texts};
 
 /// A damaged folder may be refused, but must never yield a record that was not written.
 pub const STORE_FILES: Target =
@@ -33,6 +33,20 @@ pub const AUDIT_EXPORT: Target = Target {
     test_inputs: 5000,
 };
 
+/// The body of either audit call. Its pages must end, and hold just the entries that it asks for.
+pub const AUDIT_QUERY: Target = Target {
+    name: "audit_query",
+    run: query_trail,
+    examples: || {
+        texts(&[
+            r#"{"from": 3}"#,
+            r#"{"master": "m1", "slave": "s", "since_ms": 4611686018427387906, "until_ms": 4611686018427387912}"#,
+            r#"{"id": "00000000-0000-0000-0000-000000000000", "from": 0, "slave": null}"#,
+        ])
+    },
+    test_inputs: 1000,
+};
+
 const IDENTITY: [u8; 32] = [7; 32];
 const RECORDS: u8 = 12;
 
@@ -45,23 +59,26 @@ fn value_of(key: u8) -> Secret {
     vec![key; 40 * usize::from(key)].into()
 }
 
+fn entry_of(key: u8) -> AuditEntry {
+    AuditEntry {
+        unix_ms: u64::MAX / 4 + u64::from(key),
+        event: AuditEvent::Issued,
+        id: KeyId::default(),
+        master: format!("m{}", key % 2).into(),
+        slave: "s".into(),
+        key_bits: 256,
+        paths: vec![[NodeId(0), NodeId(1)].into()],
+    }
+}
+
 /// As a crash leaves it: half of the records are in the database, and half in a journal.
 static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("a temporary folder");
     let (store, _) = Store::open(dir.path(), &IDENTITY, Retention::default()).expect("a new store");
     let mut export = Vec::new();
     for key in 1..=RECORDS {
-        let entry = AuditEntry {
-            unix_ms: u64::MAX / 4,
-            event: AuditEvent::Issued,
-            id: KeyId::default(),
-            master: "m".into(),
-            slave: "s".into(),
-            key_bits: 256,
-            paths: vec![[NodeId(0), NodeId(1)].into()],
-        };
         store
-            .commit(&Batch { writes: vec![(vec![key], Some(value_of(key)))], audit: vec![entry] })
+            .commit(&Batch { writes: vec![(vec![key], Some(value_of(key)))], audit: vec![entry_of(key)] })
             .expect("a commit");
         if key <= RECORDS / 2 {
             export = store.audit().export(&ExportQuery::default()).expect("an export").blocks;
@@ -74,12 +91,42 @@ static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
     Folder { files, export }
 });
 
-fn open_edited_files(input: &[u8]) -> bool {
+fn edited_folder(edits: &[u8]) -> tempfile::TempDir {
     let (dir, mut files) = (tempfile::tempdir().expect("a temporary folder"), FOLDER.files.clone());
-    Edit::list(input).for_each(|edit| edit.apply(&mut files[edit.subject() % FOLDER.files.len()].1));
+    Edit::list(edits).for_each(|edit| edit.apply(&mut files[edit.subject() % FOLDER.files.len()].1));
     files
         .iter()
         .for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).expect("room for the files"));
+    dir
+}
+
+fn query_trail(input: &[u8]) -> bool {
+    let Ok(query) = serde_json::from_slice::<AuditQuery>(input) else { return false };
+    let dir = edited_folder(&[]);
+    let (store, _) = Store::open(dir.path(), &IDENTITY, Retention::default()).expect("an undamaged store");
+    let all = store.audit().query(&AuditQuery::default()).expect("the whole trail").entries;
+    assert_eq!(all.len(), usize::from(RECORDS));
+    let is_wanted = |(number, entry): &&(u64, AuditEntry)| {
+        *number >= query.from
+            && query.id.unwrap_or(entry.id) == entry.id
+            && *query.master.as_ref().unwrap_or(&entry.master) == entry.master
+            && *query.slave.as_ref().unwrap_or(&entry.slave) == entry.slave
+            && (query.since_ms.unwrap_or(0)..query.until_ms.unwrap_or(u64::MAX)).contains(&entry.unix_ms)
+    };
+    let page = store.audit().query(&query).expect("a page");
+    assert!(page.next.is_none() && page.entries.iter().eq(all.iter().filter(is_wanted)), "{page:?}");
+    if let Ok(export) = serde_json::from_slice::<ExportQuery>(input) {
+        let page = store.audit().export(&export).expect("a page");
+        let is_exported = |number| {
+            page.blocks.iter().any(|block| (block.first..).take(block.entries.len()).any(|n| n == number))
+        };
+        assert!(page.next.is_none() && all.iter().filter(is_wanted).all(|(number, _)| is_exported(*number)));
+    }
+    true
+}
+
+fn open_edited_files(input: &[u8]) -> bool {
+    let dir = edited_folder(input);
     let Ok((store, records)) = Store::open(dir.path(), &IDENTITY, Retention::default()) else { return false };
     for (key, value) in &records {
         assert!(matches!(key[..], [key] if *value == value_of(key)), "record {key:?} was never written so");

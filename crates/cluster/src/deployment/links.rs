@@ -11,6 +11,7 @@ use keybraid_node::config::{DeviceSettings, MapLink};
 
 use super::Deployment;
 use crate::files::{self, Durability};
+use crate::inventory::check_host;
 use crate::layout::{CA, stem};
 use crate::{IdentityFiles, Placement};
 
@@ -96,7 +97,7 @@ impl Deployment {
     }
 
     fn add_simulator(&mut self, host: &str) -> Result<()> {
-        super::nodes::check_host(host)?;
+        check_host(host)?;
         let port = self.take_port(host)?;
         let placement = &self.inventory.placement;
         let config = Config {

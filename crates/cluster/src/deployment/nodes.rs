@@ -6,11 +6,10 @@ use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
 use keybraid_model::{Link, Node, check_name};
 use keybraid_node::config::{MapNode, NodeSettings};
-use keybraid_tls::ServerName;
 
 use super::Deployment;
 use crate::Placement;
-use crate::inventory::{LOCALHOST, NodeRecord, address};
+use crate::inventory::{LOCALHOST, NodeRecord, address, check_host};
 use crate::layout::{APPLICATIONS, CA, DATA, MAP, STORAGE_KEY};
 
 /// A node's three listening addresses.
@@ -136,9 +135,4 @@ impl Deployment {
         self.map.revoked_certs.extend(self.inventory.nodes[node.index()].certificates.drain(..));
         self.unsaved.shut_out.push(self.layout.node(self.name(node)));
     }
-}
-
-pub(super) fn check_host(host: &str) -> Result<()> {
-    ensure!(ServerName::try_from(host).is_ok(), "{host:?} is not a DNS name or an IP address");
-    Ok(())
 }

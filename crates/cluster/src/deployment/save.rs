@@ -18,6 +18,9 @@ impl Deployment {
     /// Brings every bundle up to date. Running processes hear of it from an [`Operator`](crate::Operator).
     pub fn save(&mut self) -> Result<()> {
         self.map.topology()?;
+        // Read before any write: stopping half way would leave the map and the inventory at odds.
+        let running = self.layout.cluster_file().exists().then(|| ClusterFile::read(self.layout.root()));
+        let running = running.transpose()?;
         let unsaved = std::mem::take(&mut self.unsaved);
         // A file staged twice is written once, as it was staged last.
         let mut staged = BTreeMap::new();
@@ -37,9 +40,9 @@ impl Deployment {
 
         unsaved.shut_out.iter().try_for_each(forget_disk)?;
         self.complete_bundles()?;
-        if self.layout.cluster_file().exists() {
+        if let Some(running) = running {
             let apps = app_entries(&self.layout, &self.applications);
-            ClusterFile { apps, ..ClusterFile::read(self.layout.root())? }.write(&self.layout)?;
+            ClusterFile { apps, ..running }.write(&self.layout)?;
         }
         // Last, since it marks the directory as complete.
         files::replace(

@@ -113,6 +113,51 @@ fn a_scenario_is_spread_over_hosts_with_identities_for_its_pairs() {
     run_in(scratch.path(), "up tidewater").fails(2, "bundles for other machines");
 }
 
+#[test]
+fn a_damaged_backup_is_refused_and_leaves_nothing_behind() {
+    let deployed = Deployed::bundle();
+    let (file, dir) = (deployed.machine("backup.tar"), deployed.machine("restored"));
+    run_in(&deployed.dir, &format!("admin backup {}", file.display())).succeeds();
+    let whole = std::fs::read(&file).unwrap();
+    let repack = |keep: fn(&Path) -> bool, link: Option<&str>| {
+        let (mut old, mut new) = (tar::Archive::new(&whole[..]), tar::Builder::new(Vec::new()));
+        if let Some(name) = link {
+            let mut header = tar::Header::new_gnu();
+            header.set_entry_type(tar::EntryType::Symlink);
+            header.set_size(0);
+            new.append_link(&mut header, name, deployed.machine("elsewhere")).unwrap();
+        }
+        for member in old.entries().unwrap().flatten().filter(|member| keep(&member.path().unwrap())) {
+            new.append(&member.header().clone(), member).unwrap();
+        }
+        new.into_inner().unwrap()
+    };
+    let restore = |archive: &[u8]| {
+        std::fs::write(&file, archive).unwrap();
+        run_in(&dir, &format!("admin restore {}", file.display()))
+    };
+    restore(&whole[..whole.len() / 2]).fails(2, "is not a whole backup");
+    restore(&repack(|name| !name.ends_with("east/node.key"), None)).fails(2, "lacks nodes/east/node.key");
+    restore(&repack(|_| true, Some("apps"))).fails(2, "\"apps\" is not a plain file");
+    assert!(files_under(&dir).is_empty());
+    restore(&whole).succeeds();
+}
+
+#[test]
+fn a_change_that_meets_a_damaged_file_changes_nothing() {
+    let deployed = Deployed::bundle();
+    let (dir, add) = (&deployed.dir, "admin --offline add-node centre --host 127.0.0.1");
+    std::fs::write(dir.join("cluster.json"), "{}").unwrap();
+    run_in(dir, add).fails(2, "cluster.json: missing field");
+    std::fs::remove_file(dir.join("cluster.json")).unwrap();
+    run_in(dir, add).succeeds();
+
+    let inventory = std::fs::read_to_string(dir.join("inventory.json")).unwrap();
+    let renamed = inventory.replace(r#""127.0.0.1": "https"#, r#""127.0.0.9": "https"#);
+    std::fs::write(dir.join("inventory.json"), renamed).unwrap();
+    run_in(dir, "admin --offline drain north").fails(2, "link simulator on \"127.0.0.9\"");
+}
+
 #[tokio::test]
 async fn a_backup_has_no_key_material_and_remakes_the_network() {
     let scratch = Scratch::new();

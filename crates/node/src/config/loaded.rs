@@ -47,7 +47,7 @@ impl Loaded {
     /// writes that would bring the disk into line.
     pub fn read(settings_path: &Path, update: &Update) -> Result<(Self, Vec<Replacement>)> {
         let folder = settings_path.parent().context("the configuration must be a file")?;
-        let mut files = Files { folder, update, replacements: Vec::new() };
+        let mut files = Files { folder, update, replacements: Vec::new(), digests: HashMap::new() };
         let settings = files.parse(settings_path, update.settings.as_deref(), NodeSettings::parse)?;
         let (map, ids, topology, map_digest) = files.parse(&settings.map, update.map.as_deref(), |text| {
             let map = NetworkMap::parse(text)?;
@@ -87,6 +87,9 @@ impl Loaded {
             let is_new = devices.insert(id_of(&device.peer)?, loaded).is_none();
             ensure!(is_new, "{}: {:?} has two devices", settings_path.display(), device.peer);
         }
+        let storage_key = folder.join(&settings.storage_key);
+        let is_spared = files.replacements.iter().all(|file| file.path != storage_key);
+        ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
         let loaded = Self {
             core: keybraid_core::Config { id, topology, witnesses, limits: settings.limits },
             revision: Revision {
@@ -170,6 +173,8 @@ struct Files<'a> {
     folder: &'a Path,
     update: &'a Update,
     replacements: Vec<Replacement>,
+    /// Of the text that each path has been taken to hold.
+    digests: HashMap<PathBuf, String>,
 }
 
 impl Files<'_> {
@@ -180,11 +185,19 @@ impl Files<'_> {
         parse: impl FnOnce(&str) -> Result<T>,
     ) -> Result<T> {
         let path = self.folder.join(path);
+        self.replacements.extend(new.and_then(|text| Replacement::new(path.clone(), text)));
+        // One file may serve twice, but a change to it for one use must not spoil it for the other.
+        let parse = |text: &str| {
+            let digest = sha256_hex(text);
+            let agrees = *self.digests.entry(path.clone()).or_insert_with(|| digest.clone()) == digest;
+            ensure!(
+                agrees,
+                "this file is named for two uses, and the change gives it different contents for each"
+            );
+            parse(text)
+        };
         let parsed = match new {
-            Some(text) => {
-                self.replacements.extend(Replacement::new(path.clone(), text));
-                parse(text)
-            }
+            Some(text) => parse(text),
             None => std::fs::read_to_string(&path)
                 .map_err(Into::into)
                 .and_then(|text| parse(&Zeroizing::new(text))),

@@ -10,9 +10,11 @@ mod settings;
 
 pub use directory::{Application, directory_text, parse_directory};
 pub use index::{DirectoryIndex, Enrolment};
-pub(crate) use loaded::{Current, Loaded};
+pub(crate) use loaded::Current;
+pub use loaded::Loaded;
 pub use map::{MapLink, MapNode, NetworkMap};
-pub(crate) use replace::{finish_replacing, replace_files};
+pub(crate) use replace::finish_replacing;
+pub use replace::replace_files;
 pub use settings::{DeviceSettings, NodeSettings, ServerLimits};
 use sha2::{Digest, Sha256};
 

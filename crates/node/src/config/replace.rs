@@ -13,7 +13,7 @@ use super::sha256_hex;
 
 #[derive(Serialize, Deserialize)]
 pub struct Replacement {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     /// The digest of what it replaces. Another node may since have put something newer in a shared file.
     before: Option<String>,
     text: Zeroizing<String>,

@@ -1,6 +1,7 @@
 use keybraid_core::{AuditEvent, KeyId};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::*;
+use keybraid_node::config::NodeSettings;
 use keybraid_store::AuditPage;
 use keybraid_tls::{Authority, Pem, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -64,6 +65,11 @@ async fn a_bad_change_is_refused_whole() {
     reordered.nodes.swap(1, 2);
     let mut moved = net.cluster.settings("west").unwrap();
     moved.data = "elsewhere".into();
+    let ca_in = |file: &str| {
+        let settings = NodeSettings { ca: file.into(), ..net.cluster.settings("west").unwrap() };
+        let ca = std::fs::read_to_string(net.layout().ca()).ok();
+        Update { settings: settings.to_text().ok(), ca, ..Update::default() }
+    };
     let empty = Update::default;
     let changes = [
         (install(&issue(Authority::create("other").unwrap(), "west")), "not from a CA"),
@@ -71,6 +77,8 @@ async fn a_bad_change_is_refused_whole() {
         (Update { key: None, ..install(&issue(authority(&net), "west")) }, "does not belong"),
         (Update { map: Some(reordered.to_text()), ..empty() }, "not remove or move"),
         (Update { settings: moved.to_text().ok(), ..empty() }, "cannot change"),
+        (ca_in("map.json"), "named for two uses"),
+        (ca_in("storage.key"), "overwrite the storage key"),
         (Update { directory: Some("\n{\"name\": 3}".into()), ..empty() }, "applications.jsonl: line 2"),
         (
             Update { device_files: [("../x.pem".into(), String::new())].into(), ..empty() },

@@ -1,0 +1,58 @@
+//! The body of an operator's change to a node. Queries of the audit trail are in `storage`.
+
+use std::path::{Component, PathBuf};
+
+use keybraid_node::admin_api::Update;
+use keybraid_node::config::{Loaded, NodeSettings, replace_files};
+
+use crate::Target;
+use crate::cluster::{copy_of, file};
+
+/// A node that takes a change must be able to start again, with the same configuration and storage key.
+pub const ADMIN_UPDATE: Target =
+    Target { name: "admin_update", run: reconfigure, examples, test_inputs: 2000 };
+
+fn reconfigure(input: &[u8]) -> bool {
+    let Ok(update) = serde_json::from_slice::<Update>(input) else { return false };
+    let settings = update.settings.as_deref().and_then(|text| NodeSettings::parse(text).ok());
+    if settings.is_some_and(|settings| !keeps_to_its_folder(&settings)) {
+        return false;
+    }
+    let bundle = copy_of("nodes/a");
+    let path = bundle.path().join("node.toml");
+    let start = || Loaded::read(&path, &Update::default()).expect("the node would start").0;
+    let Ok((new, replacements)) = Loaded::read(&path, &update) else { return false };
+    if new.check_follows(&start()).is_err() || replace_files(&path, &replacements).is_err() {
+        return false;
+    }
+    let restarted = start();
+    assert_eq!((restarted.settings, restarted.revision), (new.settings, new.revision));
+    assert_eq!(std::fs::read(bundle.path().join("storage.key")).ok(), Some(file("nodes/a/storage.key")));
+    true
+}
+
+/// The node would read and write whatever path the fuzzer made up.
+fn keeps_to_its_folder(settings: &NodeSettings) -> bool {
+    let descends = |path: &PathBuf| path.components().all(|part| matches!(part, Component::Normal(_)));
+    let of_devices = settings.devices.iter().flat_map(|device| [&device.ca, &device.cert, &device.key]);
+    let own = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
+    own.into_iter().chain(of_devices.flatten()).all(descends)
+}
+
+fn examples() -> Vec<Vec<u8>> {
+    let text = |name: &str| String::from_utf8(file(&format!("nodes/a/{name}"))).ok();
+    let [settings, map, directory, ca, cert, key] =
+        ["node.toml", "map.json", "applications.jsonl", "ca.pem", "node.pem", "node.key"].map(text);
+    let with_device = Update {
+        // The last table of the file is a device's.
+        settings: settings.clone().map(|text| text + "ca = 'device.pem'\n"),
+        device_files: ca.iter().map(|ca| ("device.pem".into(), ca.clone())).collect(),
+        ..Update::default()
+    };
+    let updates = [
+        Update { settings: settings.clone(), map, directory, ..Update::default() },
+        Update { settings, ca, cert, key, ..Update::default() },
+        with_device,
+    ];
+    updates.iter().map(|update| serde_json::to_vec(update).expect("plain data")).collect()
+}
