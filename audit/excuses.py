@@ -1,7 +1,6 @@
 """What the faults excuse."""
 
 from functools import cache
-from math import inf
 
 from audit.plan import Pair
 from audit.record import Call, Fault
@@ -10,13 +9,7 @@ AFTER_FAULT_S = 2.0
 AFTER_LOST_DISK_S = 10.0
 # Signs of life date a fault a little early, and its end a little late.
 DYING_S = 0.5
-# Across a one-way partition, a node hears its peer until their connection is dropped, 1 s on.
-NOTICED_WITHIN_S = {
-    "node-kill": 3,
-    "node-pause": 3,
-    "partition": 4,
-    "link-corrupt": inf,
-}
+NOTICED_WITHIN_S = 3.0
 
 
 def until(fault: Fault) -> float:
@@ -27,12 +20,21 @@ def overlaps(fault: Fault, start: float, end: float) -> bool:
     return fault.start <= end and start <= until(fault)
 
 
+def deafens(fault: Fault, listener: str, speaker: str) -> bool:
+    if fault.kind != "partition":
+        return False
+    if fault.unheard:
+        return listener in fault.nodes and speaker in fault.unheard
+    return (listener in fault.nodes) != (speaker in fault.nodes)
+
+
 def parts(fault: Fault, a: str, b: str) -> bool:
     """Whether it stops either node, or the traffic between them."""
     inside = (a in fault.nodes) + (b in fault.nodes)
     return (
         (fault.kind.startswith("node-") and inside > 0)
-        or (fault.kind == "partition" and inside == 1)
+        or deafens(fault, a, b)
+        or deafens(fault, b, a)
         # Damage beneath TLS breaks the connection between the two ends.
         or (fault.kind == "link-corrupt" and inside == 2)
     )
@@ -63,12 +65,13 @@ class Excuses:
         faults = self.parting(pair.source, pair.target)
         return any(overlaps(fault, start, end) for fault in faults)
 
-    def long_parted(self, pair: Pair, call: Call) -> bool:
-        """Whether the master's node should have known that the slave's was gone."""
+    def long_silent(self, pair: Pair, call: Call) -> bool:
+        """Whether the master's node had not heard the slave's for over 3 s."""
         return any(
-            pair.source not in f.nodes or f.kind == "partition"
+            deafens(f, pair.source, pair.target)
+            or (f.kind.startswith("node-") and pair.target in f.nodes)
             for f in self.parting(pair.source, pair.target)
-            if f.start + NOTICED_WITHIN_S[f.kind] + DYING_S < call.start
+            if f.start + NOTICED_WITHIN_S + DYING_S < call.start
             and call.end < f.end - DYING_S
         )
 

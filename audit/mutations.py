@@ -81,6 +81,10 @@ def misexcused(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
         yield "miss: late; supply was ample", replace(late, stalls=[stall])
     away = replace(base, faults=[Fault("node-pause", ["b"], now - 4, now + 9)])
     yield "issued-for-absent-node", replace(away, calls=[enc, dec])
+    deaf = Fault("partition", ["a"], now - 4, now + 9, unheard=["b"])
+    yield "issued-for-absent-node", replace(base, calls=[enc, dec], faults=[deaf])
+    aside = deaf._replace(unheard=["relay"])
+    yield "miss: late; supply was ample", replace(late, faults=[aside])
     tardy = enc._replace(status=503, note="peer_unreachable", end=enc.start + 0.21)
     yield (
         "miss: excused, but a running node was slow to answer",

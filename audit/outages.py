@@ -65,7 +65,7 @@ def deafness(beats: list[Beat]) -> list[tuple[float, str, str]]:
 
 
 def partitions(beats: list[Beat]) -> Iterator[Fault]:
-    """One fault for each side but the largest. One-way loss parts both ways, as for TCP."""
+    """Who could not hear whom. A `blip` is too short to excuse anything, and is only listed."""
     nodes = {beat.host: beat.nodes for beat in beats}
     episodes: list[list[tuple[float, str, str]]] = []
     for moment in deafness(beats):
@@ -74,17 +74,15 @@ def partitions(beats: list[Beat]) -> Iterator[Fault]:
         episodes[-1].append(moment)
     for episode in episodes:
         start, end = episode[0][0] - DEAF_AFTER_S - PERIOD_S, episode[-1][0]
-        if end - start < PAUSE_S:
-            continue
-        parted: dict[str, set[str]] = defaultdict(set)
+        kind = "blip" if end - start < PAUSE_S else "partition"
+        deaf_to: dict[str, set[str]] = defaultdict(set)
+        for _, host, peer in episode:
+            deaf_to[host].update(nodes[peer])
         sides: dict[frozenset[str], list[str]] = defaultdict(list)
-        for _, a, b in episode:
-            parted[a].add(b)
-            parted[b].add(a)
-        for host, others in parted.items():
-            sides[frozenset(others)] += nodes[host]
-        for side in sorted(sides.values(), key=len)[:-1]:
-            yield Fault("partition", sorted(side), start, end)
+        for host, unheard in deaf_to.items():
+            sides[frozenset(unheard)] += nodes[host]
+        for silent, side in sides.items():
+            yield Fault(kind, sorted(side), start, end, unheard=sorted(silent))
 
 
 def faults(beats: list[Beat]) -> list[Fault]:

@@ -2,7 +2,7 @@
 
 import gzip
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -50,6 +50,9 @@ class Fault(NamedTuple):
     disk: str = "kept"
     alarm: bool | None = None  # Whether a link's alarm was seen, if one is promised.
     factor: float = 0.0  # The share of its rate that a faulty link keeps.
+    unheard: Sequence[
+        str
+    ] = ()  # Whom a partition's nodes cannot hear, if not all others.
 
 
 class Stall(NamedTuple):

@@ -3,6 +3,7 @@
 import gc
 import json
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 from audit import leaks, mutations, outages, record, safety, service
@@ -11,6 +12,7 @@ from audit.record import Fault, Record
 from audit.safety import Finding
 
 EXAMPLES_SHOWN = 2
+NODES_SHOWN = 10
 
 
 def percentiles(waits: list[float]) -> str:
@@ -30,13 +32,19 @@ def read(folder: Path) -> Record:
     return seen
 
 
+def some(nodes: Sequence[str]) -> str:
+    more = f" and {len(nodes) - NODES_SHOWN} more" if len(nodes) > NODES_SHOWN else ""
+    return " ".join(nodes[:NODES_SHOWN]) + more
+
+
 def print_timeline(faults: list[Fault], misses: list[Finding], zero: float) -> None:
     struck: dict[tuple[int, int, str], list[str]] = defaultdict(list)
     for f in faults:
         kind = f.kind if f.disk == "kept" else f"{f.kind}, {f.disk} disk"
+        kind += f", not hearing {some(f.unheard)}," if f.unheard else ""
         struck[int(f.start - zero), int(f.end - zero), kind] += f.nodes
     rows = [
-        (start, f"{kind} until {end} s: {len(nodes)} nodes, {' '.join(nodes[:10])}")
+        (start, f"{kind} until {end} s: {some(nodes)}")
         for (start, end, kind), nodes in struck.items()
     ]
     missed = Counter((int(m.calls[0].due - zero), m.kind) for m in misses)

@@ -77,7 +77,7 @@ def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str
     issued = [c for c in calls if c.op == "enc" and c.status == 200]
     if not issued:
         return
-    if issued[0] is calls[0] and excuses.long_parted(pair, issued[0]):
+    if issued[0] is calls[0] and excuses.long_silent(pair, issued[0]):
         yield "issued-for-absent-node"
     if issued[-1].keys != issued[0].keys:
         yield "inexact-retry"
