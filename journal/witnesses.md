@@ -29,7 +29,37 @@ The third was built. The peer's word is then not needed either, so there is one 
 ## What it costs
 
 - A grant waits for a sync, a round trip and the witnesses' syncs: about 2 ms in simulation. Grants are made ahead.
-- A node that reaches fewer than half of its witnesses cannot spend its reserves, and after a restart cannot issue
-  keys at all. In a run on 12 machines with partitions, that refused about 560 rekeys of pairs whose two ends could
-  still reach each other. Trusting the clock there would serve them, but would make ID order rest on a clock.
+- A node that reaches fewer than half of its witnesses cannot spend its reserves. It runs on fresh link key, and in the
+  partitions below that alone caused no miss.
 - A rolled-back leader discards its reserves even when its peer could prove them unused: 1.6% of link key in `crashes`.
+
+## Restarting in a minority
+
+At first a restarted node issued nothing until half of its witnesses had noted a new ceiling. On 12 machines with
+partitions, that refused about 560 rekeys of pairs whose two ends could reach each other and had key, which breaks the
+fourth promise. `simulate` showed the same on `generate mesh --nodes 12 --pairs 1200 --supply 2`, with two or three nodes
+cut off for 40 s and a restart 10 s in:
+
+| Inside the partition | Missed before | With loans |
+|---|---|---|
+| No restart | 0 | 0 |
+| One of three restarts | 1,263 | 0 |
+| One of two restarts: disk kept, old, empty | 1,029, 709, 709 | 0, 0, 0 |
+| Both of two restart | 2,970 | 2,970 |
+
+The options were weighed on paper, and the last was built.
+
+1. **Trust the clock.** It would serve the last row too. But an ID would go back if both nodes had old disks and the clock
+   had stepped back, and a design that weakens a promise loses.
+2. **Carry on in the last lease, above the highest ID that the destination has seen.** Order holds for that pair, but a source
+   with an old disk would reuse serials that it had given to another destination. IDs would then be unique only by their tags.
+3. **The same, with a range for each destination.** A `Bind` can be lost along with the source's unsynced write, so the next run
+   would bind another key to that serial. Neither key could be issued twice, but the mask over a tag key is made from the serial.
+4. **The destination lends disjoint parts of its range.** Nothing can repeat, and it costs no write and no clock. It must not lend
+   on the strength of a bind under spares: that shows that an earlier run of its own lent some, but not how many.
+
+The last row cannot be served by any rule without a clock. Two nodes that have both restarted, and hear from nobody who has
+run throughout, are in the same state whether their disks are current or old.
+
+The range is small because a lease must be worth little of the clock. With a million spares for each destination, serials
+would run up to half a minute ahead of it, and it is the only guard left to a network of two or three that loses every disk.

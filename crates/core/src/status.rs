@@ -8,7 +8,7 @@ use crate::{Alarm, Grade, NodeId, Path, Refusal};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// The node has heard from enough witnesses to issue keys.
+    /// The node has heard from enough witnesses to issue keys for any destination.
     pub ready: bool,
     pub links: Vec<LinkStatus>,
     /// The stocks of which this node is the source.

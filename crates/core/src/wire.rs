@@ -300,6 +300,10 @@ pub enum StockMessage {
     },
     /// Keys that the receiver had lost, whose bytes have been shipped again.
     Restore(Binding),
+    /// The source has no lease from its witnesses, and asks for spare serial numbers.
+    Borrow,
+    /// The first of those that it may use, or `None` if the destination has none to lend.
+    Lent(Option<u64>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

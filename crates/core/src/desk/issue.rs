@@ -80,11 +80,11 @@ impl Issuance {
         if asking.exceeds_quota(site) {
             return site.env.refuse(asking.id, Refusal::Quota);
         }
-        if site.witnesses.are_overdue(site.env.now) {
-            return site.env.refuse(asking.id, Refusal::CatchingUp);
-        }
-        if is_local && !site.witnesses.serials.has(request.count) {
-            return self.defer(site, asking, Refusal::CatchingUp);
+        if is_local && !site.witnesses.serials.has(stock.destination, request.count) {
+            return match site.witnesses.are_overdue(site.env.now) {
+                true => site.env.refuse(asking.id, Refusal::CatchingUp),
+                false => self.defer(site, asking, Refusal::CatchingUp),
+            };
         }
         if let Some(token) = request.retry {
             self.unanswered.insert(asking.id, token);
@@ -105,7 +105,7 @@ fn issue_locally(site: &mut Site, stock: StockId, asking: Asking) {
     let Site { env, ledger, witnesses, replies, .. } = site;
     let tag_key = TagKey::random(env);
     let make = |_| {
-        let id = KeyId::new(witnesses.serials.take(), stock.source, stock.grade);
+        let id = KeyId::new(witnesses.serials.take(stock.destination), stock.source, stock.grade);
         let key = env.random_secret(asking.request.key_bytes as usize);
         ledger.bind(env, stock, id, BoundKey::new(key, &tag_key, false));
         Slot { id, single_path: false, paths: Vec::new(), bound_at: env.now }

@@ -154,7 +154,7 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let Site { env, relay, ledger, witnesses, .. } = &self.site;
         NodeStatus {
-            ready: witnesses.serials.has(1),
+            ready: witnesses.serials.is_leased(),
             links: relay.links.values().map(|link| link.status(env.now)).collect(),
             stocks: self.stocks.iter().filter_map(|stock| stock.status(env.now)).collect(),
             alarms: env.alarms.iter().copied().collect(),

@@ -65,12 +65,14 @@ impl Custody {
         self.restoring.owed = site.ledger.reconcile(&mut site.env, shared.id, theirs);
         self.reconciled = true;
         if shared.channel.leads {
-            site.witnesses.serials.raise(complete_to.serial() + 1);
+            let highest = site.ledger.account(shared.id).complete_to;
+            site.witnesses.serials.pass(shared.id.destination, highest.serial());
         }
     }
 
     pub fn on_bind(&mut self, site: &mut Site, shared: &mut Shared, binding: Binding) {
         let Some(last) = binding.keys.last().map(|cut| cut.id) else { return };
+        site.lender.on_bind(shared.id, last);
         let tag_key = shared.tag_key(&binding);
         for cut in &binding.keys {
             match take_key(shared, tag_key.as_ref(), cut) {
@@ -81,6 +83,11 @@ impl Custody {
             }
         }
         self.unconfirmed.push_back((site.env.journal.fence(), last));
+    }
+
+    pub fn on_borrow(&mut self, site: &mut Site, shared: &mut Shared) {
+        let highest = site.ledger.account(shared.id).complete_to;
+        shared.send(StockMessage::Lent(site.lender.lend(shared.id, highest)));
     }
 
     pub fn on_restore(&mut self, site: &mut Site, shared: &mut Shared, binding: Binding) {

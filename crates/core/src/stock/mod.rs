@@ -163,8 +163,11 @@ impl Stock {
             (StockMessage::Ledger { held, missing, complete_to }, _) => {
                 custody.on_ledger(site, shared, held, missing, complete_to)
             }
+            (StockMessage::Borrow, None) => custody.on_borrow(site, shared),
+            (StockMessage::Lent(first), Some(source)) => source.on_lent(site, shared, first),
             // These are for the other end.
-            (StockMessage::Bind(_), Some(_)) | (StockMessage::Bound(_), None) => {}
+            (StockMessage::Bind(_) | StockMessage::Borrow, Some(_))
+            | (StockMessage::Bound(_) | StockMessage::Lent(_), None) => {}
         }
     }
 

@@ -3,13 +3,15 @@
 //! The disk carries a stamp, which moves on only after a quorum of witnesses has noted the last
 //! one. A disk is old if any witness knows a later stamp, or a different one with the same count.
 
+mod lender;
 mod notary;
 mod serials;
+mod testimony;
 
-use std::collections::BTreeMap;
-
+pub(crate) use lender::Lender;
 pub(crate) use notary::Notary;
 pub(crate) use serials::Serials;
+use testimony::{Answer, Testimony};
 
 use crate::env::Env;
 use crate::journal::{Fence, Record};
@@ -23,6 +25,7 @@ const RESEND: Micros = 200 * MILLISECOND;
 /// A rollback by less than this may go unseen, but only if no reserve was spent meanwhile.
 const STAMP_EVERY: Micros = 4 * SECOND;
 const SILENT_AFTER: Micros = SECOND;
+const SILENCE_ALARM_AFTER: Micros = 5 * SECOND;
 /// Reserves that nobody has vouched for in this long are given up.
 const GIVE_UP_AFTER: Micros = 120 * SECOND;
 const ROLLBACK_ALARM: Micros = 60 * SECOND;
@@ -49,9 +52,9 @@ pub(crate) struct Witnesses {
     stamped_at: Micros,
     /// Everything in the reserves is known to be unused, so the stamp may move on.
     settled: bool,
+    /// Enough witnesses have told of earlier leases for a new one to be asked for.
     leasing: bool,
-    answers: BTreeMap<NodeId, (Option<Note>, bool)>,
-    recorded: BTreeMap<NodeId, Note>,
+    testimony: Testimony,
     /// The highest count of any stamp that shows the disk to be old.
     conflict: Option<u64>,
     next_send: Micros,
@@ -71,8 +74,7 @@ impl Witnesses {
             stamped_at: env.now,
             settled: false,
             leasing: false,
-            answers: BTreeMap::new(),
-            recorded: BTreeMap::new(),
+            testimony: Testimony::default(),
             conflict: None,
             next_send: 0,
             alarm_until: 0,
@@ -85,9 +87,8 @@ impl Witnesses {
     }
 
     pub fn on_answer(&mut self, env: &Env, from: NodeId, run: RunId, note: Option<Note>, first_hand: bool) {
-        // Only the first answer can be about the last run alone.
-        if run == self.run && env.config.witnesses.contains(&from) && !self.answers.contains_key(&from) {
-            self.answers.insert(from, (note, first_hand));
+        if self.is_for_this_run(env, from, run) && !self.testimony.answers.contains_key(&from) {
+            self.testimony.answers.insert(from, Answer { note, first_hand });
             if self.leasing {
                 self.next_send = 0;
             }
@@ -96,8 +97,8 @@ impl Witnesses {
     }
 
     pub fn on_recorded(&mut self, env: &Env, from: NodeId, run: RunId, note: Note) {
-        if run == self.run && env.config.witnesses.contains(&from) {
-            self.recorded.insert(from, note);
+        if self.is_for_this_run(env, from, run) {
+            self.testimony.recorded.insert(from, note);
             self.compare(note);
         }
     }
@@ -106,6 +107,10 @@ impl Witnesses {
         if env.config.witnesses.contains(&peer) {
             self.next_send = 0;
         }
+    }
+
+    fn is_for_this_run(&self, env: &Env, from: NodeId, run: RunId) -> bool {
+        run == self.run && env.config.witnesses.contains(&from)
     }
 
     fn compare(&mut self, theirs: Note) {
@@ -131,25 +136,21 @@ impl Witnesses {
         if self.settled {
             return false;
         }
-        let all = env.config.witnesses.len();
-        let read_quorum = (all + 1 - write_quorum(env)).min(all);
-        let holding =
-            self.answers.values().filter(|(note, _)| note.is_some_and(|note| note.stamp.count > 0)).count();
-        let first_hand = self.answers.values().filter(|(_, first_hand)| *first_hand).count();
-        let all_answered = self.all_answered(env);
-        // A witness that has restarted may have an old disk too, so then all of them must agree.
-        if first_hand >= read_quorum || (all_answered && holding >= read_quorum) {
+        if self.testimony.is_conclusive(&env.config.witnesses) {
             self.standing = Standing::Current;
             self.settled = true;
             self.next_send = 0;
             self.stamped_at = env.now;
             return false;
         }
-        if holding > 0 && env.reached(self.started + GRACE) {
+        if self.testimony.holding_stamps() > 0 && env.reached(self.started + GRACE) {
             self.standing = Standing::Plausible;
         }
         let nothing_to_lose = self.leasing && self.note.stamp.count == 0;
-        if all_answered || nothing_to_lose || env.now >= self.started + GIVE_UP_AFTER {
+        if self.testimony.all_answered(&env.config.witnesses)
+            || nothing_to_lose
+            || env.now >= self.started + GIVE_UP_AFTER
+        {
             self.standing = Standing::Plausible;
             self.restamp(env, self.note.stamp.count);
             return true;
@@ -158,45 +159,45 @@ impl Witnesses {
     }
 
     pub fn advance(&mut self, env: &mut Env) {
-        let quorum = write_quorum(env);
-        if !self.leasing
-            && (self.all_answered(env) || (self.answers.len() >= quorum && env.reached(self.started + GRACE)))
-        {
-            self.leasing = true;
+        self.advance_lease(env);
+        self.advance_stamp(env);
+        if env.journal.is_durable(self.written) && env.now >= self.next_send {
+            self.send(env);
+        }
+    }
+
+    fn advance_lease(&mut self, env: &mut Env) {
+        if !self.leasing {
+            self.leasing = self.testimony.all_answered(&env.config.witnesses)
+                || (self.testimony.half_answered(&env.config.witnesses) && env.reached(self.started + GRACE));
+            if !self.leasing {
+                return;
+            }
             self.serials.raise_to_clock(env.unix_ms);
         }
-        if self.leasing
-            && let Some(ceiling) = self.serials.renewal(self.note.serial_ceiling)
-        {
+        if let Some(ceiling) = self.serials.renewal(self.note.serial_ceiling) {
             self.note.serial_ceiling = ceiling;
             self.write(env);
         }
-
-        let noted_by_quorum = |holds: &dyn Fn(&Note) -> bool| {
-            env.config
-                .witnesses
-                .iter()
-                .filter_map(|node| self.recorded.get(node))
-                .filter(|note| holds(note))
-                .count()
-                >= quorum
-        };
-        let durable = env.journal.is_durable(self.written);
-        if self.leasing && durable && noted_by_quorum(&|note| note.serial_ceiling >= self.note.serial_ceiling)
-        {
-            self.serials.leased = self.note.serial_ceiling;
+        if self.is_noted(env, |note| note.serial_ceiling >= self.note.serial_ceiling) {
+            self.serials.on_leased(self.note.serial_ceiling);
         }
-        let stamp_noted = self.settled && durable && noted_by_quorum(&|note| note.stamp == self.note.stamp);
+    }
+
+    fn advance_stamp(&mut self, env: &mut Env) {
+        let stamp_noted = self.settled && self.is_noted(env, |note| note.stamp == self.note.stamp);
         if stamp_noted {
             env.journal.witnessed = self.stamp_written;
-            if env.journal.wanted_witnessed > self.stamp_written || env.now >= self.stamped_at + STAMP_EVERY {
+            if env.journal.awaits_witnesses() || env.now >= self.stamped_at + STAMP_EVERY {
                 self.restamp(env, self.note.stamp.count);
             }
         }
         env.may_grant = stamp_noted || (self.settled && env.now < self.stamped_at + SILENT_AFTER);
-        if env.journal.is_durable(self.written) && env.now >= self.next_send {
-            self.send(env);
-        }
+    }
+
+    /// Whether this node's note is on its disk, and a quorum of witnesses has one that `holds`.
+    fn is_noted(&self, env: &Env, holds: impl Fn(&Note) -> bool) -> bool {
+        env.journal.is_durable(self.written) && self.testimony.has_noted(&env.config.witnesses, holds)
     }
 
     pub fn tick(&self, env: &mut Env) {
@@ -205,17 +206,13 @@ impl Witnesses {
         env.set_alarm(
             AlarmKind::NoWitnesses,
             me,
-            !env.may_grant && env.now >= self.stamped_at + 5 * SILENT_AFTER,
+            !env.may_grant && env.now >= self.stamped_at + SILENCE_ALARM_AFTER,
         );
     }
 
-    /// Whether the witnesses have kept this node from issuing for too long to be worth waiting for.
+    /// Whether the witnesses have kept this node without a lease for too long to be worth waiting for.
     pub fn are_overdue(&self, now: Micros) -> bool {
-        !self.serials.has(1) && now >= self.started + SILENT_AFTER
-    }
-
-    fn all_answered(&self, env: &Env) -> bool {
-        env.config.witnesses.iter().all(|node| self.answers.contains_key(node))
+        !self.serials.is_leased() && now >= self.started + SILENT_AFTER
     }
 
     fn restamp(&mut self, env: &mut Env, after: u64) {
@@ -241,16 +238,13 @@ impl Witnesses {
             let behind = |theirs: &Note| {
                 theirs.stamp.count < stamp.count || theirs.serial_ceiling < note.serial_ceiling
             };
-            if !self.answers.contains_key(&witness) {
+            if !self.testimony.answers.contains_key(&witness) {
                 env.send(witness, &Packet::Witness(WitnessMessage::Ask { run }));
-            } else if (self.leasing || self.settled) && self.recorded.get(&witness).is_none_or(behind) {
+            } else if (self.leasing || self.settled)
+                && self.testimony.recorded.get(&witness).is_none_or(behind)
+            {
                 env.send(witness, &Packet::Witness(WitnessMessage::Record { run, note }));
             }
         }
     }
-}
-
-/// Half, rounded up. A read quorum is any set that must overlap every one of these.
-fn write_quorum(env: &Env) -> usize {
-    env.config.witnesses.len().div_ceil(2)
 }

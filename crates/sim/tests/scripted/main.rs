@@ -9,3 +9,4 @@ mod net;
 mod operations;
 mod supply;
 mod tampering;
+mod witnesses;

@@ -61,7 +61,7 @@ impl Source {
         if self.supply.demand.is_predictable(now)
             && self.bind_paused_until.is_none()
             && self.slots.count(key_bytes) + BATCH <= MAX_AHEAD
-            && site.witnesses.serials.has(BATCH)
+            && site.witnesses.serials.has(shared.id.destination, BATCH)
         {
             let allow_single = self.supply.second_path.is_given_up(now) && now >= self.picky_until;
             let next = || self.supply.lots.cut(key_bytes, allow_single);
@@ -90,7 +90,7 @@ impl Source {
             let allow_single = only_one_path && !request.refuse_single_path;
             if lacking > 0
                 && reconciled
-                && site.witnesses.serials.has(lacking)
+                && site.witnesses.serials.has(shared.id.destination, lacking)
                 && let Some(pieces) = self.supply.lots.cut_batch(lacking, request.key_bytes, allow_single)
             {
                 self.slots.bind(site, shared, request.key_bytes, pieces);

@@ -2,6 +2,7 @@
 
 mod binding;
 mod demand;
+mod loan;
 mod reach;
 mod second_path;
 mod slots;
@@ -10,6 +11,7 @@ mod top_up;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use loan::Loan;
 use reach::Reach;
 use slots::Slots;
 use supply::Supply;
@@ -38,6 +40,7 @@ pub(super) struct Source {
     supply: Supply,
     slots: Slots,
     reach: Reach,
+    loan: Loan,
     waiting: VecDeque<Asking>,
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
@@ -54,6 +57,7 @@ impl Source {
             supply: Supply::default(),
             slots: Slots::new(stock),
             reach: Reach::default(),
+            loan: Loan::default(),
             waiting: VecDeque::new(),
             picky_until: 0,
             next_nudge: 0,
@@ -120,6 +124,7 @@ impl Source {
     /// The old session's stock is gone at the other end, or in doubt there.
     pub fn open_session(&mut self, site: &mut Site) {
         self.supply.lots = Lots::default();
+        self.loan = Loan::default();
         self.discard_unissued(site);
     }
 
@@ -157,6 +162,12 @@ impl Source {
         self.slots.on_bound(slot);
     }
 
+    pub fn on_lent(&mut self, site: &mut Site, shared: &Shared, first: Option<u64>) {
+        if self.loan == Loan::Asked {
+            self.loan.on_lent(site, shared, first);
+        }
+    }
+
     /// `reconciled` means that this session has compared ledgers, so keys may be bound.
     pub fn advance(&mut self, site: &mut Site, shared: &mut Shared, reconciled: bool) {
         let now = site.env.now;
@@ -167,7 +178,14 @@ impl Source {
         }
         self.refuse_overdue(site, shared);
         shared.shipping.check_progress(site, !self.waiting.is_empty());
-        if !self.waiting.is_empty() && site.witnesses.serials.has(MAX_KEYS_PER_REQUEST) {
+        if reconciled {
+            self.loan.ask_if_needed(site, shared);
+        }
+        if self.loan == Loan::Refused && site.witnesses.are_overdue(now) && !has_serials(site, shared) {
+            self.waiting.drain(..).for_each(|asking| site.env.refuse(asking.id, Refusal::CatchingUp));
+        }
+        // A session may need a first shipment, and a loan needs a session.
+        if !self.waiting.is_empty() && (has_serials(site, shared) || !reconciled) {
             self.provide_for_waiting(site, shared, reconciled);
         }
         self.bind_paused_until.take_if(|until| site.env.reached(*until));
@@ -211,15 +229,15 @@ impl Source {
 
     fn refuse_overdue(&mut self, site: &mut Site, shared: &Shared) {
         while let Some(asking) = self.waiting.pop_front_if(|asking| site.env.reached(asking.deadline)) {
-            let refusal = if !site.witnesses.serials.has(MAX_KEYS_PER_REQUEST) {
-                Refusal::CatchingUp
-            } else if site.env.journal.is_stalled(site.env.now) {
+            let refusal = if site.env.journal.is_stalled(site.env.now) {
                 Refusal::Overloaded
-            } else {
-                if shared.channel.last_sign() <= asking.arrived() {
-                    self.reach.suspect(site.env.now);
-                }
+            } else if shared.channel.last_sign() <= asking.arrived() {
+                self.reach.suspect(site.env.now);
                 Refusal::PeerUnreachable
+            } else if has_serials(site, shared) {
+                Refusal::PeerUnreachable
+            } else {
+                Refusal::CatchingUp
             };
             site.env.refuse(asking.id, refusal);
         }
@@ -255,4 +273,8 @@ impl Source {
         self.alarms.insert(kind, site.env.now + ALARM_LASTS);
         site.env.set_alarm(kind, AlarmSubject::Node(asking.request.slave_node), true);
     }
+}
+
+fn has_serials(site: &Site, shared: &Shared) -> bool {
+    site.witnesses.serials.has(shared.id.destination, MAX_KEYS_PER_REQUEST)
 }

@@ -53,7 +53,7 @@ impl Slots {
         let tag_key = TagKey::random(env);
         let (mut cuts, mut slots) = (Vec::new(), Vec::new());
         for Piece { spans, paths, single_path } in pieces {
-            let id = KeyId::new(site.witnesses.serials.take(), stock.source, stock.grade);
+            let id = KeyId::new(site.witnesses.serials.take(stock.destination), stock.source, stock.grade);
             let key = shared.pool.working.take(&spans).expect("lots name only key in the working pool");
             site.ledger.bind(env, stock, id, BoundKey::new(key, &tag_key, single_path));
             cuts.push(Cut { id, spans, single_path });

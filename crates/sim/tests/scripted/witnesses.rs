@@ -1,0 +1,92 @@
+//! A source that restarts while most of its witnesses are out of reach.
+
+use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Priority, Refusal, SECOND};
+use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition};
+
+use crate::net::*;
+
+/// Leaves A with two of its five witnesses, and one path to B.
+fn isolate(net: &mut Net) -> FaultId {
+    net.begin(Fault::Partition(Partition::of(vec![A, R1, B])))
+}
+
+/// So that nothing but the protocol can keep IDs rising.
+fn set_clock_back(net: &mut Net) {
+    net.begin(Fault::ClockJump { node: A, by_ms: -86_400_000 });
+}
+
+#[track_caller]
+fn next_id(net: &mut Net, pair: &Pair, last: KeyId) -> KeyId {
+    let id = net.rekey(pair).keys[0].0;
+    assert!(id > last);
+    id
+}
+
+#[test]
+fn a_destination_that_ran_throughout_stands_in_for_the_witnesses() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let critical = pair.clone().with(|request| request.grade.priority = Priority::Critical);
+    let old = net.back_up();
+    let mut last = net.rekey(&pair).keys[0].0;
+    let cut_off = isolate(&mut net);
+    for disk in [DiskFate::Kept, old, DiskFate::Empty, old] {
+        set_clock_back(&mut net);
+        net.restart(&[A], disk);
+        net.wait(4 * SECOND);
+        assert!(!net.status(A).ready);
+        for pair in [&critical, &pair, &critical] {
+            last = next_id(&mut net, pair, last);
+        }
+    }
+
+    // The witnesses never heard of those runs, and nobody else remembers them.
+    net.restart(&[A, B], DiskFate::Empty);
+    net.end(cut_off);
+    net.wait(5 * SECOND);
+    next_id(&mut net, &pair, last);
+}
+
+#[test]
+fn borrowed_ids_are_renewed_and_give_way_to_a_lease() {
+    let small_keys = |request: &mut IssueRequest| (request.count, request.key_bytes) = (100, 2);
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(small_keys));
+    let mut last = net.rekey(&pair).keys[0].0;
+    let cut_off = isolate(&mut net);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(4 * SECOND);
+    for _ in 0..100 {
+        last = next_id(&mut net, &pair, last);
+        net.wait(200 * MILLISECOND);
+    }
+    net.end(cut_off);
+    net.within(5 * SECOND, |net| net.status(A).ready);
+    for _ in 0..100 {
+        last = next_id(&mut net, &pair, last);
+        net.wait(200 * MILLISECOND);
+    }
+}
+
+/// Neither node can tell its disk from an old one, so no ID is sure to be high enough.
+#[test]
+fn two_nodes_that_restart_together_wait_for_the_witnesses() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey(&pair);
+    net.wait(SECOND);
+    let old = net.back_up();
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    let last = net.rekey(&pair).keys[0].0;
+
+    let cut_off = isolate(&mut net);
+    set_clock_back(&mut net);
+    net.restart(&[A, B], old);
+    net.wait(4 * SECOND);
+    for pair in [&pair, &Pair::new(1, A, A)] {
+        let asked_at = net.now();
+        assert_eq!(refusal(&net.ask(pair)), Some(Refusal::CatchingUp));
+        assert!(net.now() - asked_at <= 10 * MILLISECOND);
+    }
+    net.end(cut_off);
+    net.wait(5 * SECOND);
+    next_id(&mut net, &pair, last);
+}
