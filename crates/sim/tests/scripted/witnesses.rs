@@ -1,7 +1,11 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
+use keybraid_core::wire::{Message, StockMessage};
 use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Priority, Refusal, SECOND};
-use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition};
+use keybraid_sim::world::{DiskFate, Fault, FaultId, Noise, Partition};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::net::*;
 
@@ -89,4 +93,43 @@ fn two_nodes_that_restart_together_wait_for_the_witnesses() {
     net.end(cut_off);
     net.wait(5 * SECOND);
     next_id(&mut net, &pair, last);
+}
+
+/// Returns how many loans were made. The checker would see an ID go back, or a slot bound twice.
+fn storm_in_a_minority(seed: u64) -> usize {
+    let (mut net, mut rng) = (Net::warm(), ChaCha8Rng::seed_from_u64(seed));
+    let (mut disks, mut cut_off) = (vec![DiskFate::Kept, DiskFate::Empty], None);
+    let loss = *[0.0, 0.1].choose(&mut rng).unwrap();
+    net.begin(Fault::Noise(Noise { loss, duplicate: loss, reorder: loss, replay: loss, forge: 0.0 }));
+    for _ in 0..60 {
+        let priority = *[Priority::Critical, Priority::Normal].choose(&mut rng).unwrap();
+        let (number, slave_node) = *[(0, B), (0, B), (1, R1)].choose(&mut rng).unwrap();
+        let pair = Pair::new(number, A, slave_node).with(|request| request.grade.priority = priority);
+        let asking = net.begin_asking(&pair);
+        // Often in the middle of a loan or a bind.
+        net.wait(rng.random_range(0..4 * MILLISECOND));
+        let disk = *disks.choose(&mut rng).unwrap();
+        match rng.random_range(0..16) {
+            0..=3 => net.restart(&[A], disk),
+            4 => net.restart(&[B], disk),
+            5 => net.restart(&[A, B], disk),
+            6 => disks.push(net.back_up()),
+            7 => set_clock_back(&mut net),
+            8 | 9 => match cut_off.take() {
+                Some(partition) => net.end(partition),
+                None => cut_off = Some(isolate(&mut net)),
+            },
+            _ => {}
+        }
+        net.finish_asking(&pair, asking);
+        net.wait(rng.random_range(0..SECOND));
+    }
+    let is_loan = |message: &&Message| matches!(message, Message::Stock(StockMessage::Lent(Some(_))));
+    net.sent.iter().flat_map(|sent| sent.packet.messages()).filter(is_loan).count()
+}
+
+#[test]
+fn ids_increase_whatever_restarts_in_and_out_of_a_minority() {
+    let loans: usize = (0..200).map(storm_in_a_minority).sum();
+    assert!(loans >= 200, "only {loans} loans were put to the test");
 }
