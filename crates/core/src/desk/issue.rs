@@ -53,7 +53,7 @@ impl Issuance {
     }
 
     pub fn advance(&mut self, site: &mut Site, stocks: &mut Stocks) {
-        site.replies.advance(&mut site.env);
+        site.replies.advance(&mut site.env, &mut site.ledger);
         let mut arrived = std::mem::take(&mut self.arrived);
         for asking in self.deferred.take_due(&mut site.env).into_iter().chain(arrived.drain(..)) {
             self.consider(site, stocks, asking);

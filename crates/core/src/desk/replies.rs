@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::Asking;
 use crate::env::Env;
 use crate::journal::Fence;
-use crate::ledger::{Ledger, UNISSUED_LIFETIME};
+use crate::ledger::{Ending, Ledger, UNISSUED_LIFETIME};
 use crate::planted::{self, Bug};
 use crate::{AppName, IssueRequest, KeyId, Micros, Output, Path, Refusal, Served};
 
@@ -86,11 +86,19 @@ impl Replies {
     }
 
     /// Must run after a sync and before any further [`issue`](Self::issue).
-    pub fn advance(&mut self, env: &mut Env) {
+    pub fn advance(&mut self, env: &mut Env, ledger: &mut Ledger) {
         for (fence, asking, served) in std::mem::take(&mut self.held) {
             if env.journal.is_durable(fence) {
                 send(env, &asking, served);
             } else if env.reached(asking.deadline) {
+                // Only a retry could ever learn these IDs, and until they end they fill the quota.
+                if asking.request.retry.is_none() {
+                    let stock = asking.request.stock_at(env.me());
+                    served
+                        .keys
+                        .iter()
+                        .for_each(|(id, _)| ledger.finish(env, stock, id.slot(), Ending::Expired));
+                }
                 env.refuse(asking.id, Refusal::Overloaded);
             } else {
                 self.held.push_back((fence, asking, served));

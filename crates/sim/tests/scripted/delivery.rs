@@ -1,7 +1,7 @@
 //! What applications are promised about each key.
 
 use keybraid_core::{Denied, Limits, MILLISECOND, Refusal, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Request};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
 
@@ -121,4 +121,16 @@ fn a_quota_stops_one_application_and_no_other() {
 
     net.collect(&hoarder, &keys).unwrap();
     net.within(3 * SECOND, |net| net.ask(&hoarder).is_ok());
+}
+
+/// Found by the fault search: nobody can collect such keys, and they filled the quota for an hour.
+#[test]
+fn a_request_refused_for_a_slow_disk_costs_no_quota() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 10, ..Limits::default() });
+    let pair = Pair::new(0, A, A).with(|request| request.count = 10);
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 400 * MILLISECOND });
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Overloaded));
+    net.end(slow);
+    net.wait(SECOND);
+    net.rekey(&pair);
 }
