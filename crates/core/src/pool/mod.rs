@@ -166,13 +166,11 @@ impl<Label: Serialize> Pool<Label> {
 
     /// Sends what was waiting for the disk or the witnesses.
     pub fn advance(&mut self, env: &Env, channel: &mut Channel) {
-        for grant in
-            self.grants.iter_mut().filter(|grant| !grant.sent && grant.erased <= env.journal.witnessed)
-        {
+        let is_due = |grant: &&mut Grant<Label>| !grant.sent && grant.erased <= env.journal.witnessed;
+        for grant in self.grants.iter_mut().filter(is_due) {
             grant.sent = true;
-            channel.send(Message::Pool(PoolMessage::Grant(
-                grant.pieces.iter().map(|(span, _)| *span).collect(),
-            )));
+            let spans = grant.pieces.iter().map(|(span, _)| *span).collect();
+            channel.send(Message::Pool(PoolMessage::Grant(spans)));
         }
         while self.erasures.pop_front_if(|erased| env.journal.is_durable(*erased)).is_some() {
             channel.send(Message::Pool(PoolMessage::Granted));
