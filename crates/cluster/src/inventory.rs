@@ -90,18 +90,21 @@ pub(crate) fn check_host(host: &str) -> Result<()> {
 pub(crate) const LOCALHOST: &str = "localhost";
 
 impl Placement {
+    /// A host that is a loopback address listens only there, so several can share a machine's ports.
     pub(crate) fn listen_ip(&self, host: &str) -> IpAddr {
-        match self {
-            Self::Loopback => Ipv4Addr::LOCALHOST.into(),
-            Self::Hosts { .. } if is_ipv6(host) => Ipv6Addr::UNSPECIFIED.into(),
-            Self::Hosts { .. } => Ipv4Addr::UNSPECIFIED.into(),
+        match (self, host.parse::<IpAddr>()) {
+            (Self::Loopback, _) => Ipv4Addr::LOCALHOST.into(),
+            (_, Ok(ip)) if ip.is_loopback() => ip,
+            (_, Ok(IpAddr::V6(_))) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
         }
     }
 
-    pub(crate) fn monitor_ip(&self) -> IpAddr {
-        match self {
-            Self::Loopback => Ipv4Addr::LOCALHOST.into(),
-            Self::Hosts { monitor_ip, .. } => *monitor_ip,
+    pub(crate) fn monitor_ip(&self, host: &str) -> IpAddr {
+        let own = self.listen_ip(host);
+        match *self {
+            Self::Hosts { monitor_ip, .. } if !(own.is_loopback() && monitor_ip.is_loopback()) => monitor_ip,
+            _ => own,
         }
     }
 

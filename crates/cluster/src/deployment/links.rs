@@ -1,7 +1,8 @@
 //! Adding and retiring links, with their devices or their place in a link simulator.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result};
 use keybraid_core::NodeId;
@@ -36,6 +37,11 @@ impl Deployment {
         }
         self.map.links.push(MapLink { ends, kbps: link.kbps });
         Ok(())
+    }
+
+    /// The folder of each link simulator's bundle. A link on a host that has none adds one.
+    pub fn simulator_folders(&self) -> BTreeSet<PathBuf> {
+        self.inventory.simulators.keys().map(|host| self.layout.simulator(host).folder).collect()
     }
 
     pub fn retire_link(&mut self, a: NodeId, b: NodeId) -> Result<()> {

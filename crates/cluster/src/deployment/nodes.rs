@@ -27,6 +27,7 @@ impl Deployment {
 
     /// A node comes with its first links, since its witnesses are found along them.
     pub fn add_node(&mut self, node: &Node, links: &[Link]) -> Result<()> {
+        node.host.iter().try_for_each(|host| self.check_may_use(host))?;
         let id = self.place_node(node)?;
         for link in links {
             self.add_link(link)?;
@@ -73,12 +74,18 @@ impl Deployment {
         Ok(id)
     }
 
+    fn check_may_use(&self, host: &str) -> Result<()> {
+        let on_loopback = self.inventory.placement == Placement::Loopback;
+        ensure!(!on_loopback || host == LOCALHOST, "every node of this network runs on {LOCALHOST}");
+        Ok(())
+    }
+
     /// Gives the node ports on `host`, and puts its addresses in the map.
     fn move_to(&mut self, node: NodeId, host: String) -> Result<Listeners> {
         check_host(&host)?;
         let (api, peer, monitor) = (self.take_port(&host)?, self.take_port(&host)?, self.take_port(&host)?);
         let placement = &self.inventory.placement;
-        let (ip, monitor) = (placement.listen_ip(&host), (placement.monitor_ip(), monitor).into());
+        let (ip, monitor) = (placement.listen_ip(&host), (placement.monitor_ip(&host), monitor).into());
         let entry = &mut self.map.nodes[node.index()];
         entry.url = format!("https://{}", address(&host, api));
         entry.address = placement.dial_address(&host, peer);
@@ -105,8 +112,7 @@ impl Deployment {
     /// Shuts the node's old machine out, and makes its bundle ready for a new one with an empty disk.
     pub fn replace_machine(&mut self, node: NodeId, new_host: Option<String>) -> Result<()> {
         if let Some(host) = new_host.filter(|host| host != self.host(node)) {
-            let on_loopback = self.inventory.placement == Placement::Loopback;
-            ensure!(!on_loopback, "every node of this network runs on {LOCALHOST}");
+            self.check_may_use(&host)?;
             let Listeners { api, peer, monitor } = self.move_to(node, host)?;
             let settings = self.settings(node)?;
             (settings.api_listen, settings.peer_listen, settings.monitor_listen) = (api, peer, Some(monitor));

@@ -175,6 +175,7 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
         None
     };
 
+    let simulators = deployment.simulator_folders();
     edit(&mut deployment, change)?;
     deployment.save()?;
     if let Some(files) = enrolled {
@@ -182,6 +183,9 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     }
     if let Some(name) = &newcomer {
         println!("Bundle: {}", deployment.layout().node(name).folder.display());
+    }
+    for folder in deployment.simulator_folders().difference(&simulators) {
+        println!("Bundle of a new link simulator: {}", folder.display());
     }
     let everywhere = offline || send(&deployment, newcomer.as_deref()).await?;
     Ok(if everywhere { ExitCode::SUCCESS } else { ExitCode::FAILURE })

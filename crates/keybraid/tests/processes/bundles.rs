@@ -1,63 +1,11 @@
 //! Bundles run wherever they are copied to, and a backup can remake them.
 
-use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Layout, LoadKit};
 use rustix::process::Signal;
 
 use crate::harness::*;
-
-const PORTS_NEEDED: u16 = 13;
-
-/// A network made by `keybraid bundle`, whose every "machine" is a folder on this one.
-struct Deployed {
-    dir: PathBuf,
-    _ports: UdpSocket,
-    scratch: Scratch,
-}
-
-impl Deployed {
-    fn bundle() -> Self {
-        // Below the ports of `up`, and claimed in the same way.
-        let claim = |base: u16| {
-            let held = UdpSocket::bind(("127.0.0.1", base)).ok()?;
-            (base..base + PORTS_NEEDED)
-                .all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-                .then_some(held)
-        };
-        let ports = (10_100..11_000).step_by(PORTS_NEEDED.into()).find_map(claim).unwrap();
-        let (scratch, base) = (Scratch::new(), ports.local_addr().unwrap().port());
-        let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("operator"));
-        std::fs::write(&network, SMALL).unwrap();
-        run_in(&dir, &format!("bundle {} --hosts 127.0.0.1 --base-port {base}", network.display()))
-            .succeeds();
-        Self { dir, _ports: ports, scratch }
-    }
-
-    /// Copies out and starts each bundle that `bundles.tsv` lists, as a deployment script would.
-    fn start_all(&self) -> Vec<Daemon> {
-        let list = std::fs::read_to_string(self.dir.join("bundles.tsv")).unwrap();
-        let start = |line: &str| {
-            let [_host, command, folder] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
-            copy_folder(&self.dir.join(folder), &self.machine(folder));
-            self.start(command, folder)
-        };
-        list.lines().map(start).collect()
-    }
-
-    fn machine(&self, folder: &str) -> PathBuf {
-        self.scratch.path().join(folder.replace('/', "-"))
-    }
-
-    fn start(&self, command: &str, folder: &str) -> Daemon {
-        let config = self.machine(folder).join(format!("{command}.toml"));
-        Daemon::start(
-            &[KEYBRAID, command, "--config", config.to_str().unwrap()],
-            &config.with_extension("log"),
-        )
-    }
-}
 
 fn holds(bytes: &[u8], secret_file: &Path) -> bool {
     let secret = std::fs::read(secret_file).unwrap();
@@ -69,13 +17,13 @@ async fn copied_bundles_serve_keys_and_a_node_that_missed_changes_catches_up() {
     let deployed = Deployed::bundle();
     let (dir, mut running) = (&deployed.dir, deployed.start_all());
     Pair::enrolled(dir, "alice", "bob").rekey().await;
-    until("all are up", async || run_in(dir, "admin sync").code == Some(0)).await;
+    deployed.sync().await;
 
     assert!(running.pop().unwrap().end(Signal::TERM).await.success());
     run_in(dir, "admin enrol carol --node east").fails(1, "node \"east\"");
     run_in(dir, "admin renew").fails(1, "node \"east\"");
     let east = deployed.start("node", "nodes/east");
-    until("it takes the changes", async || run_in(dir, "admin sync").code == Some(0)).await;
+    deployed.sync().await;
     east.end(Signal::KILL).await;
     let _east = deployed.start("node", "nodes/east");
     Pair::enrolled(dir, "alice", "carol").rekey().await;

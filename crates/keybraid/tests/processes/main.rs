@@ -11,6 +11,7 @@ mod devices;
 mod drills;
 mod erasure;
 mod harness;
+mod hosts;
 mod monitoring;
 mod planning;
 mod recovery;

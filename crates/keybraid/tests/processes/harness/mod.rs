@@ -1,6 +1,7 @@
 //! Networks to test, and applications to test them with.
 
 mod application;
+mod deployed;
 mod program;
 
 use std::fmt::Debug;
@@ -13,6 +14,7 @@ use keybraid_model::Network;
 use tempfile::TempDir;
 
 pub use application::{App, Pair};
+pub use deployed::Deployed;
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
 
 /// Long enough for a machine that is busy with other work.

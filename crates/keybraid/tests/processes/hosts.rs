@@ -1,0 +1,66 @@
+//! Nodes move to other machines, and join on them. Each machine is a loopback address.
+
+use keybraid_cluster::Operator;
+use rustix::process::Signal;
+
+use crate::harness::*;
+
+fn host_of(deployed: &Deployed, bundle: &str) -> String {
+    let [host, ..] = deployed.listed().into_iter().find(|[.., folder]| folder == bundle).unwrap();
+    host
+}
+
+#[tokio::test]
+async fn a_dead_machine_is_replaced_by_one_at_another_address() {
+    let deployed = Deployed::bundle();
+    let (dir, mut running) = (&deployed.dir, deployed.start_all());
+    let mut pair = Pair::enrolled(dir, "alice", "bob");
+    let (waiting, _) = pair.issue().await;
+    deployed.sync().await;
+    running.pop().unwrap().end(Signal::KILL).await;
+
+    run_in(dir, "admin replace east --host 127.0.0.2:80").fails(2, "not a DNS name or an IP address");
+    run_in(dir, "admin replace east --host 127.0.0.2").succeeds();
+    assert_eq!(host_of(&deployed, "nodes/east"), "127.0.0.2");
+    let _east = deployed.install("node", "nodes/east");
+
+    // The other nodes dial the new address with no restart, and its certificate names that address.
+    let at_old_address = std::mem::replace(&mut pair.slave, App::enrolled(dir, "bob"));
+    pair.collect(&waiting).await;
+    until("keys take two paths", async || !pair.rekey().await.single_path).await;
+    assert_eq!(at_old_address.enc_keys_status("alice").await, None);
+    run_in(dir, "admin sync").succeeds();
+}
+
+#[tokio::test]
+async fn a_node_joins_on_a_new_machine_and_later_gets_a_link_simulator_there() {
+    let deployed = Deployed::bundle();
+    let (dir, _running) = (&deployed.dir, deployed.start_all());
+    deployed.sync().await;
+    run_in(dir, "admin add-node centre --link west=20").fails(2, "needs a host");
+    run_in(dir, "admin add-node centre --link west=20 --host 127.0.0.3").succeeds();
+    assert_eq!(host_of(&deployed, "nodes/centre"), "127.0.0.3");
+    let map = Operator::open(dir).unwrap().map;
+    assert_eq!(map.nodes[4].url, map.nodes[0].url.replace("127.0.0.1", "127.0.0.3"), "ports start afresh");
+
+    let _centre = deployed.install("node", "nodes/centre");
+    deployed.sync().await;
+    run_in(dir, "admin enrol carol --node centre").succeeds();
+    let mut pair = Pair::enrolled(dir, "bob", "carol");
+    assert!(pair.rekey().await.single_path);
+
+    let added = run_in(dir, "admin add-link centre east --kbps 20");
+    assert!(added.stdout.contains(dir.join("links/127.0.0.3").to_str().unwrap()), "{added:?}");
+    added.fails(1, "127.0.0.3");
+    let _simulator = deployed.install("links", "links/127.0.0.3");
+    deployed.sync().await;
+    until("keys take two paths", async || !pair.rekey().await.single_path).await;
+}
+
+#[test]
+fn a_network_on_one_machine_takes_no_other_host() {
+    let net = Net::prepare(SMALL, Default::default());
+    for change in ["replace east", "add-node centre --link west=20"] {
+        net.run(&format!("admin --offline {change} --host 127.0.0.2")).fails(2, "runs on localhost");
+    }
+}
