@@ -4,7 +4,9 @@
 mod clients;
 mod coverage;
 mod draw;
+mod judge;
 mod mishaps;
+mod order;
 mod quota;
 mod record;
 mod trial;

@@ -52,7 +52,7 @@ impl Trial {
 
         let Run { mut lab, clients, coverage, .. } = run;
         let ran_for = lab.world.now();
-        // The clients have already judged each key that they could not collect.
+        // The judge has already seen to each key that they could not collect.
         let violations = lab.safety.finish(|_| true).expect("a seed's keys fit in memory");
         Verdict { violations, reached: coverage.reached, keys: clients.keys, ran_for, recovered_in }
     }
@@ -82,14 +82,14 @@ impl Run {
             }
             let restored_at = self.coverage.last_restore.clamp(from, from + RESTORING_LIMIT);
             let put_off = match may_put_off && until >= restored_at + RECOVERY_LIMIT {
-                true => self.clients.held_by_quota(until),
+                true => self.clients.judge.held_by_quota(until),
                 false => BTreeMap::new(),
             };
-            let unmet =
-                || self.clients.unmet_need(until, &put_off).or_else(|| self.clients.unerased_key(&self.lab));
             let (missing, since) = match self.unusable_link() {
                 Some(link) => (Some(link), from),
-                None => (unmet(), restored_at),
+                None => {
+                    (self.clients.judge.unmet_need(&self.clients.orders, &put_off, &self.lab), restored_at)
+                }
             };
             let Some(missing) = missing else { return put_off.into_values().max() };
             if until >= since + RECOVERY_LIMIT {
@@ -120,7 +120,7 @@ impl Run {
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
                 Some((notice, _)) => {
-                    clients.note(lab.world.now(), &notice);
+                    clients.judge.note(lab.world.now(), &notice);
                     coverage.notice(lab.world.now(), &notice);
                 }
                 None if clients.next_at() <= until => clients.act(lab),

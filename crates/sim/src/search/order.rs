@@ -1,0 +1,31 @@
+//! One `enc_keys` and all that follows from it, as its pair saw it.
+
+use keybraid_core::{IssueRequest, KeyId, Micros, RetryToken};
+
+use super::draw::Habits;
+
+#[derive(Clone, Default)]
+pub(super) struct Order {
+    pub pair: usize,
+    pub is_unusual: bool,
+    /// The `Idempotency-Key` of `enc_keys`. That of `dec_keys` is made from it.
+    pub token: Option<RetryToken>,
+    pub attempts: u32,
+    pub asked_at: Micros,
+    pub acknowledged_at: Micros,
+    pub ids: Vec<KeyId>,
+    /// When the slave first made a call whose reply it then failed to read.
+    pub unread_at: Option<Micros>,
+    /// When the slave made the call that got it the keys.
+    pub collected_at: Option<Micros>,
+    /// The start of the first key, if it is too long to turn up by chance.
+    pub sample: Option<[u8; 8]>,
+    /// The slave has the keys, or has rightly been told that they are gone.
+    pub closed: bool,
+}
+
+impl Order {
+    pub fn request<'a>(&self, habits: &'a Habits) -> &'a IssueRequest {
+        if self.is_unusual { &habits.other_request } else { &habits.request }
+    }
+}
