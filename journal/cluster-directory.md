@@ -53,3 +53,10 @@ builds and other clusters. None was clean, and none had a quiet machine. No run 
 
 In the second and third, the load generator itself fell behind by up to a quarter of a second, which points
 at the machine but does not prove it.
+
+## An application is declared twice
+
+A network file's `App` and the directory's `Application` both list `priority`, `shielded` and `refuse_single_path`. One
+struct for the three, under serde's `flatten`, was tried. A misspelt key on line 4 was then reported on line 1, without
+the list of valid keys, and so was a value of the wrong type. The two stay apart. Enrolling takes an `App` apart field by
+field, so a new one cannot be forgotten.

@@ -1,5 +1,4 @@
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -8,14 +7,12 @@ use keybraid_cluster::{Deployment, Options, Placement};
 use super::setup::Setup;
 
 /// Make a bundle for each node, to run a network on separate machines
+///
+/// The bundles are the nodes/* and links/* folders of --dir. The rest stays with the operator.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     setup: Setup,
-
-    /// The operator's directory to create. The bundles are its nodes/* and links/* folders
-    #[arg(long)]
-    dir: PathBuf,
 
     /// Machines for the nodes that have no `host`, which are split evenly in the file's order
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
@@ -35,7 +32,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { setup, dir, hosts, link_hosts, base_port, monitor_ip } = args;
+    let Args { setup, hosts, link_hosts, base_port, monitor_ip } = args;
     let (mut network, options) = setup.load()?;
     let homeless: Vec<_> = network.nodes.iter_mut().filter(|node| node.host.is_none()).collect();
     let count = homeless.len();
@@ -43,13 +40,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         node.host = hosts.get(place * hosts.len() / count).cloned();
     }
     let placement = Placement::Hosts { base_port, monitor_ip, simulator_hosts: link_hosts };
-    let deployment = Deployment::create(&dir, &network, Options { placement, ..options })?;
+    let deployment = Deployment::create(&setup.dir, &network, Options { placement, ..options })?;
     let list = deployment.layout().bundle_list();
     println!(
         "Made bundles for {} nodes. {} says which machine gets each.",
         network.nodes.len(),
         list.display()
     );
-    println!("The rest of {} holds the CA's key, and stays with the operator.", dir.display());
+    println!("The rest of {} holds the CA's key, and stays with the operator.", setup.dir.display());
     Ok(ExitCode::SUCCESS)
 }

@@ -6,18 +6,13 @@ use keybraid_drill::{Drill, Settings};
 
 use super::generator::{ConductArgs, Progress};
 use super::interrupt::until_interrupted;
-use super::scenario::{ReportArgs, ScenarioArgs};
+use super::scenario::RunArgs;
 
 /// Run a scenario on real processes, sockets and disks, and check the promises
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    scenario: ScenarioArgs,
-    #[command(flatten)]
-    report: ReportArgs,
-    /// Write every rekey, as CSV
-    #[arg(long, value_name = "FILE")]
-    history: Option<PathBuf>,
+    run: RunArgs,
     /// Run the cluster in this new folder and keep it, logs included [default: a temporary one in
     /// TMPDIR or /var/tmp]
     #[arg(long)]
@@ -38,11 +33,11 @@ fn parse_pin(text: &str) -> Result<(String, Vec<usize>)> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let scenario = args.scenario.load()?;
+    let scenario = args.run.scenario.load()?;
     let settings = Settings {
         program: std::env::current_exe()?,
         dir: args.dir,
-        history: args.history,
+        history: args.run.history,
         proxy: args.proxy || !scenario.faults.is_empty(),
         conduct: args.conduct.into(),
         pins: args.pin,
@@ -56,5 +51,5 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         drill.finish().await
     })?;
-    args.report.deliver(&outcome, &outcome.report)
+    args.run.report.deliver(&outcome, &outcome.report)
 }

@@ -7,19 +7,16 @@ use keybraid_drill::{Share, play};
 
 use super::generator::{ConductArgs, Progress};
 use super::interrupt::until_interrupted;
-use super::scenario::{ReportArgs, ScenarioArgs, within};
+use super::scenario::{RunArgs, within};
 
 /// Play a scenario's pairs against a running cluster. It injects no faults
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    scenario: ScenarioArgs,
+    run: RunArgs,
     /// The `load` folder that `up` or `bundle` made with --scenario, or a copy of it
     #[arg(long, value_name = "DIR")]
     kit: PathBuf,
-    /// Write every rekey, as CSV, for `keybraid check`
-    #[arg(long, value_name = "FILE")]
-    history: Option<PathBuf>,
     /// Time 0, as a Unix time that all generators share [default: once the pairs have connected]
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = within(0.0, 1e11))]
     start_at: Option<f64>,
@@ -29,8 +26,6 @@ pub struct Args {
     /// Play only every Nth pair, starting with the Ith. I counts from 0
     #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = parse_shard)]
     shard: (usize, usize),
-    #[command(flatten)]
-    report: ReportArgs,
     #[command(flatten)]
     conduct: ConductArgs,
 }
@@ -43,11 +38,11 @@ fn parse_shard(text: &str) -> Result<(usize, usize)> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (scenario, kit) = (args.scenario.load()?, LoadKit::read(&args.kit)?);
+    let (scenario, kit) = (args.run.scenario.load()?, LoadKit::read(&args.kit)?);
     let share = Share { masters_at: args.masters_at, shard: args.shard.0, shards: args.shard.1 };
-    let (progress, history) = (Progress::new(&scenario)?, args.history.as_deref());
+    let (progress, history) = (Progress::new(&scenario)?, args.run.history.as_deref());
     let show = move |now_s, counts: &_| progress.show(now_s, counts);
     let outcome =
         until_interrupted(play(&scenario, kit, &share, args.conduct.into(), args.start_at, history, show))?;
-    args.report.deliver(&outcome, &outcome.report)
+    args.run.report.deliver(&outcome, &outcome.report)
 }

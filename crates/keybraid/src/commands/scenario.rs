@@ -7,6 +7,18 @@ use anyhow::{Context, Result, ensure};
 use keybraid_check::Report;
 use keybraid_model::Scenario;
 
+/// What `drill`, `simulate` and `load` all take.
+#[derive(clap::Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    pub scenario: ScenarioArgs,
+    #[command(flatten)]
+    pub report: ReportArgs,
+    /// Write every rekey, as CSV, for `keybraid check`
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+}
+
 #[derive(clap::Args)]
 pub struct ScenarioArgs {
     /// A scenario file, or the name of a built-in one such as steady

@@ -12,6 +12,10 @@ pub struct Setup {
     #[arg(required_unless_present = "scenario")]
     network: Option<PathBuf>,
 
+    /// The network's directory, for its certificates, configuration and each process's folder
+    #[arg(long)]
+    pub dir: PathBuf,
+
     /// Take the network from a scenario instead, and enrol its pairs for `keybraid load`
     #[arg(long, conflicts_with = "network")]
     scenario: Option<PathBuf>,
@@ -36,21 +40,21 @@ pub struct OwnAuthority {
 }
 
 impl Setup {
-    pub fn load(self) -> Result<(Network, Options)> {
-        let (network, options) = match self.scenario {
+    pub fn load(&self) -> Result<(Network, Options)> {
+        let (network, options) = match &self.scenario {
             Some(scenario) => {
                 let scenario = Scenario::load(scenario)?;
                 let options = Options::for_scenario(&scenario);
                 (scenario.network, options)
             }
-            None => (Network::load(self.network.unwrap_or_default())?, Options::default()),
+            None => (Network::load(self.network.clone().unwrap_or_default())?, Options::default()),
         };
         Ok((network, Options { authority: self.authority.files(), valid_days: self.days, ..options }))
     }
 }
 
 impl OwnAuthority {
-    pub fn files(self) -> Option<IdentityFiles> {
-        Some(IdentityFiles { cert: self.ca_cert?, key: self.ca_key? })
+    pub fn files(&self) -> Option<IdentityFiles> {
+        Some(IdentityFiles { cert: self.ca_cert.clone()?, key: self.ca_key.clone()? })
     }
 }

@@ -8,16 +8,14 @@ use keybraid_sim::micros;
 use keybraid_sim::scenario::{Settings, simulate};
 use keybraid_sim::world::Noise;
 
-use super::scenario::{ReportArgs, ScenarioArgs, within, write_if_asked};
+use super::scenario::{RunArgs, within, write_if_asked};
 use super::trace::TraceArgs;
 
 /// Run a scenario in virtual time on the real protocol code, and check the promises
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    scenario: ScenarioArgs,
-    #[command(flatten)]
-    report: ReportArgs,
+    run: RunArgs,
     /// How long a disk sync takes
     #[arg(long, default_value_t = 0.5, value_name = "MS", value_parser = within(0.001, 10_000.0))]
     sync_ms: f64,
@@ -52,9 +50,6 @@ struct NoiseArgs {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files to write")]
 struct FileArgs {
-    /// Every rekey, as CSV
-    #[arg(long, value_name = "FILE")]
-    history: Option<PathBuf>,
     /// What each node sent to other nodes, by kind of message, as CSV
     #[arg(long, value_name = "FILE")]
     traffic: Option<PathBuf>,
@@ -67,12 +62,12 @@ struct FileArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let scenario = args.scenario.load()?;
+    let scenario = args.run.scenario.load()?;
     let (files, NoiseArgs { loss, duplicate, reorder, replay, forge }) = (args.files, args.noise);
     let settings = Settings {
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
-        history: files.history.clone(),
+        history: args.run.history,
         levels_every: files.levels.is_some().then(|| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),
         trace: args.trace.resolve(&scenario.network, scenario.head_start_s)?,
@@ -86,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let real_s = started.elapsed().as_secs_f64();
     eprintln!("Simulated {virtual_s} s in {real_s:.1} s, {:.1} times real time.", virtual_s / real_s);
 
-    let code = args.report.deliver(&run, &run.report)?;
+    let code = args.run.report.deliver(&run, &run.report)?;
     write_if_asked(&files.traffic, |path| Ok(run.traffic.write_csv(path)?))?;
     write_if_asked(&files.levels, |path| Ok(run.levels.write_csv(path)?))?;
     Ok(code)

@@ -1,5 +1,4 @@
 use std::io::Write;
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -17,14 +16,12 @@ const FIRST_KEY_LIMIT: Duration = Duration::from_millis(2500);
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Run a whole network on this machine, until interrupted
+///
+/// Run again with the same --dir, it resumes from the data there.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     setup: Setup,
-
-    /// Where certificates, configuration and data are kept. Run again, it resumes from there
-    #[arg(long)]
-    dir: PathBuf,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -32,12 +29,12 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let started = Instant::now();
     let interruption = interruption()?;
     let (network, options) = args.setup.load()?;
-    let mut cluster = Cluster::prepare(&std::env::current_exe()?, &args.dir, &network, options)?;
+    let mut cluster = Cluster::prepare(&std::env::current_exe()?, &args.setup.dir, &network, options)?;
     let outcome = tokio::select! {
-            biased;
-    _ = interruption => Ok(()),
-            failure = supervise(&mut cluster, started) => failure,
-        };
+        biased;
+        _ = interruption => Ok(()),
+        failure = supervise(&mut cluster, started) => failure,
+    };
     cluster.stop()?;
     outcome.map(|()| ExitCode::SUCCESS)
 }
