@@ -7,14 +7,17 @@ else with them, so a node that dies or stalls by itself is not excused.
 import contextlib
 import json
 import socket
+import sys
 import time
-from itertools import count
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 PEER_PORT, LISTENER_PORT = 14000, 14001
 PERIOD_S = 0.025
 DEAF_AFTER_S = 0.25
+BEATS_PER_TCP_SURVEY = 3
+ESTABLISHED = "01"
 
 
 class Beat(NamedTuple):
@@ -25,6 +28,7 @@ class Beat(NamedTuple):
     number: int
     at: float
     deaf_to: list[str]  # The machines that it has not heard lately.
+    stuck_to: Sequence[str] = ()  # Those to which the kernel is sending a packet again.
 
 
 def bound(port: int) -> socket.socket:
@@ -33,23 +37,36 @@ def bound(port: int) -> socket.socket:
     return udp
 
 
+def retransmitting() -> set[str]:
+    """The far addresses of this machine's connections that wait to retransmit."""
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return {
+        socket.inet_ntoa(int(row[2][:8], 16).to_bytes(4, sys.byteorder))
+        for row in rows
+        if row[3] == ESTABLISHED and int(row[6], 16)
+    }
+
+
 def send(
     host: str, peers: list[str], listener: str, nodes: list[str], disk: str
 ) -> NoReturn:
     udp, started = bound(PEER_PORT), time.time()
     udp.setblocking(False)
     heard = {peer: started for peer in peers if peer != host}
-    targets = [(socket.gethostbyname(peer), PEER_PORT) for peer in heard]
+    names = {socket.gethostbyname(peer): peer for peer in heard}
     report_to = socket.gethostbyname(listener), LISTENER_PORT
-    numbers = count()
+    number = 0
     while True:
+        number += 1
+        stuck = set() if number % BEATS_PER_TCP_SURVEY else retransmitting()
+        stuck_to = [name for address, name in names.items() if address in stuck]
         now = round(time.time(), 4)
         with contextlib.suppress(BlockingIOError):
             while True:
                 heard[udp.recv(256).decode()] = now
         deaf_to = [peer for peer, at in heard.items() if at < now - DEAF_AFTER_S]
-        beat = Beat(host, nodes, disk, started, next(numbers), now, deaf_to)
-        messages = [(host, target) for target in targets]
+        beat = Beat(host, nodes, disk, started, number, now, deaf_to, stuck_to)
+        messages = [(host, (address, PEER_PORT)) for address in names]
         for text, target in [(json.dumps(beat), report_to), *messages]:
             with contextlib.suppress(OSError):  # A partition can fail the send itself.
                 udp.sendto(text.encode(), target)

@@ -30,6 +30,7 @@ class Reply(NamedTuple):
     note: str
     keys: list[list[str]]
     opened: float = 0.0  # When its connection was dialled.
+    resent: bool = False
 
 
 def parse(head: bytes, body: bytes) -> Reply:
@@ -92,8 +93,9 @@ class Application:
             reply = Reply(BROKEN if connection else UNSENT, type(error).__name__, [])
         if not connection:
             return reply._replace(opened=time.time())
+        resent = connection.newly_resent()
         if reply.status > 0 and len(self.idle) < MOST_IDLE:
             self.idle.append(connection)
         else:
             connection.close()
-        return reply._replace(opened=connection.opened)
+        return reply._replace(opened=connection.opened, resent=resent)

@@ -7,6 +7,7 @@ which thousands of applications that reconnect after every fault cannot afford.
 import asyncio
 import socket
 import ssl
+import sys
 import time
 from collections.abc import Callable
 from functools import cache
@@ -26,7 +27,7 @@ TCP_OPTIONS = {
 
 class Connection:
     def __init__(self, tls: ssl.SSLSocket, opened: float) -> None:
-        self.tls, self.opened = tls, opened
+        self.tls, self.opened, self.resent = tls, opened, 0
 
     @classmethod
     async def open(cls, context: ssl.SSLContext, host: str, port: int) -> "Connection":
@@ -69,6 +70,16 @@ class Connection:
         if data := await self.when_ready(lambda: self.tls.recv(16384)):
             return data
         raise EOFError
+
+    def newly_resent(self) -> bool:
+        """Whether a packet has gone unacknowledged since this was last asked.
+
+        The far kernel acknowledges for a slow node too, so this is the network's doing.
+        """
+        info = self.tls.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104)
+        total_retrans = int.from_bytes(info[100:], sys.byteorder)
+        before, self.resent = self.resent, total_retrans
+        return self.resent > before
 
     def close(self) -> None:
         self.tls.close()

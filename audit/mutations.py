@@ -116,6 +116,7 @@ def check(record: Record) -> list[tuple[str, bool]]:
         for calls in safety.rekeys(replace(record, calls=record.calls[:20_000]))
         if [(c.style, c.status) for c in calls] == [("plain", 200)] * 2
     ]
+    clean = [[call._replace(resent=False) for call in calls] for calls in clean]
     enc, dec = clean[0]
     # One fat link keeps the sums about supply short.
     pairs = [Pair(n, "a", "b") for n in range(len(record.pairs) + 1)]

@@ -1,10 +1,11 @@
 """Works out from the machines' beacons which faults struck, and when."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 
 from audit.beacon import DEAF_AFTER_S, PERIOD_S, Beat
+from audit.excuses import overlaps, parts
 from audit.record import Fault, Stall
 from audit.recorder import STALL_S
 
@@ -12,6 +13,7 @@ from audit.recorder import STALL_S
 PAUSE_S = 1.0
 # Peers go on hearing, or not hearing, a machine for a moment after it stops or starts.
 SETTLE_S = 0.5
+FIRST_RETRANSMISSION_S = 0.5  # The most that it takes to happen, and to be seen.
 
 
 def neighbours(beats: list[Beat]) -> Iterator[tuple[Beat, Beat]]:
@@ -46,8 +48,11 @@ def stops(beats: list[Beat]) -> Iterator[tuple[str, Fault]]:
             yield host, Fault(kind, nodes, before.at, after.at)
 
 
-def deafness(beats: list[Beat]) -> list[tuple[float, str, str]]:
-    """Each moment at which one running machine could not hear another."""
+Moment = tuple[float, str, str]
+
+
+def troubles(beats: list[Beat], peers: Callable[[Beat], Sequence[str]]) -> list[Moment]:
+    """Each moment at which one running machine had trouble with another."""
     stopped = defaultdict(list)
     for host, fault in stops(beats):
         stopped[host].append((fault.start - SETTLE_S, fault.end + SETTLE_S))
@@ -57,22 +62,40 @@ def deafness(beats: list[Beat]) -> list[tuple[float, str, str]]:
     return sorted(
         (beat.at, beat.host, peer)
         for beat in beats
-        for peer in beat.deaf_to
+        for peer in peers(beat)
         if beat.at > first[peer] + SETTLE_S
         and {beat.host, peer} <= with_nodes
         and not any(a <= beat.at <= b for a, b in stopped[peer] + stopped[beat.host])
     )
 
 
-def partitions(beats: list[Beat]) -> Iterator[Fault]:
-    """Who could not hear whom. A `blip` is too short to excuse anything, and is only listed."""
+def episodes(moments: list[Moment]) -> list[list[Moment]]:
+    runs: list[list[Moment]] = []
+    for moment in moments:
+        if not runs or moment[0] > runs[-1][-1][0] + SETTLE_S:
+            runs.append([])
+        runs[-1].append(moment)
+    return runs
+
+
+def stuck_connections(beats: list[Beat], parted: list[Fault]) -> Iterator[Fault]:
+    """A network can hold up some of two machines' connections, and pass their beacons."""
     nodes = {beat.host: beat.nodes for beat in beats}
-    episodes: list[list[tuple[float, str, str]]] = []
-    for moment in deafness(beats):
-        if not episodes or moment[0] > episodes[-1][-1][0] + SETTLE_S:
-            episodes.append([])
-        episodes[-1].append(moment)
-    for episode in episodes:
+    paths = defaultdict(list)
+    for at, host, peer in troubles(beats, lambda beat: beat.stuck_to):
+        a, b = nodes[host][0], nodes[peer][0]
+        if not any(overlaps(f, at, at) and parts(f, a, b) for f in parted):
+            paths[host, peer].append((at, host, peer))
+    for (host, peer), moments in paths.items():
+        for episode in episodes(moments):
+            start, end = episode[0][0] - FIRST_RETRANSMISSION_S, episode[-1][0]
+            yield Fault("blip", nodes[host], start, end, unheard=nodes[peer])
+
+
+def partitions(beats: list[Beat]) -> Iterator[Fault]:
+    """Who could not hear whom. A `blip` is too short to excuse anything."""
+    nodes = {beat.host: beat.nodes for beat in beats}
+    for episode in episodes(troubles(beats, lambda beat: beat.deaf_to)):
         start, end = episode[0][0] - DEAF_AFTER_S - PERIOD_S, episode[-1][0]
         kind = "blip" if end - start < PAUSE_S else "partition"
         deaf_to: dict[str, set[str]] = defaultdict(set)
@@ -86,4 +109,6 @@ def partitions(beats: list[Beat]) -> Iterator[Fault]:
 
 
 def faults(beats: list[Beat]) -> list[Fault]:
-    return [*(fault for _, fault in stops(beats)), *partitions(beats)]
+    parted = list(partitions(beats))
+    stopped = [fault for _, fault in stops(beats)]
+    return [*stopped, *parted, *stuck_connections(beats, parted)]

@@ -35,6 +35,7 @@ class Call(NamedTuple):
     asked: list[str]
     keys: list[list[str]]  # [ID, key in base64]
     opened: float  # When its connection was dialled.
+    resent: bool = False  # Whether the network made the client send a packet again.
 
     @property
     def found_dead(self) -> bool:

@@ -85,7 +85,9 @@ class Player:
             round(moment, 5) for moment in (r.due, start, time.time(), reply.opened)
         )
         head = r.pair.number, due, r.style, op, token, start, end
-        call = Call(*head, reply.status, reply.note, r.ids, reply.keys, opened)
+        call = Call(
+            *head, reply.status, reply.note, r.ids, reply.keys, opened, reply.resent
+        )
         self.calls.write(json.dumps(call) + "\n")
         return call
 

@@ -52,6 +52,7 @@ class Judge:
 
     def __init__(self, record: Record) -> None:
         self.record, self.supply = record, Supply(record)
+        self.blips = [fault for fault in record.faults if fault.kind == "blip"]
         self.excuses = Excuses(record.faults)
         self.stalls: dict[tuple[str, int], list[Stall]] = defaultdict(list)
         for stall in record.stalls:
@@ -98,6 +99,19 @@ class Judge:
             cause = "slow shortage"
         return f"miss: {cause}; {lack.text}"
 
+    def circumstance(self, calls: list[Call], deciding: Call) -> str:
+        """What the network was seen to do to a miss. It is a miss all the same."""
+        if any(c.resent for c in calls if c.start <= deciding.start):
+            return "; the client retransmitted"
+        pair = self.record.pairs[deciding.pair]
+        for blip in self.blips:
+            during = (
+                blip.start <= deciding.end and deciding.due <= blip.end + DEADLINE_S
+            )
+            if during and {pair.source, pair.target} & {*blip.nodes, *blip.unheard}:
+                return "; in a blip"
+        return ""
+
 
 def check(record: Record) -> Service:
     judge, service = Judge(record), Service()
@@ -114,9 +128,10 @@ def check(record: Record) -> Service:
             outcome = "served in time"
         else:
             outcome = judge.excuse(call) if excused else judge.outcome(call)
-        service.outcomes[outcome] += 1
         if outcome.startswith("miss"):
+            outcome += judge.circumstance(calls, call)
             service.misses.append(Finding(outcome, calls))
+        service.outcomes[outcome] += 1
         if served or excused:
             unserved[call.pair].clear()
         elif not outcome.startswith(("shed", "miss: slow shortage")):
