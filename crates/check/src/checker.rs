@@ -73,8 +73,8 @@ impl Checker {
             let expected @ PairLabel { from, to, priority } = label(&self.scenario, pair);
             if found != expected {
                 return Err(format!(
-                    "the scenario's pair {} is {from:?} to {to:?}, {priority:?}",
-                    rekey.pair
+                    "the scenario's pair {} is {from:?} to {to:?}, {priority:?}, not {:?} to {:?}, {:?}",
+                    rekey.pair, found.from, found.to, found.priority
                 ));
             }
             self.rekey(rekey);

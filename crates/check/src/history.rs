@@ -158,6 +158,8 @@ impl Row<'_> {
             Err("key_id and master_sha256 go together, and slave_sha256 needs both")
         } else if outcome.got_key() && slave.is_none() {
             Err("a served or late rekey has a key ID and both digests")
+        } else if outcome.got_key() && ![outcome, Outcome::Served].contains(&Outcome::of_wait(wait_ms)) {
+            Err("wait_ms is at most 200 for a served rekey, and 1000 for a late one")
         } else {
             Ok(Rekey { due_s, pair, outcome, wait_ms, key_id, master, slave, single_path: false })
         }
@@ -179,7 +181,6 @@ pub fn read_history(
     let unreadable = |error: csv::Error| HistoryError {
         line: error.position().map_or(1, csv::Position::line),
         cause: match error.kind() {
-            csv::ErrorKind::Deserialize { err, .. } => err.kind().to_string(),
             csv::ErrorKind::UnequalLengths { expected_len, len, .. } => {
                 format!("the row has {len} fields, not {expected_len}")
             }
@@ -192,13 +193,23 @@ pub fn read_history(
     }
     let mut record = csv::StringRecord::new();
     while reader.read_record(&mut record).map_err(unreadable)? {
-        let row: Row = record.deserialize(None).map_err(unreadable)?;
+        let line = record.position().map_or(1, csv::Position::line);
+        let row: Row = record
+            .deserialize(None)
+            .map_err(|error| HistoryError { line, cause: bad_cell(&error, &record) })?;
         let label = PairLabel { from: row.from, to: row.to, priority: row.priority };
         let accepted = row.to_rekey().map_err(String::from).and_then(|rekey| accept(rekey, label));
-        let line = record.position().map_or(1, csv::Position::line);
         accepted.map_err(|cause| HistoryError { line, cause })?;
     }
     Ok(())
+}
+
+/// Names the column and the value, where the reader knows which it stopped at.
+fn bad_cell(error: &csv::Error, record: &csv::StringRecord) -> String {
+    let csv::ErrorKind::Deserialize { err, .. } = error.kind() else { return error.to_string() };
+    let cell = err.field().and_then(|at| COLUMNS.get(at as usize).zip(record.get(at as usize)));
+    let place = cell.map(|(column, value)| format!("{column} is {value:?}: ")).unwrap_or_default();
+    format!("{place}{}", err.kind())
 }
 
 /// Writes each pair's rows in order, so a row whose slave is still trying holds up those behind it.

@@ -165,9 +165,15 @@ fn the_file_keeps_each_pairs_order_and_reads_back() {
 #[test]
 fn a_mistake_in_the_file_names_its_line_and_cause() {
     assert!(read("pair,due_s\n").err().unwrap().starts_with("1: the header must be due_s,pair,"));
+    let digest = Digest(1);
+    let slow =
+        |outcome| format!("1,0,a,b,normal,{outcome},{},{digest},{digest}", served(0, 1.0).key_id.unwrap());
     for (row, cause) in [
+        (&*slow("served,200.001"), "at most 200 for a served rekey"),
+        (&*slow("late,1001"), "1000 for a late one"),
+        ("1,0,a,b,normal,refused,2 ms,,,", "wait_ms is \"2 ms\""),
         ("1,9,a,b,normal,refused,2,,,", "the scenario has no pair 9"),
-        ("1,0,b,a,normal,refused,2,,,", "the scenario's pair 0 is"),
+        ("1,0,b,a,normal,refused,2,,,", "is \"a\" to \"b\", Normal, not \"b\" to \"a\""),
         ("1,0,a,b,normal,served,2,,,", "a served or late rekey has a key ID"),
         ("1,0,a,b,normal,dropped,2,,,", "unknown variant `dropped`"),
         ("NaN,0,a,b,normal,refused,2,,,", "must be numbers"),

@@ -148,8 +148,15 @@ impl Source {
     }
 
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, FileError> {
-        toml::from_str(&self.text)
-            .map_err(|error| self.error_at(error.span().map(|span| span.start), error.message().into()))
+        toml::from_str(&self.text).map_err(|error| {
+            let mut error = self.error_at(error.span().map(|span| span.start), error.message().into());
+            // Text pasted from a web page has these, and they look like any other space.
+            let line = error.line.and_then(|line| self.text.lines().nth(line - 1));
+            if line.is_some_and(|line| line.contains('\u{a0}')) {
+                error.cause += " (the line has a no-break space, U+00A0)";
+            }
+            error
+        })
     }
 
     /// Parses again to find the line, so that a correct file never pays for positions.

@@ -97,6 +97,7 @@ fn mistakes_in_a_network_name_their_line_and_cause() {
         ("[\"b\", \"r\"]", "[\"b\"]", 9, "invalid length 1"),
         ("[\"b\", \"r\"]", "[\"b\", \"r\", \"Zürich\"]", 9, "invalid length 3"),
         ("[9.0, 0.0]", "[9.0, 0.0, 1.0]", 5, "invalid length 3"),
+        ("kbps = 12.5", "kbps\u{a0}= 12.5", 9, "no-break space"),
         ("12.5", "nan", 9, "`kbps` is NaN"),
         ("12.5", "\"12.5\"", 9, "invalid type"),
         ("kbps = 12.5,", "", 9, "missing field `kbps`"),
