@@ -30,6 +30,9 @@ can neither cause nor hide a violation.
 **A prompt refusal is one within 200 ms.** The 10 ms target is counted apart, as `over_10_ms`. One threshold for
 both would make a slow refusal look the same as the refusal of a pair that should have been served.
 
+**A history's outcomes are checked against its waits.** `check` once took a row's word that it was `served`, and passed
+one that had waited 900 ms. It now refuses such a file. To reclassify the row would hide that its writer is broken.
+
 ## Measured
 
 In the development profile, on a shared and busy 32-core machine:

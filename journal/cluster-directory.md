@@ -54,6 +54,22 @@ builds and other clusters. None was clean, and none had a quiet machine. No run 
 In the second and third, the load generator itself fell behind by up to a quarter of a second, which points
 at the machine but does not prove it.
 
+## Damaged files
+
+The fuzz targets for the directory ask more than that nothing panics: a refused edit must change nothing, and a refused
+backup must leave nothing behind. No input made anything panic, but three broke those rules within seconds.
+
+| Input | What happened | Now |
+|---|---|---|
+| A damaged `cluster.json` | `add-node` stopped between writing the map and the inventory, and the directory could not be opened again | It is read before any write |
+| A cut or altered backup | Its files stayed, and the next `restore` was refused | The directory is emptied |
+| An inventory with a simulator's host altered | `bundles.tsv` listed a bundle that did not exist | It is refused |
+
+The fuzzer did not find that a change could name one file for two uses, and so overwrite the map or the storage key. That
+takes a whole file name in the right place. Reading the code did, and a process test covers it.
+
+A crash or a full disk between the map and the inventory still leaves them at odds after `add-node`. Restore a backup.
+
 ## An application is declared twice
 
 A network file's `App` and the directory's `Application` both list `priority`, `shielded` and `refuse_single_path`. One

@@ -30,6 +30,18 @@ The allocator takes about 13% of a Tidewater run. With mimalloc, 160 s took 7.4 
 10.4 s on a busy machine, but peak memory rose from 285 to 346 MB. The daemon is the same program and has a
 memory target, so the system allocator stayed until [the node was measured](node-cost.md) with huge pages off.
 
+## The speed of a Tidewater run
+
+The aim is 30 times real time. Under `perf`, 75% of `simulate steady --duration 100` is the core, 13% the checker and 12%
+the simulator. No function takes 5%, and the most goes on look-ups in the ledger. So the rest must come from the core.
+
+| Change | Share of samples | Kept |
+|---|---|---|
+| Keep no records for a node that the scenario never kills | 5.8% to 1.1%, and 324 MB to 228 | Yes |
+| Work out a key's paths when it is cut, not when it is issued | 3.3% to 2.0% | Yes |
+| A queue beside the agenda's heap, for timers that arrive in order | 2.8% to 3.0% | No |
+| Huge pages | Within the noise, and 35 MB more | No |
+
 ## Bugs found
 
 Each has a test that fails without its fix. They are in `crates/sim/tests/scripted/found.rs` unless a file is named.

@@ -49,18 +49,19 @@ pub(crate) struct CutKey {
     digest: Digest,
     /// With the bytes that each carried.
     paths: Vec<(Path, u32)>,
+    /// These two follow from `paths`, which have left the cache by the time that the key is issued.
+    has_two_paths: bool,
+    pad_bytes: u64,
     /// The nodes are done with it. Its rekey may still be reported, so it is not forgotten.
     finished: bool,
 }
 
 impl CutKey {
-    fn has_two_paths(&self) -> bool {
-        let paths = &self.paths;
-        (1..paths.len()).any(|i| paths[..i].iter().any(|earlier| link_disjoint(&earlier.0, &paths[i].0)))
-    }
-
-    fn pad_bytes(&self) -> u64 {
-        self.paths.iter().map(|(path, bytes)| pad_along(path, *bytes)).sum()
+    fn new(stock: StockId, digest: Digest, paths: Vec<(Path, u32)>) -> Self {
+        let has_two_paths =
+            (1..paths.len()).any(|i| paths[..i].iter().any(|earlier| link_disjoint(&earlier.0, &paths[i].0)));
+        let pad_bytes = paths.iter().map(|(path, bytes)| pad_along(path, *bytes)).sum();
+        Self { stock, digest, paths, has_two_paths, pad_bytes, finished: false }
     }
 }
 
@@ -128,7 +129,7 @@ impl Stocks {
                 format!("sent all shares of {} over one relay or link", cut.id),
             ));
         }
-        Ok(Some(CutKey { stock: id, digest: Digest::of(&self.bytes), paths, finished: false }))
+        Ok(Some(CutKey::new(id, Digest::of(&self.bytes), paths)))
     }
 
     /// Compares what a master got with what the wire carried.
@@ -143,13 +144,13 @@ impl Stocks {
         if bound.digest != key.digest {
             report(Kind::KeyMismatch, "whose bytes are not those that were relayed");
         }
-        if !bound.has_two_paths() && !key.single_path {
+        if !bound.has_two_paths && !key.single_path {
             report(Kind::UnmarkedSinglePath, "which took no two link-disjoint paths and was not marked");
         }
         if key.shielded && !bound.stock.grade.shielded {
             report(Kind::ShieldBroken, "which was to be shielded and is not");
         }
-        self.pad.in_keys_bytes += bound.pad_bytes();
+        self.pad.in_keys_bytes += bound.pad_bytes;
         self.latest_issued = Some((key.id, bound));
     }
 
@@ -179,7 +180,7 @@ impl Stocks {
         let shipments = self.stocks.values().flat_map(|stock| stock.shipments.values());
         let uncut =
             shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range)));
-        uncut.chain(self.bound.values().filter(|key| !key.finished).map(CutKey::pad_bytes)).sum()
+        uncut.chain(self.bound.values().filter(|key| !key.finished).map(|key| key.pad_bytes)).sum()
     }
 
     pub fn latest_key(&self) -> Option<KeyPaths> {

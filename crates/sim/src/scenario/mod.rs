@@ -9,7 +9,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use keybraid_check::{Checker, Options, Report, ViolationKind};
-use keybraid_core::{Limits, Micros, Refusal, SECOND};
+use keybraid_core::{Limits, Micros, NodeId, Refusal, SECOND};
 use keybraid_model::{Disk, FaultKind, Scenario};
 use serde::Serialize;
 
@@ -97,6 +97,9 @@ pub fn simulate(
         world.begin(Fault::Noise(settings.noise));
     }
     plan_faults(scenario, &mut world, origin, end + SECOND);
+    let kills = |id, kind: &FaultKind| matches!(*kind, FaultKind::NodeKill { node, .. } if node == id);
+    let is_spared = |id: &NodeId| !scenario.faults.iter().any(|fault| kills(*id, &fault.kind));
+    scenario.network.node_ids().filter(is_spared).for_each(|id| world.never_read_disk(id));
     let mut run = Runner {
         world,
         checker,

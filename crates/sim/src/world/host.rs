@@ -21,7 +21,8 @@ pub type Records = HashMap<RecordKey, Secret>;
 
 pub(super) struct Host {
     pub config: Config,
-    pub records: Records,
+    /// `None` if nothing will ever read them.
+    records: Option<Records>,
     pub paused: bool,
     pub clock_error_ms: i64,
     /// Overrides the world's.
@@ -43,14 +44,13 @@ struct Running {
 
 impl Host {
     pub fn new(config: Config) -> Self {
-        let (records, copies) = Default::default();
         Self {
             config,
-            records,
+            records: Some(Records::default()),
             paused: false,
             clock_error_ms: 0,
             sync_time: None,
-            copies,
+            copies: BTreeMap::new(),
             runs: 0,
             running: None,
         }
@@ -58,6 +58,10 @@ impl Host {
 
     pub fn node(&self) -> Option<&Node> {
         self.running.as_ref().map(|running| &running.node)
+    }
+
+    pub fn records(&self) -> &Records {
+        self.records.as_ref().expect("this disk was never to be read")
     }
 
     /// Each process has a monotonic clock of its own, which starts at zero.
@@ -68,10 +72,11 @@ impl Host {
     }
 
     fn write(&mut self, batch: Batch) {
+        let Some(records) = &mut self.records else { return };
         for (key, value) in batch.writes {
             match value {
-                Some(value) => self.records.insert(key, value),
-                None => self.records.remove(&key),
+                Some(value) => records.insert(key, value),
+                None => records.remove(&key),
             };
         }
     }
@@ -89,7 +94,7 @@ impl World {
 
     pub(super) fn start(&mut self, id: NodeId) {
         let host = &mut self.hosts[id.index()];
-        let mut stored: Vec<_> = host.records.clone().into_iter().collect();
+        let mut stored: Vec<_> = host.records().clone().into_iter().collect();
         stored.sort_by(|a, b| a.0.cmp(&b.0));
         let rng = Box::new(ChaCha8Rng::from_rng(&mut self.rng));
         match Node::new(host.config.clone(), stored, rng, host.clock(self.now)) {
@@ -115,17 +120,22 @@ impl World {
                 }
             }
             (DiskFate::Kept, None) => {}
-            (DiskFate::CopyFrom(at), _) => host.records = host.copies[&at].clone(),
-            (DiskFate::Empty, _) => host.records.clear(),
+            (DiskFate::CopyFrom(at), _) => host.records = Some(host.copies[&at].clone()),
+            (DiskFate::Empty, _) => host.records = Some(Records::default()),
         }
         self.break_calls(id);
         self.close_connections(id, crash.silent);
     }
 
+    /// Saves the time and memory of keeping what a node writes. It must then never be restarted.
+    pub(crate) fn never_read_disk(&mut self, id: NodeId) {
+        self.hosts[id.index()].records = None;
+    }
+
     /// Takes the copy that [`DiskFate::CopyFrom`] restores, given the present time.
     pub fn copy_disk(&mut self, id: NodeId) {
         let host = &mut self.hosts[id.index()];
-        host.copies.insert(self.now, host.records.clone());
+        host.copies.insert(self.now, host.records().clone());
     }
 
     pub(super) fn deliver(&mut self, process: Process, input: Input) {

@@ -234,7 +234,7 @@ impl World {
 
     /// What a node's disk durably holds.
     pub fn disk(&self, node: NodeId) -> &Records {
-        &self.hosts[node.index()].records
+        self.hosts[node.index()].records()
     }
 
     pub fn topology(&self) -> &Topology {
