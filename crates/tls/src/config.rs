@@ -11,6 +11,7 @@ use rustls::sign::SingleCertAndKey;
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ServerConfig, SupportedProtocolVersion};
 
+use crate::remember::remembering;
 use crate::verify::{Expected, ServerVerifier};
 use crate::{Credentials, Error, Role, Trust};
 
@@ -24,6 +25,13 @@ pub(crate) static API_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 static PEER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
     Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
+});
+
+/// For checking callers' certificates.
+static CALLER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut crypto = aws_lc_rs::default_provider();
+    crypto.signature_verification_algorithms = remembering(crypto.signature_verification_algorithms);
+    Arc::new(crypto)
 });
 
 type Versions = &'static [&'static SupportedProtocolVersion];
@@ -59,7 +67,7 @@ fn server(
     crypto: &Arc<CryptoProvider>,
     versions: Versions,
 ) -> Result<Arc<ServerConfig>, Error> {
-    let verifier = WebPkiClientVerifier::builder_with_provider(trust.roots.clone(), crypto.clone());
+    let verifier = WebPkiClientVerifier::builder_with_provider(trust.roots.clone(), CALLER_CRYPTO.clone());
     let mut config = ServerConfig::builder_with_provider(crypto.clone())
         .with_protocol_versions(versions)?
         .with_client_cert_verifier(verifier.build().map_err(Error::invalid)?)

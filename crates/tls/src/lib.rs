@@ -8,6 +8,7 @@ mod authority;
 mod config;
 mod files;
 mod identity;
+mod remember;
 mod verify;
 
 use std::path::PathBuf;

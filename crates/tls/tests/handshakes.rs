@@ -1,10 +1,18 @@
 //! Who can complete a handshake with whom, run in memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keybraid_tls::*;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
-use rustls::{ClientConnection, Connection, NamedGroup, ProtocolVersion, ServerConnection};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::time_provider::TimeProvider;
+use rustls::{
+    CertificateError, ClientConnection, Connection, HandshakeKind, NamedGroup, ProtocolVersion,
+    ServerConnection,
+};
 
 /// The server's side of a finished handshake.
 fn handshake(
@@ -157,6 +165,44 @@ fn a_customers_intermediate_ca_works_beside_ours() {
             assert_eq!(trust.accepts(&caller.identity), welcome);
         }
     }
+}
+
+#[test]
+fn a_caller_that_was_let_in_is_still_checked_in_full() {
+    #[derive(Debug)]
+    struct InTenYears;
+    impl TimeProvider for InTenYears {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs() + 3650 * 86_400)))
+        }
+    }
+    let (ca, trust) = network();
+    let (node, alice) = (issue(&ca, Role::Node, "a"), ca.issue(Role::Application, "alice", &[]).unwrap());
+    let server = api_server(&node, &trust).unwrap();
+    let client = api_client(&alice.credentials().unwrap(), &trust, Role::Node).unwrap();
+    for _ in 0..2 {
+        let accepted = handshake(client.clone(), "localhost", server.clone()).unwrap();
+        assert_eq!(accepted.handshake_kind(), Some(HandshakeKind::Full));
+    }
+    let refusal = |client, server| match handshake(client, "localhost", server).unwrap_err() {
+        rustls::Error::InvalidCertificate(cause) => cause,
+        other => panic!("{other}"),
+    };
+
+    let mut later = ServerConfig::clone(&server);
+    later.time_provider = Arc::new(InTenYears);
+    assert!(matches!(refusal(client.clone(), later.into()), CertificateError::ExpiredContext { .. }));
+
+    let under_another_ca = api_server(&node, &network().1).unwrap();
+    assert_eq!(refusal(client.clone(), under_another_ca), CertificateError::UnknownIssuer);
+
+    let another_key = PrivateKeyDer::Pkcs8(KeyPair::generate().unwrap().serialize_der().into());
+    let another_key = client.crypto_provider().key_provider.load_private_key(another_key).unwrap();
+    let certificate = CertificateDer::from_pem_slice(alice.cert.as_bytes()).unwrap();
+    let mut without_its_key = ClientConfig::clone(&client);
+    without_its_key.client_auth_cert_resolver =
+        Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![certificate], another_key)));
+    assert!(handshake(without_its_key.into(), "localhost", server).is_err());
 }
 
 #[test]
