@@ -15,7 +15,7 @@ use crate::{Records, StoreError};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"KBst");
 /// Raise this whenever the files, the audit entries or the core's records change their form.
-const FORMAT: i32 = 1;
+const FORMAT: i32 = 2;
 pub const PAGE_BYTES: usize = 4096;
 
 /// A rollback journal, cut to nothing after each transaction, leaves no old pages behind.

@@ -7,6 +7,8 @@ use std::time::SystemTime;
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId};
 use keybraid_store::audit::{Block, Entry, Finding, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
 use uuid::Uuid;
 
@@ -22,7 +24,8 @@ fn entry(index: u64, start_ms: u64) -> AuditEntry {
     AuditEntry {
         unix_ms: start_ms + index,
         event: AuditEvent::Issued,
-        id: KeyId(Uuid::from_u64_pair(index, !index)),
+        // Like a real ID: a serial number, and a tag that cannot be compressed.
+        id: KeyId(Uuid::from_u64_pair(index, ChaCha8Rng::seed_from_u64(index).next_u64())),
         master: format!("master-{}", index % 20).into(),
         slave: format!("slave-{}", index % 3).into(),
         key_bits: 256,
@@ -85,13 +88,14 @@ fn queries_by_id_pair_and_time_agree_with_a_plain_filter() {
 fn the_size_limit_drops_the_oldest_and_leaves_no_gap() {
     let dir = tempdir().unwrap();
     let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
-    for round in 0..40 {
+    for round in 0..160 {
         record(&store, round * 2500..(round + 1) * 2500, now_ms());
         store.audit().export(&ExportQuery { from: u64::MAX }).unwrap();
     }
     let blocks = export(&store);
-    assert!((80_000..90_000).contains(&blocks[0].first), "kept from {}", blocks[0].first);
-    assert_eq!(blocks.last().unwrap().end(), 100_001);
+    // About 13 bytes an entry. Uncompressed, each would take over 50.
+    assert!((320_000..330_000).contains(&blocks[0].first), "kept from {}", blocks[0].first);
+    assert_eq!(blocks.last().unwrap().end(), 400_001);
     assert_eq!(findings(&[&blocks]), []);
     assert!(fs::metadata(dir.path().join("store.db")).unwrap().len() < 1_300_000);
 }

@@ -6,7 +6,7 @@ use keybraid_core::{AppName, AuditEntry, KeyId};
 use rusqlite::Row;
 use serde::{Deserialize, Serialize};
 
-use super::table::clamp;
+use super::table::{clamp, decompress};
 use super::{Block, Entry, Hash};
 use crate::StoreError;
 use crate::folder::Folder;
@@ -16,11 +16,11 @@ const PAGE_ENTRIES: usize = 5000;
 /// A page also ends after looking through this many entries, so a search cannot hold up erasure.
 const SCAN_ENTRIES: u64 = 200_000;
 
-/// Blocks from the one that holds entry ?1 up to entry ?2, in a time range, that contain the bytes ?5.
+/// Blocks from the one that holds entry ?1 up to entry ?2, in a time range.
 const SELECT: &str = "
     SELECT first, previous, hash, body FROM audit
     WHERE first >= coalesce((SELECT max(first) FROM audit WHERE first <= ?1), 0) AND first < ?2
-        AND max_ms >= ?3 AND min_ms < ?4 AND (?5 IS NULL OR instr(body, ?5))
+        AND max_ms >= ?3 AND min_ms < ?4
     ORDER BY first";
 
 /// Entries about keys that match every field given.
@@ -95,14 +95,17 @@ impl AuditReader {
         let back = self.0.fold()?;
         let (connection, trail) = (&back.database.connection, back.database.trail());
         let read = |row: &Row| {
-            Ok(Block {
+            let body = decompress(row.get_ref(3)?.as_blob()?);
+            if query.needle().is_some_and(|needle| memchr::memmem::find(&body, needle).is_none()) {
+                return Ok(None);
+            }
+            Ok(Some(Block {
                 trail: trail.id,
                 first: row.get::<_, i64>(0)? as u64,
                 previous: Hash(row.get(1)?),
                 hash: Hash(row.get(2)?),
-                // A damaged body reads as empty, and so fails its hash.
-                entries: postcard::from_bytes(row.get_ref(3)?.as_blob()?).unwrap_or_default(),
-            })
+                entries: postcard::from_bytes(&body).unwrap_or_default(),
+            }))
         };
         let mut scan_page = || {
             let first_from = "SELECT coalesce(min(first), ?2) FROM audit WHERE first >= ?1";
@@ -112,8 +115,8 @@ impl AuditReader {
             let stop: i64 = block_from(i64::saturating_add(block_from(from)?, clamp(SCAN_ENTRIES)))?;
             let times = (query.since_ms.map_or(0, clamp), query.until_ms.map_or(i64::MAX, clamp));
             let mut select = connection.prepare_cached(SELECT)?;
-            for block in select.query_map((from, stop, times.0, times.1, query.needle()), read)? {
-                let block = block?;
+            for block in select.query_map((from, stop, times.0, times.1), read)? {
+                let Some(block) = block? else { continue };
                 let after = clamp(block.first).saturating_add(1);
                 if take(block) >= PAGE_ENTRIES {
                     return block_from(after);

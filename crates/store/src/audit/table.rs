@@ -6,7 +6,7 @@ use uuid::Uuid;
 
 use super::{Entry, Hash, Retention};
 
-/// `position` is the size of all blocks before this one, dropped or not.
+/// `position` is the size of all blocks before this one, dropped or not. `body` is compressed.
 pub const SCHEMA: &str = "
     CREATE TABLE audit (
         first INTEGER PRIMARY KEY, position INTEGER NOT NULL, min_ms INTEGER NOT NULL,
@@ -18,6 +18,8 @@ pub const MAX_BLOCK_ENTRIES: usize = 1000;
 const ROW_BYTES: u64 = 128;
 /// Dropping a backlog a little at a time keeps folds, and so erasure, prompt.
 const EXTRA_DROPS_PER_FOLD: usize = 16;
+/// The fastest. Names, paths and the leading digits of times and IDs repeat, and the rest is random.
+const ZSTD_LEVEL: i32 = 1;
 const DAY_MS: u64 = 86_400_000;
 
 /// Where the trail ends.
@@ -43,6 +45,7 @@ impl Head {
         for block in entries.chunks(MAX_BLOCK_ENTRIES) {
             let body = super::encode(block);
             let hash = Hash::of_block(self.id, self.end, self.hash, &body);
+            let body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("any bytes can be compressed");
             let times = block.iter().map(|entry| clamp(entry.unix_ms()));
             let (min_ms, max_ms) = (times.clone().min(), times.max());
             insert.execute((
@@ -86,6 +89,11 @@ impl Head {
         }
         Ok(())
     }
+}
+
+/// A block's entries in postcard form. A damaged body reads as empty, and so fails its hash.
+pub fn decompress(body: &[u8]) -> Vec<u8> {
+    zstd::decode_all(body).unwrap_or_default()
 }
 
 /// SQLite's integers are signed.
