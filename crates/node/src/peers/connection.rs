@@ -49,6 +49,13 @@ impl Outbox {
             self.0.filled.notify_one();
         }
     }
+
+    /// Moves what is queued here to the end of another queue.
+    pub fn divert_to(&self, other: &Outbox) {
+        let frames = std::mem::take(&mut *self.0.frames.lock().expect("never poisoned"));
+        other.0.frames.lock().expect("never poisoned").extend(frames);
+        other.0.filled.notify_one();
+    }
 }
 
 /// The engine's handle on a connection. Dropping it closes the connection.
@@ -131,5 +138,31 @@ async fn fall_idle(used: &AtomicBool, quiet_checks: &mut u32) {
     while *quiet_checks < IDLE_CHECKS {
         sleep(IDLE_CHECK_EVERY).await;
         *quiet_checks = if used.swap(false, Ordering::Relaxed) { 0 } else { *quiet_checks + 1 };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn diverted_messages_leave_once_and_ahead_of_later_ones() {
+        let authority = keybraid_tls::Authority::create("test").unwrap();
+        let identity = Identity::from_pem(&authority.pem().cert).unwrap();
+        let ((near, mut far), (events, mut announced)) = (tokio::io::duplex(64), mpsc::channel(1));
+        tokio::spawn(run(near, NodeId(1), identity, None, events));
+        let Some(PeerEvent::Opened(accepted)) = announced.recv().await else { panic!("it did not open") };
+
+        let (waiting, _dialling) = outbox();
+        waiting.push(b"first");
+        waiting.divert_to(&accepted.outbox);
+        assert_eq!(read_frame(&mut far).await.unwrap(), b"first");
+        waiting.push(b"second");
+        waiting.divert_to(&accepted.outbox);
+        accepted.outbox.push(b"third");
+        assert_eq!(read_frame(&mut far).await.unwrap(), b"second");
+        assert_eq!(read_frame(&mut far).await.unwrap(), b"third");
     }
 }

@@ -110,6 +110,10 @@ impl Peers {
         }
         // The configuration may have changed during the handshake.
         config.admit_node(&connection.identity).ok()?;
+        // The peer's dial has finished before ours, so nothing need wait for ours.
+        if let Some(waiting) = &peer.dialling {
+            waiting.divert_to(&connection.outbox);
+        }
         // When dials cross, both ends settle on the lower node's, and the other falls idle.
         let by_lower = |connection: &Connection| connection.dialled == (config.core.id < id);
         let crossed = peer.connections.last().is_some_and(|last| {
