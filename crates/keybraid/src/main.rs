@@ -9,8 +9,9 @@ use clap::{Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
 
 /// The system's allocator is slow to free on one thread what another allocated, as a busy node does.
+/// This one also returns memory to the kernel on a thread of its own, where no request waits for it.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
 const COULD_NOT_RUN: u8 = 2;

@@ -39,6 +39,11 @@ pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     // The limit alone does not stop a dump that is piped to a program.
     #[cfg(target_os = "linux")]
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    // Where the kernel hands them out unasked, huge pages nearly double a small node's memory.
+    #[cfg(target_os = "linux")]
+    if let Err(cause) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!("cannot turn off huge pages: {cause}");
+    }
 
     let settings_path = absolute(settings_path)?;
     finish_replacing(&settings_path)?;

@@ -59,6 +59,7 @@ async fn a_node_stops_cleanly_and_will_not_start_from_damaged_files() {
             .lines()
             .any(|line| line.split_whitespace().eq(["Max", "core", "file", "size", "0", "0", "bytes"]))
     );
+    assert!(std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("THP_enabled:\t0"));
     Command::new("sh").args(["-c", r#"kill -TERM "$0""#, &pid]).status().await.unwrap();
     assert_eq!(ending(west).await.0, Some(0));
     net.restart("west");
