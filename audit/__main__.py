@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import resource
 import shutil
 import signal
 import sys
@@ -99,6 +100,8 @@ def on_this_machine(args: argparse.Namespace, folder: Path) -> bool:
 
 def main() -> bool:
     args, held = arguments(), True
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     if args.command == "check":
         held = judge(args.folder, {}, args.timed)
     elif args.command == "beacon":

@@ -4,11 +4,11 @@ import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
-from audit.bench import Bench
 from audit.cluster import Cluster
 from audit.probes import PROBES, Broken
+from audit.rig import Rig
 
-Probe = Callable[[Bench, bool], Broken]
+Probe = Callable[[Rig, bool], Broken]
 
 
 async def findings(
@@ -18,7 +18,7 @@ async def findings(
     folder.mkdir()
     cluster = Cluster(keybraid, folder)
     try:
-        return [broken async for broken in probe(Bench(cluster), sabotaged)]
+        return [broken async for broken in probe(Rig(cluster), sabotaged)]
     finally:
         await asyncio.to_thread(cluster.stop)
 

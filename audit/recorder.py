@@ -5,7 +5,6 @@ import gc
 import json
 import os
 import random
-import resource
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ProcessPoolExecutor
@@ -221,8 +220,6 @@ async def watch_disk(job: Job) -> None:
 
 
 def work(task: Callable[[Job], Coroutine[None, None, None]], job: Job) -> None:
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     # A full collection would stall every pair in this process.
     gc.set_threshold(2000, 10, 1_000_000)
     asyncio.run(task(job))

@@ -14,7 +14,7 @@ from audit.cluster import Cluster, deployed_identities
 READY_WITHIN_S = 15.0
 
 
-class Bench:
+class Rig:
     """West and east are joined through north and through south."""
 
     def __init__(self, cluster: Cluster) -> None:
