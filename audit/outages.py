@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
+from typing import NamedTuple
 
 from audit.beacon import DEAF_AFTER_S, PERIOD_S, Beat
 from audit.excuses import overlaps, parts
@@ -13,7 +14,17 @@ from audit.recorder import STALL_S
 PAUSE_S = 1.0
 # Peers go on hearing, or not hearing, a machine for a moment after it stops or starts.
 SETTLE_S = 0.5
+# One partition reaches all machines within this.
+SPREAD_S = 0.25
 FIRST_RETRANSMISSION_S = 0.5  # The most that it takes to happen, and to be seen.
+Moment = tuple[float, str, str]
+
+
+class Spell(NamedTuple):
+    start: float
+    end: float
+    host: str
+    peer: str
 
 
 def neighbours(beats: list[Beat]) -> Iterator[tuple[Beat, Beat]]:
@@ -48,9 +59,6 @@ def stops(beats: list[Beat]) -> Iterator[tuple[str, Fault]]:
             yield host, Fault(kind, nodes, before.at, after.at)
 
 
-Moment = tuple[float, str, str]
-
-
 def troubles(beats: list[Beat], peers: Callable[[Beat], Sequence[str]]) -> list[Moment]:
     """Each moment at which one running machine had trouble with another."""
     stopped = defaultdict(list)
@@ -69,43 +77,62 @@ def troubles(beats: list[Beat], peers: Callable[[Beat], Sequence[str]]) -> list[
     )
 
 
-def episodes(moments: list[Moment]) -> list[list[Moment]]:
-    runs: list[list[Moment]] = []
-    for moment in moments:
-        if not runs or moment[0] > runs[-1][-1][0] + SETTLE_S:
-            runs.append([])
-        runs[-1].append(moment)
-    return runs
+def spells(moments: list[Moment]) -> list[Spell]:
+    """Joins the moments of each ordered pair of machines."""
+    found: list[Spell] = []
+    for at, host, peer in sorted(moments, key=lambda m: (m[1:], m[0])):
+        if found and found[-1][2:] == (host, peer) and at < found[-1].end + SETTLE_S:
+            found[-1] = found[-1]._replace(end=at)
+        else:
+            found.append(Spell(at, at, host, peer))
+    return sorted(found)
 
 
-def stuck_connections(beats: list[Beat], parted: list[Fault]) -> Iterator[Fault]:
-    """A network can hold up some of two machines' connections, and pass their beacons."""
-    nodes = {beat.host: beat.nodes for beat in beats}
-    paths = defaultdict(list)
-    for at, host, peer in troubles(beats, lambda beat: beat.stuck_to):
-        a, b = nodes[host][0], nodes[peer][0]
-        if not any(overlaps(f, at, at) and parts(f, a, b) for f in parted):
-            paths[host, peer].append((at, host, peer))
-    for (host, peer), moments in paths.items():
-        for episode in episodes(moments):
-            start, end = episode[0][0] - FIRST_RETRANSMISSION_S, episode[-1][0]
-            yield Fault("blip", nodes[host], start, end, unheard=nodes[peer])
+def together(spells: list[Spell]) -> list[list[Spell]]:
+    """Groups those that began and ended at about the same time, and so had one cause."""
+    groups: list[list[Spell]] = []
+    for spell in spells:
+        for group in groups:
+            first = group[0]
+            if max(spell.start - first.start, abs(spell.end - first.end)) < SPREAD_S:
+                group.append(spell)
+                break
+        else:
+            groups.append([spell])
+    return groups
 
 
 def partitions(beats: list[Beat]) -> Iterator[Fault]:
     """Who could not hear whom. A `blip` is too short to excuse anything."""
     nodes = {beat.host: beat.nodes for beat in beats}
-    for episode in episodes(troubles(beats, lambda beat: beat.deaf_to)):
-        start, end = episode[0][0] - DEAF_AFTER_S - PERIOD_S, episode[-1][0]
+    for group in together(spells(troubles(beats, lambda beat: beat.deaf_to))):
+        start = group[0].start - DEAF_AFTER_S - PERIOD_S
+        end = max(spell.end for spell in group)
         kind = "blip" if end - start < PAUSE_S else "partition"
         deaf_to: dict[str, set[str]] = defaultdict(set)
-        for _, host, peer in episode:
-            deaf_to[host].update(nodes[peer])
+        for spell in group:
+            deaf_to[spell.host].update(nodes[spell.peer])
         sides: dict[frozenset[str], list[str]] = defaultdict(list)
         for host, unheard in deaf_to.items():
             sides[frozenset(unheard)] += nodes[host]
         for silent, side in sides.items():
             yield Fault(kind, sorted(side), start, end, unheard=sorted(silent))
+
+
+def stuck_connections(beats: list[Beat], parted: list[Fault]) -> Iterator[Fault]:
+    """A network can hold up some of two machines' connections, and pass their beacons."""
+    nodes = {beat.host: beat.nodes for beat in beats}
+    unexplained = [
+        (at, host, peer)
+        for at, host, peer in troubles(beats, lambda beat: beat.stuck_to)
+        if not any(
+            overlaps(f, at, at) and parts(f, nodes[host][0], nodes[peer][0])
+            for f in parted
+        )
+    ]
+    for seen, end, host, peer in spells(unexplained):
+        start = seen - FIRST_RETRANSMISSION_S
+        yield Fault("blip", nodes[host], start, end, unheard=nodes[peer])
 
 
 def faults(beats: list[Beat]) -> list[Fault]:
