@@ -8,9 +8,85 @@ This is a model's audit, not a person's. The model did not read `crates/`, and t
 The project's checker shares its types, its client and its authors' assumptions with the nodes. A mistake common to both
 would pass. So a second client and checker were written in Python, from the brief and the documents alone.
 
-## Results
+## Tidewater on several machines
 
-All runs were on real processes with real syncs, on a 32-core virtual machine that other work kept at a load average of
+Twelve 4-core machines had five nodes each, a thirteenth simulated the links, and four 8-core machines played the 3,000
+pairs. They were virtual machines on shared hosts, about 2 ms apart through tunnels. The binary was that of `5996cd2`.
+
+| Fault | In each 500 s run |
+|---|---|
+| Power cuts | 31: twenty of one machine, five of two, one of six, four of all twelve, and one of the link simulator. Some came 1 s after a restart. |
+| Disks after a cut | Old three times, once on both machines of many pairs and once inside a partition; empty once |
+| Pauses | 4, of 3 to 10 s: one machine twice, two, and all |
+| Partitions | 5, two of them one-way. In four, a machine lost power on the smaller side or in one half. |
+| Machines destroyed, and replaced 40 s later | 2 |
+
+| Run | Rekeys | In time | Excused | Shed | Misses | Broken | Waits in ms: p50 / p99 / p99.9 |
+|---|---|---|---|---|---|---|---|
+| Trial: 110 s, with five faults | 330,000 | 298,133 | 31,771 | 3 | 93 | None | 3.4 / 7.8 / 18 |
+| 1 | 1,500,000 | 1,342,930 | 154,102 | 107 | 2,861 | 10 `stopped` | 3.4 / 8.2 / 43 |
+| 2: the same, with retransmissions recorded | 1,500,000 | 1,341,331 | 154,684 | 106 | 3,877 | 12 `stopped` | 3.4 / 9.4 / 142 |
+
+No key was mismatched, reused, out of order or given to a wrong pair, and no running node hung. Some 200 keys in each
+run were lost with both of their nodes' disks, and no others. In run 2, two more rekeys were late only by a stall.
+No pair without an excuse was refused as `shortage` unless its supply was really short.
+
+| Misses in run 2 | Cause |
+|---|---|
+| 1,485 | **A. The wrong refusal.** Both nodes were up and in touch, but a partition had left no key path, or no two for a shielded key. The reply was `peer_unreachable`, often after 192 ms. Only 57 such refusals said `shortage`. Every `stopped` is this. Pausing both relays of a four-node network shows it too. |
+| 560 | **B. Witnesses.** A node that restarted inside a partition answered `catching_up` until it healed, even to its own side. 238 of these had a key path. It is a stated limit. |
+| 64 | **C. Silent relays.** In the first seconds after a machine of relays went silent, a request that needed fresh key got `peer_unreachable` after 192 ms, though a path survived. Many were batches or shielded. One had no fault near it. |
+| 5 | **D. A shielded key after a lost disk.** The first such request between two nodes got `peer_unreachable` after 191 ms, 10 to 51 s after one came back empty. Most first requests were served. Three of the five failed in run 1 too. SIGKILL on four nodes does not show it. |
+| 984 | The client's kernel had to retransmit. In run 1, such bursts were slow from one recording machine and prompt from the other three. |
+| 759 | The network was holding up traffic between one of the pair's machines and another, as it did some 90 times, unplanned. Whether another path could have served them is not known. |
+| 20 | Late, and not traced. Most had one call of 200 to 210 ms, as a reply that is sent twice would. |
+
+Of all `shortage` refusals, excused pairs' included, half took under 1 ms, but 1 in 100 took over 100 ms.
+
+### The recorder
+
+An earlier recorder ran out of 8 GB with 1,200 pairs. The likely cause is asyncio, which gives each TLS connection 256 kB
+that only a full garbage collection frees, and the recorder made none. With connections of its own it peaks at 323 MB for
+750 pairs.
+
+It also left 7 resets untraced. That record is gone, but these runs show the likely cause. Run 2 had 894 resets outside
+a fault's grace, all on connections dialled before their node lost power. 192 were not the application's first call since,
+because an application can hold several connections.
+
+### Checks that changed
+
+| Check | Before | Now |
+|---|---|---|
+| `dropped-call` | Any reset outside a fault's grace | Except on a connection dialled before its node was killed. Such a try cannot excuse a lost key. |
+| Stalls | Any stall of any recorder set aside any slow or failed rekey | Only the pair's own stalls, only lateness, and only by their length |
+| Shortage refusals | Always a miss, and never `stopped` | Shed if supply was really short. Otherwise a miss, which counts toward `stopped`. |
+| `issued-for-absent-node` | None | New. It was wrong twice at first. In the trial it flagged 72 keys across a one-way partition, whose source still heard the other node. In run 2 it flagged 150, as a loss of 0.3 s was stretched to the length of another partition. Partitions now have a direction, and times for each pair of machines. |
+
+The figures above are from checking all three records again afterwards.
+
+## One quiet machine
+
+Each had an 8-core machine to itself, with the binary of `5996cd2`.
+
+| Plan | Rekeys | Broken | Excused | Late only by a stall | Misses |
+|---|---|---|---|---|---|
+| `full` | 720,000 | 1 `lost` | 37,176 | 5,812 | 41 |
+| `short` | 336,000 | None | 13,871 | 3,386 | 0 |
+| `cold` | 60,000 | None | 2,380 | 1 | 0 |
+
+**E. A retry does not survive a crash.** In `full`, a slave hung up without reading its key, and its node was killed 13 ms
+later. The retry had the same `Idempotency-Key`, and got 400 after 2.2 s. On four nodes this happened every time that
+the slave's node alone was killed 0.6 or 1.6 s after the first try. The API's reference allows it, but the threat model and the
+protocol promise 3 s, and the brief says that an acknowledged key survives a crash.
+
+34 of the misses came 2 to 5 s after every node had restarted twice, while 6,000 handshakes shared the 8 cores. In the
+other 7, a running node took 201 to 208 ms to refuse an excused pair.
+
+`probe` ran four times, as it grew from 8 probes to 11. Every promise held, and every sabotage was noticed.
+
+## One busy machine
+
+These earlier runs had the earlier recorder and checks. All were on real processes with real syncs, on a 32-core virtual machine that other work kept at a load average of
 20 to 110. Every run is listed, apart from trials of `smoke` and of `record`.
 
 | Plan | Commit | Faults | Rekeys | Broken safety promises | Excused | During a stall | Misses |
@@ -32,12 +108,12 @@ evidence that the checks can fail is the 26 defects planted in each record, all 
 
 No key was mismatched, reused, out of order, given to a wrong pair or found in a file, and no running node hung.
 
-## Findings
+### Findings
 
 | Finding | Evidence | State |
 |---|---|---|
 | A cold pair of nodes whose first request meets a stall can be refused as `peer_unreachable` for up to 10 s, with both nodes up | 6 pairs of nodes in the first `short`, with no fault. `cold` provoked it for 2, until 7 s after the fault. | Fixed in fba3faf. One run of `cold`, unchanged, then had no miss. |
-| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | Seen before fba3faf, and not tried since |
+| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | See A and C above |
 | A node that restarts without its witnesses serves nothing, even to a peer that it can reach | 71 `catching_up` refusals in one storm | A stated limit |
 | An acknowledged key is lost if its reply is written and not read, and no retry gets through in 3 s | 1 key in `full`: the slave hung up, and then every node was killed twice | A stated limit |
 | Acknowledged keys are lost with both nodes' disks | 15 in each `short`, 5 in `full`, 687 in the storms | A stated limit |
@@ -50,11 +126,9 @@ The excuse for losing both disks allows 10 s between the two losses, which could
 first `short`, in `full` and in the faster storms were traced. In each, the second disk went within 0.5 s of the first
 node's return, or sooner.
 
-**The deadline is only partly audited.** In the last `short`, every rekey without an excuse was served within 200 ms,
+**The deadline was only partly audited.** In the last `short`, every rekey without an excuse was served within 200 ms,
 except in the 4 s after the excuse for killing every node ran out. The recorder was then stalling for up to 0.7 s as it
 remade its connections, so those 9,010 say nothing of the nodes.
-
-**Power cuts are not in these results.** `record` was tried only against a bundle on one machine, with no faults.
 
 ## A newcomer's run
 
