@@ -133,3 +133,23 @@ fn ids_increase_whatever_restarts_in_and_out_of_a_minority() {
     let loans: usize = (0..200).map(storm_in_a_minority).sum();
     assert!(loans >= 200, "only {loans} loans were put to the test");
 }
+
+/// Found by the independent audit. The stock's reserve is out of reach too, and must not be waited for.
+#[test]
+fn a_destination_with_no_path_to_it_is_a_shortage_and_says_so_at_once() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.wait(30 * SECOND);
+    net.rekey_for(40 * SECOND, &pair);
+    assert!(net.status(A).stocks[0].reserve_bytes > 0);
+    net.begin(Fault::Partition(Partition::of(vec![A, B])));
+    net.within(5 * SECOND, |net| net.try_rekey(&pair).is_err());
+    for _ in 0..5 {
+        net.wait(2 * SECOND);
+        let asked_at = net.now();
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Shortage));
+        assert!(net.now() - asked_at <= 10 * MILLISECOND);
+    }
+    net.begin(Fault::Pause(B));
+    net.wait(SECOND);
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+}

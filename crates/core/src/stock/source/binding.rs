@@ -7,7 +7,7 @@ use super::supply::Need;
 use crate::desk::Asking;
 use crate::site::Site;
 use crate::stock::Shared;
-use crate::{AlarmKind, MILLISECOND, Micros, Refusal};
+use crate::{MILLISECOND, Micros, Refusal};
 
 /// The most keys that are bound ahead, and the most in one message.
 const MAX_AHEAD: u32 = 32_768;
@@ -27,7 +27,8 @@ impl Source {
             need.bytes = (need.bytes + keys * asking.request.key_bytes).min(MAX_NEED_BYTES);
             need.keys += keys;
         }
-        if need.keys == 0 {
+        // Keys bound in a session that the destination has lost will never be confirmed.
+        if need.keys == 0 && !shared.channel.needs_seed(site.env.now) {
             return;
         }
         let outcome = self.supply.meet(site, shared, need, reconciled);
@@ -35,22 +36,26 @@ impl Source {
         if only_one_path {
             lacking = self.bind_for_waiting(site, shared, reconciled);
         }
-        let mut expected = self.supply.expected(shared);
+        let mut expected = self.supply.expected(site, shared);
         for (asking, keys) in std::mem::take(&mut self.waiting).into_iter().zip(lacking) {
             let bytes = keys * asking.request.key_bytes;
             let refusal = match outcome {
-                _ if keys > 0 && only_one_path && asking.request.refuse_single_path => Refusal::Shortage,
-                Err(refusal) if bytes > expected => refusal,
-                _ => {
+                _ if keys > 0 && only_one_path && asking.request.refuse_single_path => {
+                    Some(Refusal::Shortage)
+                }
+                Err(Refusal::PeerUnreachable) if bytes > expected => {
+                    self.reach.explain_no_path(&mut site.env, &mut shared.channel, asking.arrived())
+                }
+                Err(refusal) if bytes > expected => Some(refusal),
+                _ => None,
+            };
+            match refusal {
+                Some(refusal) => self.refuse(site, &asking, refusal),
+                None => {
                     expected = expected.saturating_sub(bytes);
                     self.waiting.push_back(asking);
-                    continue;
                 }
-            };
-            if refusal == Refusal::Shortage {
-                self.raise(site, &asking, AlarmKind::Shortage);
             }
-            site.env.refuse(asking.id, refusal);
         }
     }
 

@@ -234,13 +234,23 @@ impl Source {
             } else if shared.channel.last_sign() <= asking.arrived() {
                 self.reach.suspect(site.env.now);
                 Refusal::PeerUnreachable
-            } else if has_serials(site, shared) {
-                Refusal::PeerUnreachable
-            } else {
+            } else if !has_serials(site, shared) {
                 Refusal::CatchingUp
+            } else if self.slots.is_binding() {
+                // The destination answers, but has not stored the key.
+                Refusal::Overloaded
+            } else {
+                Refusal::Shortage
             };
-            site.env.refuse(asking.id, refusal);
+            self.refuse(site, &asking, refusal);
         }
+    }
+
+    fn refuse(&mut self, site: &mut Site, asking: &Asking, refusal: Refusal) {
+        if refusal == Refusal::Shortage {
+            self.raise(site, asking, AlarmKind::Shortage);
+        }
+        site.env.refuse(asking.id, refusal);
     }
 
     fn nudge(&mut self, site: &mut Site, shared: &mut Shared) {

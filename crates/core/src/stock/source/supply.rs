@@ -65,8 +65,8 @@ pub(super) struct Supply {
 
 impl Supply {
     /// The bytes that will be in hand once those on their way are here, or 0 if none are.
-    pub fn expected(&self, shared: &Shared) -> u32 {
-        let coming = shared.shipping.bytes_for(&Purpose::Working) + shared.pool.granting_bytes() as u32;
+    pub fn expected(&self, site: &mut Site, shared: &Shared) -> u32 {
+        let coming = self.coming(site, shared);
         if coming > 0 { coming + self.lots.bytes() } else { 0 }
     }
 
@@ -80,11 +80,11 @@ impl Supply {
     ) -> Result<(), Refusal> {
         let now = site.env.now;
         loop {
-            let coming = self.granted_soon(site, shared) + shared.shipping.bytes_for(&Purpose::Working);
+            let coming = self.coming(site, shared);
             let short = need.bytes.saturating_sub(self.lots.bytes() + coming);
             let lacks_secret = shared.channel.needs_seed(now) && !shared.shipping.has_secret();
             let has_enough = short == 0 && !lacks_secret;
-            if has_enough && (coming > 0 || !can_bind) {
+            if has_enough && (coming > 0 || !can_bind || need.keys == 0) {
                 return Ok(());
             }
             if self.draw_on_reserve(site, shared, short) {
@@ -125,10 +125,11 @@ impl Supply {
         shared.pool.granting_bytes() > 0
     }
 
-    /// The bytes in a grant that is not overdue.
-    fn granted_soon(&self, site: &mut Site, shared: &Shared) -> u32 {
+    /// The bytes in shipments and grants that are not overdue.
+    fn coming(&self, site: &mut Site, shared: &Shared) -> u32 {
         let granting = shared.pool.granting_bytes() as u32;
-        if granting > 0 && !site.env.reached(self.grant_started + GRANT_PATIENCE) { granting } else { 0 }
+        let is_overdue = granting > 0 && site.env.reached(self.grant_started + GRANT_PATIENCE);
+        shared.shipping.bytes_for(&Purpose::Working) + if is_overdue { 0 } else { granting }
     }
 
     /// Tries for a lot of a worthwhile size, and then for no more than the requests lack.
