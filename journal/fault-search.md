@@ -49,12 +49,12 @@ Each has a test that fails without its fix. They are in `crates/sim/tests/script
 | Bug | Fix | Test |
 |---|---|---|
 | A link that had lost its secret drew 32 bytes a second for a new one, so it never got past diverged key that had piled up in its device. | Each diverged block makes the next draw eight times larger. | `a_link_without_a_secret_gets_past_diverged_key_in_its_device` |
-| Late shipments pushed a session's secret off the far end's keyring. The pair was refused for ever. | A `Hello` that lacks the session's secret moves it to a common one. | `a_session_outlives_the_peer_forgetting_its_secret` in `channel/mod.rs` |
+| Late shipments pushed a session's secret off the far end's keyring. The pair was refused for ever. | A `Hello` that lacks the session's secret moves it to a common one. | `a_session_outlives_the_peer_forgetting_its_secret` in `channel/tests.rs` |
 | A key issued just after the slave's node had silently restarted expired there up to 3 s early. | The slave's node allows for a loaded key not having been issued yet. | `a_key_issued_just_after_the_slaves_node_restarted_gets_its_whole_lifetime` |
 | Two runs of a node within a second could gossip "up" and "down" under one version. Nodes that had heard one ignored the other, and never used the link. | A version's parity says whether the link is usable. | `two_runs_in_one_second_never_give_one_version_two_meanings` in `routing/prices.rs` |
 | With one path left, a pair that refuses single-path keys had them bound ahead and then discarded, over and over. It burnt 226 kB of pad in 30 s and got nothing. | None is bound ahead for a stock with such a pair. | `a_pair_that_refuses_single_path_keys_does_not_burn_the_one_path` |
 | An age limit of a few seconds kept pools below the floor for bulk traffic. | The limit is at least 15 s. | `a_short_age_limit_does_not_starve_bulk_traffic` |
-| One end had opened a session when the other lost their last common secret. It no longer answered `Hello`, so no new secret was sent. | A `Hello` with no common secret is always answered. | `a_hello_is_answered_when_no_secret_is_left_to_prove_anything_with` in `channel/mod.rs` |
+| One end had opened a session when the other lost their last common secret. It no longer answered `Hello`, so no new secret was sent. | A `Hello` with no common secret is always answered. | `a_hello_is_answered_when_no_secret_is_left_to_prove_anything_with` in `channel/tests.rs` |
 | Many secrets arrived at once, and a restored key came hidden under one that had already left the keyring. It was dropped and never sent again. | The receiver asks for it again. | `a_key_is_restored_although_many_new_secrets_arrive_at_once` in `tests/search.rs` |
 
 The last two each showed in one seed of 100,000. Two attempts to script the last failed, so its test pins the seed.
@@ -70,8 +70,9 @@ served single-path keys or refused. That news is now urgent during a link's firs
 
 These are limits of the design, or were mistakes in the search.
 
-- **A retry after a restart.** A collected key stays only in memory, so that it leaves the disk in time. An
-  `Idempotency-Key` retry is therefore not exact across a restart of the node. The search excuses that.
+- **A retry after a restart.** A collected key stayed only in memory, so that it left the disk in time, and the search
+  excused a retry that followed a crash. For `dec_keys` that was wrong: the [independent audit](refusals-and-retries.md) lost a
+  key that way. The excuse is now only for `enc_keys`, and for a lost disk.
 - **Both disks, the slave's first.** A master's node hands out keys for up to 3 s after the slave's node has silently
   lost its disk. If it then loses its own, those keys are gone. That counts as both nodes losing their disks together.
 - **A backlog of restores.** Lost keys are sent again ahead of new ones. One seed had so many over one slow link

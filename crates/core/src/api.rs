@@ -153,7 +153,7 @@ pub struct CollectRequest {
     pub retry: Option<RetryToken>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Served {
     pub keys: Vec<(KeyId, Secret)>,
     /// At least one of the keys took only one path.

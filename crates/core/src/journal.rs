@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
 use crate::wire::{ChannelId, Span, StockId};
-use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, Secret};
+use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, RetryToken, Secret};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
 const LAZY_DELAY: Micros = 400 * MILLISECOND;
@@ -20,6 +20,7 @@ pub(crate) enum Record {
     Intake { peer: NodeId, slot: u8 },
     Key(StockId, KeyId),
     Watermark(StockId),
+    Delivered(RetryToken),
 }
 
 impl Record {

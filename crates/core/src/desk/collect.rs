@@ -1,10 +1,12 @@
 //! `dec_keys`: checks that the keys are this pair's, and hands them over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::Deferred;
+use super::delivered::Delivered;
 use crate::env::REQUEST_DEADLINE;
-use crate::ledger::{Arrival, Ending, Issued, LINGER};
+use crate::journal::Fence;
+use crate::ledger::{Arrival, Ending, Entry, Issued};
 use crate::planted::{self, Bug};
 use crate::site::Site;
 use crate::stock::Stocks;
@@ -32,35 +34,50 @@ pub(crate) struct Collections {
     deferred: Deferred<Delivery>,
     /// Replies that the driver is writing. One is kept whole if the request may be retried.
     replying: BTreeMap<RequestId, (CollectRequest, Option<Served>)>,
-    replied: BTreeMap<RetryToken, (Served, Micros)>,
+    delivered: Delivered,
+    /// Collected keys whose reply is not yet durable. The source must not hear that they are finished.
+    storing: VecDeque<(Fence, Vec<KeyId>)>,
 }
 
 impl Collections {
+    /// The crash may have come before the reply's keys had left the ledger.
+    pub fn load(&mut self, now: Micros, token: RetryToken, served: Served) {
+        self.storing.push_back((Fence::default(), served.keys.iter().map(|(id, _)| *id).collect()));
+        self.delivered.load(now, token, served);
+    }
+
     pub fn submit(&mut self, site: &mut Site, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
         self.consider(site, stocks, Delivery { id, request, deadline: site.env.now + REQUEST_DEADLINE });
     }
 
     pub fn on_replied(&mut self, site: &mut Site, id: RequestId, completed: bool) {
         let Some((request, served)) = self.replying.remove(&id) else { return };
-        for id in &request.ids {
-            let Some(stock) = stock_of(*id, site.env.me()) else { continue };
-            if completed {
-                site.env.counters.keys_delivered += 1;
-                site.ledger.finish(&mut site.env, stock, id.slot(), Ending::Collected);
-            } else if let Some(entry) = site.ledger.get_mut(stock, id.slot()) {
-                (entry.delivering, entry.in_doubt) = (false, true);
+        if !completed {
+            for id in request.ids {
+                if let Some(entry) = entry_of(site, id) {
+                    (entry.delivering, entry.in_doubt) = (false, true);
+                }
             }
+            return;
         }
-        if let Some((token, served)) = request.retry.zip(served).filter(|_| completed) {
-            self.replied.insert(token, (served, site.env.now + LINGER));
+        site.env.counters.keys_delivered += request.ids.len() as u64;
+        if let Some((token, served)) = request.retry.zip(served) {
+            self.delivered.keep(&mut site.env, token, served);
+            self.storing.push_back((site.env.journal.fence(), request.ids));
+        } else {
+            finish(site, request.ids);
         }
     }
 
-    pub fn expire(&mut self, now: Micros) {
-        self.replied.retain(|_, (_, until)| now < *until);
+    pub fn tick(&mut self, site: &mut Site) {
+        self.delivered.expire(&mut site.env);
     }
 
     pub fn advance(&mut self, site: &mut Site, stocks: &mut Stocks) {
+        while let Some((_, ids)) = self.storing.pop_front_if(|(fence, _)| site.env.journal.is_durable(*fence))
+        {
+            finish(site, ids);
+        }
         for delivery in self.deferred.take_due(&mut site.env) {
             self.consider(site, stocks, delivery);
         }
@@ -68,7 +85,7 @@ impl Collections {
 
     fn consider(&mut self, site: &mut Site, stocks: &mut Stocks, delivery: Delivery) {
         let Delivery { id, ref request, deadline } = delivery;
-        if let Some((served, _)) = request.retry.and_then(|token| self.replied.get(&token)) {
+        if let Some(served) = request.retry.and_then(|token| self.delivered.get(token)) {
             return site.env.out.push(Output::Reply(id, Ok(served.clone())));
         }
         let (mut denied, mut unsure) = (None, None);
@@ -99,8 +116,7 @@ impl Collections {
     fn deliver(&mut self, site: &mut Site, request_id: RequestId, request: CollectRequest) {
         let mut served = Served::default();
         for &id in &request.ids {
-            let entry = stock_of(id, site.env.me()).and_then(|stock| site.ledger.get_mut(stock, id.slot()));
-            let entry = entry.expect("the key was just found");
+            let entry = entry_of(site, id).expect("the key was just found");
             let key = entry.bound.key.clone().expect("the key was just found");
             entry.delivering = true;
             served.single_path |= entry.bound.single_path;
@@ -118,6 +134,18 @@ impl Collections {
 /// The stock from which this node would hold the key, if any node could have issued its ID.
 fn stock_of(id: KeyId, me: NodeId) -> Option<StockId> {
     id.origin().map(|(source, grade)| StockId { source, destination: me, grade })
+}
+
+fn entry_of(site: &mut Site, id: KeyId) -> Option<&mut Entry> {
+    site.ledger.get_mut(stock_of(id, site.env.me())?, id.slot())
+}
+
+fn finish(site: &mut Site, collected: Vec<KeyId>) {
+    for id in collected {
+        if let Some(stock) = stock_of(id, site.env.me()) {
+            site.ledger.finish(&mut site.env, stock, id.slot(), Ending::Collected);
+        }
+    }
 }
 
 /// Whether this node knows of every key of the stock that the source does.

@@ -1,6 +1,7 @@
 //! Where applications' requests come in.
 
 mod collect;
+mod delivered;
 mod issue;
 mod replies;
 

@@ -6,7 +6,7 @@ use super::{BoundKey, Ending, Issued, Ledger};
 use crate::wire::StockId;
 use crate::{KeyId, Micros, RetryToken, SECOND, Served};
 
-/// How long after collection a key stays in memory for a retry. It leaves the disk regardless.
+/// How long after collection a key is kept for a retry. The master's node keeps it only in memory.
 pub(crate) const LINGER: Micros = 3 * SECOND;
 
 struct Reply {

@@ -27,6 +27,7 @@ impl Node {
                     self.load_into_link(peer, record, value)?;
                 }
             },
+            Record::Delivered(token) => self.collections.load(env.now, token, journal::decode(value)?),
             Record::Intake { peer, .. } => self.load_into_link(peer, record, value)?,
         }
         Some(())

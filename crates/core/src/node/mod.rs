@@ -218,13 +218,13 @@ impl Node {
         self.next_tick = site.env.now + TICK;
         site.relay.links.values_mut().for_each(|link| link.tick(&mut site.env));
         site.witnesses.tick(&mut site.env);
+        self.collections.tick(site);
         if site.env.now >= self.next_expiry {
             self.next_expiry = site.env.now + EXPIRE_EVERY;
             site.relay.links.values_mut().for_each(|link| link.expire(&mut site.env));
             site.ledger.expire(&mut site.env);
             stocks.expire(site);
             site.replies.expire(site.env.now);
-            self.collections.expire(site.env.now);
         }
         stocks.tick(site);
     }

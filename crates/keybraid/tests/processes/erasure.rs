@@ -40,8 +40,14 @@ async fn a_collected_key_leaves_both_nodes() {
     }
     assert_eq!(found_at("n1"), 0, "a relay wrote key in transit to its disk");
 
-    for key in &keys {
+    let (plain, retriable) = keys.split_at(10);
+    for key in plain {
         pair.collect(key).await;
+    }
+    // These are kept on the disk for a while, for a retry.
+    for key in retriable {
+        let request = Request::dec_keys(&pair.master.name, &[key.id]).with_idempotency_key("once");
+        assert_eq!(pair.slave.send(&request).await.unwrap().keys().unwrap().keys, std::slice::from_ref(key));
     }
     tokio::time::sleep(ERASURE_LIMIT).await;
     assert_eq!(["n0", "n1", "n2"].map(found_at), [0; 3]);

@@ -18,7 +18,7 @@ use crate::world::{Fault, Notice};
 /// A node that is neither paused nor on a slow disk answers every call within this long.
 pub(super) const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
 /// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
-/// the node restarts: a collected key is kept only in memory.
+/// the master's node restarts or the slave's node loses its disk.
 const RETRY_WINDOW: Micros = 2 * SECOND;
 /// A master's node may hand out keys for this long after the slave's node has silently failed.
 const UNNOTICED_FAILURE: Micros = 3 * SECOND;
@@ -200,7 +200,7 @@ impl Judge {
         let clock_error = self.faults.clock_error(ends);
         // A reply that the node wrote whole was a collection, and only a prompt retry gets it again.
         let handed_over = order.unread_at.is_some_and(|at| {
-            now - at + clock_error >= RETRY_WINDOW || self.faults.killed_since(slave_node, at)
+            now - at + clock_error >= RETRY_WINDOW || self.faults.lost_write(slave_node, at, now)
         });
         let since = order.asked_at.saturating_sub(UNNOTICED_FAILURE);
         if ends.iter().all(|end| self.faults.lost_write(*end, since, order.acknowledged_at)) {

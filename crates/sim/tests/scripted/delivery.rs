@@ -96,6 +96,22 @@ fn an_idempotency_key_makes_retries_exact_until_soon_after_collection() {
     assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
 }
 
+/// Found by the independent audit: the master had a key that its slave could never get.
+#[test]
+fn a_retry_gets_its_key_although_the_slaves_node_has_crashed_since_the_reply() {
+    for wait in [0, 300, MILLISECOND, 20 * MILLISECOND, SECOND, 2500 * MILLISECOND] {
+        let mut net = Net::warm();
+        let pair = Pair::a_to_b().with(|request| request.retry = Some([1; 16]));
+        let keys = net.ask(&pair).unwrap();
+        assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
+        net.wait(wait);
+        net.restart(&[B], DiskFate::Kept);
+        net.wait(2 * SECOND);
+        assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+        net.within(4 * SECOND, |net| wait < MILLISECOND || !net.disk_holds(B, keys.keys[0].1.expose()));
+    }
+}
+
 #[test]
 fn an_uncollected_key_expires() {
     let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 60, ..Limits::default() });
