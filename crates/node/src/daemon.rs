@@ -14,7 +14,7 @@ use crate::admin_api::Update;
 use crate::api::Api;
 use crate::config::{Loaded, finish_replacing};
 use crate::engine::Engine;
-use crate::peers::accept_peers;
+use crate::peers::{accept_peers, connect_ahead};
 
 /// Links slower than this together cannot supply more keys than one thread can serve, and one
 /// thread is the cheapest way to serve them.
@@ -90,6 +90,7 @@ async fn serve(config: Loaded, settings_path: PathBuf, store: Store, records: Re
     let audit = store.audit();
     let (engine, inlets) = Engine::start(config, store, records)?;
     let mut engine = tokio::spawn(engine.run());
+    tokio::spawn(connect_ahead(inlets.config.clone(), inlets.peer_events.clone()));
     tokio::spawn(accept_peers(peer_listener, inlets.config.clone(), inlets.peer_events));
     let api = Api::new(inlets.engine.clone(), inlets.config, audit, settings_path);
     let accepting = tokio::spawn(api.clone().serve(api_listener));

@@ -50,6 +50,15 @@ impl Outbox {
         }
     }
 
+    /// Counts as a use of the connection, and sends nothing.
+    pub fn keep_open(&self) {
+        self.0.filled.notify_one();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.frames.lock().expect("never poisoned").is_empty()
+    }
+
     /// Moves what is queued here to the end of another queue.
     pub fn divert_to(&self, other: &Outbox) {
         let frames = std::mem::take(&mut *self.0.frames.lock().expect("never poisoned"));
@@ -143,18 +152,36 @@ async fn fall_idle(used: &AtomicBool, quiet_checks: &mut u32) {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::DuplexStream;
     use tokio::sync::mpsc;
 
     use super::*;
 
-    #[tokio::test]
-    async fn diverted_messages_leave_once_and_ahead_of_later_ones() {
+    /// The connection, its later events and its far end.
+    async fn accept() -> (Box<Connection>, mpsc::Receiver<PeerEvent>, DuplexStream) {
         let authority = keybraid_tls::Authority::create("test").unwrap();
         let identity = Identity::from_pem(&authority.pem().cert).unwrap();
-        let ((near, mut far), (events, mut announced)) = (tokio::io::duplex(64), mpsc::channel(1));
+        let ((near, far), (events, mut announced)) = (tokio::io::duplex(64), mpsc::channel(1));
         tokio::spawn(run(near, NodeId(1), identity, None, events));
         let Some(PeerEvent::Opened(accepted)) = announced.recv().await else { panic!("it did not open") };
+        (accepted, announced, far)
+    }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_falls_idle_only_once_it_is_no_longer_kept_open() {
+        let (accepted, mut events, mut far) = accept().await;
+        for _ in 0..2 * IDLE_CHECKS {
+            accepted.outbox.keep_open();
+            sleep(2 * IDLE_CHECK_EVERY).await;
+        }
+        assert!(events.try_recv().is_err());
+        assert!(matches!(events.recv().await, Some(PeerEvent::Closed { cause: None, .. })));
+        assert_eq!(read_frame(&mut far).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+
+    #[tokio::test]
+    async fn diverted_messages_leave_once_and_ahead_of_later_ones() {
+        let (accepted, _events, mut far) = accept().await;
         let (waiting, _dialling) = outbox();
         waiting.push(b"first");
         waiting.divert_to(&accepted.outbox);

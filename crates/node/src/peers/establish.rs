@@ -21,6 +21,8 @@ use crate::logging::{Throttle, explain};
 /// off for minutes, and notice late that a peer is back. A paused peer's kernel still acknowledges.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(1);
+/// A firewall forgets a connection that is held open in silence, and then drops its next message.
+const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// Dialling afresh is quicker than the kernel's second try, which comes after a second.
 const CONNECT_LIMIT: Duration = Duration::from_millis(800);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
@@ -100,5 +102,6 @@ async fn greet(mut stream: TlsStream<TcpStream>, config: &Loaded) -> Result<Esta
 fn tune(socket: &TcpStream) -> std::io::Result<()> {
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+    socket2::SockRef::from(socket).set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(PROBE_AFTER))?;
     socket.set_nodelay(true)
 }

@@ -1,6 +1,7 @@
-//! Connections to other nodes: dialled when there is something to send, used in both directions,
-//! and closed when idle.
+//! Connections to other nodes: dialled ahead of need or when there is something to send, used in
+//! both directions, and closed when idle.
 
+mod ahead;
 mod connection;
 mod establish;
 
@@ -11,6 +12,7 @@ use keybraid_core::{Input, NodeId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Outbox, outbox};
 pub use establish::accept_peers;
@@ -24,6 +26,8 @@ const CROSSED_WITHIN: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS_PER_PEER: usize = 3;
 
 pub enum PeerEvent {
+    /// A connection to this node should be open, though there is nothing to send.
+    Wanted(NodeId),
     Opened(Box<Connection>),
     Message {
         from: NodeId,
@@ -70,22 +74,30 @@ impl Peers {
     }
 
     pub fn send(&mut self, to: NodeId, message: &[u8]) {
+        self.outbox(to).push(message);
+    }
+
+    /// Dials if there is no connection.
+    fn outbox(&mut self, to: NodeId) -> &Outbox {
         let peer = self.peers.entry(to).or_default();
         if let Some(connection) = peer.connections.last() {
-            return connection.outbox.push(message);
+            return &connection.outbox;
         }
-        let waiting = peer.dialling.get_or_insert_with(|| {
+        peer.dialling.get_or_insert_with(|| {
             let (outbox, drain) = outbox();
             let (config, events) = (self.config.clone(), self.events.clone());
             tokio::spawn(establish::dial(to, peer.dial_not_before, drain, config, events));
             outbox
-        });
-        waiting.push(message);
+        })
     }
 
     /// Returns what the core should hear of the event.
     pub fn handle(&mut self, event: PeerEvent) -> Option<Input> {
         match event {
+            PeerEvent::Wanted(peer) => {
+                self.outbox(peer).keep_open();
+                None
+            }
             PeerEvent::Message { from, bytes } => Some(Input::Message { from, bytes }),
             PeerEvent::Opened(connection) => self.opened(*connection),
             PeerEvent::Closed { peer, serial, cause } => {
@@ -95,7 +107,8 @@ impl Peers {
             }
             PeerEvent::DialFailed { peer, cause, retry_after } => {
                 let state = self.peers.get_mut(&peer)?;
-                state.dialling = None;
+                // With no message lost, the failure concerns nobody.
+                state.dialling.take().filter(|waiting| !waiting.is_empty())?;
                 state.dial_not_before = Some(Instant::now() + retry_after);
                 self.lost(peer, Some(cause))
             }

@@ -1,3 +1,4 @@
+use keybraid_core::NodeId;
 use keybraid_node::admin_api::Update;
 use keybraid_node::framing::{agree_version, read_frame};
 use keybraid_tls::{Authority, Credentials, Role, ServerName, peer_client};
@@ -7,6 +8,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use super::*;
+use crate::harness::{chain, until};
 
 async fn dial_west(net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(net.cluster.settings("west").unwrap().peer_listen).await.unwrap();
@@ -68,4 +70,13 @@ async fn revoking_a_nodes_certificate_ends_its_connection() {
     push(&net, "west", Update { map: Some(map.to_text()), ..Update::default() }).await.success().unwrap();
     wait_until_closed(&mut stream).await;
     assert!(agree_version(&mut dial_west(&net, &stolen).await).await.is_err());
+}
+
+#[tokio::test]
+async fn a_node_connects_to_every_other_before_any_request() {
+    // The end of the chain has five witnesses, and at most two connections to each.
+    let net = Net::start(&chain(14, 40.0)).await;
+    let operator = net.cluster.operator().unwrap();
+    let connections = async || operator.status(NodeId(0)).await.unwrap().peer_connections;
+    until("it has 13 connections", async || connections().await >= 13).await;
 }

@@ -1,0 +1,51 @@
+//! Chooses the connections to hold open ahead of need.
+//!
+//! A first request for a destination would otherwise wait for a handshake, and many at once cost
+//! more than the keys that they ask for.
+
+use std::time::Duration;
+
+use keybraid_core::NodeId;
+use tokio::time::sleep;
+
+use super::{PeerEvent, PeerEvents};
+use crate::config::Current;
+
+/// In a larger network a node talks to few of the others, and a connection to each costs megabytes.
+const MAX_NODES: usize = 100;
+/// Leaves the cores to other work when many nodes start together.
+const BETWEEN_NODES: Duration = Duration::from_millis(100);
+/// Well within the time that a connection takes to fall idle.
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
+
+pub async fn connect_ahead(config: Current, events: PeerEvents) {
+    loop {
+        let others = {
+            let core = &config.borrow().core;
+            others(core.id, core.topology.node_slots())
+        };
+        for peer in others {
+            sleep(BETWEEN_NODES).await;
+            let _ = events.send(PeerEvent::Wanted(peer)).await;
+        }
+        sleep(BETWEEN_ROUNDS).await;
+    }
+}
+
+/// Each node begins with the one after it, so that two seldom dial each other at once.
+fn others(me: NodeId, nodes: usize) -> impl Iterator<Item = NodeId> {
+    let steps = if nodes <= MAX_NODES { 1..nodes } else { 0..0 };
+    steps.map(move |step| NodeId(((me.index() + step) % nodes) as u16))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_other_node_is_wanted_unless_the_network_is_large() {
+        assert!(others(NodeId(2), 4).eq([3, 0, 1].map(NodeId)));
+        assert_eq!(others(NodeId(0), MAX_NODES).count(), MAX_NODES - 1);
+        assert_eq!(others(NodeId(0), MAX_NODES + 1).count(), 0);
+    }
+}
