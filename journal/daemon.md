@@ -41,6 +41,12 @@ daemon's own code 3%. No function outside the kernel took over 3.5%.
 With fast links and 256 clients in a closed loop, a node spent about 36 µs a request, whether on one thread or four. One
 thread reached 22,000 rekeys/s and four reached 43,000, using 1.6 cores.
 
+## Connecting ahead
+
+In a network of up to 100 nodes, every node holds a connection to every other, so that [no first request waits for a
+handshake](node-cost.md#a-cold-start). On Tidewater that adds about 0.5 MB to a node. A larger network dials on demand: a node
+there talks to few of the others, and cannot tell which beforehand.
+
 ## Finding dead connections
 
 After a power cut or a partition TCP backs off for minutes, so a peer that is back goes unnoticed. Pings would add

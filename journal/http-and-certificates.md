@@ -46,5 +46,27 @@ The first version used rcgen's default key, assuming P-256. A profile showed tha
 | Loading 6,000 | 1,128 ms | 187 ms |
 | Server's cost of a connection and its first request | 937 µs | 636 µs |
 
-Sessions are not resumed. That would make a handshake per call cheaper for some clients, but the one known
-client that works that way starts afresh each time, and a resumed session skips the check of the CA.
+## Cheaper handshakes
+
+At 6,000 handshakes a second the nodes used 4.3 cores: 1.0 in the kernel, 0.7 on P-256, 0.4 in the allocator, 0.3 on the key
+exchange, 0.2 on SHA-384 and under 0.1 on parsing certificates. The generator used 2.5 more.
+
+`drill steady --handshake-per-call --head-start 10 --duration 8` ran three times for each option, in turn, on 8 cores of a
+shared machine:
+
+| | Nodes' cores | Generator's cores | Missed of 24,000 | Kept |
+|---|---|---|---|---|
+| As it was | 4.45, 4.63, 4.49 | 2.65, 2.70, 2.68 | 249, 570, 732 | |
+| The server remembers the CA's signatures | 4.27, 4.25, 4.32 | 2.70, 2.63, 2.75 | 6, 28, 106 | Yes |
+| Also tickets, with clients that make full handshakes | 4.53, 4.40, 4.45 | 2.78, 2.68, 2.76 | 49, 574, 56 | No |
+| Also tickets, with clients that resume | 4.29, 4.19, 4.10 | 2.28, 2.24, 2.24 | 0, 51, 0 | No |
+
+**What is remembered** is one fact of arithmetic: that a signature over a certificate is valid under a key. rustls still
+builds the chain to the CAs trusted now, checks every date and checks the caller's own signature. So nothing needs to be
+forgotten when a certificate expires or a CA goes. Clients remember nothing, as one that starts afresh could not.
+
+**Resumption** saves a node almost nothing more, since tickets cost about what the remaining signatures do. It makes each
+client that does not resume dearer. And rustls restores a resumed caller's certificate without checking it, so expiry would
+need a check of our own.
+
+The cipher suite was left alone. SHA-256 would save at most 5%, at the price of AES-128 or of ChaCha20.

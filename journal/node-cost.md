@@ -1,8 +1,8 @@
 # What a rekey costs
 
 There were three aims: all of Tidewater on 2 cores with no miss, a TLS handshake for every call within 200 ms, and
-50,000 rekeys/s through one pair of 4-core nodes with p99 under 10 ms. The last was missed by up to 2.3 ms, and the
-second needs 16 cores. First rekeys also miss 200 ms when every pair starts cold at once.
+50,000 rekeys/s through one pair of 4-core nodes with p99 under 10 ms. The second needs about 9 cores, so
+it does not fit on 8, and the last is met narrowly. A fourth, first rekeys within 200 ms when every pair starts cold, is met.
 
 ## Method
 
@@ -41,9 +41,52 @@ Most of that gain is from [binding keys ahead](binding-keys.md). The changes bel
 CPU is the median. On 2 cores the cluster was ready in 2.5 to 3.0 s. Just before that commit, one 4 s closed loop
 reached 81,335 rekeys/s with p99 at 8.9 ms, and one `cold` run had no miss and a longest wait of 194 ms.
 
-In `cold`, 3,000 pairs ask for their first key within a second, with no `status` call. The generator itself fell behind
-on up to 1,093 rekeys, which suggests that the 8 cores are saturated for that moment. It was not profiled. A run at
-`fafab8d` had a longest wait of 117 ms, so a later change, perhaps `SCHED_BATCH` or the allocator, may have made it worse.
+## A second round
+
+`keybraid bench`, alternately, on the same kind of machine. Tidewater's cases had head starts of 22 to 27 s, lasted 4 to 10 s
+and were shared. In the third run of each commit the machine's host was short of cores.
+
+| | `5996cd2` | With jemalloc, remembered signatures and connections ahead |
+|---|---|---|
+| `cold`, longest first rekey (ms) | 186, 102, **477** | 13, 10, 15 |
+| `handshakes`, 16 cores, nodes' cores | 5.09, 4.81, 5.46 | 4.34, 4.53, 4.46 |
+| `handshakes`, 8 cores, missed of 12,000 | **3,222, 2,434, 8,276** | 0, **88**, **2,646** |
+| The same, longest wait (ms) | 883, 784, 2,282 | 126, 307, 1,264 |
+| `50000-2-hops`, p99 (ms) | **11.5**, 7.5, **10.6** | 9.1, 8.7, **1,063** |
+| `steady`, p99.9 (ms) | 4.3, 3.6, 18.9 | 4.2, 3.7, 4.1 |
+| `two-cores`, p99.9 (ms), no miss | 23, 9, 81 | 11, 11, 26 |
+| `two-cores`, ready (s) | 2.5, 2.7, 2.6 | 3.2, 3.1, 4.4 |
+| Median node (MB) | 21 | 23 |
+
+After 400 s of `steady` on a shared machine, the median node held 28 MB against 26. Its private memory was 11.1 MB against
+10.3. The rest is pages of the program, which all nodes share, and which vary by 2 MB between copies of one file.
+
+## A cold start
+
+In `cold`, 3,000 pairs ask for their first key within a second, with no `status` call. That second has 993 new stocks, 1,900
+shipments and 40,000 writes to sockets, four times the usual number. It also had 929 handshakes between 632 pairs of nodes,
+since half of the pairs dialled each other at once. The handshakes were only a fifth of the CPU, but most came in the first
+400 ms, and a request waited for each. Once the cores were full, the 40 ms stall timer added 440 more shipments.
+
+These ran on 5 cores of a shared machine, which is about as short of CPU as the slower machines were on 8:
+
+| | Longest first rekey (ms) | Kept |
+|---|---|---|
+| As it was | 203 to 318, in eight runs | |
+| The system's allocator | 211, 190 | No |
+| jemalloc | 195 to 329, in six runs | For another reason |
+| Also sending on whichever crossed connection opens first | 224 to 304, in eight runs | Yes: it keeps messages in order |
+| Also without `SCHED_BATCH` | 342, 272, 243, 213 | No |
+| A stock's first shipment never reserves | 199, 233 | No |
+| Also a first lot of 224 bytes, not 64 | 173, 123 | No: it spends key on a guess |
+| [Connections opened ahead of need](daemon.md#connecting-ahead) | 70 to 116, in six runs | Yes |
+
+## Slow refusals
+
+In 170 s of `drill shortage`, the nodes gave 27,458 of 28,881 refusals within 0.5 ms. The other 5% first tried a shipment, and
+were refused when a hop declined it. Five of those took over 4 ms. The two that passed 10 ms at the client had spent 9.5 ms
+that way, at a moment when served rekeys were slow too. So a slow refusal is a round trip through other processes, one of
+which was held up.
 
 ## Two cores
 
@@ -64,13 +107,13 @@ they start, and so does the generator. A node on a machine of its own does not.
 
 That is 6,000 handshakes a second, each with ML-KEM and two certificates. On 8 cores it collapses: at `058f69b`,
 15,717 to 16,828 of 18,000 rekeys were missed, and calls hung for over 1 s. The two sides needed 11.5 cores, so the
-case now has 16. It has not been run on 8 since, and would still not fit.
+case now has 16.
 
 The profile showed the client making a P-384 key for every handshake. rustls sends a share for its first classical
 group, and the default order puts P-384 there. With X25519 first, the generator fell from 5.08 cores (one run) to 4.31.
 
-Session resumption was not built. It would save the signatures but not the key exchange, and would do nothing for a
-client that starts afresh each time.
+[Remembering the CA's signatures](http-and-certificates.md#cheaper-handshakes) and jemalloc took the nodes from 5.1 cores to 4.5.
+The generator needs 4.2, so 8 cores hold the case only on a fast machine.
 
 ## 50,000 rekeys a second
 
@@ -88,7 +131,7 @@ The rate was never the problem. p99 began at 104 to 135 ms (8 s runs, shared), a
 | 2 threads | 1,035: saturated | No |
 | 4 or 12 generator threads in place of 7 | 72 and 104 | No |
 
-**A spike every 1.15 s,** which is the period of the store's fold. This remains. One run each:
+**A spike every 1.15 s,** which is the period of the store's fold. One run each:
 
 | Rekeys over 10 ms, after the first 0.6 s | System allocator | mimalloc |
 |---|---|---|
@@ -101,6 +144,18 @@ The rate was never the problem. p99 began at 104 to 135 ms (8 s runs, shared), a
 Neither priority nor period helped beyond the noise, so the fold is unchanged. mimalloc had [been
 rejected](daemon.md) on a busy machine. Without huge pages it costs a Tidewater node 1 to 2 MB, and on 2 cores it made no
 difference to CPU (1.12 and 1.23 cores against 1.14 and 1.24).
+
+A timeline of each core then showed the cause. A fold frees tens of megabytes. Once a second mimalloc gave freed memory back
+to the kernel, on a thread that was serving requests, and that took 10 to 15 ms. Three runs of 10 s each:
+
+| | p99 (ms) | Nodes' cores | Median node (MB) | Kept |
+|---|---|---|---|---|
+| mimalloc | 14.0, 10.8, 12.1 | 5.88, 5.54, 5.46 | 167 to 179 | |
+| mimalloc, never giving memory back | 9.5, 9.8, 12.9 | 5.36, 5.23, 5.49 | 260 to 279 | No |
+| jemalloc, which does it on a thread of its own | 8.9, 9.0, 10.0 | 5.07, 5.26, 5.27 | 185 to 197 | Yes |
+
+On a shared machine, giving memory back at once was worse (p99 of 8.0 and 8.1 ms against 6.5 and 6.7). Taking the end nodes
+off `SCHED_BATCH`, or putting their folds on `SCHED_IDLE`, made no difference beyond the noise.
 
 The median node on these 20 Mbit/s links holds 168 to 186 MB. Folding every 200 ms saved 20 to 40 MB of that. The rest
 was not traced.

@@ -64,5 +64,15 @@ gap. The filler went. SQLite is bundled, so its version is ours to choose.
 ## The audit trail
 
 Entries ride in the commit, and become one row a second. There is no index: one by ID or name would cost a page
-write for each entry, and searches are rare. SQLite's `instr` skips the blocks that lack the ID or name, and
-searched a million entries in 0.2 s.
+write for each entry, and searches are rare. A search decodes only the blocks whose bytes contain the ID or name.
+
+The trail is why disk use does not level off in an hour: it grows until its retention limit, as it should. But most of
+an entry repeats the one before. Over the trails of Tidewater's 48 sites:
+
+| Bytes for each entry | In the blocks | In SQLite's pages | Searching a million entries |
+|---|---|---|---|
+| Uncompressed | 66.0 | 73.5 | 0.25 s |
+| Deflate, level 6, tried offline | 23.6 | | |
+| Zstandard, level 1: kept | 24.7 | 31.5 | 0.34 s |
+
+At 50,000 rekeys/s compression is about 4% of a fold. Hashes cover the uncompressed entries, so exports do not depend on it.
