@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::env::Env;
 use crate::link::{Encrypted, Incoming, Link};
-use crate::routing::{News, Prices, Reading, admission};
+use crate::routing::{News, Prices, admission};
 use crate::wire::{Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Reservation, Ticket};
 use crate::{NodeId, Path, Secret};
 
@@ -170,8 +170,7 @@ impl Relay {
             link.stirred = false;
             let lapsed = link.settle_reservations(env.now);
             link.advance(env);
-            let level = link.is_usable(env.now).then(|| link.level(env));
-            let news = self.prices.observe_own(env, peer, Reading { level, bridge: link.bridge(env.now) });
+            let news = self.prices.observe_own(env, peer, link.reading(env));
             link.brief(env.now, &self.prices);
             if let Some(news) = news {
                 self.spread(news, None);

@@ -201,10 +201,18 @@ pub struct LinkReport {
     pub version: u64,
     /// Bytes of key left, or `None` if the link cannot be used.
     pub level: Option<u32>,
-    /// The part of `level` that must last until the device next releases key.
-    pub bridge: u32,
+    pub burst: Burst,
     /// How many more hops this report travels.
     pub reach: u8,
+}
+
+/// How a link's device releases key. For one that trickles, both numbers are small.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Burst {
+    /// What it releases at a time.
+    pub bytes: u32,
+    /// The key that would last, at the link's rate, until it next does.
+    pub bridge: u32,
 }
 
 /// One lane of one attempt to ship a block.

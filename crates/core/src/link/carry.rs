@@ -3,6 +3,7 @@
 use super::Link;
 use super::outbound::Settled;
 use crate::env::Env;
+use crate::routing::Reading;
 use crate::wire::{Message, RelayMessage, Reservation, Span, Ticket};
 use crate::{Micros, Secret};
 
@@ -23,9 +24,11 @@ impl Link {
         u32::try_from(held.saturating_sub(committed)).unwrap_or(u32::MAX)
     }
 
-    /// The part of the level that must last until the device next releases key.
-    pub fn bridge(&self, now: Micros) -> u32 {
-        self.intake.cadence.bridge(now, self.spec.bytes_per_s)
+    pub fn reading(&self, env: &Env) -> Reading {
+        Reading {
+            level: self.is_usable(env.now).then(|| self.level(env)),
+            burst: self.intake.cadence.burst(env.now, self.spec.bytes_per_s),
+        }
     }
 
     pub fn send(&mut self, message: RelayMessage) {

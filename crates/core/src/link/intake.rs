@@ -112,7 +112,6 @@ impl Intake {
         if block.offer.has_secret {
             self.install_secret(env, channel, block);
         }
-        self.cadence.on_block(env.now, block.bytes.len() as u32);
         self.least_draw = HEADER_BYTES;
         self.alarm(env, AlarmKind::NoKey, false);
         self.alarm(env, AlarmKind::Divergence, false);

@@ -171,7 +171,7 @@ impl Link {
 
     pub fn advance(&mut self, env: &mut Env) {
         if let Some(pad) = self.intake.advance(env, &mut self.channel) {
-            self.take_in(pad);
+            self.take_in(env.now, pad);
         }
         if self.pool.is_reconciled() {
             self.balance(env);
@@ -212,7 +212,7 @@ impl Link {
             }
             Message::Link(LinkMessage::Confirm { block, outcome }) => {
                 if let Some(pad) = self.intake.on_confirm(env, &mut self.channel, block, outcome) {
-                    self.take_in(pad);
+                    self.take_in(env.now, pad);
                 }
             }
             Message::Link(LinkMessage::Give(spans)) => {
@@ -238,7 +238,8 @@ impl Link {
     }
 
     /// New pad is the leader's until it gives some away.
-    fn take_in(&mut self, Pad { span, bytes }: Pad) {
+    fn take_in(&mut self, now: Micros, Pad { span, bytes }: Pad) {
+        self.intake.cadence.on_block(now, span.len, self.spec.bytes_per_s);
         self.intake_bytes += u64::from(span.len);
         self.pool.working.insert(span, bytes);
         if self.leads() {

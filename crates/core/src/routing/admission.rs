@@ -14,25 +14,44 @@ use crate::{LinkSpec, Priority};
 
 /// On a faster link, floors stop growing with its rate.
 const FASTEST: u32 = 64 << 10;
-/// A band spans this many doublings of a stock's rate, up to the whole link's.
-const DOUBLINGS: f32 = 8.0;
-/// A detour leaves this many more seconds of key, if it takes this fraction of the link or more.
+/// A band spans this many doublings of a stock's rate, up to the whole link's. With more, a
+/// doubling would be lost in the noise of the level.
+const DOUBLINGS: f32 = 4.0;
+/// A detour leaves up to this many more seconds of key, in proportion to its share of the link.
 const DETOUR_SECONDS: f32 = 4.0;
+/// The share at which it leaves all of that.
 const HEAVY_DETOUR: f32 = 1.0 / 8.0;
-/// A shipment ahead of need leaves this much more, so that it never causes a refusal.
-const HEADROOM_SECONDS: f32 = 1.2;
-/// A link below this is as good as empty, so avoiding it is no detour.
+/// A shipment ahead of need leaves this much more. Thin supply then stays in the links, where any
+/// request can use it, and stocks refill only once a shortage is well over.
+const HEADROOM_SECONDS: f32 = 3.0;
+
+/// The seconds of key that a class must leave.
+struct Band {
+    /// For a stock that gets nothing.
+    bottom: f32,
+    /// For one that gets the whole link.
+    top: f32,
+}
+
+const CRITICAL: Band = Band { bottom: 0.05, top: 0.3 };
+/// Narrow, because after a shortage the level must climb all of it before every request is served.
+const NORMAL: Band = Band { bottom: 0.5, top: 1.3 };
+/// Wide, because the level moves with the higher classes' traffic too. The gap below it keeps a
+/// fresh block from letting bulk in while normal requests are refused.
+const BULK: Band = Band { bottom: 2.5, top: 7.5 };
+
+/// A link below this is as good as empty.
 const EMPTY_SECONDS: f32 = 0.3;
-/// No floor is higher than this, even with headroom.
-const PLENTY_SECONDS: f32 = 12.0;
+/// No floor is higher than this.
+const PLENTY_SECONDS: f32 = BULK.top + DETOUR_SECONDS + HEADROOM_SECONDS;
 
 /// The bytes that a shipment with this claim must leave on the link.
 pub(crate) fn floor(link: &LinkSpec, claim: Claim) -> u32 {
     let Claim::Share { priority, bytes_per_s, is_detour } = claim else { return 0 };
-    let (bottom, top) = match priority {
-        Priority::Critical => (0.05, 0.3),
-        Priority::Normal => (0.3, 1.5),
-        Priority::Bulk => (4.0, 6.0),
+    let Band { bottom, top } = match priority {
+        Priority::Critical => CRITICAL,
+        Priority::Normal => NORMAL,
+        Priority::Bulk => BULK,
     };
     let share = bytes_per_s as f32 / link.bytes_per_s.max(1) as f32;
     let height = ((1.0 + share * DOUBLINGS.exp2()).log2() / DOUBLINGS).min(1.0);

@@ -2,7 +2,7 @@
 //!
 //! Both ends say whether the link is usable. Only its leader reports the level.
 
-use crate::wire::LinkReport;
+use crate::wire::{Burst, LinkReport};
 use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND};
 
 /// Small changes travel this many hops. Farther nodes hear only of outages and of levels that
@@ -36,7 +36,7 @@ pub(crate) struct News {
 pub(crate) struct Reading {
     /// `None` if the link cannot be used.
     pub level: Option<u32>,
-    pub bridge: u32,
+    pub burst: Burst,
 }
 
 /// The latest word from one end.
@@ -51,7 +51,7 @@ struct Word {
 pub(super) struct Gossip {
     pub ends: LinkEnds,
     pub level: u32,
-    pub bridge: u32,
+    pub burst: Burst,
     pub reported_at: Micros,
     leader: Word,
     follower: Word,
@@ -66,7 +66,7 @@ impl Gossip {
         Self {
             ends,
             level: 0,
-            bridge: 0,
+            burst: Burst::default(),
             reported_at: 0,
             leader,
             follower,
@@ -86,7 +86,7 @@ impl Gossip {
         let has_filled = u64::from(level) > FILLED_GROWTH * u64::from(self.level);
         // An empty link's first key is worth telling at once: nothing can use it until then.
         let has_moved =
-            (has_filled && now > self.reported_at) || self.is_outdated(level, reading.bridge, now);
+            (has_filled && now > self.reported_at) || self.is_outdated(level, reading.burst.bridge, now);
 
         let word = self.word_mut(me);
         let is_new_epoch = word.usable != usable || word.version == 0;
@@ -100,7 +100,7 @@ impl Gossip {
             return None;
         }
         if leads {
-            (self.level, self.bridge, self.reported_at) = (level, reading.bridge, now);
+            (self.level, self.burst, self.reported_at) = (level, reading.burst, now);
         }
         let is_urgent = is_new_epoch || (has_filled && now < self.filling_until);
         Some(News { report: self.report(me, REACH), is_urgent })
@@ -116,7 +116,7 @@ impl Gossip {
         }
         let mut goes_far = is_new_epoch;
         if report.reporter == self.ends.leader {
-            (self.level, self.bridge, self.reported_at) = (report.level.unwrap_or(0), report.bridge, now);
+            (self.level, self.burst, self.reported_at) = (report.level.unwrap_or(0), report.burst, now);
             goes_far |= self.has_halved_or_doubled(link);
             if goes_far {
                 self.level_sent_far = self.level;
@@ -146,7 +146,7 @@ impl Gossip {
 
     fn is_outdated(&self, level: u32, bridge: u32, now: Micros) -> bool {
         let has_moved = level.abs_diff(self.level) > self.level / LEVEL_STEP
-            || bridge.abs_diff(self.bridge) > level / BRIDGE_STEP;
+            || bridge.abs_diff(self.burst.bridge) > level / BRIDGE_STEP;
         now >= self.reported_at + if has_moved { REPORT_SPACING } else { REPORT_AT_LEAST }
     }
 
@@ -159,14 +159,7 @@ impl Gossip {
     fn report(&self, reporter: NodeId, reach: u8) -> LinkReport {
         let peer = if reporter == self.ends.leader { self.ends.follower } else { self.ends.leader };
         let Word { version, usable } = self.word(reporter);
-        LinkReport {
-            reporter,
-            peer,
-            version,
-            level: usable.then_some(self.level),
-            bridge: self.bridge,
-            reach,
-        }
+        LinkReport { reporter, peer, version, level: usable.then_some(self.level), burst: self.burst, reach }
     }
 
     fn word(&self, end: NodeId) -> Word {
@@ -194,7 +187,8 @@ mod tests {
     fn two_runs_in_one_second_never_give_one_version_two_meanings() {
         let ends = LinkEnds::new(NodeId(0), NodeId(1));
         let first_version = |level| {
-            let news = Gossip::new(ends).observe(ends.leader, Reading { level, bridge: 0 }, 0, 1000);
+            let news =
+                Gossip::new(ends).observe(ends.leader, Reading { level, burst: Burst::default() }, 0, 1000);
             news.unwrap().report.version
         };
         assert_ne!(first_version(None), first_version(Some(5)));

@@ -5,23 +5,24 @@ use std::sync::Arc;
 
 use super::gossip::{Gossip, News, Reading};
 use crate::env::Env;
-use crate::wire::LinkReport;
+use crate::wire::{Burst, LinkReport};
 use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND, Topology};
 
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
 /// Added to every level, so that an empty link has a price.
 const SOFTNESS_BYTES: f32 = 256.0;
-/// A bridge is only an estimate, so a price rises more softly by this fraction of it.
-const BRIDGE_DOUBT: f32 = 6.0;
+/// Bursts vary in size and use is uneven between them, so a bursty link's spare key is known only to
+/// within these fractions of a burst and of its bridge. Its price must not swing on less.
+const BURST_DOUBT: f32 = 0.05;
+const BRIDGE_DOUBT: f32 = 0.1;
 
 /// The best that is known of a usable link.
 #[derive(Clone, Copy)]
 pub(super) struct Quote<'a> {
     pub spec: &'a LinkSpec,
     pub level: u32,
-    /// The part of `level` that must last until the device next releases key.
-    pub bridge: u32,
+    pub burst: Burst,
     pub age: Micros,
 }
 
@@ -29,8 +30,9 @@ impl Quote<'_> {
     /// The less key a link has to spare, the dearer each byte. What must last until the next burst
     /// is not spare, or a device that works in bursts would look rich and poor by turns.
     pub fn price(&self) -> f32 {
-        let spare = self.level as f32 - self.bridge as f32;
-        let softness = SOFTNESS_BYTES + self.bridge as f32 / BRIDGE_DOUBT;
+        let (burst, bridge) = (self.burst.bytes as f32, self.burst.bridge as f32);
+        let spare = self.level as f32 - bridge;
+        let softness = SOFTNESS_BYTES + BURST_DOUBT * burst + BRIDGE_DOUBT * bridge;
         if spare >= 0.0 { 1.0 / (spare + softness) } else { (1.0 - spare / softness) / softness }
     }
 }
@@ -79,7 +81,7 @@ impl Prices {
         let Sighting { level, at } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
         let spec = &self.topology.links()[link];
-        gossip.is_usable().then_some(Quote { spec, level, bridge: gossip.bridge, age: now - at })
+        gossip.is_usable().then_some(Quote { spec, level, burst: gossip.burst, age: now - at })
     }
 
     /// Takes the levels that a reservation found along `path`.

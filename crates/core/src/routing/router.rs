@@ -57,10 +57,14 @@ impl Router<'_> {
     /// The cheapest path if the claim is good for it, or else a detour, on a detour's terms.
     fn first_path(&self) -> Result<(Vec<NodeId>, Claim), Refusal> {
         let Order { claim, least, .. } = *self.order;
-        if let Some(path) = self.cheapest(|hop| self.cost_unless_empty(hop))
+        if let Some(path) = self.cheapest(|hop| self.cost_unless_exhausted(hop))
             && self.hops(&path).all(|hop| self.cost_if_admitted(hop, claim, least).is_some())
         {
             return Ok((path, claim));
+        }
+        // Only a waiting request is worth the extra key that a detour burns.
+        if self.order.is_ahead {
+            return Err(Refusal::Shortage);
         }
         let claim = admission::as_detour(claim);
         match self.cheapest(|hop| self.cost_if_admitted(hop, claim, least)) {
@@ -109,9 +113,13 @@ impl Router<'_> {
         quote.price() + if is_shunned && hop.to != self.order.to { SHUNNED } else { 0.0 }
     }
 
-    fn cost_unless_empty(&self, hop: Hop) -> Option<f32> {
+    /// Avoiding a link that is empty and expects no key is no detour. Avoiding one that is only
+    /// between bursts is, or every dry spell would drain the links around it.
+    fn cost_unless_exhausted(&self, hop: Hop) -> Option<f32> {
         let quote = self.quote(hop)?;
-        (quote.level >= self.order.least + admission::empty(quote.spec)).then(|| self.cost(hop, quote))
+        let is_empty = quote.level < self.order.least + admission::empty(quote.spec);
+        let expects_key = quote.burst.bridge > 0;
+        (!is_empty || expects_key).then(|| self.cost(hop, quote))
     }
 
     /// The cost of a link that would, or for all this node knows might, take these bytes.
@@ -119,7 +127,7 @@ impl Router<'_> {
         let quote = self.quote(hop)?;
         // The first test saves working out a floor for most links.
         let is_enough = |left| {
-            left >= admission::plenty(quote.spec).saturating_add(quote.bridge)
+            left >= admission::plenty(quote.spec).saturating_add(quote.burst.bridge)
                 || left >= self.floor(quote, claim)
         };
         match quote.level.checked_sub(bytes).is_some_and(is_enough) {
@@ -132,8 +140,8 @@ impl Router<'_> {
     fn floor(&self, quote: Quote, claim: Claim) -> u32 {
         let Claim::Share { is_detour, .. } = claim else { return 0 };
         let headroom = if self.order.is_ahead { admission::headroom(quote.spec) } else { 0 };
-        let bridge = if is_detour { quote.bridge } else { 0 };
-        admission::floor(quote.spec, claim) + headroom + bridge
+        let bridge = if is_detour { quote.burst.bridge } else { 0 };
+        (admission::floor(quote.spec, claim) + headroom).saturating_add(bridge)
     }
 }
 
@@ -155,7 +163,7 @@ impl Router<'_> {
 
     fn seconds_held(&self, path: &[NodeId]) -> u32 {
         let seconds = |quote: Quote| {
-            quote.level.saturating_sub(quote.bridge) / quote.spec.bytes_per_s.clamp(1, FAST_BYTES_PER_S)
+            quote.level.saturating_sub(quote.burst.bridge) / quote.spec.bytes_per_s.clamp(1, FAST_BYTES_PER_S)
         };
         self.quotes(path).map(seconds).min().unwrap_or(0)
     }
