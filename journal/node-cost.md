@@ -2,7 +2,8 @@
 
 There were three aims: all of Tidewater on 2 cores with no miss, a TLS handshake for every call within 200 ms, and
 50,000 rekeys/s through one pair of 4-core nodes with p99 under 10 ms. The second needs about 9 cores, so
-it does not fit on 8, and the last is met narrowly. A fourth, first rekeys within 200 ms when every pair starts cold, is met.
+it does not fit on 8, and the last is met in most runs. A fourth, first rekeys within 200 ms when every pair starts
+cold, is met.
 
 ## Method
 
@@ -57,6 +58,10 @@ and were shared. In the third run of each commit the machine's host was short of
 | `two-cores`, p99.9 (ms), no miss | 23, 9, 81 | 11, 11, 26 |
 | `two-cores`, ready (s) | 2.5, 2.7, 2.6 | 3.2, 3.1, 4.4 |
 | Median node (MB) | 21 | 23 |
+
+In the run with a p99 of 1,063 ms, 916,735 rekeys were missed, and the machine's cores waited 148 s for the host's, against
+0.5 s at most in a quiet run. Five more quiet runs of `50000-2-hops` had no miss. Their p99 was **11.3**, 9.3, 8.1, 9.6 and
+8.7 ms, against **15.6, 12.8, 11.3, 13.2** and 9.7 at `5996cd2`.
 
 After 400 s of `steady` on a shared machine, the median node held 28 MB against 26. Its private memory was 11.1 MB against
 10.3. The rest is pages of the program, which all nodes share, and which vary by 2 MB between copies of one file.
