@@ -55,8 +55,7 @@ class Excuses:
         """Whether the call went on a connection to a process that was dead by then."""
         return call.found_dead and any(
             f.kind == "node-kill"
-            and call.opened < f.end
-            and min(f.start + DYING_S, f.end) < call.start
+            and call.opened < min(f.start + DYING_S, f.end) < call.start
             for f in self.parting(node, node)
         )
 
@@ -65,14 +64,13 @@ class Excuses:
         faults = self.parting(pair.source, pair.target)
         return any(overlaps(fault, start, end) for fault in faults)
 
-    def long_silent(self, pair: Pair, call: Call) -> bool:
-        """Whether the master's node had not heard the slave's for over 3 s."""
+    def long_silent(self, pair: Pair, start: float, end: float) -> bool:
+        """Whether, throughout, the master's node had not heard the slave's for 3 s."""
         return any(
             deafens(f, pair.source, pair.target)
             or (f.kind.startswith("node-") and pair.target in f.nodes)
             for f in self.parting(pair.source, pair.target)
-            if f.start + NOTICED_WITHIN_S + DYING_S < call.start
-            and call.end < f.end - DYING_S
+            if f.start + NOTICED_WITHIN_S + DYING_S < start and end < f.end - DYING_S
         )
 
     def both_disks_lost(self, pair: Pair, start: float, end: float) -> bool:

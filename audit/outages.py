@@ -54,7 +54,9 @@ def stops(beats: list[Beat]) -> Iterator[tuple[str, Fault]]:
         if after.started != before.started:
             kind = "node-kill" if nodes else "devices-down"
             yield host, Fault(kind, nodes, before.at, after.started, after.disk)
-        elif after.at - before.at >= PAUSE_S + PERIOD_S:
+        elif (
+            after.at - before.at - (after.number - before.number) * PERIOD_S >= PAUSE_S
+        ):
             kind = "node-pause" if nodes else "devices-down"
             yield host, Fault(kind, nodes, before.at, after.at)
 

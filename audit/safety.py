@@ -77,7 +77,8 @@ def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str
     issued = [c for c in calls if c.op == "enc" and c.status == 200]
     if not issued:
         return
-    if issued[0] is calls[0] and excuses.long_silent(pair, issued[0]):
+    # A retry may return keys that an earlier try was given.
+    if excuses.long_silent(pair, calls[0].start, issued[0].end):
         yield "issued-for-absent-node"
     if issued[-1].keys != issued[0].keys:
         yield "inexact-retry"
