@@ -98,9 +98,14 @@ impl Serials {
     /// Makes every later serial for this destination higher than `used`.
     pub fn pass(&mut self, destination: NodeId, used: u64) {
         self.raise(used + 1);
-        if let Some(loan) = self.borrowed.get_mut(&destination) {
-            loan.start = loan.start.max(used + 1);
-        }
+        // The first loan may be yet to come, through a stock that knows nothing of `used`.
+        let loan = self.borrowed.entry(destination).or_default();
+        loan.start = loan.start.max(used + 1);
+    }
+
+    /// Whether this destination has lent only serials below `serial`, which is then another's spare.
+    pub fn is_above_loan(&self, destination: NodeId, serial: u64) -> bool {
+        self.borrowed.get(&destination).is_some_and(|loan| !loan.is_empty() && loan.end <= serial)
     }
 
     /// Makes every later ordinary serial at least `floor`.

@@ -1,7 +1,7 @@
 //! A source that restarts while most of its witnesses are out of reach.
 
-use keybraid_core::wire::{Message, StockMessage};
-use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Priority, Refusal, SECOND};
+use keybraid_core::wire::{ChannelId, Message, Packet, StockId, StockMessage};
+use keybraid_core::{IssueRequest, KeyId, MILLISECOND, Micros, Priority, Refusal, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, FaultId, Noise, Partition};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -93,6 +93,91 @@ fn two_nodes_that_restart_together_wait_for_the_witnesses() {
     net.end(cut_off);
     net.wait(5 * SECOND);
     next_id(&mut net, &pair, last);
+}
+
+/// For this long, loses each message that A sends in the pair's stock and that `is_lost`.
+fn lose_for(net: &mut Net, time: Micros, pair: &Pair, is_lost: impl Fn(&StockMessage) -> bool) {
+    let stock = ChannelId::Stock(StockId { source: A, destination: B, grade: pair.request.grade });
+    let unheard = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![A]) }));
+    let (until, mut seen) = (net.now() + time, net.sent.len());
+    while net.step(until) {
+        let Some(Sent { from, to, packet, bytes }) = net.sent.get(seen) else { continue };
+        seen += 1;
+        let is_in_stock = matches!(packet, Packet::Sealed(envelope) if envelope.channel == stock);
+        if *from == A && !(is_in_stock && stock_messages(packet).any(&is_lost)) {
+            let (to, bytes) = (*to, bytes.clone());
+            net.world().inject(A, to, bytes);
+        }
+    }
+    net.end(unheard);
+}
+
+fn stock_messages(packet: &Packet) -> impl Iterator<Item = &StockMessage> {
+    packet.messages().iter().filter_map(|message| match message {
+        Message::Stock(message) => Some(message),
+        _ => None,
+    })
+}
+
+/// An unlisted key below a stock's highest counts as finished, so one bound there could not be restored.
+#[test]
+fn a_loan_to_one_stock_does_not_take_another_below_its_highest_key() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let critical = Pair::new(1, A, B).with(|request| request.grade.priority = Priority::Critical);
+    net.rekey(&pair);
+    net.wait(5 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(2 * SECOND);
+
+    // Only A's disk learns of a bind under its new lease.
+    let start = net.sent.len();
+    net.begin_asking(&pair);
+    lose_for(&mut net, 100 * MILLISECOND, &pair, |message| matches!(message, StockMessage::Bind(_)));
+    isolate(&mut net);
+    net.restart(&[A], DiskFate::Kept);
+
+    // So until that stock borrows, B lends the old lease's spares.
+    let is_borrow = |message: &StockMessage| matches!(message, StockMessage::Borrow);
+    lose_for(&mut net, 2 * SECOND, &pair, is_borrow);
+    for asker in [&critical, &pair] {
+        net.begin_asking(asker);
+        lose_for(&mut net, SECOND, &pair, is_borrow);
+    }
+    net.wait(6 * SECOND);
+    net.rekey(&pair);
+    // The other stock must go on to renew that loan by itself.
+    let critical = critical.with(|request| (request.count, request.key_bytes) = (100, 2));
+    for _ in 0..40 {
+        net.rekey(&critical);
+        net.wait(200 * MILLISECOND);
+    }
+
+    let messages = net.sent[start..].iter().flat_map(|sent| stock_messages(&sent.packet));
+    let firsts = messages.filter_map(|message| match message {
+        StockMessage::Bind(binding) => Some(binding.keys[0].id),
+        _ => None,
+    });
+    let bound: Vec<_> = firsts.filter(|id| id.origin() == Some((A, pair.request.grade))).collect();
+    assert!(bound.iter().all(|id| *id >= bound[0]), "{bound:?}");
+}
+
+/// R1's spares are all below B's, so no key bound with them could be issued to this pair.
+#[test]
+fn a_slave_that_moves_to_lower_spares_waits_for_a_lease_and_burns_no_key() {
+    let (mut net, before, after) = (Net::warm(), Pair::a_to_b(), Pair::new(0, A, R1));
+    net.rekey(&after);
+    net.rekey(&before);
+    let cut_off = isolate(&mut net);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(4 * SECOND);
+    let last = net.rekey(&before).keys[0].0;
+    net.wait(SECOND);
+    let start = net.sent.len();
+    let refused = refusal(&net.ask(&after));
+    assert_eq!((refused, net.pad_used_since(start)), (Some(Refusal::CatchingUp), 0));
+    net.end(cut_off);
+    net.wait(5 * SECOND);
+    next_id(&mut net, &after, last);
 }
 
 /// Returns how many loans were made. The checker would see an ID go back, or a slot bound twice.

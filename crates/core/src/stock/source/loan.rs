@@ -9,15 +9,20 @@ pub(super) enum Loan {
     #[default]
     NotAsked,
     Asked,
-    /// The destination has none to lend in this session.
+    /// The destination had none of use to lend.
     Refused,
 }
 
 impl Loan {
     pub fn ask_if_needed(&mut self, site: &Site, shared: &mut Shared) {
-        if *self == Self::NotAsked && site.witnesses.serials.wants_loan(shared.id.destination) {
-            *self = Self::Asked;
-            shared.send(StockMessage::Borrow);
+        match (*self, site.witnesses.serials.wants_loan(shared.id.destination)) {
+            (Self::NotAsked, true) => {
+                *self = Self::Asked;
+                shared.send(StockMessage::Borrow);
+            }
+            // Another stock has since had a loan, so the destination may have more.
+            (Self::Refused, false) => *self = Self::NotAsked,
+            _ => {}
         }
     }
 

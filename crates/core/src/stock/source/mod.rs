@@ -207,8 +207,13 @@ impl Source {
                 site.env.refuse(asking.id, Refusal::Quota);
                 continue;
             }
-            // A pair that mixes sizes or grades can overtake the keys that were bound ahead.
             let last = site.replies.last_slot(request);
+            // Its slave has moved here, and every key bound for it would be discarded.
+            if site.witnesses.serials.is_above_loan(request.slave_node, last.serial()) {
+                site.env.refuse(asking.id, Refusal::CatchingUp);
+                continue;
+            }
+            // A pair that mixes sizes or grades can overtake the keys that were bound ahead.
             if self.slots.is_overtaken(request.key_bytes, last) {
                 self.supply.demand.stop_binding_ahead(now);
             }
