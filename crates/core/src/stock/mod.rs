@@ -274,8 +274,9 @@ impl Stock {
         let shared = &mut self.shared;
         for block in self.landing.take_from(shared.channel.peer_run()) {
             let (span, key) = block.key();
-            // A second block of the same name is a relay's, and must not replace the first.
-            if !shared.pool.holds(span.block) {
+            // A second block of the same name is a relay's, and must not replace the first, whichever
+            // end shipped that.
+            if !shared.pool.holds(span.block) && !shared.shipping.has(span.block) {
                 shared.pool.working.insert(span, key);
                 shared.send(StockMessage::Arrived(span, block.receipt()));
             }

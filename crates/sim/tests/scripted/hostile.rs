@@ -123,6 +123,43 @@ fn a_relay_cannot_replace_shielded_key_that_has_arrived() {
     a_relay_forges_a_shielded_shipment(1);
 }
 
+/// The relay needs the destination's run, which it sees in any shipment that restores keys.
+#[test]
+fn a_relay_cannot_replace_shielded_key_at_its_source() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|request| request.grade.shielded = true));
+    net.rekey(&pair);
+    net.wait(SECOND);
+    let large = pair.clone().with(|request| request.key_bytes = 256);
+    let asking = net.begin_asking(&large);
+    let (relay, mut frame) = overhear(&mut net, |sent| {
+        sent.packet.messages().iter().find_map(|message| match message {
+            Message::Relay(RelayMessage::Frame(frame)) => Some((sent.to, frame.clone())),
+            _ => None,
+        })
+    });
+    let last_from = |node| {
+        let to_a = net.sent.iter().rev().filter(|sent| (sent.from, sent.to) == (node, A));
+        to_a.filter_map(envelope).next().unwrap().clone()
+    };
+    let (last, destination_run) = (last_from(relay), last_from(B).from_run);
+    let to_relay = net.sent.iter().filter(|sent| (sent.from, sent.to) == (A, relay));
+    let mut given = to_relay.flat_map(|sent| sent.packet.messages()).flat_map(|message| match message {
+        Message::Link(LinkMessage::Give(spans)) => &spans[..],
+        _ => &[],
+    });
+    let len = 48;
+    frame.pad = vec![Span { len, ..*given.rfind(|span| span.len >= len).unwrap() }];
+    frame.ciphertext.truncate(len as usize);
+    frame.path = [relay, A].into();
+    frame.manifest = Manifest { run: destination_run, lanes: 1, ..frame.manifest };
+    lie(&mut net, (relay, A), last, vec![Message::Relay(RelayMessage::Frame(frame))]);
+
+    if let Some(Ok(keys)) = net.finish_asking(&large, asking) {
+        assert_eq!(net.collect(&large, &keys).unwrap().keys, keys.keys);
+    }
+    assert_eq!(net.link(A, relay).received_bytes, u64::from(len), "the forgery must land");
+}
+
 #[test]
 fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
@@ -188,6 +225,35 @@ fn keys_that_the_destination_could_not_bind_cost_no_request() {
     lie(&mut net, (B, A), report, vec![Message::Stock(finished)]);
     net.wait(MILLISECOND);
     net.rekey(&pair);
+}
+
+/// A pair that mixes sizes leaves key unbound in the source's working pool.
+#[test]
+fn a_destination_cannot_crash_the_source_by_discarding_its_stock() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let other_size = pair.clone().with(|request| request.key_bytes = 24);
+    for _ in 0..10 {
+        net.rekey_for(100 * MILLISECOND, &pair);
+        net.rekey_for(100 * MILLISECOND, &other_size);
+    }
+    let report = overhear(&mut net, |sent| {
+        let in_stock = |sealed: &&Envelope| matches!(sealed.channel, ChannelId::Stock(_));
+        envelope(sent).filter(|_| (sent.from, sent.to) == (B, A)).filter(in_stock).cloned()
+    });
+    net.wait(MILLISECOND);
+    let arrived =
+        net.sent.iter().flat_map(|sent| sent.packet.messages()).filter_map(|message| match message {
+            Message::Stock(StockMessage::Arrived(span, _)) => Some(*span),
+            _ => None,
+        });
+    let byte_by_byte =
+        |span: Span| (0..span.len).map(move |at| Span { offset: span.offset + at, len: 1, ..span });
+    let discard = PoolMessage::Discard(arrived.flat_map(byte_by_byte).collect());
+    lie(&mut net, (B, A), report, vec![Message::Pool(discard)]);
+    net.wait(MILLISECOND);
+    let _ = net.ask(&pair.with(|request| request.key_bytes = 16));
+    assert!(net.world().node(A).is_some());
+    net.rekey(&Pair::new(1, A, R1));
 }
 
 /// A ring so large that the pair's first shipment does not reserve.

@@ -53,8 +53,9 @@ impl Slots {
         let tag_key = TagKey::random(env);
         let (mut cuts, mut slots) = (Vec::new(), Vec::new());
         for Piece { spans, paths, single_path } in pieces {
+            // The destination's messages can remove key that a lot still names.
+            let Some(key) = shared.pool.working.take(&spans) else { continue };
             let id = KeyId::new(site.witnesses.serials.take(stock.destination), stock.source, stock.grade);
-            let key = shared.pool.working.take(&spans).expect("lots name only key in the working pool");
             site.ledger.bind(env, stock, id, BoundKey::new(key, &tag_key, single_path));
             cuts.push(Cut { id, spans, single_path });
             slots.push(Slot { id, single_path, paths, bound_at: env.now });
