@@ -83,3 +83,38 @@ It found two bugs, both in the shipment that does not reserve. Each has a test i
 | **It crossed a link that a bad tag had closed,** since only `Reserve` checked for that | A frame on that link | A frame with no reservation needs a usable link |
 
 Relays still do not hold that shipment to their floors, since a frame carries no claim. It is at most 256 bytes.
+
+## Third review
+
+A third model, which had written none of the code either, read from `78963a3` to `223b841`. It read nearly all of the core afresh,
+since that had been restructured, and the changes to the daemon, TLS and the store. It found no way to use pad, a mask or an ID twice.
+
+It found four bugs. The first two need a node that lies, and are older than these changes. Each has a test in `hostile.rs` or
+`witnesses.rs` that failed before its fix.
+
+| Finding | The test showed | Fix |
+|---|---|---|
+| **A relay could choose part of the master's shielded key,** by sending the source a shorter block under the name of one on its way out. It needs the destination's run, which it sees when it relays restored keys. | Master and slave got different keys | A node takes no block with the name of one that it is shipping |
+| **A destination could crash the source,** by discarding key that the source had yet to bind | A panic | Key that has gone is skipped |
+| **A stock could bind below its own highest key.** Grades share a destination's loan, and a stock's floor was dropped if no loan had come yet. A key bound there counts as finished if one end is rolled back, so it would not be restored. | A bind in an earlier lease | The floor is kept for the first loan |
+| **A slave that moved to a node with lower spares burnt key.** Every key bound for it was below the pair's last ID, and was discarded. | 4,013 bytes of pad for one refused request | It is refused at once, as `catching_up` |
+
+These are left as limits, and the threat model states each. Only the first was reproduced.
+
+| Finding | Why it stays |
+|---|---|
+| A slave that moves can get a lower ID from its new node's loan | Nobody in reach can be sure of the pair's last ID. Ending loans at each change of the directory would stop every other pair. |
+| An old disk answers a retry of `dec_keys` before the ledgers are compared | It is the same reply to the same slave, and is marked |
+| After a crash, a stored reply can outlive the 5 s in which key is erased | The slave could not retry while the node was down |
+| A node in a session can fill its peer's memory | It has cheaper ways to deny service |
+
+### Fault tests that had changed
+
+| Change | Verdict |
+|---|---|
+| The search's quota check | Stricter on every `quota` refusal. A pair whose quota is full by the search's own count, an upper bound, may now recover 30 s after its keys expire, not 30 s after the last fault. |
+| The search's excuse for an unread reply | Stricter: a crash that keeps the disk no longer excuses it |
+| The audit's `dropped-call` | It also excused, for good, a connection to the new process that was dialled while a group of nodes was still starting. It must now have been dialled before the kill. |
+| The audit's stalls | Stricter, except that a stall of a node's machine or of the disk now counts, and a node could cause one. Lost beacons could also pass for a pause, and no longer do. |
+| The audit's `shortage` refusals | Stricter for `stopped`. A prompt refusal within 5 s of a proven shortage is no longer a miss, whatever the pair's priority. One dead link simulator counts as all of them. |
+| The audit's `issued-for-absent-node` | New. It skipped any key that came on a second try, and now checks those too. |
