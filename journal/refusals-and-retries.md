@@ -32,3 +32,20 @@ not there to note. An overdue grant no longer counts.
 About 1 in 15 was refused, up to a minute later. The source had a key's worth of stock left, and bound it in a session that no
 longer existed. Nothing then seemed to be lacking, so a new secret was shipped only after the 250 ms that guard against a
 replayed `Hello`. A waiting request now ships one at once, as it already did when the stock was empty.
+
+## Several relays go silent together
+
+A request has time for four shipments. With five or ten relays paused, all four could meet one, until their neighbours missed
+their heartbeats 1.6 s later. The audit saw 64 such refusals. To provoke more, Tidewater was simulated with six groups of five
+or ten nodes paused in turn, and 150 pairs with no stock starting within 2 s of each pause. Two draws of those pairs:
+
+| | Refused, of 900 |
+|---|---|
+| As it was | 61, 57 |
+| A relay costs more for each stall that it was on | 55, 48 |
+| A hop probes a neighbour that is silent after a reservation, and reports it down a tick later (kept) | 15, 13 |
+| Both | 17, 11 |
+| The kept rule, with the later floors of [routing](routing.md#thin-supply-a-second-pass) | 19, 17 |
+
+Those that are left fall in the first 0.55 s, and most in the first 0.2 s. Judging a probe sooner would catch some, but on two
+cores a healthy node can go 100 ms without running, and a false report can leave a pair with no path.

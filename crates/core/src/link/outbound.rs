@@ -18,7 +18,7 @@ pub(super) enum Settled {
 
 struct Hold {
     bytes: u32,
-    until: Micros,
+    since: Micros,
 }
 
 /// A reservation that is waiting for pad.
@@ -51,6 +51,11 @@ impl Outbound {
     /// Pad that is promised, whether or not it is here yet.
     pub fn committed(&self) -> u32 {
         self.held + self.parked.iter().map(|parked| parked.reservation.bytes).sum::<u32>()
+    }
+
+    /// When each reservation that no frame has yet used was passed on.
+    pub fn held_since(&self) -> impl Iterator<Item = Micros> {
+        self.holds.values().map(|hold| hold.since)
     }
 
     pub fn has_parked(&self) -> bool {
@@ -105,7 +110,7 @@ impl Outbound {
             return Some(Settled::Lapsed(reservation));
         }
         self.release(reservation.ticket);
-        self.holds.insert(reservation.ticket, Hold { bytes: reservation.bytes, until: now + HOLD });
+        self.holds.insert(reservation.ticket, Hold { bytes: reservation.bytes, since: now });
         self.held += reservation.bytes;
         Some(Settled::Held(reservation))
     }
@@ -119,7 +124,7 @@ impl Outbound {
     }
 
     pub fn expire(&mut self, now: Micros) {
-        for (_, hold) in self.holds.extract_if(.., |_, hold| now >= hold.until) {
+        for (_, hold) in self.holds.extract_if(.., |_, hold| now >= hold.since + HOLD) {
             self.held -= hold.bytes;
         }
     }

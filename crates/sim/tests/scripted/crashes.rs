@@ -315,3 +315,16 @@ fn an_idle_stock_serves_its_first_request_after_the_destination_loses_its_disk()
     net.wait(30 * SECOND);
     net.rekey(&pair);
 }
+
+/// Found by the independent audit: until their heartbeats were missed, such relays cost each
+/// urgent shipment a try, and a request has time for only four.
+#[test]
+fn a_relay_that_leaves_a_reservation_unanswered_is_soon_routed_around() {
+    let mut net = Net::warm();
+    let paused = [R1, R2].map(|relay| net.begin(Fault::Pause(relay)));
+    _ = net.ask(&Pair::a_to_b());
+    net.wait(300 * MILLISECOND);
+    assert!(!net.link(A, R1).usable && !net.link(A, R2).usable && net.link(A, R3).usable);
+    paused.into_iter().for_each(|pause| net.end(pause));
+    net.within(100 * MILLISECOND, |net| net.link(A, R1).usable && net.link(A, R2).usable);
+}
