@@ -42,6 +42,7 @@ enum Change {
     Enrol {
         /// Its SAE ID
         name: String,
+        /// The only node that it may call
         #[arg(long)]
         node: String,
         /// critical, normal or bulk
@@ -69,9 +70,11 @@ enum Change {
     Unrestrict { name: String },
     /// Join two nodes
     AddLink {
+        /// The node at one end
         a: String,
+        /// The node at the other end
         b: String,
-        /// The mean rate
+        /// The mean rate, in kbit/s
         #[arg(long)]
         kbps: f64,
         /// How far a simulated rate wanders, as a share of the mean
@@ -85,6 +88,7 @@ enum Change {
     RetireLink { a: String, b: String },
     /// Make a bundle for a new node. `up` starts it by itself
     AddNode {
+        /// A name that no node has had
         name: String,
         /// A simulated link to another node; repeat for each
         #[arg(long = "link", value_name = "NODE=KBPS", value_parser = parse_link)]
@@ -95,6 +99,7 @@ enum Change {
         /// Its place on the map
         #[arg(long, num_args = 2, value_names = ["X", "Y"], allow_negative_numbers = true)]
         at_km: Vec<f64>,
+        /// It has no applications
         #[arg(long)]
         relay_only: bool,
     },
@@ -113,10 +118,13 @@ enum Change {
     },
     /// Issue new certificates and keys: all of them, unless some are named
     Renew {
+        /// A node to renew; repeat for each
         #[arg(long = "node", value_name = "NAME")]
         nodes: Vec<String>,
+        /// An application to renew; repeat for each
         #[arg(long = "app", value_name = "NAME")]
         applications: Vec<String>,
+        /// Renew the operator's certificate
         #[arg(long)]
         operator: bool,
         /// How long they last [default: as when the network was made]

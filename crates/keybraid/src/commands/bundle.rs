@@ -1,7 +1,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use keybraid_cluster::{Deployment, Options, Placement};
 
 use super::setup::Setup;
@@ -36,6 +36,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (mut network, options) = setup.load()?;
     let homeless: Vec<_> = network.nodes.iter_mut().filter(|node| node.host.is_none()).collect();
     let count = homeless.len();
+    if let ([first, ..], []) = (&homeless[..], &hosts[..]) {
+        bail!("node {:?} needs a host: give --hosts, or a `host` in the network file", first.name);
+    }
     for (place, node) in homeless.into_iter().enumerate() {
         node.host = hosts.get(place * hosts.len() / count).cloned();
     }

@@ -3,10 +3,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use keybraid_core::Limits;
-use keybraid_model::Scenario;
 use keybraid_plan::{Options, Plan};
 
-use super::scenario::write_if_asked;
+use super::scenario::{load_scenario, write_if_asked};
 
 /// Work out the most that a scenario's links could carry, what limits it and what would help
 #[derive(clap::Args)]
@@ -31,7 +30,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let scenario = Scenario::load(&args.scenario)?.with_load(args.load)?;
+    let scenario = load_scenario(&args.scenario)?.with_load(args.load)?;
     let plan =
         Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_check::Report;
-use keybraid_model::Scenario;
+use keybraid_model::{Network, Scenario};
 
 /// What `drill`, `simulate` and `load` all take.
 #[derive(clap::Args)]
@@ -39,12 +39,23 @@ pub struct ScenarioArgs {
 
 impl ScenarioArgs {
     pub fn load(&self) -> Result<Scenario> {
-        let mut scenario = Scenario::load(&self.scenario)?.with_load(self.load)?;
+        let mut scenario = load_scenario(&self.scenario)?.with_load(self.load)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.duration_s = self.duration.unwrap_or(scenario.duration_s);
         scenario.head_start_s = self.head_start.unwrap_or(scenario.head_start_s);
         Ok(scenario)
     }
+}
+
+/// Says so if the file is a network, where the parser would only name a key that it does not know.
+pub fn load_scenario(path: &Path) -> Result<Scenario> {
+    Scenario::load(path).map_err(|mistake| match Network::load(path) {
+        Ok(_) => anyhow!(
+            "{} is a network, not a scenario: write one that names it as `network`, with `duration_s` and `traffic`",
+            path.display()
+        ),
+        Err(_) => mistake.into(),
+    })
 }
 
 #[derive(clap::Args)]

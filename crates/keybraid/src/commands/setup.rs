@@ -1,10 +1,12 @@
 //! The options that `up` and `bundle` share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use keybraid_cluster::{IdentityFiles, Options};
 use keybraid_model::{Network, Scenario};
+
+use super::scenario::load_scenario;
 
 #[derive(clap::Args)]
 pub struct Setup {
@@ -43,14 +45,21 @@ impl Setup {
     pub fn load(&self) -> Result<(Network, Options)> {
         let (network, options) = match &self.scenario {
             Some(scenario) => {
-                let scenario = Scenario::load(scenario)?;
+                let scenario = load_scenario(scenario)?;
                 let options = Options::for_scenario(&scenario);
                 (scenario.network, options)
             }
-            None => (Network::load(self.network.clone().unwrap_or_default())?, Options::default()),
+            None => (load_network(&self.network.clone().unwrap_or_default())?, Options::default()),
         };
         Ok((network, Options { authority: self.authority.files(), valid_days: self.days, ..options }))
     }
+}
+
+fn load_network(path: &Path) -> Result<Network> {
+    Network::load(path).map_err(|mistake| match Scenario::load(path) {
+        Ok(_) => anyhow!("{} is a scenario, not a network: give it with --scenario", path.display()),
+        Err(_) => mistake.into(),
+    })
 }
 
 impl OwnAuthority {

@@ -36,6 +36,18 @@ fn plan_gives_the_bound_over_the_demand() {
 }
 
 #[test]
+fn a_network_and_a_scenario_are_told_apart() {
+    let scratch = Scratch::new();
+    let scenario = save(&scratch, str::to_owned);
+    let network = scenario.replace("scenario.toml", "network.toml");
+    for command in ["plan", "simulate"] {
+        keybraid(&[command, &network]).fails(2, "is a network, not a scenario");
+    }
+    let dir = scratch.path().join("net");
+    keybraid(&["up", &scenario, "--dir", dir.to_str().unwrap()]).fails(2, "give it with --scenario");
+}
+
+#[test]
 fn a_generated_scenario_has_the_supply_asked_for_and_replaces_no_file_unasked() {
     let scratch = Scratch::new();
     let dir = scratch.path().to_str().unwrap();
