@@ -18,8 +18,10 @@ share=$root/usr/share
 keybraid=$root/usr/bin/keybraid
 install -D --strip "$program" "$keybraid"
 install -D -m 644 -t "$root/usr/lib/systemd/system" "$repo"/packaging/*.service
-install -D -m 644 -t "$share/doc/keybraid" "$repo"/docs/*.md
-install -D -m 644 -t "$share/doc/keybraid/examples" "$repo"/examples/*.toml
+mkdir -p "$share/doc/keybraid"
+# Side by side, as in the repository, so that the guides' links to pictures and examples hold.
+cp -R "$repo"/{docs,examples} "$share/doc/keybraid"
+chmod -R u=rwX,go=rX "$share/doc/keybraid"
 install -D -m 755 -t "$root/DEBIAN" "$repo"/packaging/debian/{postinst,prerm}
 install -m 644 "$repo/packaging/debian/copyright" "$share/doc/keybraid"
 sed 's/^$/./; s/^/ /' "$repo/LICENSE-MIT" >>"$share/doc/keybraid/copyright"
