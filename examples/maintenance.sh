@@ -4,7 +4,7 @@
 # Usage: [KEYBRAID=path/to/keybraid] examples/maintenance.sh NEW_DIRECTORY
 set -euo pipefail
 keybraid=${KEYBRAID:-keybraid}
-dir=$1
+dir=${1:?usage: examples/maintenance.sh NEW_DIRECTORY}
 net=$dir/net
 mkdir "$dir"
 trap 'jobs -p | xargs -r kill; wait' EXIT
