@@ -10,7 +10,7 @@ mkdir "$dir"
 trap 'jobs -p | xargs -r kill; wait' EXIT
 
 field() { jq -r --arg node "$1" ".nodes[\$node].$2" "$net/cluster.json"; }
-now() { jq -n "now - $time_zero"; }
+now() { jq -n "(now - $time_zero) * 1000 | floor / 1000"; }
 sleep_until() { sleep "$(jq -n "[0, $1 - $(now)] | max")"; }
 
 "$keybraid" up --scenario steady --dir "$net" 2>"$dir/up.log" &
