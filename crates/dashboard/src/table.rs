@@ -36,7 +36,14 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         writeln!(out, "{ends}\t{state}\t{pool:.1}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
     }
 
-    writeln!(out, "\n{}", if overview.alarms.is_empty() { "No alarms." } else { "ALARM\tABOUT\tRAISED BY" })?;
+    let heading = match overview.alarms.is_empty() {
+        false => "ALARM\tABOUT\tRAISED BY",
+        true if overview.nodes.iter().any(|node| node.error.is_some()) => {
+            "No alarms from the nodes that answer."
+        }
+        true => "No alarms.",
+    };
+    writeln!(out, "\n{heading}")?;
     for alarm in &overview.alarms {
         let (about, by) = (printable(&alarm.about.join(" - ")), printable(&alarm.raised_by.join(", ")));
         writeln!(out, "{}\t{about}\t{by}", word(alarm.kind))?;

@@ -63,8 +63,9 @@ impl Outbound {
     }
 
     pub fn add(&mut self, span: Span) {
-        if span.len > 0 {
-            self.bytes += span.len;
+        // No pool holds enough to overflow, so a neighbour that gives so much is lying.
+        if let Some(bytes) = self.bytes.checked_add(span.len).filter(|_| span.len > 0) {
+            self.bytes = bytes;
             self.spans.push_back(span);
         }
     }
