@@ -62,7 +62,8 @@ because an application can hold several connections.
 | Shortage refusals | Always a miss, and never `stopped` | Shed if supply was really short. Otherwise a miss, which counts toward `stopped`. |
 | `issued-for-absent-node` | None | New. It was wrong twice at first. In the trial it flagged 72 keys across a one-way partition, whose source still heard the other node. In run 2 it flagged 150, as a loss of 0.3 s was stretched to the length of another partition. Partitions now have a direction, and times for each pair of machines. |
 
-The figures above are from checking all three records again afterwards.
+The figures above are from checking all three records again afterwards. Another model reviewed these changes, and
+narrowed three of the excuses in `037e3a1`. The second run's report was the same under those.
 
 ## One quiet machine
 
