@@ -86,7 +86,7 @@ Relays still do not hold that shipment to their floors, since a frame carries no
 
 ## Third review
 
-A third model, which had written none of the code either, read from `78963a3` to `223b841`. It read nearly all of the core afresh,
+A third model, which had written none of the code either, read from `78963a3` to `735f352`. It read nearly all of the core afresh,
 since that had been restructured, and the changes to the daemon, TLS and the store. It found no way to use pad, a mask or an ID twice.
 
 It found four bugs. The first two need a node that lies, and are older than these changes. Each has a test in `hostile.rs` or
