@@ -233,6 +233,21 @@ fn resends_are_free_even_long_after_their_block_is_used_up() {
     assert_eq!(script.kinds(), []);
 }
 
+/// As across a one-way partition, which loses every acknowledgement.
+#[test]
+fn a_resend_is_free_however_many_messages_have_followed_it() {
+    let mut script = Script::new(false);
+    let first = script.frame((7, 0), UPPER, 0, &noise(1, 1));
+    script.send_frame(0, 1, &first);
+    for block in 8..108 {
+        script.at_s += 1.0;
+        let later = script.frame((block, 0), UPPER, 0, &noise(1, 1));
+        script.send_frame(0, 1, &later);
+    }
+    script.send_frame(0, 1, &first);
+    assert_eq!(script.kinds(), []);
+}
+
 #[test]
 fn pad_under_two_frames_is_caught() {
     for (len, overlap, from, to) in [(20, 20, 0, 1), (20, 1, 1, 0), (PAD_BYTES as usize, PAD_BYTES, 0, 1)] {

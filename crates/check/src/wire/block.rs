@@ -1,6 +1,5 @@
 //! Blocks of key whose bytes may each be used once.
 
-use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 
 use keybraid_core::wire::{BlockId, Span};
@@ -102,26 +101,21 @@ impl Ranges {
     }
 }
 
-/// Messages that their sender may still repeat. This is how a resend is told from a second use
-/// once a block is used up and forgotten. A stream is ordered, so whatever is still
-/// unacknowledged after a long outage is among its last messages.
+/// The messages that have used key. This is how a resend is told from a second use once a block is
+/// used up and forgotten. None is dropped: a sender whose acknowledgements are lost goes on repeating
+/// its oldest message, however many it has sent since.
 #[derive(Default)]
-pub(crate) struct Recent(VecDeque<(f64, u64)>);
+pub(crate) struct Seen(Vec<u64>);
 
-impl Recent {
-    const KEEP_S: f64 = 30.0;
-    const KEEP_COUNT: usize = 64;
-
-    pub fn add(&mut self, at_s: f64, message: impl Hash) {
-        while self.0.len() > Self::KEEP_COUNT && self.0[0].0 < at_s - Self::KEEP_S {
-            self.0.pop_front();
-        }
-        self.0.push_back((at_s, FxBuildHasher.hash_one(message)));
+impl Seen {
+    pub fn add(&mut self, message: impl Hash) {
+        self.0.push(FxBuildHasher.hash_one(message));
     }
 
+    /// A resend is usually of one of the latest.
     pub fn has(&self, message: impl Hash) -> bool {
         let wanted = FxBuildHasher.hash_one(message);
-        self.0.iter().rev().any(|&(_, hash)| hash == wanted)
+        self.0.iter().rev().any(|hash| *hash == wanted)
     }
 }
 

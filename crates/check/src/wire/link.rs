@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use uuid::Uuid;
 
 use super::Breach;
-use super::block::{Block, Holdings, Recent};
+use super::block::{Block, Holdings, Seen};
 use crate::ViolationKind as Kind;
 
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub(crate) struct Link {
     diverged_blocks: FxHashSet<BlockId>,
     /// The device keys of each of `blocks`.
     offers: FxHashMap<BlockId, Vec<Uuid>>,
-    recent: Recent,
+    seen: Seen,
     /// Good key that the device handed out.
     pub drawn_bytes: u64,
     /// Spent on hiding digests and as HMAC secrets.
@@ -36,13 +36,12 @@ impl Link {
         self.device_keys.insert(id, (bytes.into(), diverged));
     }
 
-    pub fn offer(&mut self, at_s: f64, offer: &Offer) -> Result<(), Breach> {
+    pub fn offer(&mut self, offer: &Offer) -> Result<(), Breach> {
         let message = (offer.block, &offer.device_ids, offer.hidden_digest, offer.has_secret);
         let (mut bytes, mut diverged) = (Vec::new(), false);
         for id in &offer.device_ids {
             let Some((key, bad)) = self.device_keys.remove(id) else {
-                return if self.recent.has(message) || self.offers.get(&offer.block) == Some(&offer.device_ids)
-                {
+                return if self.seen.has(message) || self.offers.get(&offer.block) == Some(&offer.device_ids) {
                     Ok(())
                 } else if self.offers.values().flatten().any(|offered| offered == id) {
                     Err((Kind::PadReused, format!("put device key {id} into a second block")))
@@ -56,7 +55,7 @@ impl Link {
             bytes.extend_from_slice(&key);
             diverged |= bad;
         }
-        self.recent.add(at_s, message);
+        self.seen.add(message);
         let header = DIGEST_BYTES + if offer.has_secret { HMAC_SECRET_BYTES } else { 0 };
         let header_bytes = u64::from(header).min(bytes.len() as u64);
         let block = Block::new(bytes, header);
@@ -87,7 +86,7 @@ impl Link {
             if fresh.flatten().is_none() {
                 let what =
                     format!("sent under {len} bytes at {offset} of block {block:x}, which are not fresh");
-                return if self.recent.has(message) { Ok(None) } else { Err((Kind::PadReused, what)) };
+                return if self.seen.has(message) { Ok(None) } else { Err((Kind::PadReused, what)) };
             }
             if self.blocks[&block].is_used_up() {
                 self.blocks.remove(&block);
@@ -97,7 +96,7 @@ impl Link {
         if text.len() != frame.ciphertext.len() {
             return Err((Kind::BadPacket, "sent a frame that is not as long as its pad".into()));
         }
-        self.recent.add(at_s, message);
+        self.seen.add(message);
         self.pad_bytes += text.len() as u64;
         self.frames.note(at_s);
         text.iter_mut().zip(&frame.ciphertext).for_each(|(pad, hidden)| *pad ^= hidden);

@@ -52,7 +52,7 @@ impl Wire {
         match packet {
             Packet::Seed(offer) => {
                 let link = self.link(LinkEnds::new(from, to));
-                report(link.offer(at_s, offer));
+                report(link.offer(offer));
                 link.release_block(offer.block);
             }
             Packet::Sealed(envelope) => {
@@ -82,7 +82,7 @@ impl Wire {
                     resent_or_wrong => resent_or_wrong.map(drop),
                 })
             }
-            (_, Message::Link(LinkMessage::Offer(offer))) => report(self.link(ends).offer(at_s, offer)),
+            (_, Message::Link(LinkMessage::Offer(offer))) => report(self.link(ends).offer(offer)),
             (_, Message::Link(LinkMessage::Confirm { block, outcome })) => match outcome {
                 Confirmation::Matches => self.link(ends).intake.note(at_s),
                 _ => self.link(ends).release_block(*block),
@@ -91,10 +91,10 @@ impl Wire {
                 StockMessage::Arrived(span, _) => self.stocks.arrived(stock, span.block),
                 StockMessage::Finished(slots) => self.stocks.finished(slots),
                 StockMessage::Bind(binding) => {
-                    binding.keys.iter().for_each(|cut| report(self.stocks.bind(at_s, stock, cut)));
+                    binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut)));
                 }
                 StockMessage::Restore(binding) => {
-                    binding.keys.iter().for_each(|cut| report(self.stocks.cut(at_s, stock, cut).map(drop)));
+                    binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut).map(drop)));
                 }
                 _ => {}
             },

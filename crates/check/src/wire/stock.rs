@@ -5,7 +5,7 @@ use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
 
 use super::Breach;
-use super::block::{Block, Holdings, Recent, bounds};
+use super::block::{Block, Holdings, Seen, bounds};
 use super::shipment::{Shipment, link_disjoint, pad_along};
 use crate::violation::Log;
 use crate::{Digest, Issued, ViolationKind as Kind};
@@ -41,7 +41,7 @@ pub(crate) struct StockPad {
 #[derive(Default)]
 struct Stock {
     shipments: FxHashMap<BlockId, Shipment>,
-    recent: Recent,
+    seen: Seen,
 }
 
 pub(crate) struct CutKey {
@@ -79,16 +79,16 @@ impl Stocks {
         }
     }
 
-    pub fn bind(&mut self, at_s: f64, stock: StockId, cut: &Cut) -> Result<(), Breach> {
-        match self.cut(at_s, stock, cut)?.and_then(|key| self.bound.insert(cut.id, key)) {
+    pub fn bind(&mut self, stock: StockId, cut: &Cut) -> Result<(), Breach> {
+        match self.cut(stock, cut)?.and_then(|key| self.bound.insert(cut.id, key)) {
             Some(_) => Err((Kind::RepeatedId, format!("bound two keys to {}", cut.id))),
             None => Ok(()),
         }
     }
 
     /// Uses up a key's bytes. Returns `None` if it was sent before.
-    pub fn cut(&mut self, at_s: f64, id: StockId, cut: &Cut) -> Result<Option<CutKey>, Breach> {
-        let Stock { shipments, recent } = self.stocks.entry(id).or_default();
+    pub fn cut(&mut self, id: StockId, cut: &Cut) -> Result<Option<CutKey>, Breach> {
+        let Stock { shipments, seen } = self.stocks.entry(id).or_default();
         let (mut paths, message) = (Vec::with_capacity(2), (cut.id, &cut.spans));
         self.bytes.clear();
         let mut shielded = true;
@@ -110,7 +110,7 @@ impl Stocks {
                 Some(shipment)
             });
             let Some(shipment) = fresh else {
-                return if recent.has(message) {
+                return if seen.has(message) {
                     Ok(None)
                 } else {
                     breach(Kind::KeyBytesReused, "which are not fresh")
@@ -122,7 +122,7 @@ impl Stocks {
                 shipments.remove(&span.block);
             }
         }
-        recent.add(at_s, message);
+        seen.add(message);
         if id.grade.shielded && !shielded {
             return Err((
                 Kind::ShieldBroken,
