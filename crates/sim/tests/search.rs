@@ -26,6 +26,13 @@ fn a_key_is_restored_although_many_new_secrets_arrive_at_once() {
     assert_eq!(Trial::draw(74_045).run(None).violations, []);
 }
 
+/// The copies went again and again in the lost session, and left a thin link no pad for a new secret.
+/// As above, no script has reproduced it.
+#[test]
+fn keys_are_not_restored_to_a_node_that_has_lost_its_disk_again() {
+    assert_eq!(Trial::draw(25_233).run(None).violations, []);
+}
+
 /// Bugs can be planted only with debug assertions on.
 #[cfg(debug_assertions)]
 mod planted {

@@ -101,6 +101,11 @@ impl Channel {
         self.session.is_some()
     }
 
+    /// Whether the peer has said, since it was last heard, that it holds none of this end's secrets.
+    pub fn may_be_forgotten(&self) -> bool {
+        self.no_common_secret
+    }
+
     /// Whether the leader must supply a secret before a session can open.
     pub fn needs_seed(&self, now: Micros) -> bool {
         self.leads && self.no_common_secret && (!self.is_open() || now >= self.heard + SEED_AFTER_SILENCE)

@@ -33,7 +33,8 @@ pub(super) struct Restoring {
 impl Restoring {
     pub fn advance(&mut self, site: &mut Site, shared: &mut Shared) {
         let now = site.env.now;
-        if self.owed.is_empty() || now < self.next_try {
+        // Keys sent to a node that has lost its disk again would burn the pad that its secret needs.
+        if self.owed.is_empty() || now < self.next_try || shared.channel.may_be_forgotten() {
             return;
         }
         self.next_try = now + RETRY_AFTER;

@@ -58,6 +58,7 @@ pub(super) struct Supply {
     pub declines: u32,
     pub next_top_up: Micros,
     pub next_stocking: Micros,
+    next_seed: Micros,
     grant_started: Micros,
     secret_born: Micros,
     shipped_under_secret: u64,
@@ -107,8 +108,8 @@ impl Supply {
     /// Ships nothing but a secret, so that a session can open.
     pub fn seed(&mut self, site: &mut Site, shared: &mut Shared) {
         let now = site.env.now;
-        if now >= self.next_top_up && !shared.shipping.has_secret() && shared.shipping.has_room(now) {
-            self.next_top_up = now + RETRY_AFTER;
+        if now >= self.next_seed && !shared.shipping.has_secret() && shared.shipping.has_room(now) {
+            self.next_seed = now + RETRY_AFTER;
             if let Ok(route) = self.route(site, shared, Size::exactly(0), Urgency::Awaited) {
                 self.ship(site, shared, route, Purpose::Working, 0);
             }
