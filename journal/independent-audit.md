@@ -8,10 +8,25 @@ This is a model's audit, not a person's. The model did not read `crates/`, and t
 The project's checker shares its types, its client and its authors' assumptions with the nodes. A mistake common to both
 would pass. So a second client and checker were written in Python, from the brief and the documents alone.
 
+## Where the findings stand
+
+The audit ran on `5996cd2`, and once more on `67ac28d`, after [the fixes](refusals-and-retries.md). The workloads, faults and
+seeds were the same. On `67ac28d` no safety promise was broken, but the deadline was still missed 291 times in 2,616,000 rekeys.
+
+| Finding | `5996cd2` | `67ac28d` | State |
+|---|---|---|---|
+| A. The wrong refusal when no path survives | 1,485 misses, 12 `stopped` | 0 | Fixed |
+| B. A restart without witnesses | 560 | 232 | Fixed where only the source restarted. The rest is a stated limit. |
+| C. Silent relays | 64 | 8 | Open, and rarer |
+| D. A shielded key after a lost disk | 5 | 0 | Fixed |
+| E. A retry does not survive a crash | 1 `lost` | 0 | Fixed |
+| F. All nodes restart on one 8-core machine | 34 in `full`, 0 in `short` | 3 in `full`, 47 in `short` | Open. It is not seen on several machines. |
+
 ## Tidewater on several machines
 
 Twelve 4-core machines had five nodes each, a thirteenth simulated the links, and four 8-core machines played the 3,000
-pairs. They were virtual machines on shared hosts, about 2 ms apart through tunnels. The binary was that of `5996cd2`.
+pairs. They were virtual machines on shared hosts, about 2 ms apart through tunnels. Run 3 had the binary of `67ac28d`, and the
+others that of `5996cd2`.
 
 | Fault | In each 500 s run |
 |---|---|
@@ -26,9 +41,13 @@ pairs. They were virtual machines on shared hosts, about 2 ms apart through tunn
 | Trial: 110 s, with five faults | 330,000 | 298,133 | 31,771 | 3 | 93 | None | 3.4 / 7.8 / 18 |
 | 1 | 1,500,000 | 1,342,930 | 154,102 | 107 | 2,861 | 10 `stopped` | 3.4 / 8.2 / 43 |
 | 2: the same, with retransmissions recorded | 1,500,000 | 1,341,331 | 154,684 | 106 | 3,877 | 12 `stopped` | 3.4 / 9.4 / 142 |
+| 3: the same, after the fixes | 1,500,000 | 1,344,174 | 153,918 | 1,668 | 240 | None | 3.7 / 9.1 / 15 |
 
 No key was mismatched, reused, out of order or given to a wrong pair, and no running node hung. Some 200 keys in each
 run were lost with both of their nodes' disks, and no others. In run 2, two more rekeys were late only by a stall.
+
+### Before the fixes
+
 No pair without an excuse was refused as `shortage` unless its supply was really short.
 
 | Misses in run 2 | Cause |
@@ -42,6 +61,30 @@ No pair without an excuse was refused as `shortage` unless its supply was really
 | 20 | Late, and not traced. Most had one call of 200 to 210 ms, as a reply that is sent twice would. |
 
 Of all `shortage` refusals, excused pairs' included, half took under 1 ms, but 1 in 100 took over 100 ms.
+
+### After the fixes
+
+**Nearly half of the fall in misses is the test network's doing.** It held up no traffic in run 3, and had caused 1,743 misses
+in run 2, so the better p99.9 is not to the nodes' credit. How they now fare in such blips was not tested. One machine took 37.5 s
+to replace, which put the last 80 s of faults 0.5 s late.
+
+All 240 misses are the nodes' own. Each was a refusal within 200 ms, and no pair without an excuse was served late.
+
+| Misses in run 3 | Cause |
+|---|---|
+| 232 | **B.** Both of the pair's nodes had restarted together inside a partition, and answered `catching_up` until it healed. The threat model states this limit, but the brief has no such exception: 179 were short of key and were due `shortage`, and 53 had a path that was not proven short. None counts as `stopped` only because each partition healed within 7 rekeys. |
+| 5 | **C.** `shortage` after 191 to 196 ms, 0.1 to 1 s after relays next to one end went silent. A path survived, and the next request was served. |
+| 1 | **C**, probably. `overloaded` after 194 ms, 0.2 s after a power cut took two of the destination's three neighbours. Neither end's machine stalled. |
+| 2 | **C**, probably. `shortage` after 192 ms between two neighbours, 2.2 s into a one-way partition. Their link was up, and was the source's last. Why it gave no key was not traced. |
+
+| Fix | Evidence |
+|---|---|
+| A | 1,513 requests with no path were shed as `shortage`. No pair without an excuse got `peer_unreachable`. On four nodes with both relays paused, all 38 refusals said `shortage`. |
+| B | In two partitions, a restarted source was asked 779 times for a destination that had kept running. It served 516, refused the rest as `shortage`, and kept IDs in order. In run 2, 307 such requests got `catching_up`. |
+| D | The five rekeys that failed in run 2 were served in 6 to 14 ms. |
+
+A refusal is not always at once. Of the 1,675 `shortage` refusals of pairs without an excuse, half took under 2 ms, but 41 took
+100 to 196 ms, in the first seconds of a fault. The checker allows them 200 ms.
 
 ### The recorder
 
@@ -62,28 +105,37 @@ because an application can hold several connections.
 | Shortage refusals | Always a miss, and never `stopped` | Shed if supply was really short. Otherwise a miss, which counts toward `stopped`. |
 | `issued-for-absent-node` | None | New. It was wrong twice at first. In the trial it flagged 72 keys across a one-way partition, whose source still heard the other node. In run 2 it flagged 150, as a loss of 0.3 s was stretched to the length of another partition. Partitions now have a direction, and times for each pair of machines. |
 
-The figures above are from checking all three records again afterwards. Another model reviewed these changes, and
+The figures above are from checking the first three records again afterwards. Another model reviewed these changes, and
 narrowed three of the excuses in `037e3a1`. The second run's report was the same under those.
 
 ## One quiet machine
 
-Each had an 8-core machine to itself, with the binary of `5996cd2`.
+Each had an 8-core virtual machine to itself. Their processors can differ by a factor of two.
 
-| Plan | Rekeys | Broken | Excused | Late only by a stall | Misses |
-|---|---|---|---|---|---|
-| `full` | 720,000 | 1 `lost` | 37,176 | 5,812 | 41 |
-| `short` | 336,000 | None | 13,871 | 3,386 | 0 |
-| `cold` | 60,000 | None | 2,380 | 1 | 0 |
+| Plan | Commit | Rekeys | Broken | Excused | Late only by a stall | Misses |
+|---|---|---|---|---|---|---|
+| `full` | 5996cd2 | 720,000 | 1 `lost` | 37,176 | 5,812 | 41 |
+| `full` | 67ac28d | 720,000 | None | 36,350 | 3,679 | 4 |
+| `short` | 5996cd2 | 336,000 | None | 13,871 | 3,386 | 0 |
+| `short` | 67ac28d | 336,000 | None | 14,855 | 8,569 | 47 |
+| `cold` | 5996cd2 | 60,000 | None | 2,380 | 1 | 0 |
+| `cold` | 67ac28d | 60,000 | None | 2,166 | 6 | 0 |
 
-**E. A retry does not survive a crash.** In `full`, a slave hung up without reading its key, and its node was killed 13 ms
+**E. A retry does not survive a crash.** In the first `full`, a slave hung up without reading its key, and its node was killed 13 ms
 later. The retry had the same `Idempotency-Key`, and got 400 after 2.2 s. On four nodes this happened every time that
-the slave's node alone was killed 0.6 or 1.6 s after the first try. The API's reference allows it, but the threat model and the
-protocol promise 3 s, and the brief says that an acknowledged key survives a crash.
+the slave's node alone was killed 0.6 or 1.6 s after the first try. The API's reference allowed it, but the threat model and the
+protocol promised 3 s, and the brief says that an acknowledged key survives a crash. On `67ac28d`, all 20 retries on four nodes got
+their key, with one node or both killed 0.005 to 1.6 s after the first try.
 
-34 of the misses came 2 to 5 s after every node had restarted twice, while 6,000 handshakes shared the 8 cores. In the
-other 7, a running node took 201 to 208 ms to refuse an excused pair.
+**F. All nodes restart on 8 cores.** In the first `full`, 34 of the misses came 2 to 5 s after every node had restarted twice, while 6,000 handshakes shared the 8 cores. In the
+other 7, a running node took 201 to 208 ms to refuse an excused pair. The second `full` had 3 and 1 of these.
 
-`probe` ran four times, as it grew from 8 probes to 11. Every promise held, and every sabotage was noticed.
+**`short` got worse.** Its 47 misses fell 4 to 6 s after every node restarted, while the recorder stalled for up to 2.3 s, and 40 had
+the busiest node at one end. 26 were late, 18 were refused as `overloaded`, 2 as `shortage` though supply was ample, and 1 as
+`peer_unreachable`. The slowest refusal took 0.8 s. A slower machine could explain it. So could the nodes, which now dial every other node
+on starting, and sync after a `dec_keys` that has an `Idempotency-Key`. One run cannot tell these apart, and it was not repeated.
+
+`probe` ran four times on `5996cd2`, as it grew from 8 probes to 11, and once on `67ac28d`. Every promise held, and every sabotage was noticed.
 
 ## One busy machine
 
@@ -114,8 +166,8 @@ No key was mismatched, reused, out of order, given to a wrong pair or found in a
 | Finding | Evidence | State |
 |---|---|---|
 | A cold pair of nodes whose first request meets a stall can be refused as `peer_unreachable` for up to 10 s, with both nodes up | 6 pairs of nodes in the first `short`, with no fault. `cold` provoked it for 2, until 7 s after the fault. | Fixed in fba3faf. One run of `cold`, unchanged, then had no miss. |
-| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | See A and C above |
-| A node that restarts without its witnesses serves nothing, even to a peer that it can reach | 71 `catching_up` refusals in one storm | A stated limit |
+| A stalled relay can be reported as `peer_unreachable`, though the peer answers | 48 refusals in two storms, each while one of the two relays was paused or cut off. The other supplies less than demand, so `shortage` was probably due. | A is fixed, and C is rarer |
+| A node that restarts without its witnesses serves nothing, even to a peer that it can reach | 71 `catching_up` refusals in one storm | Narrowed: see B |
 | An acknowledged key is lost if its reply is written and not read, and no retry gets through in 3 s | 1 key in `full`: the slave hung up, and then every node was killed twice | A stated limit |
 | Acknowledged keys are lost with both nodes' disks | 15 in each `short`, 5 in `full`, 687 in the storms | A stated limit |
 
