@@ -74,7 +74,7 @@ All 240 misses are the nodes' own. Each was a refusal within 200 ms, and no pair
 |---|---|
 | 232 | **B.** Both of the pair's nodes had restarted together inside a partition, and answered `catching_up` until it healed. The threat model states this limit, but the brief has no such exception: 179 were short of key and were due `shortage`, and 53 had a path that was not proven short. None counts as `stopped` only because each partition healed within 7 rekeys. |
 | 5 | **C.** `shortage` after 191 to 196 ms, 0.1 to 1 s after relays next to one end went silent. A path survived, and the next request was served. |
-| 1 | **C**, probably. `overloaded` after 194 ms, 0.2 s after a power cut took two of the destination's three neighbours. Neither end's machine stalled. |
+| 1 | **C**, probably. `overloaded` after 194 ms, 0.2 s after a power cut took two of the destination's three neighbours. Neither end's machine stalled for as much as 0.1 s. |
 | 2 | **C**, probably. `shortage` after 192 ms between two neighbours, 2.2 s into a one-way partition. Their link was up, and was the source's last. Why it gave no key was not traced. |
 
 | Fix | Evidence |
@@ -130,7 +130,7 @@ their key, with one node or both killed 0.005 to 1.6 s after the first try.
 **F. All nodes restart on 8 cores.** In the first `full`, 34 of the misses came 2 to 5 s after every node had restarted twice, while 6,000 handshakes shared the 8 cores. In the
 other 7, a running node took 201 to 208 ms to refuse an excused pair. The second `full` had 3 and 1 of these.
 
-**`short` got worse.** Its 47 misses fell 4 to 6 s after every node restarted, while the recorder stalled for up to 2.3 s, and 40 had
+**`short` got worse.** Its 47 misses fell 4 to 6 s after every node restarted, while the recorder ran up to 0.9 s behind, and 40 had
 the busiest node at one end. 26 were late, 18 were refused as `overloaded`, 2 as `shortage` though supply was ample, and 1 as
 `peer_unreachable`. The slowest refusal took 0.8 s. A slower machine could explain it. So could the nodes, which now dial every other node
 on starting, and sync after a `dec_keys` that has an `Idempotency-Key`. One run cannot tell these apart, and it was not repeated.
