@@ -55,6 +55,10 @@ with all its packets dropped, so that no peer got a reset.
 |---|---|---|---|
 | `640f53b` | r09, which turned out to be only the fourth busiest | 900,000 of 900,000 | 3.9 / 8.5 / 18 / 95 |
 | `78963a3` | r05, the busiest | 900,000 of 900,000 | 3.9 / 8.5 / 21 / 141 |
+| `67ac28d` | r05 | 900,000 of 900,000 | 3.1 / 6.1 / 8.7 / 19 |
+
+The last run had no violation. From 20 to 50 s its median node used 0.013 cores and 25 MB, and sent 6.4 kB/s of control
+traffic. The largest figures were 0.071 cores, 39 MB and 26 kB/s.
 
 ## 1,000 nodes
 
@@ -75,6 +79,7 @@ during any of the three faults.
 | 2 | `48f2f7c` with `2b0a8af` | 158 | 3.7 / 8.2 / 22 / 269 | Every node of one machine stalled together for 0.27 s. Its host had just been taking up to 0.4 cores from it. |
 | 3 | `640f53b` | 3 | 3.7 / 10 / 23 / 206 | First rekeys of three far pairs at time 0 |
 | 4 | `78963a3` with the dropped change below | 0 | 3.8 / 11 / 25 / 191 | |
+| 5 | `67ac28d` | 4 | 3.0 / 6.4 / 22 / 149 | Second rekeys between three far pairs of nodes, refused at the 190 ms deadline |
 
 A far pair's second lane can run most of the way round the ring. In run 1 its first shipment crossed that twice, to
 reserve and then to deliver, before three more round trips for the session and the bind. The simulator's delays are
@@ -84,10 +89,46 @@ Three pairs between cities that start at time 0 still take 160 to 191 ms for the
 either way. The cause was not found. Run 4 also let a stock that has a session but no key skip reserving, over thinner pools.
 That changed none of the three waits, and was dropped.
 
+### Run 5
+
+It excused 1,231 refusals while the city was isolated. The hundred cold pairs waited 71 to 137 ms for their first key.
+The waits leave out refusals, and so the four misses, which fell due between 1.2 and 1.5 s and took 192 to 193 ms.
+Three were refused as `shortage`, and one as `overloaded`. The same pairs' first rekeys took 2 to 44 ms, and every later
+one that was not excused was served.
+
+| From, to | Pairs | Missed | Shortest path, hops | Shortest that shares no link with it | Keys in stock at -15 s, -1 s |
+|---|---|---|---|---|---|
+| s0369, s0328 | 1 | 1 | 19 | 183 | 0, 1 |
+| s0533, s0640 | 2 | 1 | 35 | 202 | 0, 2 |
+| s0733, s0549 | 2 | 2 | 47 | 154 | 0, 2 |
+
+Fourteen pairs of nodes in different cities start at time 0. Only these three have a second path that goes round the
+ring, through three or four changes of region. The others' second paths have 33 to 54 hops within one region, and none of
+them waited over 49 ms in the first 30 s.
+
+The `status` calls had earned each pair one key, which served its first rekey and opened the stock's session. The second
+rekey found no key. The lanes themselves were not recorded, so the rest is inferred from the code:
+
+- A stock with a session reserves before it ships. So the second lane crosses the ring twice before the bind, as in run 1.
+  Against this, run 4's change should have saved one crossing, and did not shorten the waits.
+- More keys are shipped on a hint only over links that hold 10 s of key. The thinnest on these paths held 17 s at -1 s, but
+  a source hears of a far link only when its level doubles, so it may not have known.
+
+### Rehearsals
+
+Two short trials of the scripts for run 5 used an earlier build, with the same regions.
+
+| Trial | Result |
+|---|---|
+| 250 nodes on 9 machines, 60 s | No violation. 607 of 749,850 rekeys were late, by waits of up to 522 ms, all in one half second during the partition and all from one city that was not isolated. Its nodes recorded no wait over 200 ms and its machines did not stall, so the network to its generator probably did. |
+| 1,000 nodes on 9 machines, 15 s | Not judged: three of the five generators had too low a limit of open files to start. The other two had 3 refusals, which were not traced, and 3 cold pairs that waited 207 to 210 ms. |
+
+Tidewater ran beside each, on 12 machines. It served 180,000 of 180,000 in the first, and was not judged in the second.
+
 ### Cost of a node
 
 The same generator, machines and regions at three sizes, with 50 pairs a node, from 20 to 50 s of load, on run 2's
-commit. Figures are for the median node, then the largest. Control traffic is every byte of messages to other nodes
+commit unless marked. Figures are for the median node, then the largest. Control traffic is every byte of messages to other nodes
 that is not under pad, before TLS. The two smaller runs lasted 60 s, with no fault and no miss. On run 1's commit the
 250 nodes had missed 2 first rekeys.
 
@@ -97,8 +138,11 @@ that is not under pad, before TLS. The two smaller runs lasted 60 s, with no fau
 | 250 | 0.013, 0.046 | 21.5, 34.7 | 41, 99 | 7.8, 26 | 18, 35 |
 | 1,000 | 0.015, 0.055 | 25.2, 38.7 | 38, 112 | 9.8, 31 | 18, 36 |
 | 1,000, from 540 to 590 s | 0.015, 0.053 | 30.6, 46.2 | 35, 97 | 7.3, 25 | 14, 33 |
+| 1,000, run 5 | 0.011, 0.050 | 28.3, 41.6 | 39, 114 | 10.7, 32 | 18, 37 |
+| 1,000, run 5, from 540 to 590 s | 0.012, 0.051 | 33.7, 50.6 | 35, 98 | 7.5, 25 | 14, 33 |
 
-The 1,000 nodes used 15 cores in all. Memory was still rising at the end of the ten minutes. The 60 nodes are three
+The 1,000 nodes used 15 cores in all, and 12 to 13 in run 5. In run 2 memory was still rising at the end of the ten
+minutes, and in run 5 it grew as much. The 60 nodes are three
 cities of 16, and the others' cities have 38.
 
 ## Drills on quiet machines
