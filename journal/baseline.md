@@ -37,3 +37,62 @@ The demo took 83 s on the same 8 cores, and served all its 180,000 rekeys.
 At `8ac17ed`, a rekey cost 2.0 syncs, 4.5 messages between nodes, about 33 system calls and 18 context switches.
 The kernel had 56% of the nodes' time: `fdatasync` 16%, `epoll_wait` 12% and `writev` 12%. No function of Keybraid's
 own had 1%. So the way to 2 cores is fewer wake-ups and syncs, not faster code.
+
+## Beside `67ac28d`
+
+The two commits ran in turn, three times each with no warm-up, on a fresh 32-core AMD EPYC virtual machine
+(family 25) with ext4 on a virtual disk. It ran nothing else. Each cell is the median of the three runs, with their
+range. Neither commit had a violation. `67ac28d` missed no rekey in any run.
+
+A ratio is given only where the medians differ by more than either range. "Apart" means that they do not, but that
+every run of `67ac28d` beat every run of the baseline.
+
+| Case | Figure | `f181e46` | `67ac28d` | Ratio of medians |
+|---|---|---|---|---|
+| `steady` | Missed, of 60,000 | 0 | 0 | |
+| | p50 wait (ms) | 2.80 (2.75 to 2.86) | 1.53 (1.51 to 1.62) | 0.55 |
+| | p99.9 wait (ms) | 8.1 (7.7 to 8.5) | 5.4 (4.3 to 5.5) | 0.67 |
+| | Longest wait (ms) | 12.8 (12.6 to 14.6) | 9.1 (6.4 to 10.9) | Apart |
+| | Cores used by nodes | 3.19 (3.19 to 3.26) | 1.73 (1.65 to 2.10) | 0.54 |
+| | Median node (MB) | 19.2 (19.1 to 19.2) | 22.5 (22.4 to 22.5) | **1.17, worse** |
+| `cold` | Missed, of 15,000 | 0 (0 to 5) | 0 | |
+| | Longest wait (ms) | 182 (158 to 217) | 11.7 (10.7 to 12.4) | 0.06 |
+| `handshakes` | Missed, of 30,000 | 0 (0 to 33) | 0 | |
+| | p50 wait (ms) | 10.3 (9.8 to 11.9) | 5.1 (5.0 to 5.2) | 0.49 |
+| | Longest wait (ms) | 156 (151 to 253) | 21.4 (20.8 to 22.1) | 0.14 |
+| `slow-sync` | Missed, of 30,000 | 0 | 0 | |
+| | p50 wait (ms) | 36.5 (36.4 to 36.6) | 1.56 (1.52 to 1.57) | 0.04 |
+| | p99 wait (ms) | 43.3 (42.9 to 43.5) | 17.2 (16.0 to 17.4) | 0.40 |
+| | Longest wait (ms) | 47.9 (47.1 to 48.4) | 30.9 (25.2 to 48.6) | No gain shown |
+| `two-cores` | Missed, of 45,000 | 2,864 (2,341 to 27,435) | 0 | Apart |
+| | p50 wait (ms) | 64 (50 to 246) | 2.09 (1.96 to 2.20) | Apart |
+| | p99.9 wait (ms) | 512 (402 to 1,040) | 25 (13 to 32) | Apart |
+| | Cores used by nodes | 1.65 (1.60 to 1.71) | 1.23 (1.17 to 1.26) | 0.75 |
+| `50000-2-hops` | Missed, of 400,000 | 0 (0 to 100) | 0 | |
+| | p50 wait (ms) | 9.1 (9.0 to 26.0) | 1.95 (1.82 to 2.18) | Apart |
+| | p99 wait (ms) | 66 (62 to 149) | 8.9 (7.4 to **17.4**) | Apart |
+| | Median node (MB) | 182 (177 to 184) | 198 (195 to 209) | **1.09, worse** |
+| `flat-out-2-hops` | Rekeys/s | 49,333 (48,634 to 51,468) | 91,358 (91,173 to 101,386) | 1.85 |
+| | p99 wait (ms) | 11.7 (11.3 to 11.9) | 7.3 (7.2 to 7.5) | 0.62 |
+| | Median node (MB) | 153 (152 to 153) | 239 (195 to 276) | **1.57, worse** |
+| `one-client-2-hops` | p50 wait (ms) | 1.18 (1.08 to 1.32) | 0.330 (0.318 to 0.343) | 0.28 |
+
+At 50,000 rekeys a second, one run of the three had a p99 over the target of 10 ms. Each commit was driven by its
+own load generator, so a gain includes any in the generator. The runs are short, and say nothing of rare stalls.
+
+The baseline's `bench` has no `--head-start`, and gives `handshakes` 8 cores where `67ac28d` gives it 16. So the five
+Tidewater cases ran on both commits as the drills that `bench` would start at `67ac28d`:
+
+```sh
+cargo build --release -p keybraid
+cc -shared -fPIC -DSYNC_MS=10 -o slow.so crates/drill/src/bench/slow_sync.c
+drill="target/release/keybraid drill steady --json"
+taskset -c 0-7 $drill --head-start 15 --duration 20                            # steady
+taskset -c 0-7 $drill --head-start 15 --duration 5 --cold                      # cold
+taskset -c 0-15 $drill --head-start 15 --duration 10 --handshake-per-call      # handshakes
+LD_PRELOAD=$PWD/slow.so taskset -c 0-7 $drill --head-start 15 --duration 10    # slow-sync
+taskset -c 0-1 $drill --head-start 20 --duration 15                            # two-cores
+for case in 50000 flat-out one-client; do
+    target/release/keybraid bench $case-2-hops --duration 8 --reports reports
+done
+```
