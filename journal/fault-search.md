@@ -112,3 +112,19 @@ early, and one that counts keys for 3 s too long. A ledger changed to keep count
 
 The check found a bug in seeds 90809 and 97456. On a slow disk, a call was refused as `overloaded` after its keys had been
 counted, and with no `Idempotency-Key` nobody could ever collect them. They filled the quota until they expired.
+
+## After the design pass
+
+With the core restructured and its floors changed, 2 of 100,000 seeds failed at `735f352`. None fails at `67ac28d`.
+
+- **Seed 25233 was a bug.** A destination lost its disk while its keys were being restored. The source went on sending them in the
+  lost session, at any price, and burnt 46 kB of a thin link in 30 s. The shipment with a new secret shared a timer with
+  top-ups, which kept failing and putting it off. Restores now stop when the peer says that it has no secret, and the secret has
+  its own timer. A script with rich links passed with or without the fix, so the test pins the seed.
+- **Seed 45642 was the checker's mistake,** though it read as reused key. Across a one-way partition a source sent one `Bind` 51
+  times in 78 s, and the checker remembered a message only for 30 s and 64 others. It now forgets none. Another model checked the
+  trace, and that no reuse which the old rule caught gets past the new one.
+
+The search does not catch either of two bugs planted in the [loans of serial numbers](witnesses.md#restarting-in-a-minority) within
+2,000 seeds, since it seldom restarts a source inside a minority with its clock set back. Storms in `scripted/witnesses.rs` do only
+that, and catch both. CI runs 200 of them, and 3,800 more passed once.

@@ -249,6 +249,21 @@ fn a_resend_is_free_however_many_messages_have_followed_it() {
 }
 
 #[test]
+fn a_bind_may_be_resent_much_later_but_its_key_is_issued_once() {
+    for is_issued_again in [false, true] {
+        let mut script = Script::new(false);
+        let block = script.ship(UPPER, LOWER);
+        script.serve(1, &block, &[(4, 68)], false);
+        script.at_s = 500.0;
+        script.bind(1, &[(4, 68)]);
+        if is_issued_again {
+            script.rekey(1, &block[4..], false);
+        }
+        assert_eq!(script.kinds().is_empty(), !is_issued_again);
+    }
+}
+
+#[test]
 fn pad_under_two_frames_is_caught() {
     for (len, overlap, from, to) in [(20, 20, 0, 1), (20, 1, 1, 0), (PAD_BYTES as usize, PAD_BYTES, 0, 1)] {
         let mut script = Script::new(false);
