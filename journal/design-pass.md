@@ -25,4 +25,4 @@ seeds the same summary. After `be74ee9`, five scenarios gave the same histories 
   a mistake in either file lost its line number and the list of valid keys.
 - **`wire.rs`** is the longest file, at under 400 lines. It is one list of messages, and reads best whole.
 - **Fat link-time optimisation** with one code unit made the simulator 10% faster (27 times real time against 25, three runs each)
-  and a node 2 MB smaller (one run). The build took 203 s against about 70, and it is a newcomer's first command.
+  and a node 2 MB smaller (one run). The build then took 203 s on 12 cores, where it usually takes about a minute, and it is a newcomer's first command.
