@@ -96,3 +96,27 @@ for case in 50000 flat-out one-client; do
     target/release/keybraid bench $case-2-hops --duration 8 --reports reports
 done
 ```
+
+## Every scenario
+
+`keybraid drill SCENARIO`, at full length, with each commit in turn on one 8-core machine that ran nothing else. `saturation` had a
+machine for each commit. No run had a violation. Waits are in ms, as p50 / p99.9 / longest, and each cell gives the baseline first.
+
+| Scenario | Missed | Baseline's waits | `67ac28d`'s waits | Nodes' cores | Median node, MB |
+|---|---|---|---|---|---|
+| `steady` | 0, 0 | 2.2 / 6.5 / 25 | 1.3 / 2.9 / 11 | 2.7, 1.1 | 23, 27 |
+| `steady` again | 0, 0 | 2.1 / 5.8 / 13 | 1.3 / 2.7 / 6 | 2.5, 1.1 | 23, 27 |
+| `steady` on 2 cores | 252,011, 0 | 135 / 643 / 943 | 1.4 / 9.5 / 40 | 1.6, 0.6 | 23, 28 |
+| `saturation --load 1.24` | 0, 0 | 1.9 / 4.9 / 24 | 1.3 / 2.6 / 7 | 2.3, 1.0 | 25, 29 |
+| `busy-link-dies` | 0, 0 | 2.3 / 7.6 / 85 | 1.3 / 2.8 / 6 | 2.5, 1.1 | 25, 30 |
+| `slow-links` | 0, 0 | 2.3 / 7.5 / 37 | 1.3 / 2.7 / 13 | 2.6, 0.9 | 24, 30 |
+| `lumpy` | 0, 0 | 1.9 / 4.9 / 13 | 1.2 / 2.5 / 8 | 2.1, 0.7 | 24, 28 |
+| `shortage` | 55, 0 | 1.9 / 4.9 / 28 | 1.2 / 3.9 / 11 | 1.9, 0.8 | 25, 29 |
+| `crashes` | 0, 0 | 2.0 / 7.3 / 191 | 1.2 / 2.5 / 150 | 2.1, 0.7 | 24, 28 |
+| `tampering` | 0, 0 | 2.3 / 6.1 / 15 | 1.3 / 2.6 / 9 | 2.7, 0.9 | 24, 28 |
+
+Two things got worse. A node holds 4 to 5 MB more. And in `shortage` the worst pair of sites gets 59% of its share where it got 78%,
+which is [the price](routing.md#recovery) of recovering in 3.1 s and not 6.5. `crashes` also served 4 keys over one path, marked, against none.
+
+The baseline chose its ports among those that these machines give to outgoing connections, and often could not start. It was started
+again until it did. For `tampering` it failed 13 times, so that run was on 8 cores of another machine. A third `steady` was not retried.

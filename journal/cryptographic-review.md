@@ -118,3 +118,6 @@ These are left as limits, and the threat model states each. Only the first was r
 | The audit's stalls | Stricter, except that a stall of a node's machine or of the disk now counts, and a node could cause one. Lost beacons could also pass for a pause, and no longer do. |
 | The audit's `shortage` refusals | Stricter for `stopped`. A prompt refusal within 5 s of a proven shortage is no longer a miss, whatever the pair's priority. One dead link simulator counts as all of them. |
 | The audit's `issued-for-absent-node` | New. It skipped any key that came on a second try, and now checks those too. |
+
+A fourth model read the one later change to the core, `67ac28d`. It found that replayed `Hello`s can now hold up the restoring of lost
+keys, as dropping packets already could. The threat model states that.

@@ -133,7 +133,12 @@ other 7, a running node took 201 to 208 ms to refuse an excused pair. The second
 **`short` got worse.** Its 47 misses fell 4 to 6 s after every node restarted, while the recorder ran up to 0.9 s behind, and 40 had
 the busiest node at one end. 26 were late, 18 were refused as `overloaded`, 2 as `shortage` though supply was ample, and 1 as
 `peer_unreachable`. The slowest refusal took 0.8 s. A slower machine could explain it. So could the nodes, which now dial every other node
-on starting, and sync after a `dec_keys` that has an `Idempotency-Key`. One run cannot tell these apart, and it was not repeated.
+on starting, and sync after a `dec_keys` that has an `Idempotency-Key`. One run cannot tell these apart.
+
+To tell them apart, `short` then ran four times on each commit, side by side on four sets of 8 cores of one machine. The verdict above stands.
+After the restart of every node, `67ac28d` had no miss and `5996cd2` had one, so the 47 were probably the machine's. At time 0 they had
+0 to 2 and 0 to 472. The recorder stalled in all eight, which set aside 11,500 to 14,000 rekeys a run against 10,100 to 13,400, and
+each had 7 to 19 slow answers to excused pairs.
 
 `probe` ran four times on `5996cd2`, as it grew from 8 probes to 11, and once on `67ac28d`. Every promise held, and every sabotage was noticed.
 
@@ -195,3 +200,14 @@ The README and the guides were followed from a fresh clone at 6668b7c. The demo 
 `keybraid check` also said `NO eavesdropping alarm` of a history, which cannot show alarms. These were not run:
 `cargo test`, `drill crashes`, `bench`, the large searches, the fuzzers, the load plot, `maintenance.sh`, `promtool`, and
 installing the package, which was built.
+
+A second newcomer, also a model, cloned `63b70b6` and ran the README, all eleven guides, the tests, the fuzz targets, `promtool`,
+`maintenance.sh` and `cargo install --git`. It built the package, and did not start the systemd units. These were mended:
+
+- Giving a network file for a scenario, or the reverse, did not say so, and several `admin` options had no help.
+- The package's guides had broken links, and lacked the alert rules.
+- `status` just after a cut shows no alarm, since `no-key` takes 7 to 17 s on a new network. The guides did not say so.
+- `status` ended with "No alarms." when no node had answered.
+- `cargo install cargo-fuzz` needs `--locked`.
+
+Its demos missed rekeys, because builds were filling the machine's cores. The README now asks for a quiet one.
