@@ -115,7 +115,8 @@ counted, and with no `Idempotency-Key` nobody could ever collect them. They fill
 
 ## After the design pass
 
-With the core restructured and its floors changed, 2 of 100,000 seeds failed at `735f352`. None fails at `67ac28d`.
+With the core restructured and its floors changed, 2 of 100,000 seeds failed at `735f352`. None fails at `67ac28d`, nor any of the next
+100,000, which had not been tried before.
 
 - **Seed 25233 was a bug.** A destination lost its disk while its keys were being restored. The source went on sending them in the
   lost session, at any price, and burnt 46 kB of a thin link in 30 s. The shipment with a new secret shared a timer with

@@ -164,3 +164,9 @@ off `SCHED_BATCH`, or putting their folds on `SCHED_IDLE`, made no difference be
 
 The median node on these 20 Mbit/s links holds 168 to 186 MB. Folding every 200 ms saved 20 to 40 MB of that. The rest
 was not traced.
+
+## An hour
+
+At `67ac28d` the median node ended an hour of `steady` at 34 MB, against 29.6 on a build from before mimalloc. The connections
+opened ahead account for about 0.5 MB of the rise. The rest was not traced; jemalloc and the larger program are the suspects. So the
+changes that brought first rekeys and the 50,000 case within their targets came with a miss of the one for memory.
