@@ -94,10 +94,9 @@ impl Replies {
                 // Only a retry could ever learn these IDs, and until they end they fill the quota.
                 if asking.request.retry.is_none() {
                     let stock = asking.request.stock_at(env.me());
-                    served
-                        .keys
-                        .iter()
-                        .for_each(|(id, _)| ledger.finish(env, stock, id.slot(), Ending::Expired));
+                    for (id, _) in &served.keys {
+                        ledger.finish(env, stock, id.slot(), Ending::Expired);
+                    }
                 }
                 env.refuse(asking.id, Refusal::Overloaded);
             } else {

@@ -13,6 +13,9 @@ use router::Router;
 use crate::wire::Claim;
 use crate::{Micros, NodeId, Path, Refusal};
 
+/// The second lane carries at least one byte in this many.
+pub(crate) const THIN_LANE: u32 = 32;
+
 /// What a stock asks of the router.
 pub(crate) struct Order<'a> {
     pub to: NodeId,

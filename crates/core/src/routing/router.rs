@@ -2,7 +2,7 @@
 
 use super::paths::{self, Cost, Hop, Pair, SharedRelay};
 use super::prices::{Prices, Quote};
-use super::{Order, Route, admission};
+use super::{Order, Route, THIN_LANE, admission};
 use crate::planted::{self, Bug};
 use crate::wire::Claim;
 use crate::{Micros, NodeId, Path, Refusal, SECOND};
@@ -15,8 +15,6 @@ const SHUNNED: f32 = 1.0;
 const PROBABLY_TOO_LOW: f32 = 2.0 * SHUNNED;
 /// The second lane avoids the first one's relays unless that costs this fraction more.
 const OVERLAP_COST: f32 = 0.1;
-/// The second lane carries at least one byte in this many.
-const THIN_LANE: u32 = 32;
 /// Its share falls with this power of its price, so only a near tie earns it more than that.
 const SECOND_SHARE_FALLOFF: i32 = 32;
 /// A shipment takes at most this fraction of its thinnest link's spare key beyond what it must.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::shipping::{Cargo, Purpose, Shipment};
 use super::{Shared, block};
-use crate::routing::{self, Order};
+use crate::routing::{self, Order, THIN_LANE};
 use crate::site::Site;
 use crate::wire::{Claim, Cut, Message, PoolMessage, StockMessage};
 use crate::{KeyId, MILLISECOND, Micros, Secret};
@@ -12,8 +12,6 @@ use crate::{KeyId, MILLISECOND, Micros, Secret};
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const SHIPMENT_BYTES: u32 = 2048;
 const SHIPMENTS_AT_ONCE: usize = 4;
-/// A key sends one byte in this many over the second lane.
-const BYTES_PER_TAIL_BYTE: usize = 32;
 
 /// One key in a shipment, which holds every key's head and then every key's tail.
 #[derive(PartialEq, Eq)]
@@ -102,7 +100,7 @@ fn load<'a>(keys: impl Iterator<Item = (KeyId, &'a Secret)>, mut room: usize) ->
     for (slot, key) in keys {
         let Some(left) = room.checked_sub(key.len()) else { break };
         room = left;
-        let (head, tail) = key.expose().split_at(key.len() - key.len().div_ceil(BYTES_PER_TAIL_BYTE));
+        let (head, tail) = key.expose().split_at(key.len() - key.len().div_ceil(THIN_LANE as usize));
         resent.push(Resent { slot, head_bytes: head.len() as u32, tail_bytes: tail.len() as u32 });
         heads.push(head);
         tails.push(tail);

@@ -2,7 +2,7 @@
 
 use super::demand::{Demand, MAX_LOT};
 use super::second_path::SecondPath;
-use crate::routing::{self, Order, Route};
+use crate::routing::{self, Order, Route, THIN_LANE};
 use crate::site::Site;
 use crate::stock::lots::Lots;
 use crate::stock::shipping::{Cargo, Purpose};
@@ -15,8 +15,6 @@ const MAX_DECLINES: u32 = 6;
 pub(super) const RETRY_AFTER: Micros = 200 * MILLISECOND;
 /// A large request is met by several shipments, so that it can use several paths.
 pub(super) const LARGEST_MINIMUM: u32 = 1024;
-/// The second lane carries at least one byte in this many.
-const BYTES_PER_SECOND_LANE_BYTE: u32 = 32;
 /// How long a request waits for the reserve before key is shipped as well.
 const GRANT_PATIENCE: Micros = 40 * MILLISECOND;
 /// A secret is replaced after this long, once its cost is small beside the key shipped under it.
@@ -201,7 +199,7 @@ impl Supply {
         // One byte for each key that this lot will serve, and more if the second path is cheap.
         let least_second = match bytes <= 2 * keys_waiting {
             true => bytes / 2,
-            false => bytes.div_ceil(self.demand.usual_key_bytes(now).min(BYTES_PER_SECOND_LANE_BYTE)),
+            false => bytes.div_ceil(self.demand.usual_key_bytes(now).min(THIN_LANE)),
         };
         let second_bytes = least_second.max((bytes as f32 * route.second_share) as u32).min(bytes / 2);
         let has_secret = self.wants_secret(shared, now);
