@@ -307,11 +307,10 @@ fn a_key_whose_bind_was_confirmed_late_gets_its_whole_lifetime() {
 #[test]
 fn an_idle_stock_serves_its_first_request_after_the_destination_loses_its_disk() {
     // So far apart that neither is the other's witness, and nothing else makes them talk.
-    let ring: Vec<_> = (0..14).map(|place| (NodeId(place), NodeId((place + 1) % 14))).collect();
-    let (mut net, pair) = (Net::warm_with(&ring, Limits::default()), Pair::new(0, A, NodeId(7)));
+    let (mut net, pair) = Net::across_ring(14);
     net.rekey(&pair);
     net.wait(30 * SECOND);
-    net.restart(&[NodeId(7)], DiskFate::Empty);
+    net.restart(&[pair.request.slave_node], DiskFate::Empty);
     net.wait(30 * SECOND);
     net.rekey(&pair);
 }

@@ -2,7 +2,7 @@
 
 use keybraid_core::planted::{self, Bug};
 use keybraid_core::wire::*;
-use keybraid_core::{KeyId, Limits, LinkEnds, MILLISECOND, NodeId, SECOND};
+use keybraid_core::{KeyId, LinkEnds, MILLISECOND, NodeId, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};
 
 use crate::net::*;
@@ -258,8 +258,7 @@ fn a_destination_cannot_crash_the_source_by_discarding_its_stock() {
 
 /// A ring so large that the pair's first shipment does not reserve.
 fn far_pair() -> (Net, Pair) {
-    let ring: Vec<_> = (0..40).map(|place| (NodeId(place), NodeId((place + 1) % 40))).collect();
-    (Net::warm_with(&ring, Limits::default()), Pair::new(0, A, NodeId(20)))
+    Net::across_ring(40)
 }
 
 /// A second launch would put another secret under the first one's name.

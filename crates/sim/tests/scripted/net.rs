@@ -89,6 +89,12 @@ impl Net {
         Self::warm_with(THREE_PATHS, Limits::default())
     }
 
+    /// A warm ring, and a pair from [`A`] to the node opposite.
+    pub fn across_ring(nodes: u16) -> (Self, Pair) {
+        let ring: Vec<_> = (0..nodes).map(|place| (NodeId(place), NodeId((place + 1) % nodes))).collect();
+        (Self::warm_with(&ring, Limits::default()), Pair::new(0, A, NodeId(nodes / 2)))
+    }
+
     pub fn warm_with(links: &[(NodeId, NodeId)], limits: Limits) -> Self {
         let mut net = Self::cold(links, limits);
         net.wait(20 * SECOND);

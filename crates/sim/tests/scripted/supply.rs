@@ -153,8 +153,7 @@ fn a_status_call_stocks_its_destination_only_once() {
 /// Found on separate machines, where reserving first made far pairs late.
 #[test]
 fn only_a_far_pairs_first_shipment_goes_unreserved() {
-    let ring: Vec<_> = (0..40).map(|place| (NodeId(place), NodeId((place + 1) % 40))).collect();
-    let (mut net, pair) = (Net::warm_with(&ring, Limits::default()), Pair::new(0, A, NodeId(20)));
+    let (mut net, pair) = Net::across_ring(40);
     let reserved = |net: &Net| net.sent.iter().any(|sent| matches!(sent.packet, Packet::Reserved { .. }));
     assert!(!net.rekey(&pair).single_path);
     assert!(!reserved(&net));
