@@ -85,7 +85,7 @@ Tidewater cases ran on both commits as the drills that `bench` would start at `6
 
 ```sh
 cargo build --release -p keybraid
-cc -shared -fPIC -DSYNC_MS=10 -o slow.so crates/drill/src/bench/slow_sync.c
+cc -shared -fPIC -DSYNC_MS=10 -o slow.so crates/lab/drill/src/bench/slow_sync.c
 drill="target/release/keybraid drill steady --json"
 taskset -c 0-7 $drill --head-start 15 --duration 20                            # steady
 taskset -c 0-7 $drill --head-start 15 --duration 5 --cold                      # cold

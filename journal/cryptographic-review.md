@@ -11,7 +11,7 @@ needed a node that lies or broken TLS, and the fault search has no lying nodes.
 ## Bugs, all fixed
 
 Each has a test that failed before its fix. The first is in `crates/keybraid/tests/processes/applications.rs`, the last in
-`crates/sim/tests/scripted/crashes.rs`, and the others in `hostile.rs` beside it.
+`crates/lab/sim/tests/scripted/crashes.rs`, and the others in `hostile.rs` beside it.
 
 | | Finding | The test showed | Fix |
 |---|---|---|---|

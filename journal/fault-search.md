@@ -44,7 +44,7 @@ the simulator. No function takes 5%, and the most goes on look-ups in the ledger
 
 ## Bugs found
 
-Each has a test that fails without its fix. They are in `crates/sim/tests/scripted/found.rs` unless a file is named.
+Each has a test that fails without its fix. They are in `crates/lab/sim/tests/scripted/found.rs` unless a file is named.
 
 | Bug | Fix | Test |
 |---|---|---|

@@ -8,7 +8,7 @@ use keybraid_cluster::Operator;
 
 use crate::harness::*;
 
-const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const INTEROP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/interop");
 
 /// The URL of an application's node, the CA, and its certificate and key. `alice` and `bob` are at
 /// the two ends of [`SMALL`].
@@ -152,7 +152,7 @@ async fn outside_client_works(command: &mut Command) {
 #[tokio::test]
 #[ignore = "needs the PyPI package etsi-qkd-014-client"]
 async fn the_pypi_client_works_unmodified() {
-    outside_client_works(Command::new("python3").arg(format!("{REPOSITORY}/interop/pypi_client.py"))).await;
+    outside_client_works(Command::new("python3").arg(format!("{INTEROP}/pypi_client.py"))).await;
 }
 
 #[tokio::test]
@@ -162,7 +162,7 @@ async fn the_etsi014_client_crate_works_unmodified() {
     let mut build = Command::new(env!("CARGO"));
     build
         .args(["build", "--quiet", "--locked", "--target-dir", target])
-        .current_dir(format!("{REPOSITORY}/interop/rust"));
+        .current_dir(format!("{INTEROP}/rust"));
     assert!(build.status().unwrap().success());
     outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
 }

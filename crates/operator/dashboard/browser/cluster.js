@@ -14,7 +14,7 @@ import { fileURLToPath } from "node:url";
 /** @param {string} path */
 const beside = (path) => fileURLToPath(new URL(path, import.meta.url));
 
-const KEYBRAID = process.env.KEYBRAID ?? beside("../../../target/debug/keybraid");
+const KEYBRAID = process.env.KEYBRAID ?? beside("../../../../target/debug/keybraid");
 
 export class Cluster {
   /** Rekeys in which both ends got the same key. */

@@ -1,5 +1,5 @@
 //! Feeds arbitrary bytes to each of Keybraid's parsers. A target panics if its parser does, or if
-//! it accepts something that it should not. `fuzz/` runs the targets under libFuzzer, and this
+//! it accepts something that it should not. `libfuzzer/` runs the targets under libFuzzer, and this
 //! crate's tests run them on seeded changes to their examples.
 
 mod admin;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 macro_rules! tidewater {
     ($name:literal) => {
-        include_str!(concat!("../../../tidewater/", $name, ".toml"))
+        include_str!(concat!("../../../../tidewater/", $name, ".toml"))
     };
 }
 

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use keybraid_fuzzing::Target;
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
-    keybraid_fuzzing::target(&std::env::var("KEYBRAID_FUZZ_TARGET").expect("fuzz/run.sh sets the target"))
+    keybraid_fuzzing::target(&std::env::var("KEYBRAID_FUZZ_TARGET").expect("run.sh sets the target"))
 });
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
