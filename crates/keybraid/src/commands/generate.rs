@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use keybraid_generate::Recipe;
+use keybraid_sim::generate::Recipe;
 
 /// Write a seeded network and a scenario for it, at a chosen supply
 #[derive(clap::Args)]

@@ -1,6 +1,6 @@
 //! Reads the JSON reports of one scenario at several loads, and prints a chart of them as SVG.
 
-use keybraid_plot::Chart;
+use keybraid_plan::plot::Chart;
 use serde::Deserialize;
 
 #[derive(Deserialize)]

@@ -2,9 +2,10 @@
 //!
 //! A [`World`](world::World) is nodes with modelled disks, network and link devices.
 //! [`scenario::simulate`] puts a scenario's applications and faults on one, and [`search`] draws
-//! them from seeds.
+//! them from seeds. [`generate`] makes scenarios.
 
 mod agenda;
+pub mod generate;
 pub mod lab;
 pub mod scenario;
 pub mod search;

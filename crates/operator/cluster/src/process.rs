@@ -29,7 +29,11 @@ pub fn die_with_parent() -> Result<()> {
 /// many nodes share a few cores, each then does more in a turn. Its share of the CPU is unchanged.
 pub fn take_turns() {
     #[cfg(target_os = "linux")]
-    if scheduler::set_self_policy(scheduler::Policy::Batch, 0).is_err() {
+    #[expect(unsafe_code, reason = "the safe wrappers also reset the thread's niceness")]
+    // SAFETY: the call only reads the parameter, which outlives it.
+    if unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) }
+        != 0
+    {
         tracing::debug!("cannot use SCHED_BATCH");
     }
 }

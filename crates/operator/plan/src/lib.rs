@@ -8,6 +8,7 @@ mod explain;
 mod flow;
 mod losses;
 mod phase;
+pub mod plot;
 mod render;
 mod report;
 mod shortage;

@@ -1,9 +1,11 @@
 //! A plan for people: one list of headings, sentences and tables, written as text or as HTML.
 
-use comfy_table::{Table, presets};
-use keybraid_plot::{Chart, Page};
+use std::io::Write;
+
+use tabwriter::TabWriter;
 
 use crate::explain::{link_label, list, pairs};
+use crate::plot::{Chart, Page};
 use crate::report::{Loss, Lost, PhasePlan, Plan, Study, Upgrade};
 
 /// In a terminal, longer tables are cut short.
@@ -17,6 +19,13 @@ enum Block {
     Table(&'static [&'static str], Vec<Vec<String>>),
 }
 
+/// Lines up the columns of lines whose cells are separated by tabs.
+fn aligned(mut lines: impl Iterator<Item = String>) -> String {
+    let mut table = TabWriter::new(Vec::new()).minwidth(0);
+    lines.try_for_each(|line| writeln!(table, "{line}")).expect("a write to memory");
+    String::from_utf8(table.into_inner().expect("a write to memory")).expect("text and spaces")
+}
+
 impl Plan<'_> {
     pub fn text(&self) -> String {
         let mut text = format!("{}\n", self.title());
@@ -25,14 +34,15 @@ impl Plan<'_> {
                 Block::Heading(heading) => format!("\n{heading}\n"),
                 Block::Text(sentence) => format!("  {sentence}\n"),
                 Block::Table(head, rows) => {
-                    let mut table = Table::new();
-                    table
-                        .load_preset(presets::NOTHING)
-                        .set_header(head)
-                        .add_rows(rows.iter().take(MOST_ROWS));
+                    let shown = rows.iter().take(MOST_ROWS).map(|row| row.join("\t"));
+                    let table = aligned([head.join("\t")].into_iter().chain(shown));
                     let more = rows.len().checked_sub(MOST_ROWS).filter(|more| *more > 0);
-                    let more = more.map(|more| format!(" and {more} more, which --json and --html list"));
-                    table.lines().chain(more).map(|line| format!("   {}\n", line.trim_end())).collect()
+                    let more = more.map(|more| format!("and {more} more, which --json and --html list"));
+                    table
+                        .lines()
+                        .chain(more.as_deref())
+                        .map(|line| format!("    {}\n", line.trim_end()))
+                        .collect()
                 }
             };
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use keybraid_model::{FaultKind, Scenario};
-use keybraid_plot::Chart;
+use keybraid_plan::plot::Chart;
 
 use crate::series::Series;
 use crate::service::Second;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use keybraid_core::AlarmKind;
-use keybraid_plot::Page;
+use keybraid_plan::plot::Page;
 
 use super::{AlarmReport, FaultReport, LinkBits, LinkBitsSource, RekeyCounts, Report, ShortageReport, Waits};
 

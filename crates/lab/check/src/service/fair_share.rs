@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use keybraid_core::{LinkEnds, NodeId};
-use petgraph::unionfind::UnionFind;
+use pathfinding::directed::bfs::bfs_reach;
 
 pub(crate) struct Bundles {
-    parts: UnionFind<usize>,
+    /// Each node's part, named after the first node in it.
+    parts: BTreeMap<usize, usize>,
     /// For each part, its neighbours and the bundle to each.
     adjacent: BTreeMap<usize, Vec<(usize, usize)>>,
     pub capacities: Vec<f64>,
@@ -17,15 +18,22 @@ pub(crate) struct Bundles {
 
 impl Bundles {
     pub fn new(nodes: usize, links: &[(LinkEnds, f64)], scarce: &[usize]) -> Self {
-        let mut parts = UnionFind::new(nodes);
+        let mut plentiful = vec![Vec::new(); nodes];
         for (index, (ends, capacity)) in links.iter().enumerate() {
             if *capacity > 0.0 && !scarce.contains(&index) {
-                parts.union(ends.leader.index(), ends.follower.index());
+                plentiful[ends.leader.index()].push(ends.follower.index());
+                plentiful[ends.follower.index()].push(ends.leader.index());
+            }
+        }
+        let mut parts = BTreeMap::new();
+        for first in 0..nodes {
+            if !parts.contains_key(&first) {
+                parts.extend(bfs_reach(first, |&node| plentiful[node].clone()).map(|node| (node, first)));
             }
         }
         let mut joined = BTreeMap::<_, f64>::new();
         for (ends, capacity) in scarce.iter().map(|&index| links[index]) {
-            let (a, b) = (parts.find(ends.leader.index()), parts.find(ends.follower.index()));
+            let (a, b) = (parts[&ends.leader.index()], parts[&ends.follower.index()]);
             if a != b && capacity > 0.0 {
                 *joined.entry((a.min(b), a.max(b))).or_default() += capacity;
             }
@@ -40,7 +48,7 @@ impl Bundles {
 
     /// The bundles between two nodes. Empty if there are none, or no way at all.
     pub fn route(&self, from: NodeId, to: NodeId) -> Vec<usize> {
-        let start = self.parts.find(from.index());
+        let start = self.parts[&from.index()];
         let (mut routes, mut frontier) = (BTreeMap::from([(start, Vec::new())]), VecDeque::from([start]));
         while let Some(part) = frontier.pop_front() {
             for &(next, bundle) in self.adjacent.get(&part).into_iter().flatten() {
@@ -50,7 +58,7 @@ impl Bundles {
                 }
             }
         }
-        routes.remove(&self.parts.find(to.index())).unwrap_or_default()
+        routes.remove(&self.parts[&to.index()]).unwrap_or_default()
     }
 }
 

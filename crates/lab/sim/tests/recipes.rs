@@ -2,9 +2,9 @@
 
 use clap::ValueEnum;
 use keybraid_core::{NodeId, Priority};
-use keybraid_generate::{Pattern, Recipe, Shape, Trouble};
 use keybraid_model::{FaultKind, Network, Scenario, Traffic};
 use keybraid_plan::phases;
+use keybraid_sim::generate::{Pattern, Recipe, Shape, Trouble};
 use pathfinding::directed::bfs::{bfs, bfs_reach};
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{LogNormal, Pareto};
 
-use crate::shape::{Layout, SPACING_KM};
+use super::shape::{Layout, SPACING_KM};
 
 const DRAWS: usize = 6;
 /// The share of draws that may go to any region.

@@ -2,9 +2,9 @@
 
 use keybraid_model::Scenario;
 
-use crate::patterns::SLOW_HZ;
-use crate::shape::MIN_KBPS;
-use crate::{Error, rounded};
+use super::patterns::SLOW_HZ;
+use super::shape::MIN_KBPS;
+use super::{Error, rounded};
 
 const TOLERANCE: f64 = 0.002;
 /// Slow pairs keep their period, so one step falls a little short.

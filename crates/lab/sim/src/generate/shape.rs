@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::rounded;
+use super::rounded;
 
 pub(crate) const MIN_KBPS: f64 = 2.0;
 const MAX_KBPS: f64 = 40.0;

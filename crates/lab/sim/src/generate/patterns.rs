@@ -95,7 +95,7 @@ fn flood(scenario: &mut Scenario, third_s: f64, rng: &mut ChaCha8Rng) {
     let bulk = |host: &&Traffic| {
         let (start_s, stop_s, priority, key_bits) = (third_s, Some(2.0 * third_s), Priority::Bulk, 4096);
         let bulk = Traffic { start_s, stop_s, priority, key_bits, ..Traffic::new(host.from, host.to, 2) };
-        Traffic { rekey_hz: crate::rounded(usual / hosts.len() as f64 / bulk.bits_per_s(), 3), ..bulk }
+        Traffic { rekey_hz: super::rounded(usual / hosts.len() as f64 / bulk.bits_per_s(), 3), ..bulk }
     };
     let flood: Vec<_> = hosts.iter().map(bulk).collect();
     scenario.traffic.extend(flood);

@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 
-use crate::axis::Axis;
+use super::axis::Axis;
 
 const WIDTH: f64 = 880.0;
 const HEIGHT: f64 = 340.0;

@@ -6,7 +6,7 @@ use keybraid_model::{Disk, Fault, FaultKind, LinkFault};
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::shape::Layout;
+use super::shape::Layout;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Trouble {
