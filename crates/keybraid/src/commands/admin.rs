@@ -68,7 +68,7 @@ enum Change {
     },
     /// Let an application pair with any other
     Unrestrict { name: String },
-    /// Join two nodes
+    /// Join two nodes, or add a further pair of devices to their link
     AddLink {
         /// The node at one end
         a: String,
@@ -84,7 +84,7 @@ enum Change {
         #[arg(long, value_name = "FILE")]
         device: Option<PathBuf>,
     },
-    /// Remove a link, and with it the key that its ends hold
+    /// Remove a link with all its devices, and with it the key that its ends hold
     RetireLink { a: String, b: String },
     /// Make a bundle for a new node. `up` starts it by itself
     AddNode {
@@ -209,7 +209,7 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<()> {
         Change::AddLink { a, b, kbps, swing, device } => {
             let ends = [deployment.node_id(&a)?, deployment.node_id(&b)?];
             let device = device.as_deref().map(Device::load).transpose()?;
-            deployment.add_link(&Link { ends, kbps, swing, device })
+            deployment.add_link(&Link { ends, kbps, swing, device, parts: Vec::new() })
         }
         Change::RetireLink { a, b } => {
             deployment.retire_link(deployment.node_id(&a)?, deployment.node_id(&b)?)

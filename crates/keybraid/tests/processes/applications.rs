@@ -101,7 +101,6 @@ fn a_refused_change_is_explained_and_changes_nothing() {
         ("enrol line\nbreak --node east", "control characters"),
         ("revoke nobody", "no application named"),
         ("restrict alice nobody", "no application named"),
-        ("add-link north west --kbps 10", "two links"),
         ("add-link west west --kbps 10", "itself"),
         ("add-link west east --kbps NaN", "kbps"),
         ("retire-link west east", "have no link"),

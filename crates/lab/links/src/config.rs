@@ -68,6 +68,9 @@ pub struct LinkConfig {
     /// Its place in the network file, so that it wanders alike in whichever simulator has it.
     /// By default, its place in this file.
     pub index: Option<u64>,
+    /// Tells apart several links with the same ends.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub number: u8,
 }
 
 impl Config {
@@ -77,6 +80,11 @@ impl Config {
         Ok(config)
     }
 
+    /// What follows the simulator's address in the URL of the devices with this number.
+    pub fn path_of(&self, number: u8) -> String {
+        if number > 0 { format!("/{number}") } else { String::new() }
+    }
+
     pub fn to_toml(&self) -> Result<String> {
         Ok(toml::to_string(self)?)
     }
@@ -84,11 +92,18 @@ impl Config {
 
 pub(crate) fn check_links(links: &[LinkConfig]) -> Result<()> {
     let mut seen = HashSet::new();
-    for LinkConfig { ends: [a, b], .. } in links {
+    for LinkConfig { ends: [a, b], number, .. } in links {
         ensure!(a != b, "a link joins {a:?} to itself");
-        ensure!(seen.insert((a.min(b), a.max(b))), "{a:?} and {b:?} have more than one link");
+        ensure!(
+            seen.insert((a.min(b), a.max(b), number)),
+            "{a:?} and {b:?} have two links with the same `number`"
+        );
     }
     Ok(())
+}
+
+fn is_zero(number: &u8) -> bool {
+    *number == 0
 }
 
 fn not_negative<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {

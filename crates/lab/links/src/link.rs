@@ -59,8 +59,8 @@ pub struct Link {
 
 impl Link {
     pub fn new(link: LinkConfig, place: u64, config: &Config, now_s: f64) -> Self {
-        let mut source =
-            LinkYield::new(config.seed, link.index.unwrap_or(place), link.kbps, link.swing, config.burst_s);
+        let stream = link.index.unwrap_or(place) ^ u64::from(link.number) << 32;
+        let mut source = LinkYield::new(config.seed, stream, link.kbps, link.swing, config.burst_s);
         // A link added later has made nothing so far.
         source.release(now_s);
         let store_s = config.store_s.max(MIN_STORE_BURSTS * config.burst_s);
@@ -201,7 +201,7 @@ mod tests {
     /// 1,000 bytes a second, steadily.
     fn link(config: Config) -> Link {
         Link::new(
-            LinkConfig { ends: ["a".into(), "b".into()], kbps: 8.0, swing: 0.0, index: None },
+            LinkConfig { ends: ["a".into(), "b".into()], kbps: 8.0, swing: 0.0, index: None, number: 0 },
             0,
             &config,
             0.0,

@@ -1,12 +1,12 @@
 //! The process: its links, its clock, and who may ask for what.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use keybraid_etsi::{
     ApiError, Call, HttpRequest, Method, Response, ServeLimits, Server, StatusCode, listen, response,
 };
@@ -48,7 +48,7 @@ impl Simulator {
                 .map(|path| record::Writer::append_to(&beside(path)))
                 .transpose()?,
             started: (!config.wait_for_start).then(Instant::now),
-            links: HashMap::new(),
+            links: BTreeMap::new(),
             config_path: config_path.into(),
             config,
         };
@@ -95,13 +95,25 @@ struct State {
     server: Server,
     record: Option<record::Writer>,
     started: Option<Instant>,
-    /// By the names of their ends, in order.
-    links: HashMap<[String; 2], Tracked>,
+    links: BTreeMap<Name, Tracked>,
 }
 
-fn in_order(mut ends: [String; 2]) -> [String; 2] {
+/// A link's ends, in order, and its number.
+type Name = ([String; 2], u8);
+
+fn name(ends: &[String; 2], number: u8) -> Name {
+    let mut ends = ends.clone();
     ends.sort();
-    ends
+    (ends, number)
+}
+
+/// A device's number, which is 0 unless the path begins with it, and the rest of the path.
+fn split_number(path: &str) -> (u8, &str) {
+    let numbered = path.strip_prefix('/').and_then(|path| {
+        let (number, rest) = path.split_at(path.find('/')?);
+        Some((number.parse().ok()?, rest))
+    });
+    numbered.unwrap_or((0, path))
 }
 
 impl State {
@@ -112,9 +124,7 @@ impl State {
     fn answer(&mut self, caller: &Identity, request: &HttpRequest) -> Result<Response, ApiError> {
         let is_control = request.uri().path() == control::PATH && request.method() == Method::POST;
         match (caller.role, is_control) {
-            (Role::Node, false) => {
-                self.serve_node(&caller.name, Call::of(request, device::limits(self.config.awkward))?)
-            }
+            (Role::Node, false) => self.serve_node(&caller.name, request),
             (Role::Operator, true) => serde_json::from_slice(request.body())
                 .map_err(anyhow::Error::from)
                 .and_then(|command| self.obey(command))
@@ -124,9 +134,14 @@ impl State {
         }
     }
 
-    fn serve_node(&mut self, node: &str, call: Call) -> Result<Response, ApiError> {
+    fn serve_node(&mut self, node: &str, request: &HttpRequest) -> Result<Response, ApiError> {
+        let (number, path) = split_number(request.uri().path());
+        let (query, limits) = (request.uri().query().unwrap_or(""), device::limits(self.config.awkward));
+        let call = Call::parse(request.method(), path, query, request.body(), limits)?;
         let (ends, now_s, awkward) = ([node.to_owned(), call.peer], self.now_s(), self.config.awkward);
-        let link = self.link(&ends, now_s).map_err(|cause| ApiError::unauthorized(cause.to_string()))?;
+        let links = self.links(&ends, now_s).map_err(|cause| ApiError::unauthorized(cause.to_string()))?;
+        let link = links.into_iter().find(|link| link.config.number == number);
+        let link = link.ok_or_else(|| ApiError::unauthorized(format!("the link has no device {number}")))?;
         let end = usize::from(link.config.ends[1] == node);
         let (response, keys) = Device { link, end, now_s, awkward }.answer(call.action);
 
@@ -150,7 +165,7 @@ impl State {
             }
             Command::Report => {
                 self.advance_all()?;
-                let links = self.config.links.iter().map(|link| &self.links[&in_order(link.ends.clone())]);
+                let links = self.config.links.iter().map(|link| &self.links[&name(&link.ends, link.number)]);
                 return Ok(json!(links.map(|tracked| tracked.link.report()).collect::<Vec<_>>()));
             }
             Command::Fault { ends, fault, for_s } => {
@@ -158,23 +173,23 @@ impl State {
                 let most = LinkFault::MAX_FACTOR;
                 ensure!((0.0..=most).contains(&fault.yield_factor()), "the factor must be from 0 to {most}");
                 ensure!(for_s.is_none_or(|for_s| for_s > 0.0), "a fault must last longer than 0 s");
-                self.link(&ends, now_s)?.start_fault(now_s, fault, for_s);
+                self.links(&ends, now_s)?.into_iter().for_each(|link| link.start_fault(now_s, fault, for_s));
                 tracing::info!(?ends, for_s, "{}", fault.name());
             }
-            Command::Heal { ends } => self.link(&ends, now_s)?.heal(now_s),
+            Command::Heal { ends } => self.links(&ends, now_s)?.into_iter().for_each(|link| link.heal(now_s)),
             Command::SetLinks { links } => self.set_links(links)?,
             Command::SetTls { cert, key, ca } => self.set_tls(&Pem { cert, key }, &ca)?,
         }
         Ok(Value::Null)
     }
 
-    /// The link, up to date.
-    fn link(&mut self, ends: &[String; 2], now_s: f64) -> Result<&mut Link> {
-        let tracked = self.links.get_mut(&in_order(ends.clone()));
-        let link =
-            &mut tracked.with_context(|| format!("no link joins {:?} and {:?}", ends[0], ends[1]))?.link;
-        link.advance(now_s);
-        Ok(link)
+    /// The links with these ends, up to date.
+    fn links(&mut self, ends: &[String; 2], now_s: f64) -> Result<Vec<&mut Link>> {
+        let found = self.links.range_mut(name(ends, 0)..=name(ends, u8::MAX));
+        let mut links: Vec<_> = found.map(|(_, tracked)| &mut tracked.link).collect();
+        ensure!(!links.is_empty(), "no link joins {:?} and {:?}", ends[0], ends[1]);
+        links.iter_mut().for_each(|link| link.advance(now_s));
+        Ok(links)
     }
 
     fn advance_all(&mut self) -> Result<()> {
@@ -206,13 +221,13 @@ impl State {
     fn adopt_links(&mut self) {
         let (now_s, mut old) = (self.now_s(), std::mem::take(&mut self.links));
         for (link, place) in self.config.links.iter().zip(0..) {
-            let ends = in_order(link.ends.clone());
+            let name = name(&link.ends, link.number);
             let same_rate =
                 |old: &Tracked| (old.link.config.kbps, old.link.config.swing) == (link.kbps, link.swing);
             let new =
                 || Tracked { link: Link::new(link.clone(), place, &self.config, now_s), recorded: (0, 0) };
-            let tracked = old.remove(&ends).filter(same_rate).unwrap_or_else(new);
-            self.links.insert(ends, tracked);
+            let tracked = old.remove(&name).filter(same_rate).unwrap_or_else(new);
+            self.links.insert(name, tracked);
         }
     }
 

@@ -65,6 +65,10 @@ pub struct Link<N = NodeId> {
     pub swing: f64,
     /// Real equipment. Without it, the link is simulated.
     pub device: Option<Device>,
+    /// A file may join two nodes several times. They then have one link, with the sum of these
+    /// rates, fed by the devices of each. Empty if they are joined once.
+    #[serde(skip, default = "Vec::new")]
+    pub parts: Vec<Link>,
 }
 
 #[derive(Deserialize)]
@@ -97,7 +101,7 @@ impl Network {
         write_key(&mut text, "name", &self.name);
         write_list(&mut text, "node", &self.nodes);
         let named = |link: &Link| link.clone().with_ends(self.link_names(link));
-        write_list(&mut text, "link", self.links.iter().map(named));
+        write_list(&mut text, "link", self.links.iter().flat_map(Link::parts).map(named));
         text
     }
 
@@ -181,7 +185,7 @@ impl<'de> Deserialize<'de> for App {
 
 impl<N> Link<N> {
     fn with_ends<M>(self, ends: [M; 2]) -> Link<M> {
-        Link { ends, kbps: self.kbps, swing: self.swing, device: self.device }
+        Link { ends, kbps: self.kbps, swing: self.swing, device: self.device, parts: self.parts }
     }
 
     /// Checks `kbps` and `swing` as a file's are.
@@ -201,7 +205,24 @@ impl<N> Link<N> {
 
 impl Link {
     pub fn simulated(a: NodeId, b: NodeId, kbps: f64, swing: f64) -> Self {
-        Self { ends: [a, b], kbps, swing, device: None }
+        Self { ends: [a, b], kbps, swing, device: None, parts: Vec::new() }
+    }
+
+    /// One for each pair of devices.
+    pub fn parts(&self) -> &[Self] {
+        if self.parts.is_empty() { std::slice::from_ref(self) } else { &self.parts }
+    }
+
+    fn add_part(&mut self, part: Self) -> Result<(), Mistake> {
+        require(self.device.is_some() == part.device.is_some(), "ends", || {
+            "these nodes already have a link, and real and simulated key cannot be mixed".into()
+        })?;
+        if self.parts.is_empty() {
+            self.parts.push(self.clone());
+        }
+        self.kbps += part.kbps;
+        self.parts.push(part);
+        self.check_rate()
     }
 
     pub fn link_ends(&self) -> LinkEnds {
@@ -252,19 +273,22 @@ impl NetworkFile {
             })
         })?;
 
-        let (names, mut joined) = (Names::of(&self.node), HashSet::new());
-        let links = each("link", self.link, |mut link| {
+        let (names, mut places, mut links) = (Names::of(&self.node), HashMap::new(), Vec::<Link>::new());
+        each("link", self.link, |mut link| {
             let [a, b] = &link.ends;
             let ends = [names.id("ends", a)?, names.id("ends", b)?];
             require(a != b, "ends", || format!("a link cannot join {a:?} to itself"))?;
-            require(joined.insert(LinkEnds::new(ends[0], ends[1])), "ends", || {
-                format!("{a:?} and {b:?} already have a link, and two nodes have at most one")
-            })?;
             link.check_rate()?;
             if let Some(device) = &mut link.device {
                 device.resolve(folder).map_err(|mistake| mistake.under("device"))?;
             }
-            Ok(link.with_ends(ends))
+            let link = link.with_ends(ends);
+            let place = *places.entry(link.link_ends()).or_insert(links.len());
+            match links.get_mut(place) {
+                Some(first) => first.add_part(link)?,
+                None => links.push(link),
+            }
+            Ok(())
         })?;
         Ok(Network { name: self.name, nodes: self.node, links })
     }

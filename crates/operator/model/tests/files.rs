@@ -93,7 +93,6 @@ fn mistakes_in_a_network_name_their_line_and_cause() {
         ("10.0.0.2", "a; b", 4, "DNS name or an IP address"),
         ("[\"b\", \"r\"]", "[\"c\", \"r\"]", 9, "no node named \"c\""),
         ("[\"b\", \"r\"]", "[\"r\", \"r\"]", 9, "to itself"),
-        ("[\"b\", \"r\"]", "[\"r\", \"Zürich\"]", 9, "already have a link"),
         ("[\"b\", \"r\"]", "[\"b\"]", 9, "invalid length 1"),
         ("[\"b\", \"r\"]", "[\"b\", \"r\", \"Zürich\"]", 9, "invalid length 3"),
         ("[9.0, 0.0]", "[9.0, 0.0, 1.0]", 5, "invalid length 3"),
@@ -190,6 +189,17 @@ fn a_devices_paths_are_relative_to_the_network_file() {
         9,
         "must start with https://",
     );
+    let mixed = text.replace("[\"b\", \"r\"]", "[\"r\", \"Zürich\"]");
+    assert_mistake(Network::parse(&mixed, "n.toml"), "n.toml", 9, "cannot be mixed");
+}
+
+#[test]
+fn nodes_that_are_joined_twice_have_one_link_with_both_rates() {
+    let text = NETWORK.replace("[\"b\", \"r\"]", "[\"r\", \"Zürich\"]");
+    let network = Network::parse(&text, "network.toml").unwrap();
+    let [link] = &network.links[..] else { panic!("{:?}", network.links) };
+    assert_eq!((link.kbps, link.parts().len()), (32.5, 2));
+    assert_eq!(Network::parse(&network.to_toml(), "network.toml").unwrap(), network);
 }
 
 #[test]

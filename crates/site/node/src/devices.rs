@@ -34,7 +34,7 @@ impl Devices {
         let topology = &config.core.topology;
         for &(peer, link) in topology.neighbours(config.core.id) {
             // Only a warning, since a shared map may gain a link before this node is told its device.
-            let Some(device) = config.devices.get(&peer) else {
+            let Some(device) = config.devices.get(&(peer, 0)) else {
                 tracing::warn!("the link to {:?} has no [[device]], so it yields no key", config.name(peer));
                 continue;
             };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, ensure};
 use keybraid_core::NodeId;
 use keybraid_links::{Config, LinkConfig};
 use keybraid_model::{Device, Link};
@@ -17,16 +17,33 @@ use crate::layout::{CA, stem};
 use crate::{IdentityFiles, Placement};
 
 impl Deployment {
-    /// [`save`](Self::save) refuses a second link between two nodes.
+    /// If the nodes have a link already, the new devices feed that one, and its rate grows.
     pub fn add_link(&mut self, link: &Link) -> Result<()> {
+        link.parts().iter().try_for_each(|part| self.add_devices(part))
+    }
+
+    fn add_devices(&mut self, link: &Link) -> Result<()> {
         link.check().map_err(Error::msg)?;
         let ends = link.ends.map(|end| self.name(end).to_owned());
+        let mut number = 0;
+        for other in self.settings(link.ends[0])?.devices.iter().filter(|other| other.peer == ends[1]) {
+            ensure!(
+                other.ca.is_some() == link.device.is_some(),
+                "these nodes already have a link, and real and simulated key cannot be mixed"
+            );
+            number = number.max(other.number.checked_add(1).context("a link has at most 256 devices")?);
+        }
+        let place = self.map.links.iter().position(|known| ends.iter().all(|end| known.ends.contains(end)));
+        let place = place.filter(|_| ends[0] != ends[1]).unwrap_or(self.map.links.len());
         let devices = match &link.device {
-            Some(device) => [self.real_device(link, device, 0)?, self.real_device(link, device, 1)?],
+            Some(device) => {
+                [self.real_device(link, device, number, 0)?, self.real_device(link, device, number, 1)?]
+            }
             None => {
-                let url = self.simulate(link, ends.clone())?;
+                let url = self.simulate(link, ends.clone(), place, number)?;
                 [1, 0].map(|far| DeviceSettings {
                     peer: ends[far].clone(),
+                    number,
                     url: url.clone(),
                     ..Default::default()
                 })
@@ -35,7 +52,10 @@ impl Deployment {
         for (node, device) in link.ends.into_iter().zip(devices) {
             self.settings(node)?.devices.push(device);
         }
-        self.map.links.push(MapLink { ends, kbps: link.kbps });
+        match self.map.links.get_mut(place) {
+            Some(known) => known.kbps += link.kbps,
+            None => self.map.links.push(MapLink { ends, kbps: link.kbps }),
+        }
         Ok(())
     }
 
@@ -61,11 +81,18 @@ impl Deployment {
     }
 
     /// Copies one end's certificates into its bundle.
-    fn real_device(&mut self, link: &Link, device: &Device, end: usize) -> Result<DeviceSettings> {
+    fn real_device(
+        &mut self,
+        link: &Link,
+        device: &Device,
+        number: u8,
+        end: usize,
+    ) -> Result<DeviceSettings> {
         let (near, peer) = (&device.ends[end], self.name(link.ends[1 - end]).to_owned());
         keybraid_tls::Credentials::load(&near.cert, &near.key)?;
         keybraid_tls::Trust::load([&device.ca])?;
-        let folder = Path::new("devices").join(stem(&peer));
+        let mut folder = Path::new("devices").join(stem(&peer));
+        folder.extend((number > 0).then(|| number.to_string()));
         let (ca, IdentityFiles { cert, key }) = (folder.join(CA), IdentityFiles::new(&folder, "client"));
         let bundle = self.layout.node(self.name(link.ends[end]));
         for (from, to) in [(&device.ca, &ca), (&near.cert, &cert), (&near.key, &key)] {
@@ -73,6 +100,7 @@ impl Deployment {
         }
         Ok(DeviceSettings {
             peer,
+            number,
             url: near.url.clone(),
             peer_sae_id: Some(device.ends[1 - end].sae_id.clone()),
             server_name: near.server_name.clone(),
@@ -86,8 +114,7 @@ impl Deployment {
     }
 
     /// Gives the link to a simulator, and returns that one's URL.
-    fn simulate(&mut self, link: &Link, ends: [String; 2]) -> Result<String> {
-        let index = self.map.links.len();
+    fn simulate(&mut self, link: &Link, ends: [String; 2], index: usize, number: u8) -> Result<String> {
         let host = match &self.inventory.placement {
             Placement::Hosts { simulator_hosts: hosts, .. } if !hosts.is_empty() => {
                 hosts[index % hosts.len()].clone()
@@ -97,9 +124,11 @@ impl Deployment {
         if !self.inventory.simulators.contains_key(&host) {
             self.add_simulator(&host)?;
         }
-        let link = LinkConfig { ends, kbps: link.kbps, swing: link.swing, index: Some(index as u64) };
-        self.simulator(&host)?.links.push(link);
-        Ok(self.inventory.simulators[&host].clone())
+        let link = LinkConfig { ends, kbps: link.kbps, swing: link.swing, index: Some(index as u64), number };
+        let url = self.inventory.simulators[&host].clone();
+        let simulator = self.simulator(&host)?;
+        simulator.links.push(link);
+        Ok(url + &simulator.path_of(number))
     }
 
     fn add_simulator(&mut self, host: &str) -> Result<()> {

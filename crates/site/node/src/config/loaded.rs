@@ -29,7 +29,8 @@ pub struct Loaded {
     pub trust_digest: String,
     pub api_tls: Arc<ServerConfig>,
     pub peer_tls: Arc<ServerConfig>,
-    pub devices: BTreeMap<NodeId, Device>,
+    /// By the far node and the device's number.
+    pub devices: BTreeMap<(NodeId, u8), Device>,
     nodes: Vec<MapNode>,
     ids: HashMap<String, NodeId>,
     revoked_certs: BTreeSet<Fingerprint>,
@@ -84,8 +85,16 @@ impl Loaded {
         for device in &settings.devices {
             let loaded = files.device(device, &credentials, (&trust, &trust_digest));
             let loaded = loaded.with_context(|| format!("the device for {:?}", device.peer))?;
-            let is_new = devices.insert(id_of(&device.peer)?, loaded).is_none();
-            ensure!(is_new, "{}: {:?} has two devices", settings_path.display(), device.peer);
+            let is_same = |other: &Device| {
+                let name =
+                    |device: &DeviceSettings| device.peer_sae_id.clone().unwrap_or(device.peer.clone());
+                other.endpoint.to_string() == loaded.endpoint.to_string()
+                    && (name(&other.settings), &other.tls_digest) == (name(device), &loaded.tls_digest)
+            };
+            let (path, peer) = (settings_path.display(), &device.peer);
+            ensure!(!devices.values().any(is_same), "{path}: the device at {} is listed twice", device.url);
+            let is_new = devices.insert((id_of(peer)?, device.number), loaded).is_none();
+            ensure!(is_new, "{path}: {peer:?} has two devices with the same `number`");
         }
         let storage_key = folder.join(&settings.storage_key);
         let is_spared = files.replacements.iter().all(|file| file.path != storage_key);

@@ -45,7 +45,7 @@ pub struct NodeSettings {
     /// By node name, a `host:port` to dial in place of the map's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<String, String>,
-    /// One for each of this node's links.
+    /// At least one for each of this node's links.
     #[serde(default, rename = "device", skip_serializing_if = "Vec::is_empty")]
     pub devices: Vec<DeviceSettings>,
 }
@@ -80,6 +80,9 @@ impl Default for ServerLimits {
 pub struct DeviceSettings {
     /// The node at the other end.
     pub peer: String,
+    /// Tells apart several devices that feed one link. Both ends give a pair of devices the same.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub number: u8,
     /// Such as `https://qkd-7.example:8443`.
     pub url: String,
     /// What the device calls the other end. Default: `peer`.
