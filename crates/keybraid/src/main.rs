@@ -1,28 +1,26 @@
 //! The `keybraid` program. Each command's options and code are in `commands`.
 
+// Unlike the standard macros, these do not panic when the reader, such as `head`, has gone. The command
+// goes on, so a change is never left half made.
+#[macro_use(eprintln, print, println)]
+extern crate anstream;
+
 mod commands;
 
 use std::process::ExitCode;
 
-use anyhow::Context;
 use clap::{Parser, Subcommand};
-use tracing::level_filters::LevelFilter;
+use keybraid_node::command::{Allocator, COULD_NOT_RUN, Process};
 
-/// The system's allocator is slow to free on one thread what another allocated, as a busy node does.
-/// This one also returns memory to the kernel on a thread of its own, where no request waits for it.
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-/// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
-const COULD_NOT_RUN: u8 = 2;
+static ALLOCATOR: Allocator = Allocator {};
 
 /// Keeps applications supplied with fresh keys, relayed over several paths of key-generating links.
 #[derive(Parser)]
 #[command(name = "keybraid", version)]
 struct Cli {
-    /// How much to log on standard error: off, error, warn, info, debug or trace
-    #[arg(long, global = true, env = "KEYBRAID_LOG", default_value = "info", value_name = "LEVEL")]
-    log: LevelFilter,
+    #[command(flatten)]
+    process: Process,
 
     #[command(subcommand)]
     command: Command,
@@ -44,7 +42,7 @@ enum Command {
     Bench(commands::bench::Args),
     Links(commands::links::Args),
     Key(commands::key::Args),
-    Node(commands::node::Args),
+    Node(keybraid_node::command::Args),
     Audit(commands::audit::Args),
     Dashboard(commands::dashboard::Args),
     Status(commands::status::Args),
@@ -54,17 +52,9 @@ enum Command {
     Manual(commands::manual::Args),
 }
 
-fn run(cli: Cli) -> anyhow::Result<ExitCode> {
-    tracing_subscriber::fmt()
-        .with_max_level(cli.log)
-        .with_target(false)
-        .log_internal_errors(false)
-        .with_writer(std::io::stderr)
-        .init();
-    // Every application holds a connection, and the usual soft limit is only 1,024 files.
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+fn run(command: Command) -> anyhow::Result<ExitCode> {
     keybraid_cluster::die_with_parent()?;
-    match cli.command {
+    match command {
         Command::Generate(args) => commands::generate::run(args),
         Command::Plan(args) => commands::plan::run(args),
         Command::Demo(args) => commands::demo::run(args),
@@ -78,7 +68,7 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
         Command::Admin(args) => commands::admin::run(args),
         Command::Links(args) => commands::links::run(args),
         Command::Key(args) => commands::key::run(args),
-        Command::Node(args) => commands::node::run(args),
+        Command::Node(args) => keybraid_node::command::run(args),
         Command::Audit(args) => commands::audit::run(args),
         Command::Dashboard(args) => commands::dashboard::run(args),
         Command::Status(args) => commands::status::run(args),
@@ -90,8 +80,6 @@ fn run(cli: Cli) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    run(Cli::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(COULD_NOT_RUN)
-    })
+    let cli = Cli::parse();
+    cli.process.run(|| run(cli.command))
 }

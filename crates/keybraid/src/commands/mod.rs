@@ -17,7 +17,6 @@ pub mod key;
 pub mod links;
 pub mod load;
 pub mod manual;
-pub mod node;
 pub mod plan;
 mod scenario;
 pub mod search;

@@ -6,6 +6,7 @@ mod applications;
 mod bundles;
 mod certificates;
 mod clients;
+mod command_line;
 mod daemon;
 mod devices;
 mod drills;

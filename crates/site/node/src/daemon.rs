@@ -1,6 +1,8 @@
 //! Starts a node, runs it, and stops it.
 
 use std::path::{Path, PathBuf, absolute};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -35,6 +37,9 @@ pub fn check(settings_path: &Path) -> Result<()> {
 
 /// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`]. `data` overrides its data folder.
 pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
+    // Opening the store takes a while, and until it is caught, SIGHUP ends the process.
+    let hung_up = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, hung_up.clone())?;
     rlimit::Resource::CORE.set(0, 0).context("cannot turn off core dumps")?;
     // The limit alone does not stop a dump that is piped to a program.
     #[cfg(target_os = "linux")]
@@ -59,7 +64,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
         0 | 1 => Builder::new_current_thread().enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
-    let outcome = runtime.block_on(serve(config, settings_path, store, records));
+    let outcome = runtime.block_on(serve(config, settings_path, store, records, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
@@ -73,7 +78,13 @@ fn thread_count(config: &Loaded) -> usize {
     config.settings.server.threads.unwrap_or(if is_fast { cores.min(MAX_THREADS) } else { 1 })
 }
 
-async fn serve(config: Loaded, settings_path: PathBuf, store: Store, records: Records) -> Result<()> {
+async fn serve(
+    config: Loaded,
+    settings_path: PathBuf,
+    store: Store,
+    records: Records,
+    hung_up: &AtomicBool,
+) -> Result<()> {
     let [terminate, interrupt, hangup] =
         [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
     let (mut terminate, mut interrupt, mut hangup) = (terminate?, interrupt?, hangup?);
@@ -97,12 +108,17 @@ async fn serve(config: Loaded, settings_path: PathBuf, store: Store, records: Re
     if let Some(listener) = monitor_listener {
         tokio::spawn(api.clone().serve_monitor(listener));
     }
+    let reload = || drop(tokio::spawn(api.clone().reconfigure(Update::default(), "SIGHUP".into())));
+    // The files may have changed since this start read them.
+    if hung_up.load(Ordering::SeqCst) {
+        reload();
+    }
     loop {
         tokio::select! {
             ended = &mut engine => return Ok(ended??),
             _ = terminate.recv() => break,
             _ = interrupt.recv() => break,
-            _ = hangup.recv() => drop(tokio::spawn(api.clone().reconfigure(Update::default(), "SIGHUP".into()))),
+            _ = hangup.recv() => reload(),
         }
     }
     tracing::info!("stopping");

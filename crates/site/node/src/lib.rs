@@ -5,6 +5,7 @@
 
 pub mod admin_api;
 mod api;
+pub mod command;
 pub mod config;
 mod daemon;
 mod devices;

@@ -1,11 +1,12 @@
 //! A status report in Prometheus's text format.
 
-use std::fmt::{Display, Write};
-
 use keybraid_core::{AlarmSubject, LinkStatus, Refusal, StockStatus};
+use num_traits::AsPrimitive;
+use prometheus::TextEncoder;
+use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use serde::Serialize;
 
-use crate::admin_api::{StatusReport, WAIT_BOUNDS_MS};
+use crate::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 
 const REFUSALS: [Refusal; 5] =
     [Refusal::Shortage, Refusal::PeerUnreachable, Refusal::CatchingUp, Refusal::Quota, Refusal::Overloaded];
@@ -16,7 +17,7 @@ pub fn render(report: &StatusReport) -> String {
     let name = |node| report.names.get(&node).map_or("", String::as_str);
 
     page.family("info", "The node's name and software.");
-    page.sample("", &[("node", &report.name), ("version", &report.version)], 1);
+    page.sample(&[("node", &report.name), ("version", &report.version)], 1);
     page.single("ready", "Whether the node can issue keys.", u8::from(status.ready));
     page.single("uptime_seconds", "Time since the node started.", report.uptime_s);
     page.single(
@@ -46,12 +47,12 @@ pub fn render(report: &StatusReport) -> String {
     }
     page.family("refusals_total", "Requests refused with status 503.");
     for reason in REFUSALS {
-        page.sample("", &[("reason", &word(reason))], counters.refusals.get(&reason).unwrap_or(&0));
+        page.sample(&[("reason", &word(reason))], *counters.refusals.get(&reason).unwrap_or(&0));
     }
 
     let mut per_link = |family, help, value: fn(&LinkStatus) -> u64| {
         page.family(family, help);
-        status.links.iter().for_each(|link| page.sample("", &[("peer", name(link.peer))], value(link)));
+        status.links.iter().for_each(|link| page.sample(&[("peer", name(link.peer))], value(link)));
     };
     per_link("link_usable", "Whether the link can carry key.", |link| link.usable.into());
     per_link("link_reserve_bytes", "Link key on disk.", |link| link.reserve_bytes);
@@ -66,7 +67,7 @@ pub fn render(report: &StatusReport) -> String {
             let (priority, shielded) = (word(stock.grade.priority), stock.grade.shielded.to_string());
             let labels =
                 [("destination", name(stock.destination)), ("priority", &priority), ("shielded", &shielded)];
-            page.sample("", &labels, value(stock));
+            page.sample(&labels, value(stock));
         }
     };
     per_stock("stock_bytes", "End-to-end key relayed ahead of need.", |stock| {
@@ -81,21 +82,30 @@ pub fn render(report: &StatusReport) -> String {
             AlarmSubject::Link(ends) => ("link", ends.leader),
             AlarmSubject::Node(node) => ("node", node),
         };
-        page.sample("", &[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer))], 1);
+        page.sample(&[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer))], 1);
     }
 
-    page.family_of("histogram", "wait_seconds", "Time that served requests spent in this node.");
+    page.family_of(MetricType::HISTOGRAM, "wait_seconds", "Time that served requests spent in this node.");
     for (call, waits) in [("enc_keys", &report.enc_waits), ("dec_keys", &report.dec_waits)] {
-        let bounds = WAIT_BOUNDS_MS.iter().map(|ms| (ms / 1000.0).to_string()).chain(["+Inf".into()]);
-        let mut total = 0;
-        for (bound, count) in bounds.zip(waits.counts) {
-            total += count;
-            page.sample("_bucket", &[("call", call), ("le", &bound)], total);
-        }
-        page.sample("_sum", &[("call", call)], waits.sum_ms / 1000.0);
-        page.sample("_count", &[("call", call)], total);
+        page.metric(&[("call", call)]).set_histogram(histogram(waits));
     }
-    page.text
+    page.text()
+}
+
+fn histogram(waits: &WaitHistogram) -> Histogram {
+    let mut total = 0;
+    let buckets = WAIT_BOUNDS_MS.iter().zip(waits.counts).map(|(ms, count)| {
+        total += count;
+        let mut bucket = Bucket::default();
+        bucket.set_upper_bound(ms / 1000.0);
+        bucket.set_cumulative_count(total);
+        bucket
+    });
+    let mut histogram = Histogram::default();
+    histogram.set_bucket(buckets.collect());
+    histogram.set_sample_count(waits.counts.iter().sum());
+    histogram.set_sample_sum(waits.sum_ms / 1000.0);
+    histogram
 }
 
 /// The name that a plain enum has in JSON.
@@ -103,33 +113,60 @@ pub fn word(value: impl Serialize) -> String {
     serde_json::to_value(value).ok().and_then(|value| value.as_str().map(Into::into)).expect("a plain enum")
 }
 
+/// Each family with its samples. A sample goes to the latest family.
 #[derive(Default)]
-struct Page {
-    text: String,
-    family: &'static str,
-}
+struct Page(Vec<(MetricFamily, Vec<Metric>)>);
 
 impl Page {
-    fn family(&mut self, name: &'static str, help: &str) {
-        self.family_of(if name.ends_with("_total") { "counter" } else { "gauge" }, name, help);
+    fn family(&mut self, name: &str, help: &str) {
+        self.family_of(
+            if name.ends_with("_total") { MetricType::COUNTER } else { MetricType::GAUGE },
+            name,
+            help,
+        );
     }
 
-    fn family_of(&mut self, kind: &str, name: &'static str, help: &str) {
-        self.family = name;
-        let _ = writeln!(self.text, "# HELP keybraid_{name} {help}\n# TYPE keybraid_{name} {kind}");
+    fn family_of(&mut self, kind: MetricType, name: &str, help: &str) {
+        let mut family = MetricFamily::default();
+        family.set_name(format!("keybraid_{name}"));
+        family.set_help(help.into());
+        family.set_field_type(kind);
+        self.0.push((family, Vec::new()));
     }
 
-    fn single(&mut self, name: &'static str, help: &str, value: impl Display) {
+    fn single(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
         self.family(name, help);
-        self.sample("", &[], value);
+        self.sample(&[], value);
     }
 
-    fn sample(&mut self, suffix: &str, labels: &[(&str, &str)], value: impl Display) {
-        let escape = |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-        let pairs: Vec<_> =
-            labels.iter().map(|(label, text)| format!("{label}=\"{}\"", escape(text))).collect();
-        let labels = if pairs.is_empty() { String::new() } else { format!("{{{}}}", pairs.join(",")) };
-        let _ = writeln!(self.text, "keybraid_{}{suffix}{labels} {value}", self.family);
+    /// The encoder reads the counter or the gauge, as the family's type says.
+    fn sample(&mut self, labels: &[(&str, &str)], value: impl AsPrimitive<f64>) {
+        let (mut counter, mut gauge) = (Counter::default(), Gauge::default());
+        counter.set_value(value.as_());
+        gauge.set_value(value.as_());
+        let metric = self.metric(labels);
+        metric.set_counter(counter);
+        metric.set_gauge(gauge);
+    }
+
+    fn metric(&mut self, labels: &[(&str, &str)]) -> &mut Metric {
+        let pairs = labels.iter().map(|&(name, value)| {
+            let mut pair = LabelPair::default();
+            pair.set_name(name.into());
+            pair.set_value(value.into());
+            pair
+        });
+        let (_, metrics) = self.0.last_mut().expect("a family comes first");
+        metrics.push_mut(Metric::from_label(pairs.collect()))
+    }
+
+    fn text(self) -> String {
+        let filled = self.0.into_iter().filter(|(_, metrics)| !metrics.is_empty());
+        let families = filled.map(|(mut family, metrics)| {
+            family.set_metric(metrics);
+            family
+        });
+        TextEncoder.encode_to_string(&families.collect::<Vec<_>>()).expect("each has a name and a sample")
     }
 }
 
@@ -139,8 +176,10 @@ mod tests {
 
     #[test]
     fn a_name_cannot_break_out_of_its_label() {
-        let mut page = Page { family: "x", ..Page::default() };
-        page.sample("", &[("peer", "a\"} 1\nb\\")], 2);
-        assert_eq!(page.text, "keybraid_x{peer=\"a\\\"} 1\\nb\\\\\"} 2\n");
+        let mut page = Page::default();
+        page.family("empty", "");
+        page.family("x", "");
+        page.sample(&[("peer", "a\"} 1\nb\\")], 2);
+        assert_eq!(page.text(), "# TYPE keybraid_x gauge\nkeybraid_x{peer=\"a\\\"} 1\\nb\\\\\"} 2\n");
     }
 }

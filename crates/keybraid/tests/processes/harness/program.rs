@@ -53,9 +53,13 @@ impl Daemon {
         self.0.try_wait().unwrap().is_some()
     }
 
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
     /// Sends the signal and waits for the end.
     pub async fn end(mut self, signal: Signal) -> ExitStatus {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.signal(signal);
         eventually(async || self.0.try_wait().unwrap().ok_or("it is still running")).await
     }
 }

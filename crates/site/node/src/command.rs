@@ -1,0 +1,73 @@
+//! The command line that `keybraidd` and `keybraid node` share.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anstream::{eprintln, println};
+use anyhow::Context;
+/// The system's allocator is slow to free on one thread what another allocated, as a busy node does.
+/// This one also returns memory to the kernel on a thread of its own, where no request waits for it.
+pub use tikv_jemallocator::Jemalloc as Allocator;
+use tracing::level_filters::LevelFilter;
+
+use crate::DiskFailure;
+
+/// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
+pub const COULD_NOT_RUN: u8 = 2;
+
+// The options of every command. A doc comment here would become the program's help.
+#[derive(clap::Args)]
+pub struct Process {
+    /// How much to log on standard error: off, error, warn, info, debug or trace
+    #[arg(long, global = true, env = "KEYBRAID_LOG", default_value = "info", value_name = "LEVEL")]
+    log: LevelFilter,
+}
+
+impl Process {
+    /// Sets up the process, runs the command, and reports its error.
+    pub fn run(self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+        tracing_subscriber::fmt()
+            .with_max_level(self.log)
+            .with_target(false)
+            .log_internal_errors(false)
+            .with_writer(std::io::stderr)
+            .init();
+        // Every application holds a connection, and the usual soft limit is only 1,024 files.
+        let raised = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files");
+        raised.and_then(|_| command()).unwrap_or_else(|error| {
+            eprintln!("error: {error:#}");
+            ExitCode::from(COULD_NOT_RUN)
+        })
+    }
+}
+
+/// Run one node, until SIGTERM or SIGINT. SIGHUP reads its configuration again
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's node.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+
+    /// Use this data folder in place of the one in FILE
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+
+    /// Only check the configuration
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.check {
+        crate::check(&args.config)?;
+        println!("{} is valid", args.config.display());
+        return Ok(ExitCode::SUCCESS);
+    }
+    match crate::run(&args.config, args.data.as_deref()) {
+        Err(error) if error.is::<DiskFailure>() => {
+            eprintln!("error: {error:#}");
+            Ok(ExitCode::FAILURE)
+        }
+        outcome => outcome.map(|()| ExitCode::SUCCESS),
+    }
+}
