@@ -61,19 +61,20 @@ fn count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
     Ok(Option::<f64>::deserialize(deserializer)?.unwrap_or(0.0) as u32)
 }
 
+/// A device's IDs are read as text, since they must go back exactly as they came.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Key {
+pub struct Key<Id = Uuid> {
     #[serde(rename = "key_ID")]
-    pub id: Uuid,
+    pub id: Id,
     #[serde(rename = "key", deserialize_with = "decode_key")]
     pub bytes: Secret,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct KeyContainer {
+pub struct KeyContainer<Id = Uuid> {
     // The standard's table has the capital, and its example does not.
     #[serde(alias = "Keys")]
-    pub keys: Vec<Key>,
+    pub keys: Vec<Key<Id>>,
     #[serde(rename = "key_container_extension", default, deserialize_with = "or_default")]
     pub extension: ContainerExtension,
 }
@@ -100,6 +101,18 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
     general_purpose::PAD.with_decode_padding_mode(DecodePaddingMode::Indifferent),
 );
 
+/// Base64 may also come in the alphabet for URLs, and broken into lines.
+fn standard_spelling(text: &str) -> Zeroizing<Vec<u8>> {
+    let standard = |byte| match byte {
+        b'-' => b'+',
+        b'_' => b'/',
+        other => other,
+    };
+    let mut symbols = Zeroizing::new(text.bytes().map(standard).collect::<Vec<_>>());
+    symbols.retain(|byte| !byte.is_ascii_whitespace());
+    symbols
+}
+
 fn decode_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
     struct Base64;
     impl de::Visitor<'_> for Base64 {
@@ -111,7 +124,7 @@ fn decode_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::E
 
         fn visit_str<E: de::Error>(self, text: &str) -> Result<Secret, E> {
             let mut bytes = Secret::zeroed(base64::decoded_len_estimate(text.len()));
-            match BASE64.decode_slice(text, bytes.expose_mut()) {
+            match BASE64.decode_slice(standard_spelling(text), bytes.expose_mut()) {
                 Ok(len @ 1..) => Ok(Secret::copy_of(&bytes.expose()[..len])),
                 _ => Err(E::custom("a key is empty or not base64")),
             }

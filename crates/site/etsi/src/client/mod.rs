@@ -5,6 +5,7 @@
 
 mod reply;
 mod request;
+mod words;
 
 use std::io;
 use std::sync::Arc;
@@ -68,9 +69,12 @@ impl Endpoint {
         let authority = uri.authority().filter(|_| uri.scheme_str() == Some("https")).ok_or_else(bad)?;
         let port = if authority.as_str() == authority.host() { Some(443) } else { authority.port_u16() };
         let host = authority.host().trim_matches(['[', ']']);
+        // Manuals give a server's URL with any amount of the API's own path.
+        let path = format!("{}/", uri.path());
+        let prefix = path.split_once("/api/v1/").map_or(&*path, |(prefix, _)| prefix);
         Ok(Self {
             authority: authority.as_str().into(),
-            prefix: uri.path().trim_end_matches('/').into(),
+            prefix: prefix.trim_end_matches('/').into(),
             host: host.into(),
             port: port.ok_or_else(bad)?,
             server_name: host.to_owned().try_into().map_err(|_| bad())?,
@@ -85,9 +89,7 @@ impl Endpoint {
     }
 
     pub async fn connect(&self) -> Result<Connection, ClientError> {
-        let addresses: Vec<_> = lookup_host((&*self.host, self.port)).await?.collect();
-        let tcp =
-            timeout(DIAL_LIMIT, TcpStream::connect(&addresses[..])).await.map_err(io::Error::from)??;
+        let tcp = self.dial().await?;
         tcp.set_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER);
         SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
@@ -99,6 +101,19 @@ impl Endpoint {
             prefix: self.prefix.clone(),
             reusable: true,
         })
+    }
+
+    /// Each of the host's addresses gets the whole time limit.
+    async fn dial(&self) -> io::Result<TcpStream> {
+        let mut failure = io::Error::other(format!("DNS gives no address for {}", self.host));
+        for address in lookup_host((&*self.host, self.port)).await? {
+            match timeout(DIAL_LIMIT, TcpStream::connect(address)).await {
+                Ok(Ok(tcp)) => return Ok(tcp),
+                Ok(Err(cause)) => failure = cause,
+                Err(late) => failure = late.into(),
+            }
+        }
+        Err(failure)
     }
 
     /// One request on a connection of its own.

@@ -43,6 +43,11 @@ impl Reply {
         Err(ApiError { status: self.status, message: printable.take(MAX_MESSAGE_CHARS).collect(), reason })
     }
 
+    /// How any server explains a refusal, even in HTML, as one short line that is safe to log.
+    pub fn words(&self) -> String {
+        super::words::words(self.body())
+    }
+
     pub fn keys(&self) -> Result<KeyContainer, ClientError> {
         self.json()
     }

@@ -1,12 +1,12 @@
-//! What the client sends. Key calls use POST with the standard's members only, which every known
-//! key manager accepts.
+//! What the client sends. Key calls have the standard's members only, and use POST unless their
+//! names say otherwise.
 
 use std::io::Write;
 
 use http::Method;
 use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
 use serde_json::json;
-use uuid::Uuid;
 
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 /// What could end a request line or a header early.
@@ -50,9 +50,19 @@ impl Request {
         Self::call(Method::POST, slave, "enc_keys", body.to_string())
     }
 
-    pub fn dec_keys(master: &str, ids: &[Uuid]) -> Self {
-        let ids: Vec<_> = ids.iter().map(|id| format!(r#"{{"key_ID":"{id}"}}"#)).collect();
+    /// The IDs are UUIDs or text.
+    pub fn dec_keys(master: &str, ids: &[impl Serialize]) -> Self {
+        let ids: Vec<_> = ids.iter().map(|id| format!(r#"{{"key_ID":{}}}"#, json!(id))).collect();
         Self::call(Method::POST, master, "dec_keys", format!(r#"{{"key_IDs":[{}]}}"#, ids.join(",")))
+    }
+
+    pub fn enc_key_by_get(slave: &str, key_bits: u32) -> Self {
+        Self::call(Method::GET, slave, &format!("enc_keys?number=1&size={key_bits}"), String::new())
+    }
+
+    pub fn dec_key_by_get(master: &str, id: &str) -> Self {
+        let name = format!("dec_keys?key_ID={}", utf8_percent_encode(id, RESERVED));
+        Self::call(Method::GET, master, &name, String::new())
     }
 
     pub fn with_idempotency_key(self, key: &str) -> Self {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use keybraid_core::NodeId;
 use keybraid_tls::{Identity, ServerName, peer_client};
 use tokio::net::{TcpListener, TcpStream};
@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connection::{self, Drain};
+use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::config::{Current, Loaded};
 use crate::framing::agree_version;
@@ -35,6 +36,7 @@ pub async fn dial(
     peer: NodeId,
     not_before: Option<Instant>,
     drain: Drain,
+    names: Names,
     config: Current,
     events: PeerEvents,
 ) {
@@ -43,7 +45,7 @@ pub async fn dial(
     }
     let config = config.borrow().clone();
     // Boxed, so that an open connection's task does not keep room for a handshake.
-    let (error, retry_after) = match connect(&config, peer).await {
+    let (error, retry_after) = match connect(&config, &names, peer).await {
         Err(error) => (error, RETRY_UNREACHABLE),
         Ok(socket) => match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer))).await {
             Ok((stream, _, identity)) => {
@@ -72,11 +74,18 @@ pub async fn accept_peers(listener: TcpListener, config: Current, events: PeerEv
 
 type Established = (TlsStream<TcpStream>, NodeId, Identity);
 
-async fn connect(config: &Loaded, peer: NodeId) -> Result<TcpStream> {
-    let address = config.dial_address(peer).context("it is retired, or not in the map")?;
-    let socket = timeout(CONNECT_LIMIT, TcpStream::connect(address)).await;
-    let socket = socket.ok().with_context(|| format!("no answer from {address}"))?;
-    socket.with_context(|| format!("cannot connect to {address}"))
+/// Each of the peer's addresses gets the whole time limit, and DNS takes none of it.
+async fn connect(config: &Loaded, names: &Names, peer: NodeId) -> Result<TcpStream> {
+    let name = config.dial_address(peer).context("it is retired, or not in the map")?;
+    let mut failures = Vec::new();
+    for address in names.resolve(name).await? {
+        failures.push(match timeout(CONNECT_LIMIT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(cause)) => format!("cannot connect to {address}: {cause}"),
+            Err(_) => format!("no answer from {address}"),
+        });
+    }
+    Err(anyhow!(failures.join("; ")))
 }
 
 async fn handshake_out(socket: TcpStream, config: Arc<Loaded>, peer: NodeId) -> Result<Established> {

@@ -4,6 +4,7 @@
 mod ahead;
 mod connection;
 mod establish;
+mod names;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Outbox, outbox};
 pub use establish::accept_peers;
+use names::Names;
 
 use crate::config::{Current, Loaded};
 use crate::logging::Throttle;
@@ -61,12 +63,13 @@ pub struct Peers {
     peers: HashMap<NodeId, Peer>,
     config: Current,
     events: PeerEvents,
+    names: Names,
     log: Throttle,
 }
 
 impl Peers {
     pub fn new(config: Current, events: PeerEvents) -> Self {
-        Self { peers: HashMap::new(), config, events, log: Throttle::default() }
+        Self { peers: HashMap::new(), config, events, names: Names::default(), log: Throttle::default() }
     }
 
     pub fn connection_count(&self) -> usize {
@@ -86,7 +89,14 @@ impl Peers {
         peer.dialling.get_or_insert_with(|| {
             let (outbox, drain) = outbox();
             let (config, events) = (self.config.clone(), self.events.clone());
-            tokio::spawn(establish::dial(to, peer.dial_not_before, drain, config, events));
+            tokio::spawn(establish::dial(
+                to,
+                peer.dial_not_before,
+                drain,
+                self.names.clone(),
+                config,
+                events,
+            ));
             outbox
         })
     }
