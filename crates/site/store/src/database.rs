@@ -7,15 +7,15 @@ use std::path::{Path, PathBuf};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Entry, Retention, table};
+use crate::audit::{Entry, Event, Retention, table};
+use crate::error::Failure;
 use crate::journal::Commit;
+use crate::migrate::{OLDEST_FORMAT, Step, latest_format};
 use crate::packs::{self, Packs};
 use crate::seal::{Context, Sealer};
 use crate::{Records, StoreError};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"KBst");
-/// Raise this whenever the files, the audit entries or the core's records change their form.
-const FORMAT: i32 = 2;
 pub const PAGE_BYTES: usize = 4096;
 
 /// A rollback journal, cut to nothing after each transaction, leaves no old pages behind.
@@ -33,30 +33,17 @@ struct Summary {
     trail: table::Head,
 }
 
-/// A [`StoreError`] that does not yet name its file.
-pub enum Failure {
-    Sqlite(rusqlite::Error),
-    Damage(String),
-}
-
-impl From<rusqlite::Error> for Failure {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::Sqlite(error)
-    }
-}
-
-impl Failure {
-    fn at(self, path: &Path) -> StoreError {
-        match self {
-            Self::Sqlite(error) => StoreError::sqlite(path)(error),
-            Self::Damage(cause) => StoreError::damaged(path, cause),
-        }
+impl Summary {
+    fn write(&self, connection: &Connection, sealer: &Sealer) -> rusqlite::Result<()> {
+        let sealed = sealer.seal(Context::Summary, self);
+        connection.prepare_cached("UPDATE summary SET sealed = ?")?.execute([sealed]).map(drop)
     }
 }
 
 pub struct Database {
     pub(crate) connection: Connection,
     pub(crate) path: PathBuf,
+    format: i32,
     sealer: Sealer,
     retention: Retention,
     summary: Summary,
@@ -65,7 +52,7 @@ pub struct Database {
 
 impl Database {
     /// Builds the file under another name, so that a crash cannot leave half of one.
-    pub fn create(path: &Path, sealer: &Sealer) -> Result<(), StoreError> {
+    pub fn create(path: &Path, sealer: &Sealer, format: i32) -> Result<(), StoreError> {
         let draft = path.with_extension("new");
         let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft);
         let file = file.map_err(StoreError::io("create", &draft))?;
@@ -74,7 +61,7 @@ impl Database {
         let build = |connection: Connection| {
             connection.execute_batch(&format!(
                 "PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
-                 PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT}; {SCHEMA} {} {}",
+                 PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {format}; {SCHEMA} {} {}",
                 packs::SCHEMA,
                 table::SCHEMA
             ))?;
@@ -85,7 +72,7 @@ impl Database {
         fs::rename(&draft, path).map_err(StoreError::io("create", path))
     }
 
-    pub fn open(path: &Path, sealer: Sealer, retention: Retention) -> Result<Self, StoreError> {
+    pub fn open(path: &Path, sealer: Sealer, retention: Retention, latest: i32) -> Result<Self, StoreError> {
         // A transaction ends when this file is emptied. If the last process was killed before syncing
         // that, a power cut could undo a fold whose journal we are about to wipe.
         let rollback = path.with_extension("db-journal");
@@ -100,9 +87,9 @@ impl Database {
         if number("application_id").map_err(&failed)? != APPLICATION_ID {
             return Err(StoreError::Foreign(path.into()));
         }
-        let found = number("user_version").map_err(&failed)?;
-        if found != FORMAT {
-            return Err(StoreError::Format { path: path.into(), found, supported: FORMAT });
+        let format = number("user_version").map_err(&failed)?;
+        if !(OLDEST_FORMAT..=latest).contains(&format) {
+            return Err(StoreError::Format { path: path.into(), found: format, supported: latest });
         }
         connection.execute_batch(SETTINGS).map_err(&failed)?;
 
@@ -118,7 +105,7 @@ impl Database {
         if packs.digest != summary.packs_digest {
             return Err(StoreError::damaged(path, "records are missing or out of date"));
         }
-        Ok(Self { connection, path: path.into(), sealer, retention, summary, packs })
+        Ok(Self { connection, path: path.into(), format, sealer, retention, summary, packs })
     }
 
     pub fn folded(&self) -> u64 {
@@ -131,6 +118,33 @@ impl Database {
 
     pub fn records(&self) -> Result<Records, StoreError> {
         self.packs.records(&self.connection).map_err(|failure| failure.at(&self.path))
+    }
+
+    /// Whether the trail's last entry says that the node stopped in good order.
+    pub fn was_stopped(&self) -> Result<bool, StoreError> {
+        let last = table::last_entry(&self.connection).map_err(StoreError::sqlite(&self.path))?;
+        Ok(matches!(last, Some(Entry::Event(event)) if event.kind == Event::STOPPED))
+    }
+
+    /// Takes the steps that this database has not. The journals must be empty.
+    pub fn migrate(&mut self, steps: &[Step]) -> Result<(), StoreError> {
+        let (from, to) = (self.format, latest_format(steps));
+        let mut take_steps = || {
+            let transaction = self.connection.transaction()?;
+            for step in &steps[(from - OLDEST_FORMAT) as usize..] {
+                step(&transaction, &mut self.packs)?;
+            }
+            self.summary.packs_digest = self.packs.digest;
+            self.summary.write(&transaction, &self.sealer)?;
+            transaction.pragma_update(None, "user_version", to)?;
+            Ok::<_, Failure>(transaction.commit()?)
+        };
+        if from < to {
+            tracing::info!("migrating {} from format {from} to {to}", self.path.display());
+            take_steps().map_err(|failure| failure.at(&self.path))?;
+            self.format = to;
+        }
+        Ok(())
     }
 
     /// Applies the commits that follow [`folded`](Self::folded) in one synced transaction, and
@@ -150,8 +164,7 @@ impl Database {
             self.summary.packs_digest = self.packs.digest;
             let entries: Vec<_> = commits.into_iter().flat_map(|commit| commit.audit).collect();
             added = self.summary.trail.append(&transaction, &entries)?;
-            let summary = self.sealer.seal(Context::Summary, &self.summary);
-            transaction.prepare_cached("UPDATE summary SET sealed = ?")?.execute([summary])?;
+            self.summary.write(&transaction, &self.sealer)?;
         }
         self.summary.trail.trim(&transaction, self.retention, crate::unix_ms(), added)?;
         Ok(transaction.commit()?)

@@ -15,7 +15,7 @@ pub enum StoreError {
     #[error("{0} is not a Keybraid store")]
     Foreign(PathBuf),
     #[error(
-        "{path} has format {found}, and this Keybraid reads format {supported}: run the release that wrote it"
+        "{path} has format {found}, and this Keybraid reads formats 2 to {supported}: run the release that wrote it"
     )]
     Format { path: PathBuf, found: i32, supported: i32 },
     #[error("{0} belongs to another node, or this node's storage secret has changed")]
@@ -47,6 +47,27 @@ impl StoreError {
             // Without a code, a row was missing or had the wrong shape.
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::Unknown) | None => Self::damaged(path, error),
             Some(_) => Self::Io { action: "use", path: path.into(), cause: error.to_string() },
+        }
+    }
+}
+
+/// A [`StoreError`] that does not yet name its file.
+pub enum Failure {
+    Sqlite(rusqlite::Error),
+    Damage(String),
+}
+
+impl From<rusqlite::Error> for Failure {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Sqlite(error)
+    }
+}
+
+impl Failure {
+    pub fn at(self, path: &Path) -> StoreError {
+        match self {
+            Self::Sqlite(error) => StoreError::sqlite(path)(error),
+            Self::Damage(cause) => StoreError::damaged(path, cause),
         }
     }
 }

@@ -16,9 +16,10 @@ use keybraid_core::{AuditEntry, RecordKey, Secret};
 use parking_lot::{Mutex, MutexGuard};
 use serde_bytes::Bytes;
 
-use crate::audit::{Entry, Retention};
+use crate::audit::{Entry, Event, Retention};
 use crate::database::Database;
 use crate::journal::{Commit, Journal};
+use crate::migrate::{Step, latest_format};
 use crate::seal::{self, Context, Sealer};
 use crate::{Records, StoreError};
 
@@ -51,7 +52,12 @@ pub struct Back {
 }
 
 impl Folder {
-    pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
+    pub fn open(
+        dir: &Path,
+        identity: &[u8],
+        retention: Retention,
+        steps: &[Step],
+    ) -> Result<(Self, Records), StoreError> {
         let sealer = Sealer::new(identity)?;
         let dir = &std::path::absolute(dir).map_err(StoreError::io("find", dir))?;
         let lock = create_and_lock(dir)?;
@@ -66,9 +72,9 @@ impl Folder {
                 }
             }
             sync_dir(dir)?;
-            Database::create(&path, &sealer)?;
+            Database::create(&path, &sealer, latest_format(steps))?;
         }
-        let mut database = Database::open(&path, sealer.clone(), retention)?;
+        let mut database = Database::open(&path, sealer.clone(), retention, latest_format(steps))?;
         // Also when the folder is not new: a killed process may have left its names unsynced.
         sync_dir(dir)?;
 
@@ -77,8 +83,14 @@ impl Folder {
         replay(dir, &sealer, &[journal.read()?, spare.read()?], &mut database)?;
         journal.wipe()?;
         spare.wipe()?;
+        database.migrate(steps)?;
 
-        let (records, committed) = (database.records()?, database.folded());
+        let (records, committed, unix_ms) = (database.records()?, database.folded(), crate::unix_ms());
+        let start = match committed {
+            0 => Entry::Created { unix_ms },
+            _ if database.was_stopped()? => Entry::Event(Event::by_the_node("started")),
+            _ => Entry::Restarted { unix_ms },
+        };
         let folder = Self {
             dir: dir.clone(),
             sealer,
@@ -87,8 +99,6 @@ impl Folder {
             failure: OnceLock::new(),
             _lock: lock,
         };
-        let unix_ms = crate::unix_ms();
-        let start = if committed == 0 { Entry::Created { unix_ms } } else { Entry::Restarted { unix_ms } };
         folder.commit(&[], vec![start])?;
         Ok((folder, records))
     }

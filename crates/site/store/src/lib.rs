@@ -9,6 +9,7 @@ mod database;
 mod error;
 mod folder;
 mod journal;
+mod migrate;
 mod packs;
 mod seal;
 #[cfg(test)]
@@ -45,7 +46,7 @@ impl Store {
     ///
     /// `identity` is 32 or more secret bytes that are kept outside the folder for the node's life.
     pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
-        let (folder, records) = Folder::open(dir, identity, retention)?;
+        let (folder, records) = Folder::open(dir, identity, retention, migrate::STEPS)?;
         let folder = Arc::new(folder);
         let (stop, stopped) = mpsc::channel();
         let shared = folder.clone();

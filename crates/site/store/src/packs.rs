@@ -11,7 +11,7 @@ use serde_bytes::Bytes;
 use zeroize::Zeroizing;
 
 use crate::Records;
-use crate::database::Failure;
+use crate::error::Failure;
 use crate::seal::{Context, Sealer};
 
 pub const SCHEMA: &str = "CREATE TABLE packs (id INTEGER PRIMARY KEY, sealed BLOB NOT NULL);";

@@ -8,16 +8,18 @@ use std::path::Path;
 use keybraid_core::{RecordKey, Secret};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_bytes::Bytes;
 use tempfile::tempdir;
 
 use crate::carve::Carving;
 use crate::folder::{DATABASE, Folder, JOURNALS};
+use crate::migrate::{STEPS, Step};
 use crate::{Records, Retention, StoreError, seal};
 
 const IDENTITY: &[u8] = &[7; 32];
 
 fn open(dir: &Path) -> Result<(Folder, Records), StoreError> {
-    Folder::open(dir, IDENTITY, Retention::default())
+    Folder::open(dir, IDENTITY, Retention::default(), STEPS)
 }
 
 fn put(folder: &Folder, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
@@ -292,4 +294,46 @@ fn disk_use_levels_off() {
     };
     let (early, late) = (size_after(30), size_after(90));
     assert!(late < early * 5 / 4, "{early} grew to {late}");
+}
+
+/// Doubles every value, so that a step taken twice or in part would show.
+const DOUBLE: Step = |connection, packs| {
+    let records = packs.records(connection)?;
+    let doubled: Vec<_> = records.iter().map(|(key, value)| (key, value.expose().repeat(2))).collect();
+    let changes = doubled.iter().map(|(key, value)| (Bytes::new(key), Some(Bytes::new(value))));
+    packs.apply(connection, &changes.collect())
+};
+
+#[test]
+fn a_migration_cut_short_by_a_crash_happens_exactly_once() {
+    /// Copies the folder as a crash would leave it, with half of the transaction in the database.
+    const CRASH: Step = |connection, _| {
+        connection.cache_flush()?;
+        let dir = Path::new(connection.path().unwrap()).parent().unwrap();
+        let files = snapshot(dir);
+        assert!(files.iter().any(|(path, bytes)| path.ends_with("store.db-journal") && !bytes.is_empty()));
+        for (path, bytes) in files {
+            fs::write(dir.with_file_name("crashed").join(path.file_name().unwrap()), bytes).unwrap();
+        }
+        Ok(())
+    };
+    let (parent, mut workload) = (tempdir().unwrap(), Workload::new(7));
+    let [dir, crashed] = ["data", "crashed"].map(|name| parent.path().join(name));
+    fs::create_dir(&crashed).unwrap();
+    let open_with = |dir: &Path, steps: &[Step]| Folder::open(dir, IDENTITY, Retention::default(), steps);
+    let (folder, _) = open_with(&dir, &[]).unwrap();
+    workload.commit(&folder, 300);
+    drop(folder.fold().unwrap());
+    // This one is still in the journal.
+    workload.commit(&folder, 300);
+    drop(folder);
+
+    let double = |(key, value): (_, Secret)| (key, Secret::from(value.expose().repeat(2)));
+    let doubled: Records = workload.records().into_iter().map(double).collect();
+    assert_eq!(open_with(&dir, &[DOUBLE, CRASH]).unwrap().1, doubled);
+    assert_eq!(open_with(&crashed, &[]).unwrap().1, workload.records(), "the old release cannot go on");
+    for dir in [&dir, &crashed, &crashed] {
+        assert_eq!(open_with(dir, &[DOUBLE, |_, _| Ok(())]).unwrap().1, doubled);
+    }
+    assert!(matches!(open_with(&dir, &[]), Err(StoreError::Format { found: 4, supported: 2, .. })));
 }

@@ -2,6 +2,7 @@
 //!
 //! Entries are numbered from 0 and kept in blocks. Each block's hash covers the one before it.
 
+mod event;
 mod reader;
 pub(crate) mod table;
 mod verify;
@@ -11,6 +12,7 @@ use keybraid_core::AuditEntry;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use event::Event;
 pub use reader::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery};
 pub use verify::{Finding, Verifier};
 
@@ -28,6 +30,8 @@ impl Default for Retention {
     }
 }
 
+/// Hashes cover the postcard form of these, so no variant or field may ever change or move. To
+/// record something more, use an [`Event`], or add a variant at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Entry<Key = AuditEntry> {
@@ -36,6 +40,7 @@ pub enum Entry<Key = AuditEntry> {
     Created {
         unix_ms: u64,
     },
+    /// The node started after a crash, which lost any entries that were not yet synced.
     Restarted {
         unix_ms: u64,
     },
@@ -43,16 +48,23 @@ pub enum Entry<Key = AuditEntry> {
     RolledBack {
         unix_ms: u64,
     },
+    Event(Event),
 }
 
 impl Entry {
     pub fn unix_ms(&self) -> u64 {
         match self {
             Self::Key(AuditEntry { unix_ms, .. })
+            | Self::Event(Event { unix_ms, .. })
             | Self::Created { unix_ms }
             | Self::Restarted { unix_ms }
             | Self::RolledBack { unix_ms } => *unix_ms,
         }
+    }
+
+    /// Whether entries from before this one may be missing.
+    pub fn is_gap(&self) -> bool {
+        matches!(self, Self::Created { .. } | Self::Restarted { .. } | Self::RolledBack { .. })
     }
 }
 

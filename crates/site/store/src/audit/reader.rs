@@ -6,8 +6,8 @@ use keybraid_core::{AppName, AuditEntry, KeyId};
 use rusqlite::Row;
 use serde::{Deserialize, Serialize};
 
-use super::table::{clamp, decompress};
-use super::{Block, Entry, Hash};
+use super::table::{clamp, decode, decompress};
+use super::{Block, Entry, Event, Hash};
 use crate::StoreError;
 use crate::folder::Folder;
 
@@ -63,6 +63,11 @@ pub struct ExportPage {
 pub struct AuditReader(pub(crate) Arc<Folder>);
 
 impl AuditReader {
+    /// Adds these to the trail, all or none, and returns once they are durable.
+    pub fn record(&self, events: impl IntoIterator<Item = Event>) -> Result<(), StoreError> {
+        self.0.commit(&[], events.into_iter().map(Entry::Event).collect())
+    }
+
     pub fn query(&self, query: &AuditQuery) -> Result<AuditPage, StoreError> {
         let mut entries = Vec::new();
         let next = self.scan(query, |block| {
@@ -104,7 +109,7 @@ impl AuditReader {
                 first: row.get::<_, i64>(0)? as u64,
                 previous: Hash(row.get(1)?),
                 hash: Hash(row.get(2)?),
-                entries: postcard::from_bytes(&body).unwrap_or_default(),
+                entries: decode(&body),
             }))
         };
         let mut scan_page = || {

@@ -7,6 +7,7 @@ use uuid::Uuid;
 use super::{Entry, Hash, Retention};
 
 /// `position` is the size of all blocks before this one, dropped or not. `body` is compressed.
+/// `min_ms` is 0 in a block with a gap, since the entries that were lost may be of any age.
 pub const SCHEMA: &str = "
     CREATE TABLE audit (
         first INTEGER PRIMARY KEY, position INTEGER NOT NULL, min_ms INTEGER NOT NULL,
@@ -47,7 +48,8 @@ impl Head {
             let hash = Hash::of_block(self.id, self.end, self.hash, &body);
             let body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("any bytes can be compressed");
             let times = block.iter().map(|entry| clamp(entry.unix_ms()));
-            let (min_ms, max_ms) = (times.clone().min(), times.max());
+            let (min_ms, max_ms) =
+                (if block.iter().any(Entry::is_gap) { Some(0) } else { times.clone().min() }, times.max());
             insert.execute((
                 clamp(self.end),
                 clamp(self.bytes),
@@ -89,6 +91,29 @@ impl Head {
         }
         Ok(())
     }
+}
+
+pub fn last_entry(connection: &Connection) -> rusqlite::Result<Option<Entry>> {
+    let last = "SELECT body FROM audit ORDER BY first DESC LIMIT 1";
+    let body: Option<Vec<u8>> = connection.query_row(last, [], |row| row.get(0)).optional()?;
+    Ok(body.and_then(|body| decode(&decompress(&body)).pop()))
+}
+
+/// For a trail from before `min_ms` showed gaps.
+pub fn mark_gaps(connection: &Connection) -> rusqlite::Result<()> {
+    let mut select = connection.prepare("SELECT first, body FROM audit")?;
+    let (mut rows, mut marked) = (select.query([])?, Vec::<i64>::new());
+    while let Some(row) = rows.next()? {
+        if decode(&decompress(row.get_ref(1)?.as_blob()?)).iter().any(Entry::is_gap) {
+            marked.push(row.get(0)?);
+        }
+    }
+    let mut mark = connection.prepare("UPDATE audit SET min_ms = 0 WHERE first = ?")?;
+    marked.into_iter().try_for_each(|first| mark.execute([first]).map(drop))
+}
+
+pub fn decode(body: &[u8]) -> Vec<Entry> {
+    postcard::from_bytes(body).unwrap_or_default()
 }
 
 /// A block's entries in postcard form. A damaged body reads as empty, and so fails its hash.

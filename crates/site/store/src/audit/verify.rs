@@ -101,7 +101,7 @@ impl Verifier {
         findings.extend((first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
             Entry::Restarted { .. } => Some(Finding::Restarted { number }),
             Entry::RolledBack { .. } => Some(Finding::RolledBack { number }),
-            Entry::Key(_) | Entry::Created { .. } => None,
+            Entry::Key(_) | Entry::Event(_) | Entry::Created { .. } => None,
         }));
         findings
     }

@@ -1,0 +1,53 @@
+//! Everything in the trail that is not about a key: changes, refused callers, starts and stops.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+
+/// Longer texts are cut, since a refused caller chooses some of them.
+const MAX_TEXT_BYTES: usize = 1024;
+
+/// Kinds and details are plain text, so a new one needs no new format, and any release can show it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Event {
+    pub unix_ms: u64,
+    /// In lower case with hyphens, such as `enrolled`.
+    pub kind: String,
+    /// Who did it, such as `operator "ann"`.
+    pub by: String,
+    pub details: BTreeMap<String, String>,
+}
+
+impl Event {
+    pub(crate) const STOPPED: &str = "stopped";
+
+    /// Dated now. Nothing in an event may be secret.
+    pub fn new(kind: &str, by: impl Display) -> Self {
+        Self { unix_ms: crate::unix_ms(), kind: kind.into(), by: clip(by), details: BTreeMap::new() }
+    }
+
+    pub(crate) fn by_the_node(kind: &str) -> Self {
+        Self::new(kind, "the node")
+    }
+
+    /// Says that every entry of this run is in the trail, so that the next start is no gap.
+    pub fn stopped() -> Self {
+        Self::by_the_node(Self::STOPPED)
+    }
+
+    pub fn with(mut self, name: &str, value: impl Display) -> Self {
+        self.details.insert(name.into(), clip(value));
+        self
+    }
+}
+
+fn clip(text: impl Display) -> String {
+    let mut text = text.to_string();
+    if text.len() > MAX_TEXT_BYTES {
+        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+        text.push('…');
+    }
+    text
+}

@@ -1,0 +1,28 @@
+//! Brings a folder that an earlier release wrote up to today's format.
+//!
+//! The journals are folded and wiped first. Then every step and the new format number are one
+//! transaction, so a crash leaves the old format or the new, and nothing in between.
+
+use rusqlite::Connection;
+
+use crate::audit::table;
+use crate::error::Failure;
+use crate::packs::Packs;
+
+/// The format of release 0.1.0.
+pub const OLDEST_FORMAT: i32 = 2;
+
+/// Makes the next format from one. It may change the tables, and rewrite records through [`Packs`].
+pub type Step = fn(&Connection, &mut Packs) -> Result<(), Failure>;
+
+/// Add a step whenever the last release could not read what today's code writes: a new kind of
+/// record or entry needs one that does nothing. That release then refuses the folder by its format,
+/// and does not call it damaged. Released steps never change.
+pub const STEPS: &[Step] = &[
+    // 3: events in the trail, and blocks with a gap are found by every search.
+    |connection, _| Ok(table::mark_gaps(connection)?),
+];
+
+pub fn latest_format(steps: &[Step]) -> i32 {
+    OLDEST_FORMAT + steps.len() as i32
+}
