@@ -4,7 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keybraid_client::{ApiError, Client, Error, Refusal, Secret, Uuid};
-use keybraid_etsi::{HttpRequest, ServeLimits, Server, response};
+use keybraid_etsi::response;
+use keybraid_https::{HttpRequest, ServeLimits, Server};
 use keybraid_tls::{Authority, Role, api_server};
 
 enum Step {

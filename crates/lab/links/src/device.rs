@@ -1,9 +1,10 @@
 //! The ETSI 014 face of one end of a link.
 
 use keybraid_etsi::{
-    Action, ApiError, ContainerExtension, KeyLimits, KeyRequest, Response, Status, StatusCode, extension,
-    response,
+    Action, ApiError, ContainerExtension, KeyLimits, KeyRequest, Status, extension, response,
 };
+use keybraid_https::response::{bytes, json};
+use keybraid_https::{Response, StatusCode};
 use uuid::Uuid;
 
 use crate::link::{AWKWARD_KEY_BYTES, DrawnKey, Link};
@@ -79,7 +80,7 @@ impl Device<'_> {
             return response::status(status);
         }
         let (stored_key_count, max_key_count, max_key_per_request, max_key_size) = (96_000, 10, 10, 0);
-        response::json(
+        json(
             StatusCode::OK,
             &Status { stored_key_count, max_key_count, max_key_per_request, max_key_size, ..status },
         )
@@ -105,7 +106,7 @@ impl Device<'_> {
                 self.odd_error([StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND])
             }
             Some(None) => response::error(ApiError::KEYS_NOT_FOUND),
-            Some(Some(_)) => response::error(keybraid_core::Denied::WrongPair),
+            Some(Some(_)) => response::error(ApiError::unauthorized("a key is for the other end to collect")),
         }
     }
 
@@ -124,8 +125,8 @@ impl Device<'_> {
     /// One of the codes that real devices use, with no body, or for 200 with no keys.
     fn odd_error<const N: usize>(&self, codes: [StatusCode; N]) -> Response {
         match codes[(self.now_s * 1e6) as usize % N] {
-            StatusCode::OK => response::json(StatusCode::OK, &serde_json::json!({ "keys": [] })),
-            code => response::bytes(code, "text/plain", Vec::new()),
+            StatusCode::OK => json(StatusCode::OK, &serde_json::json!({ "keys": [] })),
+            code => bytes(code, "text/plain", Vec::new()),
         }
     }
 }

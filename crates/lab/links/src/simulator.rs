@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use keybraid_etsi::{
-    ApiError, Call, HttpRequest, Method, Response, ServeLimits, Server, StatusCode, listen, response,
-};
+use keybraid_etsi::{ApiError, Call, response};
+use keybraid_https::response::json;
+use keybraid_https::{HttpRequest, Method, Response, ServeLimits, Server, StatusCode, listen};
 use keybraid_model::LinkFault;
 use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, replace_file};
 use serde_json::{Value, json};
@@ -128,7 +128,7 @@ impl State {
             (Role::Operator, true) => serde_json::from_slice(request.body())
                 .map_err(anyhow::Error::from)
                 .and_then(|command| self.obey(command))
-                .map(|outcome| response::json(StatusCode::OK, &outcome))
+                .map(|outcome| json(StatusCode::OK, &outcome))
                 .map_err(|cause| ApiError::bad_request(format!("{cause:#}"))),
             _ => Err(ApiError::unauthorized("only nodes draw key, and only operators POST to /control")),
         }

@@ -7,10 +7,11 @@ use std::collections::HashSet;
 
 use http::{Method, StatusCode};
 use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
+use keybraid_https::HttpRequest;
 use serde_json::{Map, Value};
 use uuid::Uuid;
 
-use crate::{ApiError, HttpRequest};
+use crate::ApiError;
 
 /// What a key manager serves.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +76,10 @@ impl Call {
         limits: &KeyLimits,
     ) -> Result<Self, ApiError> {
         let no_such_path = || ApiError::new(StatusCode::NOT_FOUND, "no such path");
-        let rest = path.strip_prefix("/api/v1/keys/").ok_or_else(no_such_path)?;
+        let rest = ["api", "v1", "keys"]
+            .iter()
+            .try_fold(path, |rest, part| rest.trim_start_matches('/').strip_prefix(part)?.strip_prefix('/'));
+        let rest = rest.ok_or_else(no_such_path)?;
         // The last slash, since one client leaves the slashes in an SAE ID as they are.
         let (peer, name) = rest.trim_end_matches('/').rsplit_once('/').ok_or_else(no_such_path)?;
         let peer = percent_encoding::percent_decode_str(peer.trim_end_matches('/')).decode_utf8();

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use http::StatusCode;
-use keybraid_core::{Denied, Refusal};
+use keybraid_core::Refusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("status {}: {message}", status.as_u16())]
@@ -48,15 +48,5 @@ impl From<Refusal> for ApiError {
             Refusal::Overloaded => "this node has too many requests in progress",
         };
         Self { reason: Some(reason), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, message) }
-    }
-}
-
-impl From<Denied> for ApiError {
-    fn from(denied: Denied) -> Self {
-        match denied {
-            Denied::Refused(reason) => reason.into(),
-            Denied::NotFound => Self::KEYS_NOT_FOUND,
-            Denied::WrongPair => Self::unauthorized("one or more keys specified belong to another pair"),
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! ETSI GS QKD 014 over mutual TLS, from both sides.
 //!
-//! A key manager runs a [`Server`], reads each request with [`Call::parse`], and answers with a
-//! [`response`]. A caller sends a [`Request`] over a [`Connection`] and reads the [`Reply`]. A node
+//! A key manager reads each request with [`Call::parse`], and answers with a [`response`].
+//! A caller sends a [`Request`] over a [`Connection`] and reads the [`Reply`]. A node
 //! takes link key from a real or simulated device through a [`Device`].
 
 mod call;
@@ -10,7 +10,6 @@ mod device;
 mod error;
 mod messages;
 pub mod response;
-mod server;
 
 pub use call::{Action, Call, KeyLimits, KeyRequest};
 pub use client::{ClientError, Connection, Endpoint, KeepAlive, Reply, Request};
@@ -18,8 +17,3 @@ pub use device::{Device, DeviceHandle, DeviceLimits, Drawn};
 pub use error::ApiError;
 pub use http::{Method, StatusCode};
 pub use messages::{ContainerExtension, Key, KeyContainer, Status, extension};
-pub use response::{Receipt, Response};
-pub use server::{ServeLimits, Server, listen};
-
-/// A request as the server's handler gets it, with the whole body read.
-pub type HttpRequest = http::Request<bytes::Bytes>;

@@ -1,5 +1,6 @@
 //! The device client against scripted devices, each with the habits of a real one.
 
+#[path = "../../https/tests/common/mod.rs"]
 mod common;
 
 use std::sync::{Arc, Mutex};
@@ -7,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use common::Site;
 use keybraid_core::Secret;
 use keybraid_etsi::*;
+use keybraid_https::{HttpRequest, Response, ServeLimits};
 use uuid::Uuid;
 
 #[derive(Clone, Default)]
@@ -38,7 +40,7 @@ impl Script {
             ..KeyLimits::NODE
         };
         let ids = match Call::of(request, &limits)?.action {
-            Action::Status => return Ok(response::json(StatusCode::OK, &self.status)),
+            Action::Status => return Ok(keybraid_https::response::json(StatusCode::OK, &self.status)),
             Action::DecKeys(ids) => ids.into_iter().rev().collect(),
             Action::EncKeys(asked) => {
                 let len = self.only_key_bytes.unwrap_or(asked.key_bytes);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keybraid_etsi::listen;
+use keybraid_https::listen;
 use keybraid_store::{Records, Store, StoreError};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};

@@ -1,7 +1,7 @@
 //! The Keybraid daemon: [`keybraid_core::Node`] on real sockets, a real disk and the system's randomness.
 //!
-//! The `engine` owns the core. `api` brings it requests, `peers` messages and `devices` link key,
-//! and [`run`] joins them up.
+//! The `engine` owns the core. The `key_service` brings it requests, which reach the node through
+//! `api`. `peers` brings it messages and `devices` link key, and [`run`] joins them up.
 
 pub mod admin_api;
 mod api;
@@ -12,6 +12,7 @@ mod devices;
 mod engine;
 mod entropy;
 pub mod framing;
+mod key_service;
 mod listener;
 mod logging;
 mod metrics;

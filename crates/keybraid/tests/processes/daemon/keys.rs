@@ -48,6 +48,14 @@ async fn a_key_goes_only_to_its_slave_and_only_once() {
 }
 
 #[tokio::test]
+async fn slips_in_a_path_are_forgiven_or_named() {
+    let net = Net::start(NETWORK).await;
+    let alice = net.app("alice");
+    assert_eq!(served(&alice, &Request::get("//api/v1//keys/bob/enc_keys")).await.keys.len(), 1);
+    assert_eq!(status_of(&alice, &Request::enc_keys("alice", 1, 256)).await, 400);
+}
+
+#[tokio::test]
 async fn an_idempotency_key_makes_retries_exact() {
     let net = Net::start(NETWORK).await;
     let (alice, bob) = (net.app("alice"), net.app("bob"));

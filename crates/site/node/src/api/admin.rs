@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keybraid_etsi::{ApiError, HttpRequest, Method, Response, StatusCode, response};
+use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
 use keybraid_store::{AuditReader, StoreError};
 use keybraid_tls::{Identity, Role};
 use serde::Serialize;
@@ -18,9 +18,9 @@ impl Api {
         self: Arc<Self>,
         caller: &Identity,
         request: HttpRequest,
-    ) -> Result<Response, ApiError> {
+    ) -> Result<Response, HttpError> {
         let admitted = self.config().admit(caller, Role::Operator);
-        admitted.map_err(|cause| ApiError::unauthorized(cause.to_string()))?;
+        admitted.map_err(|cause| HttpError::unauthorized(cause.to_string()))?;
         match (request.method(), request.uri().path()) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
             (&Method::POST, AUDIT_PATH) => self.read_audit(request, AuditReader::query).await,
@@ -36,7 +36,7 @@ impl Api {
                 let (status, text) = self.monitor(path).await?;
                 Ok(response::bytes(status, super::monitor::TEXT, text.into_bytes()))
             }
-            _ => Err(ApiError::new(StatusCode::NOT_FOUND, "no such method and path")),
+            _ => Err(HttpError::new(StatusCode::NOT_FOUND, "no such method and path")),
         }
     }
 
@@ -44,7 +44,7 @@ impl Api {
         &self,
         request: HttpRequest,
         read: fn(&AuditReader, &Query) -> Result<Page, StoreError>,
-    ) -> Result<Response, ApiError> {
+    ) -> Result<Response, HttpError> {
         let audit = self.audit.clone();
         blocking(move || {
             Ok(response::json(StatusCode::OK, &read(&audit, &json_body(&request)?).map_err(failed)?))
@@ -53,7 +53,7 @@ impl Api {
     }
 
     /// Checks the new configuration, makes it durable, and only then puts it in force.
-    pub async fn reconfigure(self: Arc<Self>, update: Update, by: String) -> Result<Revision, ApiError> {
+    pub async fn reconfigure(self: Arc<Self>, update: Update, by: String) -> Result<Revision, HttpError> {
         let settings_path = self.settings_path.lock().await;
         let (path, old) = (settings_path.clone(), self.config());
         let old_trust = old.trust_digest.clone();
@@ -62,7 +62,7 @@ impl Api {
             finish_replacing(&path).map_err(failed)?;
             let checked =
                 Loaded::read(&path, &update).and_then(|read| read.0.check_follows(&old).map(|()| read));
-            let (new, files) = checked.map_err(|cause| ApiError::bad_request(format!("{cause:#}")))?;
+            let (new, files) = checked.map_err(|cause| HttpError::bad_request(format!("{cause:#}")))?;
             replace_files(&path, &files).map_err(failed)?;
             Ok(Arc::new(new))
         });
@@ -91,16 +91,16 @@ impl Api {
 }
 
 async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
-) -> Result<T, ApiError> {
+    work: impl FnOnce() -> Result<T, HttpError> + Send + 'static,
+) -> Result<T, HttpError> {
     spawn_blocking(work).await.map_err(failed)?
 }
 
-fn json_body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, ApiError> {
+fn json_body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, HttpError> {
     serde_json::from_slice(request.body())
-        .map_err(|cause| ApiError::bad_request(format!("the body: {cause}")))
+        .map_err(|cause| HttpError::bad_request(format!("the body: {cause}")))
 }
 
-fn failed(cause: impl std::fmt::Display) -> ApiError {
-    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{cause:#}"))
+fn failed(cause: impl std::fmt::Display) -> HttpError {
+    HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{cause:#}"))
 }

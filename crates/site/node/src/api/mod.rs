@@ -1,13 +1,14 @@
 //! The node's HTTPS interface: keys for applications, and administration for operators.
 
+mod adapter;
 mod admin;
-mod keys;
+mod etsi;
 mod monitor;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keybraid_etsi::{HttpRequest, Response, ServeLimits, Server, response};
+use keybraid_https::{HttpRequest, Response, ServeLimits, Server};
 use keybraid_store::AuditReader;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
@@ -15,10 +16,12 @@ use tokio::sync::Mutex;
 
 use crate::config::{Current, Loaded};
 use crate::engine::EngineHandle;
+use crate::key_service::KeyService;
 
 pub struct Api {
     engine: EngineHandle,
     config: Current,
+    keys: KeyService,
     server: Server,
     audit: AuditReader,
     /// Locked for the length of a change, so that two cannot interleave.
@@ -39,7 +42,8 @@ impl Api {
             ..ServeLimits::default()
         };
         let server = Server::new(loaded.api_tls.clone(), limits);
-        Arc::new(Self { engine, config, server, audit, settings_path: settings_path.into() })
+        let keys = KeyService::new(engine.clone(), config.clone());
+        Arc::new(Self { engine, config, keys, server, audit, settings_path: settings_path.into() })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -47,13 +51,12 @@ impl Api {
     }
 
     async fn route(self: Arc<Self>, caller: Arc<Identity>, request: HttpRequest) -> Response {
-        let answer = if request.uri().path().starts_with("/api/") {
-            self.serve_application(&caller, request).await
-        } else {
+        // A base URL that ends in a slash doubles the first one.
+        match request.uri().path().split('/').find(|part| !part.is_empty()) {
+            Some("api") => etsi::serve(&self.keys, &caller, request).await,
             // Boxed, so that the future of a request for keys stays small.
-            Box::pin(self.serve_operator(&caller, request)).await
-        };
-        answer.unwrap_or_else(response::error)
+            _ => Box::pin(self.serve_operator(&caller, request)).await.unwrap_or_else(Response::from),
+        }
     }
 
     fn config(&self) -> Arc<Loaded> {

@@ -9,8 +9,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keybraid_core::Refusal;
-use keybraid_etsi::{ApiError, StatusCode};
+use keybraid_https::{HttpError, StatusCode};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::Api;
@@ -25,18 +24,19 @@ const SCRAPE_LIMIT: Duration = Duration::from_secs(10);
 const MAX_HEAD_BYTES: usize = 8 << 10;
 
 impl Api {
-    pub(super) async fn status(&self) -> Result<StatusReport, ApiError> {
-        let report = self.engine.status().await.ok_or(Refusal::Overloaded)?;
+    pub(super) async fn status(&self) -> Result<StatusReport, HttpError> {
+        let stopping = || HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
+        let report = self.engine.status().await.ok_or_else(stopping)?;
         Ok(StatusReport { api_connections: self.server.connections(), ..report })
     }
 
-    pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), ApiError> {
+    pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), HttpError> {
         Ok(match path {
             METRICS_PATH => (StatusCode::OK, metrics::render(&self.status().await?)),
             HEALTH_PATH => self.status().await.map(|_| (StatusCode::OK, "running\n".into()))?,
             READY_PATH if self.status().await?.status.ready => (StatusCode::OK, "ready\n".into()),
             READY_PATH => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
-            _ => return Err(ApiError::new(StatusCode::NOT_FOUND, "no such path")),
+            _ => return Err(HttpError::new(StatusCode::NOT_FOUND, "no such path")),
         })
     }
 

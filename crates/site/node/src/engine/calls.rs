@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, SECOND, Served};
-use keybraid_etsi::Receipt;
 use tokio::sync::oneshot;
 
-use super::handle::{Answer, Call, EngineHandle};
+use super::handle::{Answer, EngineHandle, KeyRequest};
+use super::receipt::{Progress, Receipt};
 use crate::admin_api::WaitHistogram;
 
 /// The core has shorter deadlines of its own. This one holds even if the disk hangs.
@@ -37,7 +37,7 @@ impl Calls {
     pub fn start(
         &mut self,
         now: Micros,
-        call: Call,
+        call: KeyRequest,
         caller: oneshot::Sender<Answer>,
         limit: usize,
     ) -> Option<Input> {
@@ -47,10 +47,11 @@ impl Calls {
         }
         self.started += 1;
         let id = RequestId(self.started);
-        self.waiting.insert(id, Waiting { since: now, collects: matches!(call, Call::Collect(_)), caller });
+        self.waiting
+            .insert(id, Waiting { since: now, collects: matches!(call, KeyRequest::Collect(_)), caller });
         Some(match call {
-            Call::Issue(request) => Input::Issue(id, request),
-            Call::Collect(request) => Input::Collect(id, request),
+            KeyRequest::Issue(request) => Input::Issue(id, request),
+            KeyRequest::Collect(request) => Input::Collect(id, request),
         })
     }
 
@@ -72,7 +73,11 @@ impl Calls {
             waits.record((now - since) as f64 / 1000.0);
             let receipt = collects.then(|| {
                 let engine = engine.clone();
-                Receipt::new(move |completed| engine.input(Input::Replied { request, completed }))
+                Receipt::new(move |progress| {
+                    if progress != Progress::Read {
+                        engine.input(Input::Replied { request, completed: progress == Progress::Written });
+                    }
+                })
             });
             (served, receipt)
         });
@@ -110,7 +115,7 @@ mod tests {
     fn collect(calls: &mut Calls, now: Micros) -> (Option<Input>, oneshot::Receiver<Answer>) {
         let request = CollectRequest { master: "a".into(), slave: "b".into(), ids: vec![], retry: None };
         let (caller, answer) = oneshot::channel();
-        (calls.start(now, Call::Collect(request), caller, 1), answer)
+        (calls.start(now, KeyRequest::Collect(request), caller, 1), answer)
     }
 
     fn served() -> Result<Served, Denied> {

@@ -3,24 +3,24 @@
 use std::sync::Arc;
 
 use keybraid_core::{CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served};
-use keybraid_etsi::Receipt;
 use tokio::sync::{mpsc, oneshot};
 
+use super::receipt::Receipt;
 use crate::DiskFailure;
 use crate::admin_api::StatusReport;
 use crate::config::Loaded;
 
-pub enum Call {
+pub enum KeyRequest {
     Issue(IssueRequest),
     Collect(CollectRequest),
 }
 
-/// Collected keys come with a receipt, which tells the core whether they reached the connection.
+/// Collected keys come with a receipt, which tells the core how far their reply gets.
 pub type Answer = Result<(Served, Option<Receipt>), Denied>;
 
 pub(super) enum Event {
     Input(Input),
-    Call(Call, oneshot::Sender<Answer>),
+    Call(KeyRequest, oneshot::Sender<Answer>),
     StockBytes(NodeId, Grade, oneshot::Sender<u64>),
     Status(oneshot::Sender<StatusReport>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
@@ -49,7 +49,7 @@ impl EngineHandle {
         self.send(Event::Input(input));
     }
 
-    pub async fn call(&self, call: Call) -> Answer {
+    pub async fn call(&self, call: KeyRequest) -> Answer {
         let answer = self.ask(|sender| Event::Call(call, sender)).await;
         answer.unwrap_or(Err(Denied::Refused(Refusal::Overloaded)))
     }

@@ -4,6 +4,7 @@
 mod calls;
 mod disk;
 mod handle;
+mod receipt;
 mod report;
 
 use std::future::poll_fn;
@@ -21,7 +22,8 @@ use tokio::time::{Instant, sleep_until};
 use calls::Calls;
 use disk::{Disk, Job};
 use handle::Event;
-pub use handle::{Call, EngineHandle};
+pub use handle::{EngineHandle, KeyRequest};
+pub use receipt::Receipt;
 
 use crate::DiskFailure;
 use crate::config::{Current, Loaded};

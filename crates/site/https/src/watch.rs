@@ -1,4 +1,5 @@
-//! Watches a connection beneath hyper, to cut off slow callers and to see when a reply has left.
+//! Watches a connection beneath hyper, to cut off slow callers and to follow each reply for its
+//! [`Receipt`].
 //!
 //! A timer is set only when a caller really stalls, so a prompt request and an idle connection
 //! cost none.
@@ -12,26 +13,36 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, Sleep};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{Instant, Sleep, timeout};
 
-use super::{TlsStream, lock};
-use crate::response::{Body, Receipt};
+use crate::evidence::{Receipt, closes_in_order};
+use crate::response::Body;
+use crate::{TlsStream, lock};
 
 /// The state of the current request and reply, shared by the service and the stream.
 #[derive(Clone, Default)]
-pub(super) struct Exchange(Arc<Mutex<Progress>>);
+pub(crate) struct Exchange(Arc<Mutex<Progress>>);
 
 #[derive(Default)]
 struct Progress {
     request_began: Option<Instant>,
     /// For replies that hyper holds and has not flushed.
-    receipts: Vec<Receipt>,
+    unwritten: Vec<Box<dyn Receipt>>,
+    /// For the last reply, until there is evidence that it was read.
+    unconfirmed: Option<Box<dyn Receipt>>,
+    /// The caller has not waited for some reply, so nothing that it does next is evidence.
+    runs_ahead: bool,
 }
 
 impl Exchange {
     pub fn request_read(&self) {
-        lock(&self.0).request_began = None;
+        let mut progress = lock(&self.0);
+        // Nothing has arrived since the last request, so this one came with it.
+        progress.runs_ahead |= progress.request_began.take().is_none();
+        if let Some(receipt) = progress.unconfirmed.take().filter(|_| !progress.runs_ahead) {
+            receipt.read();
+        }
     }
 
     pub fn outgoing(&self, body: Body) -> Outgoing {
@@ -39,7 +50,7 @@ impl Exchange {
     }
 }
 
-pub(super) struct Outgoing {
+pub(crate) struct Outgoing {
     body: Option<Body>,
     exchange: Exchange,
 }
@@ -53,7 +64,7 @@ impl hyper::body::Body for Outgoing {
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         Poll::Ready(self.body.take().map(|Body { bytes, receipt }| {
-            lock(&self.exchange.0).receipts.extend(receipt);
+            lock(&self.exchange.0).unwritten.extend(receipt);
             Ok(Frame::data(Bytes::from_owner(bytes)))
         }))
     }
@@ -67,17 +78,45 @@ impl hyper::body::Body for Outgoing {
     }
 }
 
-pub(super) struct Watched {
+pub(crate) struct Watched {
     stream: TlsStream,
     exchange: Exchange,
     patience: Duration,
     read_timer: Option<Pin<Box<Sleep>>>,
     write_timer: Option<Pin<Box<Sleep>>>,
+    /// Reading has reached the end, or failed.
+    ended: bool,
 }
 
 impl Watched {
     pub fn new(stream: TlsStream, exchange: Exchange, patience: Duration) -> Self {
-        Self { stream, exchange, patience, read_timer: None, write_timer: None }
+        Self { stream, exchange, patience, read_timer: None, write_timer: None, ended: false }
+    }
+
+    /// Ends the connection once hyper has finished with it.
+    pub async fn close(&mut self) {
+        let unconfirmed = lock(&self.exchange.0).unconfirmed.take();
+        if let Some(receipt) = unconfirmed
+            && timeout(self.patience, closes_in_order(&mut self.stream, self.ended)).await == Ok(true)
+        {
+            receipt.read();
+        }
+        if self.write_timer.is_none() {
+            let _ = timeout(self.patience, self.stream.shutdown()).await;
+        }
+    }
+
+    /// Looks for anything that the caller sent before it could have seen the reply. This costs a
+    /// system call only if something has come.
+    fn note_whether_ahead(&mut self, cx: &mut Context<'_>) {
+        let mut progress = lock(&self.exchange.0);
+        if !progress.unwritten.is_empty() {
+            progress.runs_ahead |= match Pin::new(&mut self.stream).poll_fill_buf(cx) {
+                Poll::Pending => false,
+                Poll::Ready(Ok(bytes)) => !is_line_ends(bytes),
+                Poll::Ready(Err(_)) => true,
+            };
+        }
     }
 
     /// Fails a write that has been held up for too long since the last whole flush.
@@ -89,6 +128,11 @@ impl Watched {
     }
 }
 
+/// Some callers send a stray one after a request. It begins nothing.
+fn is_line_ends(bytes: &[u8]) -> bool {
+    !bytes.is_empty() && bytes.iter().all(|byte| matches!(byte, b'\r' | b'\n'))
+}
+
 fn expire<T>(timer: &mut Pin<Box<Sleep>>, cx: &mut Context<'_>) -> Poll<io::Result<T>> {
     timer.as_mut().poll(cx).map(|()| Err(io::ErrorKind::TimedOut.into()))
 }
@@ -96,7 +140,10 @@ fn expire<T>(timer: &mut Pin<Box<Sleep>>, cx: &mut Context<'_>) -> Poll<io::Resu
 impl AsyncRead for Watched {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        let filled = buf.filled().len();
         let poll = Pin::new(&mut this.stream).poll_read(cx, buf);
+        let arrived = &buf.filled()[filled..];
+        this.ended |= poll.is_ready() && arrived.is_empty();
         let began = &mut lock(&this.exchange.0).request_began;
         match (&poll, *began) {
             (Poll::Pending, Some(began)) => {
@@ -104,6 +151,7 @@ impl AsyncRead for Watched {
                 return expire(this.read_timer.get_or_insert_with(timer), cx);
             }
             (Poll::Pending, None) => this.read_timer = None,
+            (Poll::Ready(_), None) if is_line_ends(arrived) => {}
             (Poll::Ready(_), None) => (*began, this.read_timer) = (Some(Instant::now()), None),
             (Poll::Ready(_), Some(_)) => {}
         }
@@ -121,6 +169,7 @@ impl AsyncWrite for Watched {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.note_whether_ahead(cx);
         let poll = Pin::new(&mut self.stream).poll_write_vectored(cx, bufs);
         self.limit_write(cx, poll)
     }
@@ -134,13 +183,17 @@ impl AsyncWrite for Watched {
         let poll = Pin::new(&mut self.stream).poll_flush(cx);
         if let Poll::Ready(Ok(())) = poll {
             self.write_timer = None;
-            lock(&self.exchange.0).receipts.drain(..).for_each(|mut receipt| receipt.settle(true));
+            let Progress { unwritten, unconfirmed, runs_ahead, .. } = &mut *lock(&self.exchange.0);
+            for mut receipt in unwritten.drain(..) {
+                receipt.written();
+                *unconfirmed = (!*runs_ahead).then_some(receipt);
+            }
         }
         self.limit_write(cx, poll)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.stream).poll_shutdown(cx);
-        self.limit_write(cx, poll)
+    // Left to `close`.
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_flush(cx)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use keybraid_tls::{Identity, Role};
 use tokio::sync::oneshot;
 
-use super::{ServeLimits, lock};
+use crate::lock;
 
 /// A role and name, or `None` for everyone still in a handshake.
 type Group = Option<(Role, Arc<str>)>;
@@ -43,13 +43,20 @@ impl Seats {
     }
 }
 
-pub(super) struct Roster {
+/// As in [`ServeLimits`](crate::ServeLimits).
+pub(crate) struct SeatLimits {
+    pub handshakes: usize,
+    pub connections_per_identity: usize,
+    pub connections: usize,
+}
+
+pub(crate) struct Roster {
     seats: Mutex<Seats>,
-    limits: ServeLimits,
+    limits: SeatLimits,
 }
 
 impl Roster {
-    pub fn new(limits: ServeLimits) -> Self {
+    pub fn new(limits: SeatLimits) -> Self {
         Self { seats: Mutex::default(), limits }
     }
 
@@ -96,7 +103,7 @@ impl Roster {
 }
 
 /// A connection's place, given up when dropped.
-pub(super) struct Seat<'a> {
+pub(crate) struct Seat<'a> {
     roster: &'a Roster,
     group: Group,
     number: u64,

@@ -1,14 +1,22 @@
 //! A server on a free loopback port, with its own CA.
+#![allow(dead_code, reason = "not every test file needs all of it")]
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use keybraid_etsi::{Endpoint, HttpRequest, Response, ServeLimits, Server};
+use keybraid_etsi::Endpoint;
+use keybraid_https::{HttpRequest, Response, ServeLimits, Server};
 use keybraid_tls::{Authority, ClientConfig, Identity, Role, ServerConfig, api_client, api_server};
+use tokio::net::TcpStream;
+
+/// Only a hang takes this long.
+pub const HANG: Duration = Duration::from_secs(60);
+
+pub type Raw = tokio_rustls::client::TlsStream<TcpStream>;
 
 pub struct Site {
     pub ca: Authority,
-    #[allow(dead_code, reason = "not every test file needs it")]
     pub server: Server,
     pub address: SocketAddr,
 }
@@ -33,6 +41,13 @@ impl Site {
     pub fn client_tls(&self, name: &str) -> Arc<ClientConfig> {
         let own = self.ca.issue(Role::Application, name, &[]).unwrap().credentials().unwrap();
         api_client(&own, &self.ca.trust().unwrap(), Role::Node).unwrap()
+    }
+
+    pub async fn raw(&self) -> Raw {
+        let tcp = TcpStream::connect(self.address).await.unwrap();
+        tcp.set_nodelay(true).unwrap();
+        let connector = tokio_rustls::TlsConnector::from(self.client_tls("raw"));
+        connector.connect(self.address.ip().into(), tcp).await.unwrap()
     }
 
     pub fn endpoint(&self, name: &str) -> Endpoint {

@@ -4,16 +4,11 @@ mod common;
 
 use std::time::Duration;
 
-use common::Site;
-use keybraid_core::{Refusal, Secret};
-use keybraid_etsi::*;
+use common::{HANG, Site};
+use keybraid_etsi::{Connection, Reply, Request};
+use keybraid_https::*;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
-use uuid::Uuid;
-
-/// Only a hang takes this long.
-const HANG: Duration = Duration::from_secs(60);
 
 async fn greeter(limits: ServeLimits) -> Site {
     Site::start(limits, |caller, _| async move { response::json(StatusCode::OK, &caller.name) }).await
@@ -29,41 +24,9 @@ async fn greeted(site: &Site, name: &str) -> Connection {
     connection
 }
 
-async fn raw(site: &Site) -> tokio_rustls::client::TlsStream<TcpStream> {
-    let tcp = TcpStream::connect(site.address).await.unwrap();
-    tokio_rustls::TlsConnector::from(site.client_tls("raw"))
-        .connect(site.address.ip().into(), tcp)
-        .await
-        .unwrap()
-}
-
 async fn until_closed(mut stream: impl AsyncRead + Unpin) {
     let _ =
         tokio::time::timeout(HANG, stream.read_to_end(&mut Vec::new())).await.expect("the server closes it");
-}
-
-#[tokio::test]
-async fn keys_and_refusals_arrive_as_they_were_sent() {
-    let keys = || (1..=5).map(|n| (Uuid::from_u128(n), Secret::from(vec![0xfb; n as usize * 100])));
-    let flags = ContainerExtension { single_path: true, ..Default::default() };
-    let site = Site::start(ServeLimits::default(), move |_, request| async move {
-        match Call::of(&request, &KeyLimits::NODE).unwrap() {
-            Call { action: Action::EncKeys(_), peer } if peer == "b/ö b\r\n?" => {
-                response::keys(keys(), flags)
-            }
-            _ => response::error(Refusal::Shortage),
-        }
-    });
-    let mut connection = site.await.endpoint("alice").connect().await.unwrap();
-
-    let container = connection.send(&Request::enc_keys("b/ö b\r\n?", 5, 256)).await.unwrap().keys().unwrap();
-    assert!(container.keys.into_iter().map(|key| (key.id, key.bytes)).eq(keys()));
-    assert_eq!(container.extension, flags);
-
-    let refusal = connection.send(&Request::enc_keys("carol", 1, 256)).await.unwrap();
-    assert_eq!((refusal.success().unwrap_err(), refusal.retry_after_s), (Refusal::Shortage.into(), Some(1)));
-    let body: serde_json::Value = serde_json::from_slice(refusal.body()).unwrap();
-    assert_eq!(body["details"], serde_json::json!([{ "keybraid_reason": "shortage" }]));
 }
 
 #[tokio::test]
@@ -76,7 +39,7 @@ async fn oversized_requests_are_refused_without_being_read() {
         (chunked, 413),
         (format!("GET / HTTP/1.1\r\nPadding: {}", "x".repeat(17_000)), 431),
     ] {
-        let mut stream = raw(&site).await;
+        let mut stream = site.raw().await;
         stream.write_all(request.as_bytes()).await.unwrap();
         assert_eq!(Reply::read(&mut stream).await.unwrap().status, status);
     }
@@ -88,9 +51,9 @@ async fn stalled_callers_are_cut_off_and_idle_ones_kept() {
     let mut idle = greeted(&site, "alice").await;
 
     let silent = TcpStream::connect(site.address).await.unwrap();
-    let mut half_a_body = raw(&site).await;
+    let mut half_a_body = site.raw().await;
     half_a_body.write_all(b"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{").await.unwrap();
-    let (dripping, mut drip) = tokio::io::split(raw(&site).await);
+    let (dripping, mut drip) = tokio::io::split(site.raw().await);
     tokio::spawn(async move {
         while drip.write_all(b"G").await.is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -144,39 +107,25 @@ async fn revocation_and_new_certificates_spare_other_connections() {
 }
 
 #[tokio::test]
-async fn a_receipt_says_whether_the_whole_reply_left() {
-    let (report, mut reports) = mpsc::unbounded_channel();
-    let begun = std::sync::Arc::new(tokio::sync::Notify::new());
-    let tell_begun = begun.clone();
-    let limits = ServeLimits { patience: Duration::from_secs(2), ..ServeLimits::default() };
-    let site = Site::start(limits, move |_, request: HttpRequest| {
-        let (report, tell_begun) = (report.clone(), tell_begun.clone());
-        let receipt = Receipt::new(move |written| report.send(written).unwrap());
-        async move {
-            let len = match request.uri().path() {
-                "/never" => {
-                    tell_begun.notify_one();
-                    std::future::pending().await
-                }
-                "/more-than-sockets-hold" => 64 << 20,
-                _ => 100,
-            };
-            receipt.attach(response::bytes(StatusCode::OK, "text/plain", vec![0; len]))
-        }
-    })
-    .await;
-    let mut next_report = async || tokio::time::timeout(HANG, reports.recv()).await.unwrap().unwrap();
+async fn a_caller_that_shuts_its_side_after_asking_gets_its_reply() {
+    let site = Site::start(ServeLimits::default(), |_, _| async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        response::json(StatusCode::OK, &"late")
+    });
+    let mut stream = site.await.raw().await;
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert_eq!(Reply::read(&mut stream).await.unwrap().status, 200);
+}
 
-    let _open = greeted(&site, "alice").await;
-    assert!(next_report().await);
-
-    let mut not_reading = raw(&site).await;
-    not_reading.write_all(b"GET /more-than-sockets-hold HTTP/1.1\r\n\r\n").await.unwrap();
-    assert!(!next_report().await);
-
-    let mut leaving = raw(&site).await;
-    leaving.write_all(b"GET /never HTTP/1.1\r\n\r\n").await.unwrap();
-    begun.notified().await;
-    leaving.shutdown().await.unwrap();
-    assert!(!next_report().await);
+#[tokio::test]
+async fn a_stray_line_end_does_not_start_the_clock_on_an_idle_connection() {
+    let patience = Duration::from_secs(2);
+    let mut stream = greeter(ServeLimits { patience, ..ServeLimits::default() }).await.raw().await;
+    for _ in 0..2 {
+        stream.write_all(b"\r\n").await.unwrap();
+        tokio::time::sleep(patience.mul_f32(1.1)).await;
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        assert_eq!(Reply::read(&mut stream).await.unwrap().status, 200);
+    }
 }

@@ -1,8 +1,4 @@
-//! HTTP/1.1 over mutual TLS, within fixed limits.
-
-mod listen;
-mod roster;
-mod watch;
+//! Accepts connections and serves their requests, within fixed limits.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
@@ -16,10 +12,9 @@ use keybraid_tls::{Identity, Role, ServerConfig};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{ApiError, HttpRequest, Response, response};
-pub use listen::listen;
-use roster::{Roster, Seat};
-use watch::{Exchange, Watched};
+use crate::roster::{Roster, Seat, SeatLimits};
+use crate::watch::{Exchange, Watched};
+use crate::{HttpError, HttpRequest, Response, TlsStream, lock};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServeLimits {
@@ -65,7 +60,8 @@ struct Shared {
 
 impl Server {
     pub fn new(tls: Arc<ServerConfig>, limits: ServeLimits) -> Self {
-        let roster = Roster::new(limits);
+        let ServeLimits { handshakes, connections_per_identity, connections, .. } = limits;
+        let roster = Roster::new(SeatLimits { handshakes, connections_per_identity, connections });
         Self(Arc::new(Shared { limits, tls: Mutex::new(tls), roster, last_warning: Mutex::default() }))
     }
 
@@ -108,8 +104,7 @@ impl Server {
         }
     }
 
-    /// Serves one connection to its end. The handler need not be `Send`. Its future is dropped if
-    /// the caller goes away.
+    /// Serves one connection to its end. The handler need not be `Send`.
     pub async fn connection<F>(self, stream: TcpStream, handler: impl Fn(Arc<Identity>, HttpRequest) -> F)
     where
         F: Future<Output = Response>,
@@ -132,22 +127,30 @@ impl Server {
             exchange.request_read();
             let response = match request {
                 Ok(request) => handler(caller.clone(), request).await,
-                Err(error) => response::error(error),
+                Err(error) => error.into(),
             };
             Ok::<_, Infallible>(response.map(|body| exchange.outgoing(body)))
         });
-        let served = hyper::server::conn::http1::Builder::new()
-            .max_buf_size(limits.head_bytes)
-            // Otherwise hyper copies the body, key and all, into a buffer that it never wipes.
-            .writev(true)
-            .auto_date_header(false)
-            .serve_connection(TokioIo::new(Watched::new(stream, exchange.clone(), limits.patience)), service);
+        let mut watched = Watched::new(stream, exchange.clone(), limits.patience);
+        let served = async {
+            let ended = hyper::server::conn::http1::Builder::new()
+                // A caller may shut its side once it has asked.
+                .half_close(true)
+                .max_buf_size(limits.head_bytes)
+                // Otherwise hyper copies the body, key and all, into a buffer that it never wipes.
+                .writev(true)
+                .auto_date_header(false)
+                .serve_connection(TokioIo::new(&mut watched), service)
+                .await;
+            if let Err(cause) = ended {
+                tracing::debug!("connection from {caller} ended: {cause}");
+            }
+            Box::pin(watched.close()).await;
+        };
         tokio::select! {
             biased;
             () = seat.lost() => {}
-            ended = served => if let Err(cause) = ended {
-                tracing::debug!("connection from {caller} ended: {cause}");
-            },
+            () = served => {}
         }
     }
 
@@ -177,11 +180,9 @@ impl Server {
     }
 }
 
-type TlsStream = tokio_rustls::server::TlsStream<TcpStream>;
-
-async fn read_body(request: http::Request<Incoming>, limit: usize) -> Result<HttpRequest, ApiError> {
+async fn read_body(request: http::Request<Incoming>, limit: usize) -> Result<HttpRequest, HttpError> {
     let too_large =
-        || ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body is over {limit} bytes"));
+        || HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body is over {limit} bytes"));
     let (head, body) = request.into_parts();
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large());
@@ -191,13 +192,9 @@ async fn read_body(request: http::Request<Incoming>, limit: usize) -> Result<Htt
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|cause| match cause.is::<http_body_util::LengthLimitError>() {
             true => too_large(),
-            false => ApiError::bad_request("the body is incomplete"),
+            false => HttpError::bad_request("the body is incomplete"),
         })?;
         whole.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
     }
     Ok(HttpRequest::from_parts(head, whole.into()))
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }

@@ -1,0 +1,155 @@
+//! What a receipt learns from each thing that a caller may do, over real connections.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::{HANG, Raw, Site};
+use keybraid_etsi::Reply;
+use keybraid_https::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{Notify, mpsc};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Unsent,
+    Written,
+    Read,
+}
+
+struct Reporter(Fate, mpsc::UnboundedSender<Fate>);
+
+impl Receipt for Reporter {
+    fn written(&mut self) {
+        self.0 = Fate::Written;
+    }
+
+    fn read(mut self: Box<Self>) {
+        self.0 = Fate::Read;
+    }
+}
+
+impl Drop for Reporter {
+    fn drop(&mut self) {
+        let _ = self.1.send(self.0);
+    }
+}
+
+const ASK: &str = "GET /key HTTP/1.1\r\n\r\n";
+const ASK_AND_CLOSE: &str = "GET /key HTTP/1.1\r\nConnection: close\r\n\r\n";
+/// Its reply waits until the caller has finished.
+const ASK_SLOW: &str = "GET /slow HTTP/1.1\r\n\r\n";
+const ASK_OTHER: &str = "GET /other HTTP/1.1\r\n\r\n";
+
+/// What becomes of the reply to `request`. The connection stays open if `caller` returns it.
+async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fate {
+    let (report, mut reports) = mpsc::unbounded_channel();
+    let finished = Arc::new(Notify::new());
+    let release = finished.clone();
+    let limits = ServeLimits { patience: Duration::from_secs(2), ..ServeLimits::default() };
+    let site = Site::start(limits, move |_, request: HttpRequest| {
+        let (report, finished) = (report.clone(), finished.clone());
+        async move {
+            let path = request.uri().path();
+            if path == "/slow" {
+                finished.notified().await;
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            let bytes = if path == "/more-than-sockets-hold" { 64 << 20 } else { 100 };
+            let mut response = response::bytes(StatusCode::OK, "text/plain", vec![0; bytes]);
+            if path != "/other" {
+                response.body_mut().receipt = Some(Box::new(Reporter(Fate::Unsent, report)));
+            }
+            response
+        }
+    });
+    let mut stream = site.await.raw().await;
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let _open = caller(stream).await;
+    release.notify_one();
+    tokio::time::timeout(HANG, reports.recv()).await.unwrap().unwrap()
+}
+
+async fn having_read(mut stream: Raw) -> Raw {
+    assert_eq!(Reply::read(&mut stream).await.unwrap().status, 200);
+    stream
+}
+
+/// Returns once the reply is in the caller's kernel.
+async fn having_ignored(stream: Raw) -> Raw {
+    stream.get_ref().0.peek(&mut [0]).await.unwrap();
+    stream
+}
+
+async fn then_sending(mut stream: Raw, text: &str) -> Option<Raw> {
+    stream.write_all(text.as_bytes()).await.unwrap();
+    Some(stream)
+}
+
+async fn then_shutting_down(mut stream: Raw) -> Option<Raw> {
+    stream.shutdown().await.unwrap();
+    Some(stream)
+}
+
+fn closing(_: impl Sized) -> Option<Raw> {
+    None
+}
+
+#[tokio::test]
+async fn a_later_request_is_evidence() {
+    for request in [ASK, &format!("{ASK}\r\n")] {
+        let asks_again = async |stream| then_sending(having_read(stream).await, ASK_OTHER).await;
+        assert_eq!(fate(request, asks_again).await, Fate::Read);
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_did_not_wait_for_the_reply_is_none() {
+    assert_eq!(fate(&format!("{ASK}{ASK_OTHER}"), async |stream| Some(stream)).await, Fate::Written);
+    let impatient = async |stream| {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        then_sending(stream, ASK_OTHER).await
+    };
+    assert_eq!(fate(ASK_SLOW, impatient).await, Fate::Written);
+}
+
+#[tokio::test]
+async fn every_orderly_close_after_the_reply_is_evidence() {
+    assert_eq!(fate(ASK, async |stream| closing(having_read(stream).await)).await, Fate::Read);
+    let says_goodbye = async |stream| closing(then_shutting_down(having_read(stream).await).await);
+    assert_eq!(fate(ASK, says_goodbye).await, Fate::Read);
+
+    let reads_to_the_end =
+        async |mut stream: Raw| closing(stream.read_to_end(&mut Vec::new()).await.unwrap());
+    assert_eq!(fate(ASK_AND_CLOSE, reads_to_the_end).await, Fate::Read);
+    let awaits_a_goodbye = async |stream| {
+        let mut stream = having_read(stream).await;
+        stream.get_mut().1.send_close_notify();
+        stream.flush().await.unwrap();
+        reads_to_the_end(stream).await
+    };
+    assert_eq!(fate(ASK, awaits_a_goodbye).await, Fate::Read);
+}
+
+#[tokio::test]
+async fn closing_with_the_reply_unread_is_none() {
+    for request in [ASK, ASK_AND_CLOSE] {
+        assert_eq!(fate(request, async |stream| closing(having_ignored(stream).await)).await, Fate::Written);
+        let says_goodbye = async |stream| closing(then_shutting_down(having_ignored(stream).await).await);
+        assert_eq!(fate(request, says_goodbye).await, Fate::Written);
+    }
+}
+
+#[tokio::test]
+async fn closing_before_the_reply_is_none() {
+    assert_ne!(fate(ASK_SLOW, async |stream| closing(stream)).await, Fate::Read);
+    assert_ne!(fate(ASK_SLOW, async |stream| closing(then_shutting_down(stream).await)).await, Fate::Read);
+    assert_eq!(fate(ASK_SLOW, then_shutting_down).await, Fate::Written);
+}
+
+#[tokio::test]
+async fn a_reply_that_never_wholly_leaves_is_not_written() {
+    let request = "GET /more-than-sockets-hold HTTP/1.1\r\n\r\n";
+    assert_eq!(fate(request, async |stream| Some(stream)).await, Fate::Unsent);
+}

@@ -1,0 +1,61 @@
+//! ETSI GS QKD 014, as an adapter on the key service.
+
+use keybraid_core::KeyId;
+use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, extension, response};
+use keybraid_https::{HttpRequest, Response};
+use keybraid_tls::Identity;
+
+use super::adapter::{api_error, retry_name, with_receipt};
+use crate::key_service::{Answer, Ask, Call, KeyService, Supply};
+
+const LIMITS: KeyLimits = KeyLimits::NODE;
+
+pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Response {
+    answer(keys, caller, request).await.unwrap_or_else(response::error)
+}
+
+async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
+    let caller = keys.admit(caller).map_err(api_error)?;
+    let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
+    let ask = match action {
+        Action::Status => Ask::Supply,
+        Action::EncKeys(wanted) => Ask::NewKeys {
+            count: wanted.count,
+            key_bytes: wanted.key_bytes,
+            shielded: wanted.mandatory.contains(&extension::SHIELDED),
+        },
+        Action::DecKeys(ids) => Ask::Collect(ids.into_iter().map(KeyId).collect()),
+    };
+    let call = Call { caller: caller.clone(), peer: peer.as_str().into(), ask, retry: retry_name(request) };
+    let (answer, receipt) = keys.answer(call).await.map_err(api_error)?;
+    Ok(match answer {
+        Answer::Supply(supply) => response::status(status(supply, caller.to_string(), peer)),
+        Answer::Keys(served) => {
+            let is_shielded = |id: &KeyId| id.origin().is_some_and(|(_, grade)| grade.shielded);
+            let extension = ContainerExtension {
+                single_path: served.single_path,
+                possible_repeat: served.possible_repeat,
+                shielded: served.keys.iter().all(|(id, _)| is_shielded(id)),
+            };
+            with_receipt(response::keys(served.keys.iter().map(|(id, key)| (id.0, key)), extension), receipt)
+        }
+    })
+}
+
+fn status(supply: Supply, master_sae_id: String, slave_sae_id: String) -> Status {
+    let stored = supply.stock_bytes / u64::from(LIMITS.default_bytes);
+    Status {
+        source_kme_id: supply.node,
+        target_kme_id: supply.peer_node,
+        master_sae_id,
+        slave_sae_id,
+        key_size: LIMITS.default_bytes * 8,
+        stored_key_count: stored.try_into().unwrap_or(u32::MAX),
+        max_key_count: supply.quota_keys,
+        max_key_per_request: LIMITS.max_per_request,
+        max_key_size: LIMITS.max_bytes * 8,
+        min_key_size: supply.min_key_bytes * 8,
+        max_sae_id_count: 0,
+        status_extension: None,
+    }
+}

@@ -1,0 +1,81 @@
+//! A call and its answer. All of it is plain data, so that one machine can answer for another.
+
+use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// From [`KeyService::admit`](super::KeyService::admit).
+    pub caller: AppName,
+    /// The other application of the pair.
+    pub peer: AppName,
+    pub ask: Ask,
+    /// The caller's own name for this call, which its retries share.
+    pub retry: Option<Vec<u8>>,
+}
+
+/// The adapter has checked that counts and sizes are within what the core takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Supply,
+    NewKeys {
+        count: u32,
+        key_bytes: u32,
+        shielded: bool,
+    },
+    /// Distinct IDs.
+    Collect(Vec<KeyId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Supply(Supply),
+    Keys(Served),
+}
+
+/// What the caller could have, as master of this pair.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Supply {
+    pub node: String,
+    pub peer_node: String,
+    pub stock_bytes: u64,
+    pub quota_keys: u32,
+    pub min_key_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The caller may not do this.
+    #[error("{0}")]
+    Forbidden(String),
+    /// Nobody may.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("a key is unknown, collected or expired")]
+    NotFound,
+    /// It may succeed later.
+    #[error("{0:?}")]
+    Refused(Refusal),
+}
+
+impl Call {
+    /// It covers what the call means and not how it was written, so a retry may be worded otherwise.
+    /// Tokens are stored, so what goes into one cannot change.
+    pub(super) fn retry_token(&self) -> Option<RetryToken> {
+        let name = self.retry.as_deref()?;
+        let asked = match &self.ask {
+            Ask::Supply => return None,
+            Ask::NewKeys { count, key_bytes, shielded } => {
+                format!("{count} of {key_bytes} [{}]", if *shielded { "\"keybraid_shielded\"" } else { "" })
+            }
+            Ask::Collect(ids) => format!("{:?}", Vec::from_iter(ids.iter().map(|id| id.0))),
+        };
+        let mut digest = Sha256::new();
+        for part in [name, self.caller.as_bytes(), self.peer.as_bytes(), asked.as_bytes()] {
+            digest.update((part.len() as u64).to_le_bytes());
+            digest.update(part);
+        }
+        digest.finalize().first_chunk().copied()
+    }
+}

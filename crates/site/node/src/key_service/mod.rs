@@ -1,0 +1,96 @@
+//! Decides who may ask for what, and puts the question to the core. It knows no HTTP: each interface
+//! for applications is an adapter that makes a [`Call`] and words the [`Answer`].
+
+mod call;
+
+use std::sync::Arc;
+
+use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES};
+use keybraid_tls::Identity;
+
+use crate::config::{Current, Loaded};
+pub use crate::engine::Receipt;
+use crate::engine::{EngineHandle, KeyRequest};
+pub use call::{Answer, Ask, Call, Rejection, Supply};
+
+pub struct KeyService {
+    engine: EngineHandle,
+    config: Current,
+}
+
+impl KeyService {
+    pub fn new(engine: EngineHandle, config: Current) -> Self {
+        Self { engine, config }
+    }
+
+    /// The application that a certificate stands for, if it may call this node.
+    pub fn admit(&self, identity: &Identity) -> Result<AppName, Rejection> {
+        let admitted = self.config.borrow().admit_application(identity);
+        admitted.map(|_| identity.name.clone()).map_err(|cause| Rejection::Forbidden(cause.to_string()))
+    }
+
+    /// Collected keys come with a receipt, which the adapter must tell how far its reply gets.
+    pub async fn answer(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        let retry = call.retry_token();
+        let Call { caller, peer, ask, .. } = call;
+        let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
+        let own =
+            own.ok_or_else(|| Rejection::Forbidden(format!("{caller:?} is not enrolled at this node")))?;
+        let other = config.directory.find(&peer);
+        let other = other.ok_or_else(|| Rejection::Invalid(format!("no SAE is called {peer:?}")))?;
+        if caller == peer {
+            return Err(Rejection::Invalid(format!(
+                "{peer:?} is the caller: name the other SAE of the pair"
+            )));
+        }
+        if !config.directory.may_pair(own, other) {
+            return Err(Rejection::Forbidden(format!("application {caller:?} may not pair with {peer:?}")));
+        }
+        let grade = Grade { priority: own.priority, shielded: own.shielded || other.shielded };
+
+        let request = match ask {
+            Ask::Supply => {
+                let supply = Supply {
+                    node: config.settings.name.clone(),
+                    peer_node: config.name(other.node).into(),
+                    stock_bytes: self.engine.stock_bytes(other.node, grade).await,
+                    quota_keys: config.core.limits.quota_keys,
+                    min_key_bytes: MIN_KEY_BYTES,
+                };
+                return Ok((Answer::Supply(supply), None));
+            }
+            Ask::NewKeys { count, key_bytes, shielded } => KeyRequest::Issue(IssueRequest {
+                master: caller,
+                slave: peer,
+                slave_node: other.node,
+                grade: Grade { shielded: grade.shielded || shielded, ..grade },
+                count,
+                key_bytes,
+                refuse_single_path: own.refuse_single_path || other.refuse_single_path,
+                retry,
+            }),
+            // Any node can tag a key for any pair, but only the master's own has seen its certificate.
+            Ask::Collect(ids)
+                if ids.iter().filter_map(|id| id.origin()).any(|(node, _)| node != other.node) =>
+            {
+                return Err(Denied::WrongPair.into());
+            }
+            Ask::Collect(ids) => {
+                KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
+            }
+        };
+        let (served, receipt) = self.engine.call(request).await?;
+        Ok((Answer::Keys(served), receipt))
+    }
+}
+
+impl From<Denied> for Rejection {
+    fn from(denied: Denied) -> Self {
+        match denied {
+            Denied::Refused(reason) => Self::Refused(reason),
+            Denied::NotFound => Self::NotFound,
+            Denied::WrongPair => Self::Forbidden("one or more keys specified belong to another pair".into()),
+        }
+    }
+}
