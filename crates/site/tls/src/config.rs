@@ -6,13 +6,13 @@ use std::sync::{Arc, LazyLock};
 use rustls::NamedGroup::X25519;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ServerConfig, SupportedProtocolVersion};
 
 use crate::remember::remembering;
-use crate::verify::{Expected, ServerVerifier};
+use crate::verify::{ClientVerifier, Expected, ServerVerifier};
 use crate::{Credentials, Error, Role, Trust};
 
 pub(crate) static API_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -28,7 +28,7 @@ static PEER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 });
 
 /// For checking callers' certificates.
-static CALLER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+pub(crate) static CALLER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut crypto = aws_lc_rs::default_provider();
     crypto.signature_verification_algorithms = remembering(crypto.signature_verification_algorithms);
     Arc::new(crypto)
@@ -67,10 +67,14 @@ fn server(
     crypto: &Arc<CryptoProvider>,
     versions: Versions,
 ) -> Result<Arc<ServerConfig>, Error> {
-    let verifier = WebPkiClientVerifier::builder_with_provider(trust.roots.clone(), CALLER_CRYPTO.clone());
+    let verifier = ClientVerifier {
+        trust: trust.clone(),
+        hints: trust.roots().subjects(),
+        algorithms: crypto.signature_verification_algorithms,
+    };
     let mut config = ServerConfig::builder_with_provider(crypto.clone())
         .with_protocol_versions(versions)?
-        .with_client_cert_verifier(verifier.build().map_err(Error::invalid)?)
+        .with_client_cert_verifier(Arc::new(verifier))
         .with_cert_resolver(Arc::new(SingleCertAndKey::from(own.certified.clone())));
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;

@@ -5,16 +5,13 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::RootCertStore;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SigningKey};
 use zeroize::Zeroizing;
 
-use crate::{Error, Identity, config};
+use crate::certificate::sha256_hex;
+use crate::{Certificate, Error, Identity, config, formats, read_pem};
 
-/// A certificate, followed by any intermediate CAs, and its private key.
+/// A certificate with any CAs above it, and its private key. One file may hold both.
 #[derive(Clone)]
 pub struct Pem {
     pub cert: String,
@@ -23,31 +20,39 @@ pub struct Pem {
 
 impl Pem {
     pub fn read(cert: &Path, key: &Path) -> Result<Self, Error> {
-        Ok(Self { cert: read_text(cert)?, key: read_text(key)?.into() })
+        Ok(Self { cert: read_pem(cert)?.to_string(), key: read_pem(key)? })
     }
 
     /// Replaces each file atomically. Only the owner can read them.
     pub fn write(&self, cert: &Path, key: &Path) -> Result<(), Error> {
+        if cert == key {
+            return replace_file(key, &Zeroizing::new(format!("{}\n{}", *self.key, self.cert)));
+        }
         replace_file(key, &self.key)?;
         replace_file(cert, &self.cert)
     }
 
     pub fn credentials(&self) -> Result<Credentials, Error> {
-        let identity = Identity::from_pem(&self.cert)?;
-        let chain = identity.chain.clone();
-        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())
-            .map_err(|_| Error::invalid("no unencrypted PEM private key found"))?;
-        let certified = CertifiedKey::new(chain, config::API_CRYPTO.key_provider.load_private_key(key)?);
-        if let Err(rustls::Error::InconsistentKeys(_)) = certified.keys_match() {
-            return Err(Error::invalid("the private key does not belong to the certificate"));
-        }
-        Ok(Credentials { identity, certified: Arc::new(certified) })
+        let (chain, key) = self.chain_and_key()?;
+        let certified = CertifiedKey::new(chain.iter().map(|link| link.der.clone()).collect(), key);
+        Ok(Credentials { identity: Identity::from_chain(chain)?, certified: Arc::new(certified) })
+    }
+
+    /// The key's own certificate comes first, wherever the file has it.
+    pub(crate) fn chain_and_key(&self) -> Result<(Vec<Certificate>, Arc<dyn SigningKey>), Error> {
+        let key = signing_key(&self.key)?;
+        let (mut chain, own_id) = (Certificate::all_in(&self.cert)?, id_of(&*key)?);
+        let own = chain.iter().position(|certificate| certificate.key_id == own_id);
+        let own = own.ok_or_else(|| Error::invalid("the private key does not belong to the certificate"))?;
+        chain[..=own].rotate_right(1);
+        chain[0].require_version_3()?;
+        Ok((chain, key))
     }
 }
 
 impl fmt::Debug for Pem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Pem").field("cert", &self.cert).finish_non_exhaustive()
+        f.debug_struct("Pem").finish_non_exhaustive()
     }
 }
 
@@ -65,61 +70,20 @@ impl Credentials {
     }
 }
 
-/// The CAs whose certificates are accepted. Cheap to clone.
-#[derive(Clone, Debug)]
-pub struct Trust {
-    pub(crate) roots: Arc<RootCertStore>,
-    pub(crate) certificates: Arc<[CertificateDer<'static>]>,
+/// The [`Certificate::key_id`] of any certificate for this private key.
+pub fn key_id(key_pem: &str) -> Result<String, Error> {
+    id_of(&*signing_key(key_pem)?)
 }
 
-impl Trust {
-    /// Each file holds one CA or several.
-    pub fn load(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> Result<Self, Error> {
-        let mut all = Vec::new();
-        for path in paths {
-            let path = path.as_ref();
-            all.extend(certificates(&read_text(path)?).map_err(|cause| Error::file(path, cause))?);
-        }
-        Self::new(all)
-    }
-
-    pub fn from_pem(pem: &str) -> Result<Self, Error> {
-        Self::new(certificates(pem)?)
-    }
-
-    /// Whether a handshake with this client would succeed now. Use it on open connections after a
-    /// change of CAs, and on a new certificate before installing it.
-    pub fn accepts(&self, client: &Identity) -> bool {
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), config::API_CRYPTO.clone());
-        let (certificate, intermediates) = (&client.chain[0], &client.chain[1..]);
-        verifier.build().is_ok_and(|verifier| {
-            verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).is_ok()
-        })
-    }
-
-    fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, Error> {
-        let mut roots = RootCertStore::empty();
-        for certificate in &certificates {
-            roots.add(certificate.clone())?;
-        }
-        Ok(Self { roots: Arc::new(roots), certificates: certificates.into() })
-    }
+fn signing_key(pem: &str) -> Result<Arc<dyn SigningKey>, Error> {
+    config::API_CRYPTO
+        .key_provider
+        .load_private_key(formats::private_key(pem)?)
+        .map_err(formats::unusable_key)
 }
 
-/// Never empty.
-pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let all: Vec<_> =
-        CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(Error::invalid)?;
-    if all.is_empty() { Err(Error::invalid("no PEM certificate found")) } else { Ok(all) }
-}
-
-fn read_text(path: &Path) -> Result<String, Error> {
-    let mut text = std::fs::read_to_string(path).map_err(|cause| Error::file(path, cause))?;
-    if text.starts_with('\u{feff}') {
-        text.remove(0);
-    }
-    Ok(text)
+fn id_of(key: &dyn SigningKey) -> Result<String, Error> {
+    Ok(sha256_hex(&key.public_key().ok_or(()).map_err(formats::unusable_key)?))
 }
 
 /// Writes a file atomically, so that only its owner can read it.
@@ -127,6 +91,7 @@ pub fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
     let replace = || -> std::io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
         file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
         file.persist(path)?;
         Ok(())
     };

@@ -1,12 +1,16 @@
 //! What a certificate says about its holder.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
-use aws_lc_rs::digest::{SHA256, digest};
-use rustls::pki_types::CertificateDer;
+use rustls::client::verify_server_name;
+use rustls::pki_types::ServerName;
+use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
+use x509_parser::prelude::{GeneralName, X509Name};
 
-use crate::Error;
+use crate::{Certificate, Error};
 
 /// What a certificate's holder may do. It is written in the subject as an organisational unit. A
 /// certificate with no such mark is an application's, so a customer's existing ones work as they are.
@@ -17,10 +21,12 @@ pub enum Role {
     Node,
     Device,
     Operator,
+    /// May read what an operator may, and change nothing.
+    Auditor,
 }
 
 impl Role {
-    const ALL: [Self; 4] = [Self::Application, Self::Node, Self::Device, Self::Operator];
+    pub const ALL: [Self; 5] = [Self::Application, Self::Node, Self::Device, Self::Operator, Self::Auditor];
 
     /// The organisational unit that marks this role.
     pub fn mark(self) -> &'static str {
@@ -29,6 +35,7 @@ impl Role {
             Self::Node => "keybraid-node",
             Self::Device => "keybraid-device",
             Self::Operator => "keybraid-operator",
+            Self::Auditor => "keybraid-auditor",
         }
     }
 }
@@ -42,57 +49,103 @@ impl fmt::Display for Role {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub role: Role,
-    /// The common name: an SAE ID, or the name of a node, device or operator.
-    pub name: std::sync::Arc<str>,
-    /// The certificate's SHA-256 in lower-case hex, which tells one certificate from its renewal.
+    /// An SAE ID, or the name of a node, device or person: the common name, or without one the first
+    /// alternative name.
+    pub name: Arc<str>,
+    /// The DNS names, URIs and email addresses among its subject alternative names.
+    pub alternative_names: Vec<Arc<str>>,
+    /// These three are the [`Certificate`]'s.
     pub fingerprint: String,
-    pub not_before_unix_s: i64,
+    pub key_id: String,
     pub not_after_unix_s: i64,
-    /// The certificate, then any intermediate CAs that came with it.
-    pub(crate) chain: Vec<CertificateDer<'static>>,
+    /// The certificate, then any CAs that came with it.
+    pub(crate) chain: Vec<Certificate>,
 }
 
 impl Identity {
     /// The identity at the far end of a connection whose handshake has finished.
     pub fn of_peer(connection: &rustls::CommonState) -> Result<Self, Error> {
         let chain = connection.peer_certificates().unwrap_or_default();
-        let first = chain.first().ok_or_else(|| Error::invalid("the peer showed no certificate"))?;
-        Ok(Self { chain: chain.to_vec(), ..Self::from_der(first)? })
+        Self::from_chain(chain.iter().map(|der| Certificate::from_der(der)).collect::<Result<_, _>>()?)
     }
 
-    /// Reads the first certificate of a PEM file without verifying it.
+    /// Reads a certificate and its CAs, in any order, without verifying them.
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
-        let chain = crate::files::certificates(pem)?;
-        let identity = Self::from_der(&chain[0])?;
-        Ok(Self { chain, ..identity })
+        let mut chain = Certificate::all_in(pem)?;
+        let own = chain.iter().position(|certificate| !certificate.is_ca()).unwrap_or(0);
+        chain[..=own].rotate_right(1);
+        Self::from_chain(chain)
     }
 
     /// Reads a certificate without verifying it.
     pub fn from_der(der: &[u8]) -> Result<Self, Error> {
-        let (_, certificate) = x509_parser::parse_x509_certificate(der).map_err(Error::invalid)?;
-        let subject = certificate.subject();
+        Self::from_chain(vec![Certificate::from_der(der)?])
+    }
 
-        // With two names or two roles, the CA and we might each go by a different one.
-        let names: Vec<_> = subject.iter_common_name().map(|name| name.as_str()).collect();
-        let [Ok(name)] = names[..] else {
-            return Err(Error::invalid("the certificate needs exactly one common name"));
-        };
-        let units: Vec<_> = subject.iter_organizational_unit().flat_map(|unit| unit.as_str()).collect();
-        let mut roles = Role::ALL.into_iter().filter(|role| units.contains(&role.mark()));
-        let role = roles.next().unwrap_or(Role::Application);
-        if roles.next().is_some() {
-            return Err(Error::invalid("the certificate has more than one role"));
-        }
-
+    pub(crate) fn from_chain(chain: Vec<Certificate>) -> Result<Self, Error> {
+        let own = chain.first().ok_or_else(|| Error::invalid("no certificate was shown"))?;
+        let parsed = own.parsed();
+        let alternatives = parsed.subject_alternative_name().map_err(Error::invalid)?;
+        let alternatives = alternatives.iter().flat_map(|extension| &extension.value.general_names);
+        let alternative_names: Vec<Arc<str>> = alternatives
+            .filter_map(|name| match *name {
+                GeneralName::DNSName(name) | GeneralName::URI(name) | GeneralName::RFC822Name(name) => {
+                    Some(name.into())
+                }
+                _ => None,
+            })
+            .collect();
+        let name =
+            common_name(parsed.subject())?.map(Into::into).or_else(|| alternative_names.first().cloned());
         Ok(Self {
-            role,
-            name: name.into(),
-            fingerprint: hex::encode(digest(&SHA256, der)),
-            not_before_unix_s: certificate.validity().not_before.timestamp(),
-            not_after_unix_s: certificate.validity().not_after.timestamp(),
-            chain: vec![der.to_vec().into()],
+            role: marked_role(parsed.subject())?,
+            name: name.ok_or_else(|| Error::invalid("the certificate has no common or alternative name"))?,
+            alternative_names,
+            fingerprint: own.fingerprint.clone(),
+            key_id: own.key_id.clone(),
+            not_after_unix_s: own.not_after_unix_s,
+            chain,
         })
     }
+
+    pub fn certificate(&self) -> &Certificate {
+        &self.chain[0]
+    }
+
+    /// Whether `revoked` names the certificate, or a CA that came with it. A CA that need not come
+    /// with it is a trusted one, which [`Trust::without`](crate::Trust::without) sees to.
+    pub fn is_revoked(&self, revoked: &BTreeSet<String>) -> bool {
+        self.chain.iter().any(|certificate| certificate.is_among(revoked))
+    }
+
+    /// Whether a client that dials this DNS name or IP address would accept the certificate.
+    pub fn names_host(&self, host: &str) -> bool {
+        let (certificate, host) =
+            (ParsedCertificate::try_from(&self.chain[0].der), ServerName::try_from(host));
+        certificate.ok().zip(host.ok()).is_some_and(|(own, host)| verify_server_name(&own, &host).is_ok())
+    }
+
+    /// The certificate and the CAs that came with it.
+    pub fn to_pem(&self) -> String {
+        self.chain.iter().map(Certificate::to_pem).collect()
+    }
+}
+
+// With two names or two roles, the CA and we might each go by a different one.
+
+pub(crate) fn common_name<'a>(subject: &'a X509Name) -> Result<Option<&'a str>, Error> {
+    match subject.iter_common_name().map(|name| name.as_str()).collect::<Vec<_>>()[..] {
+        [] => Ok(None),
+        [Ok(name)] => Ok(Some(name)),
+        _ => Err(Error::invalid("the subject needs one common name, in UTF-8")),
+    }
+}
+
+pub(crate) fn marked_role(subject: &X509Name) -> Result<Role, Error> {
+    let units: Vec<_> = subject.iter_organizational_unit().flat_map(|unit| unit.as_str()).collect();
+    let mut roles = Role::ALL.into_iter().filter(|role| units.contains(&role.mark()));
+    let role = roles.next().unwrap_or(Role::Application);
+    if roles.next().is_some() { Err(Error::invalid("the subject has more than one role")) } else { Ok(role) }
 }
 
 impl fmt::Display for Identity {

@@ -5,20 +5,31 @@
 //! [`Trust`], a pair makes a rustls configuration. The far end reads an [`Identity`] from it.
 
 mod authority;
+mod certificate;
 mod config;
+mod der;
 mod files;
+mod formats;
 mod identity;
 mod remember;
+mod request;
+mod signature;
+mod trust;
 mod verify;
 
 use std::path::PathBuf;
 
 pub use authority::{Authority, DEFAULT_VALID_DAYS};
+pub use certificate::{Certificate, date, now_unix_s};
 pub use config::{api_client, api_server, peer_client, peer_server};
-pub use files::{Credentials, Pem, Trust, replace_file};
+pub use files::{Credentials, Pem, key_id, replace_file};
+pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
+pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};
+pub use signature::Signature;
+pub use trust::Trust;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,13 +1,41 @@
-//! Checks a server's certificate: rustls's own checks, and then its role.
+//! Checks the far end's certificate in a handshake.
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::client::verify_server_name;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
-use rustls::{CertificateError, DigitallySignedStruct, SignatureScheme};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
 
-use crate::{Identity, Role, Trust};
+use crate::{Certificate, Error, Identity, Role, Trust};
+
+/// The same in both of rustls's traits.
+macro_rules! check_handshake_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            verify_tls12_signature(message, certificate, signature, &self.algorithms)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            verify_tls13_signature(message, certificate, signature, &self.algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.algorithms.supported_schemes()
+        }
+    };
+}
 
 #[derive(Debug)]
 pub(crate) enum Expected {
@@ -33,15 +61,21 @@ impl ServerCertVerifier for ServerVerifier {
         _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
+        for shown in [certificate].into_iter().chain(intermediates) {
+            let shown = Certificate::from_der(shown).map_err(refusal)?;
+            if shown.is_among(self.trust.revoked()) {
+                return Err(refusal(Error::invalid(format!("its certificate is revoked: {shown}"))));
+            }
+        }
+        require_version_3(certificate)?;
         let parsed = ParsedCertificate::try_from(certificate)?;
         let identity = Identity::from_der(certificate).ok();
         let is_device = matches!(self.expected, Expected::Host(Role::Device));
 
         // Devices often sign their own certificate, and name themselves in the common name alone.
-        let pinned = is_device && self.trust.certificates.contains(certificate);
+        let pinned = is_device && self.trust.authorities().iter().any(|own| own.der == *certificate);
         if !pinned {
-            let (roots, algorithms) = (&self.trust.roots, self.algorithms.all);
-            verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, algorithms)?;
+            self.trust.verify_server(certificate, intermediates, now)?;
         }
         let impostor = match &self.expected {
             Expected::Node(name) => {
@@ -56,31 +90,48 @@ impl ServerCertVerifier for ServerVerifier {
         };
         if impostor {
             let holder = identity.map_or("nobody".into(), |identity| identity.to_string());
-            let cause = crate::Error::Invalid(format!("it belongs to {holder}, not to {:?}", self.expected));
-            return Err(CertificateError::Other(rustls::OtherError(std::sync::Arc::new(cause))).into());
+            return Err(refusal(Error::invalid(format!(
+                "it belongs to {holder}, not to {:?}",
+                self.expected
+            ))));
         }
         Ok(ServerCertVerified::assertion())
     }
 
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    check_handshake_signatures!();
+}
+
+#[derive(Debug)]
+pub(crate) struct ClientVerifier {
+    pub trust: Trust,
+    pub hints: Vec<DistinguishedName>,
+    pub algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ClientCertVerifier for ClientVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &self.hints
     }
 
-    fn verify_tls13_signature(
+    fn verify_client_cert(
         &self,
-        message: &[u8],
         certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        let verified = self.trust.verify_client(certificate, intermediates, now);
+        verified.or_else(|cause| require_version_3(certificate).and(Err(cause)))?;
+        Ok(ClientCertVerified::assertion())
     }
 
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
+    check_handshake_signatures!();
+}
+
+/// rustls refuses older ones too, but does not say what to do.
+fn require_version_3(certificate: &CertificateDer<'_>) -> Result<(), rustls::Error> {
+    Certificate::from_der(certificate).and_then(|shown| shown.require_version_3()).map_err(refusal)
+}
+
+fn refusal(cause: Error) -> rustls::Error {
+    CertificateError::Other(rustls::OtherError(std::sync::Arc::new(cause))).into()
 }

@@ -1,0 +1,135 @@
+//! One certificate, a CA's or a holder's, and the names by which it can be revoked.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use x509_parser::prelude::{X509Certificate, X509Version, parse_x509_certificate};
+
+use crate::{Error, der, formats};
+
+const DAY_S: i64 = 86_400;
+const WARNING_S: i64 = 30 * DAY_S;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certificate {
+    pub(crate) der: CertificateDer<'static>,
+    /// The SHA-256 of the whole certificate in lower-case hex, which tells it from its renewal.
+    pub fingerprint: String,
+    /// The SHA-256 of its public key, likewise. Unlike the signature, its holder cannot vary that,
+    /// so revocations go by it.
+    pub key_id: String,
+    /// The fingerprint that it would have with the other ECDSA signature that anyone can work out.
+    twin: Option<String>,
+    pub not_before_unix_s: i64,
+    pub not_after_unix_s: i64,
+}
+
+impl Certificate {
+    pub fn from_der(der: &[u8]) -> Result<Self, Error> {
+        let unreadable = |cause| Error::invalid(format!("the certificate is damaged: {cause}"));
+        let (_, parsed) = parse_x509_certificate(der).map_err(unreadable)?;
+        Ok(Self {
+            fingerprint: sha256_hex(der),
+            key_id: sha256_hex(parsed.public_key().raw),
+            twin: der::ecdsa_twin(der).as_deref().map(sha256_hex),
+            not_before_unix_s: parsed.validity().not_before.timestamp(),
+            not_after_unix_s: parsed.validity().not_after.timestamp(),
+            der: der.to_vec().into(),
+        })
+    }
+
+    /// Every certificate in a PEM file, and never none. Keys and other text are passed over.
+    pub fn all_in(pem: &str) -> Result<Vec<Self>, Error> {
+        let read = |der: Result<CertificateDer, _>| Self::from_der(&der.map_err(formats::damaged)?);
+        let all: Vec<_> =
+            CertificateDer::pem_slice_iter(pem.as_bytes()).map(read).collect::<Result<_, _>>()?;
+        if all.is_empty() { Err(formats::no_certificate(pem)) } else { Ok(all) }
+    }
+
+    pub fn to_pem(&self) -> String {
+        formats::encode("CERTIFICATE", &self.der)
+    }
+
+    /// Whether `list` has its key, or the fingerprint of either it or its twin.
+    pub fn is_among(&self, list: &BTreeSet<String>) -> bool {
+        [&self.key_id, &self.fingerprint].into_iter().chain(&self.twin).any(|name| list.contains(name))
+    }
+
+    pub fn is_ca(&self) -> bool {
+        self.parsed().is_ca()
+    }
+
+    /// Whether it is in its last 30 days, or the last third of a life too short for that.
+    pub fn is_due(&self, now_unix_s: i64) -> bool {
+        // Certificates are often dated a day back.
+        let life_s = self.not_after_unix_s - self.not_before_unix_s - DAY_S;
+        now_unix_s > self.not_after_unix_s - (life_s / 3).clamp(DAY_S / 3, WARNING_S)
+    }
+
+    pub(crate) fn check_dates(&self, now_unix_s: i64) -> Result<(), Error> {
+        let (from, to) = (self.not_before_unix_s, self.not_after_unix_s);
+        if now_unix_s > to {
+            return Err(Error::invalid(format!("{self} expired on {}", date(to))));
+        }
+        if now_unix_s < from {
+            return Err(Error::invalid(format!("{self} is not valid until {}", date(from))));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn require_version_3(&self) -> Result<(), Error> {
+        if self.parsed().version() == X509Version::V3 {
+            return Ok(());
+        }
+        Err(Error::invalid(format!(
+            "{self} is an X.509 version 1 certificate, and version 3 is needed. Have it signed again \
+             with an extension: `openssl x509 -req -in REQUEST -CA CA.pem -CAkey CA.key \
+             -extfile <(echo basicConstraints=CA:FALSE)`, or with CA:TRUE for a CA"
+        )))
+    }
+
+    /// Goes by names alone. A root is not its own issuer.
+    pub(crate) fn names_as_issuer(&self, other: &Self) -> bool {
+        self.key_id != other.key_id && self.parsed().issuer() == other.parsed().subject() && !self.is_root()
+    }
+
+    pub(crate) fn is_root(&self) -> bool {
+        let parsed = self.parsed();
+        parsed.subject() == parsed.issuer()
+    }
+
+    /// It, then its issuer if that is among `all`, and so on up.
+    pub(crate) fn lineage<'a>(&'a self, all: &'a [Self]) -> impl Iterator<Item = &'a Self> {
+        let issuer = |below: &&Self| all.iter().find(|above| below.names_as_issuer(above));
+        // No chain is longer, and CAs that have signed one another would go round for ever.
+        std::iter::successors(Some(self), issuer).take(8)
+    }
+
+    pub(crate) fn parsed(&self) -> X509Certificate<'_> {
+        parse_x509_certificate(&self.der).expect("it was parsed when it was read").1
+    }
+}
+
+/// Its subject, quoted.
+impl fmt::Display for Certificate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.parsed().subject().to_string())
+    }
+}
+
+pub(crate) fn sha256_hex(bytes: &[u8]) -> String {
+    hex::encode(digest(&SHA256, bytes))
+}
+
+pub fn now_unix_s() -> i64 {
+    time::OffsetDateTime::now_utc().unix_timestamp()
+}
+
+/// Such as `2027-01-05 07:40 UTC`.
+pub fn date(unix_s: i64) -> String {
+    let at = time::OffsetDateTime::from_unix_timestamp(unix_s);
+    at.map_or(unix_s.to_string(), |at| format!("{} {:02}:{:02} UTC", at.date(), at.hour(), at.minute()))
+}

@@ -1,0 +1,57 @@
+//! The two changes to a certificate's bytes that no library here makes.
+
+use x509_parser::num_bigint::BigUint;
+
+/// The orders of P-256, P-384 and P-521, from FIPS 186-4, appendix D.1.2.
+const ORDERS: [&str; 3] = [
+    "ffffffff00000000ffffffffffffffffbce6faada7179e84f3b9cac2fc632551",
+    "ffffffffffffffffffffffffffffffffffffffffffffffffc7634d81f4372ddf581a0db248b0a77aecec196accc52973",
+    "01fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffa\
+     51868783bf2f966b7fcc0148f709a5d03bb5c9b8899c47aebb6fb71e91386409",
+];
+
+/// The certificate with its ECDSA signature (r, s) changed to (r, n - s), which is just as valid.
+/// `None` for any other kind of signature.
+pub(crate) fn ecdsa_twin(certificate: &[u8]) -> Option<Vec<u8>> {
+    let [body, algorithm, signature] = &parts(certificate)?[..] else { return None };
+    let (signature, _) = yasna::parse_der(signature, |reader| reader.read_bitvec_bytes()).ok()?;
+    let number = |der: &Vec<u8>| yasna::parse_der(der, |reader| reader.read_bigint_bytes()).ok();
+    let [r, s] = parts(&signature)?.iter().map(number).collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let [r, s] = [r, s].map(|(bytes, _)| BigUint::from_bytes_be(&bytes));
+    // The certificate does not name its issuer's curve, but r is as large as the curve's order.
+    let mut orders = ORDERS.iter().filter_map(|hex| BigUint::parse_bytes(hex.as_bytes(), 16));
+    let order = orders.find(|order| r < *order).filter(|order| s < *order)?;
+    let integer =
+        |n: BigUint| yasna::construct_der(|writer| writer.write_bigint_bytes(&n.to_bytes_be(), true));
+    Some(signed(body, algorithm, &sequence(&[&integer(r), &integer(order - s)])))
+}
+
+/// The certificate with another issuer's name, signed afresh.
+pub(crate) fn with_issuer<E>(
+    certificate: &[u8],
+    issuer: &[u8],
+    sign: impl FnOnce(&[u8]) -> Result<Vec<u8>, E>,
+) -> Result<Vec<u8>, E> {
+    /// After the version, the serial number and the algorithm.
+    const ISSUER: usize = 3;
+    let outer = parts(certificate).expect("we made it");
+    let mut fields = parts(&outer[0]).expect("we made it");
+    fields[ISSUER] = issuer.to_vec();
+    let body = sequence(&fields);
+    Ok(signed(&body, &outer[1], &sign(&body)?))
+}
+
+fn signed(body: &[u8], algorithm: &[u8], signature: &[u8]) -> Vec<u8> {
+    let bits = yasna::construct_der(|writer| writer.write_bitvec_bytes(signature, 8 * signature.len()));
+    sequence(&[body, algorithm, &bits])
+}
+
+fn parts(sequence: &[u8]) -> Option<Vec<Vec<u8>>> {
+    yasna::parse_der(sequence, |reader| reader.collect_sequence_of(|part| part.read_der())).ok()
+}
+
+fn sequence(parts: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    yasna::construct_der(|writer| {
+        writer.write_sequence(|writer| parts.iter().for_each(|part| writer.next().write_der(part.as_ref())));
+    })
+}

@@ -1,0 +1,92 @@
+//! Keys that their holders make for themselves, and the requests that ask a CA to certify them.
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    CertificateParams, DistinguishedName, DnType, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    PKCS_RSA_SHA256, RsaKeySize, SubjectPublicKeyInfo,
+};
+use rustls::pki_types::CertificateSigningRequestDer;
+use rustls::pki_types::pem::PemObject;
+use x509_parser::prelude::{FromDer, X509CertificationRequest};
+use zeroize::Zeroizing;
+
+use crate::identity::{common_name, marked_role};
+use crate::{Error, Role, formats};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyKind {
+    /// The kind that every known ETSI 014 client accepts.
+    #[default]
+    P256,
+    Rsa3072,
+}
+
+impl KeyKind {
+    /// A new private key, in PKCS#8 PEM.
+    pub fn generate(self) -> Result<Zeroizing<String>, Error> {
+        Ok(self.pair()?.serialize_pem().into())
+    }
+
+    pub(crate) fn pair(self) -> Result<KeyPair, Error> {
+        Ok(match self {
+            Self::P256 => KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256),
+            Self::Rsa3072 => KeyPair::generate_rsa_for(&PKCS_RSA_SHA256, RsaKeySize::_3072),
+        }?)
+    }
+}
+
+/// A PKCS#10 request whose signature has been checked.
+#[derive(Debug)]
+pub struct SigningRequest {
+    pub role: Role,
+    pub name: String,
+    pub(crate) key: SubjectPublicKeyInfo,
+}
+
+impl SigningRequest {
+    /// A request, in PEM, for all that a certificate of this role needs.
+    pub fn write(key_pem: &str, role: Role, name: &str, hosts: &[&str]) -> Result<String, Error> {
+        Ok(profile(role, name, hosts)?.serialize_request(&key_pair(key_pem)?)?.pem()?)
+    }
+
+    /// Takes only the key, name and role. Whatever else it asks for is not the asker's to choose.
+    pub fn from_pem(pem: &str) -> Result<Self, Error> {
+        // Windows and Java write the older label.
+        let pem = pem.replace("NEW CERTIFICATE REQUEST", "CERTIFICATE REQUEST");
+        let der = CertificateSigningRequestDer::from_pem_slice(pem.as_bytes())
+            .map_err(|_| Error::invalid("no PEM signing request found"))?;
+        let (_, request) = X509CertificationRequest::from_der(&der)
+            .map_err(|cause| Error::invalid(format!("the signing request is damaged: {cause}")))?;
+        request.verify_signature().map_err(|cause| {
+            Error::invalid(format!("the request's signature is wrong, or its key or hash too weak: {cause}"))
+        })?;
+        let asked = &request.certification_request_info;
+        let name =
+            common_name(&asked.subject)?.ok_or_else(|| Error::invalid("the request has no common name"))?;
+        let key = SubjectPublicKeyInfo::from_der(asked.subject_pki.raw)?;
+        Ok(Self { role: marked_role(&asked.subject)?, name: name.into(), key })
+    }
+}
+
+/// What a certificate says of its holder. `hosts` are the DNS names and IP addresses at which a
+/// node or device is reached.
+pub(crate) fn profile(role: Role, name: &str, hosts: &[&str]) -> Result<CertificateParams, Error> {
+    if name.is_empty() {
+        return Err(Error::invalid("a certificate needs a name"));
+    }
+    let mut params = CertificateParams::new(hosts.iter().map(ToString::to_string).collect::<Vec<_>>())?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::OrganizationalUnitName, role.mark());
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = match role {
+        Role::Application | Role::Operator | Role::Auditor => vec![ClientAuth],
+        Role::Node => vec![ServerAuth, ClientAuth],
+        Role::Device => vec![ServerAuth],
+    };
+    Ok(params)
+}
+
+pub(crate) fn key_pair(pem: &str) -> Result<KeyPair, Error> {
+    KeyPair::try_from(&formats::private_key(pem)?).map_err(formats::unusable_key)
+}
