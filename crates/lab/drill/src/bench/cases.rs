@@ -16,8 +16,24 @@ pub(super) enum Workload {
     /// A built-in scenario, with everything sharing this many cores.
     Tidewater { scenario: &'static str, cores: usize },
     /// Two sites joined by two paths of fast links. The sites' nodes have four cores each.
-    TwoPaths { hops: u16, pairs: u32, rekeys_per_s: f64 },
+    TwoPaths(TwoPaths),
 }
+
+#[derive(Clone, Copy)]
+pub(super) struct TwoPaths {
+    pub hops: u16,
+    pub pairs: u32,
+    pub rekeys_per_s: f64,
+    pub key_bits: u32,
+    pub link_kbps: f64,
+}
+
+/// These links carry over 150,000 such keys a second.
+const SMALL_KEYS: TwoPaths =
+    TwoPaths { hops: 2, pairs: 256, rekeys_per_s: 50_000.0, key_bits: 256, link_kbps: 20_000.0 };
+/// Asks for 92% of what these links make.
+const LARGE_KEYS: TwoPaths =
+    TwoPaths { pairs: 1000, rekeys_per_s: 45_000.0, key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
 
 const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> Case {
     Case {
@@ -30,11 +46,14 @@ const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> 
 }
 
 const fn two_paths(name: &'static str, hops: u16, pairs: u32, options: &'static [&'static str]) -> Case {
-    let workload = Workload::TwoPaths { hops, pairs, rekeys_per_s: 50_000.0 };
-    Case { name, workload, duration_s: 20.0, options, sync_ms: None }
+    on_two_paths(name, TwoPaths { hops, pairs, ..SMALL_KEYS }, options)
 }
 
-pub const CASES: [Case; 11] = [
+const fn on_two_paths(name: &'static str, load: TwoPaths, options: &'static [&'static str]) -> Case {
+    Case { name, workload: Workload::TwoPaths(load), duration_s: 20.0, options, sync_ms: None }
+}
+
+pub const CASES: [Case; 12] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -44,6 +63,7 @@ pub const CASES: [Case; 11] = [
     two_paths("50000-2-hops", 2, 1000, &[]),
     two_paths("flat-out-2-hops", 2, 256, &["--closed-loop"]),
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
+    on_two_paths("large-keys", LARGE_KEYS, &[]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
 ];

@@ -12,13 +12,11 @@ use keybraid_model::{Link, Network, Node, Scenario, Traffic};
 use tempfile::TempDir;
 
 use crate::pin::{allowed_cores, pin_thread};
-use cases::Workload;
 pub use cases::{CASES, Case};
+use cases::{TwoPaths, Workload};
 pub use row::Row;
 
 const CORES_PER_SITE: usize = 4;
-/// Two such paths carry over 150,000 keys of 256 bits a second.
-const FAST_LINK_KBPS: f64 = 20_000.0;
 const TWO_PATHS_HEAD_START_S: f64 = 3.0;
 const SITES: [&str; 2] = ["a", "b"];
 
@@ -54,8 +52,8 @@ impl Bench {
                 drill.arg(scenario);
                 &self.cores[..cores.min(self.cores.len())]
             }
-            Workload::TwoPaths { hops, pairs, rekeys_per_s } => {
-                let scenario = two_paths(hops, pairs, rekeys_per_s, duration_s);
+            Workload::TwoPaths(load) => {
+                let scenario = two_paths(load, duration_s);
                 std::fs::write(scratch.path().join("network.toml"), scenario.network.to_toml())?;
                 std::fs::write(scratch.path().join("scenario.toml"), scenario.to_toml("network.toml"))?;
                 drill.arg(scratch.path().join("scenario.toml"));
@@ -90,15 +88,19 @@ impl Bench {
 }
 
 /// A ring, with the sites opposite each other.
-fn two_paths(hops: u16, pairs: u32, rekeys_per_s: f64, duration_s: f64) -> Scenario {
+fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
+    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, link_kbps } = load;
     let node = |place: u16| match place % hops {
         0 => Node { name: SITES[usize::from(place / hops)].into(), ..Node::default() },
         _ => Node { name: format!("r{place}"), relay_only: true, ..Node::default() },
     };
-    let link = |place| Link::simulated(NodeId(place), NodeId((place + 1) % (2 * hops)), FAST_LINK_KBPS, 0.0);
+    let link = |place| Link::simulated(NodeId(place), NodeId((place + 1) % (2 * hops)), link_kbps, 0.0);
     let (nodes, links) = (0..2 * hops).map(|place| (node(place), link(place))).unzip();
-    let traffic =
-        Traffic { rekey_hz: rekeys_per_s / f64::from(pairs), ..Traffic::new(NodeId(0), NodeId(hops), pairs) };
+    let traffic = Traffic {
+        rekey_hz: rekeys_per_s / f64::from(pairs),
+        key_bits,
+        ..Traffic::new(NodeId(0), NodeId(hops), pairs)
+    };
     let empty = Scenario::new(Network { name: format!("ring-{hops}"), nodes, links }, duration_s);
     Scenario { traffic: vec![traffic], head_start_s: TWO_PATHS_HEAD_START_S, ..empty }
 }
