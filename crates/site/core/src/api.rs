@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::wire::StockId;
-use crate::{Grade, KeyId, LinkEnds, NodeId, Secret, Topology};
+use crate::ids::StockId;
+use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Secret, Topology};
 
 pub const MIN_KEY_BYTES: u32 = 2;
 pub const MAX_KEY_BYTES: u32 = 1024;
@@ -239,9 +239,6 @@ pub struct AuditEntry {
     /// The paths that the key's bytes took. Known only to [`AuditEvent::Issued`].
     pub paths: Vec<Path>,
 }
-
-/// The nodes of a path, both ends included.
-pub type Path = Arc<[NodeId]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -8,13 +8,15 @@ use crate::journal::Journal;
 use crate::wire::Packet;
 use crate::{
     Alarm, AlarmKind, AlarmSubject, Config, Counters, Denied, MILLISECOND, Micros, NodeId, Now, Output,
-    Refusal, RequestId, Secret,
+    Refusal, RequestId, SECOND, Secret,
 };
 
 /// Every request is answered within this long, which keeps the promise of 200 ms.
 pub(crate) const REQUEST_DEADLINE: Micros = 190 * MILLISECOND;
 /// The most requests that wait in any one queue. More are refused as `overloaded`.
 pub(crate) const MAX_WAITING: usize = 8192;
+/// A key that no pair has asked for in this long is discarded.
+pub(crate) const UNISSUED_LIFETIME: Micros = 600 * SECOND;
 
 pub(crate) struct Env {
     pub config: Config,
@@ -28,6 +30,8 @@ pub(crate) struct Env {
     pub wake: Micros,
     /// The witnesses have vouched for the disk and still answer, so reserves can be spent.
     pub may_grant: bool,
+    /// No witness has spoken for the disk yet, or one has shown it to be old.
+    pub disk_may_be_old: bool,
     rng: Box<dyn CryptoRng + Send>,
 }
 
@@ -43,6 +47,7 @@ impl Env {
             counters: Counters::default(),
             wake: Micros::MAX,
             may_grant: false,
+            disk_may_be_old: true,
             rng,
         }
     }

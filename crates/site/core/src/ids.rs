@@ -1,5 +1,7 @@
 //! Names for nodes, links, classes of service and keys.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -28,6 +30,9 @@ impl LinkEnds {
         Self { leader: a.min(b), follower: a.max(b) }
     }
 }
+
+/// The nodes of a path, both ends included.
+pub type Path = Arc<[NodeId]>;
 
 /// Who is served first in a shortage. Earlier variants come first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +64,25 @@ impl Grade {
     }
 }
 
+/// Names the end-to-end key of one grade that a master's node keeps with a slave's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StockId {
+    pub source: NodeId,
+    pub destination: NodeId,
+    pub grade: Grade,
+}
+
+impl StockId {
+    /// The other end, if `node` shares this stock with another.
+    pub(crate) fn peer_of(self, node: NodeId) -> Option<NodeId> {
+        match (self.source == node, self.destination == node) {
+            (true, false) => Some(self.destination),
+            (false, true) => Some(self.source),
+            _ => None,
+        }
+    }
+}
+
 const NODE_BITS: u32 = 14;
 const GRADE_BITS: u32 = 3;
 const TAG_BITS: u32 = 43;
@@ -69,7 +93,7 @@ const TAG_BITS: u32 = 43;
 pub struct KeyId(pub Uuid);
 
 impl KeyId {
-    /// A [slot](Self::slot).
+    /// An [untagged](Self::untagged) ID.
     pub(crate) fn new(serial: u64, node: NodeId, grade: Grade) -> Self {
         let mut bits = u128::from(serial);
         bits = bits << NODE_BITS | u128::from(node.0);
@@ -81,7 +105,7 @@ impl KeyId {
     }
 
     /// The ID without its tag. Nodes know a key by this, since they bind it before it has a pair.
-    pub fn slot(self) -> Self {
+    pub fn untagged(self) -> Self {
         self.with_tag(0)
     }
 

@@ -1,4 +1,6 @@
-//! Gathers writes into batches, and knows which are durable.
+//! Gathers writes into batches, and holds back whatever depends on them until they are durable.
+
+use std::collections::VecDeque;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,10 +43,30 @@ fn encode(value: &impl Serialize) -> Secret {
     bytes
 }
 
-/// Stands for every write made up to some moment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Fence(u64);
+/// A value that must not be acted on until some writes are durable. Only the journal gives it back.
+#[must_use = "whatever depends on the write must wait inside this"]
+#[derive(Default)]
+pub(crate) struct Pending<T = ()> {
+    value: T,
+    commit: u64,
+    /// The witnesses must have noted the commit too, so that no old disk can undo it unseen.
+    needs_witnesses: bool,
+}
 
+impl<T> Pending<T> {
+    /// Makes `value` wait for the same writes.
+    pub fn hold<U>(&self, value: U) -> Pending<U> {
+        Pending { value, commit: self.commit, needs_witnesses: self.needs_witnesses }
+    }
+
+    /// Waits for `other`'s writes as well.
+    pub fn and<U>(self, other: &Pending<U>) -> Self {
+        let needs_witnesses = self.needs_witnesses || other.needs_witnesses;
+        Self { commit: self.commit.max(other.commit), needs_witnesses, ..self }
+    }
+}
+
+/// Commits are numbered from 1 in each run.
 #[derive(Default)]
 pub(crate) struct Journal {
     open: Batch,
@@ -53,10 +75,9 @@ pub(crate) struct Journal {
     committed: u64,
     committed_at: Micros,
     durable: u64,
-    wanted: Fence,
-    /// Writes up to here are known to a quorum of witnesses, so no old disk can undo them unseen.
-    pub witnessed: Fence,
-    pub wanted_witnessed: Fence,
+    wanted: u64,
+    witnessed: u64,
+    wanted_witnessed: u64,
 }
 
 impl Journal {
@@ -72,24 +93,47 @@ impl Journal {
         self.open.audit.push(entry);
     }
 
-    /// Asks for everything written so far to be synced at once.
-    pub fn fence(&mut self) -> Fence {
-        self.wanted = Fence(self.committed + 1);
-        self.wanted
+    /// Commits what has been written without the usual delay.
+    pub fn hurry(&mut self) {
+        self.wanted = self.committed + 1;
     }
 
-    /// As [`fence`](Self::fence), and then to be noted by the witnesses.
-    pub fn witnessed_fence(&mut self) -> Fence {
-        self.wanted_witnessed = self.fence();
-        self.wanted_witnessed
+    /// Holds `value` until everything written so far is durable.
+    pub fn once_durable<T>(&mut self, value: T) -> Pending<T> {
+        self.hurry();
+        Pending { value, commit: self.wanted, needs_witnesses: false }
+    }
+
+    /// Holds `value` until everything written so far is durable, and the witnesses have noted it.
+    pub fn once_witnessed<T>(&mut self, value: T) -> Pending<T> {
+        let durable = self.once_durable(value);
+        self.wanted_witnessed = durable.commit;
+        Pending { needs_witnesses: true, ..durable }
+    }
+
+    pub fn is_done<T>(&self, pending: &Pending<T>) -> bool {
+        match pending.needs_witnesses {
+            true => pending.commit <= self.witnessed,
+            false => pending.commit <= self.durable || planted::has(Bug::SendBeforeSync),
+        }
+    }
+
+    pub fn release<T>(&self, pending: Pending<T>) -> Result<T, Pending<T>> {
+        if self.is_done(&pending) { Ok(pending.value) } else { Err(pending) }
+    }
+
+    /// Releases the oldest value in `queue`, if its wait is over.
+    pub fn release_next<T>(&self, queue: &mut VecDeque<Pending<T>>) -> Option<T> {
+        queue.pop_front_if(|pending| self.is_done(pending)).map(|pending| pending.value)
     }
 
     pub fn awaits_witnesses(&self) -> bool {
         self.wanted_witnessed > self.witnessed
     }
 
-    pub fn is_durable(&self, fence: Fence) -> bool {
-        fence.0 <= self.durable || planted::has(Bug::SendBeforeSync)
+    /// A quorum of witnesses has noted the commit that `stamp` was part of.
+    pub fn on_witnessed(&mut self, stamp: &Pending) {
+        self.witnessed = stamp.commit;
     }
 
     /// Whether a sync has been outstanding for long enough to hold up requests.
@@ -111,7 +155,7 @@ impl Journal {
             self.open_since.get_or_insert(now);
         }
         let overdue = self.open_since.is_some_and(|since| now >= since + LAZY_DELAY);
-        if self.durable < self.committed || !(overdue || self.wanted.0 > self.committed) {
+        if self.durable < self.committed || !(overdue || self.wanted > self.committed) {
             return None;
         }
         self.committed += 1;

@@ -1,25 +1,67 @@
 //! The Keybraid protocol, without I/O.
 //!
 //! A [`Node`] takes time, randomness and [`Input`]s, and gives [`Output`]s. The daemon and the
-//! simulator both drive it, so what the simulator shows holds for the daemon.
+//! simulator both drive it, so what the simulator shows holds for the daemon. A driver calls
+//! [`handle`](Node::handle) for whatever has happened, then [`poll`](Node::poll), and does as it is told:
+//!
+//! ```
+//! use keybraid_core::*;
+//! use rand::SeedableRng;
+//!
+//! // One node alone, with both applications.
+//! let (id, now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
+//! let config = Config { id, topology: Default::default(), witnesses: vec![], limits: Limits::default() };
+//! let rng = Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random()));
+//! let mut node = Node::new(config, Vec::new(), rng, now)?;
+//! let request = IssueRequest {
+//!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
+//!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None,
+//! };
+//! node.handle(now, Input::Issue(RequestId(1), request));
+//!
+//! let (mut now, mut outputs, mut reply) = (now, Vec::new(), None);
+//! while reply.is_none() {
+//!     node.poll(now, &mut outputs);
+//!     if outputs.is_empty() {
+//!         now.micros = node.wake_at();
+//!     }
+//!     for output in outputs.drain(..) {
+//!         match output {
+//!             // A real driver first writes the batch and syncs it.
+//!             Output::Commit(_batch) => node.handle(now, Input::Synced),
+//!             Output::Reply(_, answer) => reply = Some(answer),
+//!             _ => {}
+//!         }
+//!     }
+//! }
+//! assert_eq!(reply.unwrap().unwrap().keys[0].1.len(), 32);
+//! # Ok::<(), DamagedRecord>(())
+//! ```
+//!
+//! Inside are three layers. Each calls only the one below it, and hears back by events.
+//!
+//! | Layer | Job |
+//! |---|---|
+//! | `service` | Answers applications |
+//! | `stock` | Keeps end-to-end key with one other node |
+//! | `carrier` | Carries bytes over links, under one-time pads |
 
 mod api;
+mod carrier;
 mod channel;
 mod decay;
-mod desk;
 mod env;
 mod ids;
 mod journal;
-mod ledger;
-mod link;
+mod levels;
 mod mac;
 mod node;
 pub mod planted;
+mod policy;
 mod pool;
-mod relay;
-mod routing;
 mod secret;
-mod site;
+mod serials;
+mod service;
 mod status;
 mod stock;
 mod topology;
@@ -27,7 +69,7 @@ pub mod wire;
 mod witness;
 
 pub use api::*;
-pub use ids::{Grade, KeyId, LinkEnds, NodeId, Priority};
+pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
 pub use node::Node;
 pub use secret::Secret;
 pub use status::*;

@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
+pub use crate::ids::StockId;
+use crate::{KeyId, LinkEnds, NodeId, Path, Priority};
 
 /// The version of these messages. Nodes agree on one when they connect.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -39,24 +40,6 @@ pub struct Span {
 pub enum ChannelId {
     Link(LinkEnds),
     Stock(StockId),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StockId {
-    pub source: NodeId,
-    pub destination: NodeId,
-    pub grade: Grade,
-}
-
-impl StockId {
-    /// The other end, if `node` shares this stock with another.
-    pub(crate) fn peer_of(self, node: NodeId) -> Option<NodeId> {
-        match (self.source == node, self.destination == node) {
-            (true, false) => Some(self.destination),
-            (false, true) => Some(self.source),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -324,7 +307,7 @@ pub struct Binding {
     pub keys: Vec<Cut>,
 }
 
-/// A key: these spans of shipped blocks, joined in order. `id` is its [slot](KeyId::slot).
+/// A key: these spans of shipped blocks, joined in order. `id` is [untagged](KeyId::untagged).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cut {
     pub id: KeyId,

@@ -65,7 +65,7 @@ fn claim_in_ledger(net: &mut Net, stock: &Pair, (liar, victim): (NodeId, NodeId)
 fn a_third_node_cannot_erase_a_pairs_keys() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let keys = net.ask(&pair).unwrap();
-    claim_in_ledger(&mut net, &Pair::new(1, R1, B), (R1, B), vec![keys.keys[0].0.slot()]);
+    claim_in_ledger(&mut net, &Pair::new(1, R1, B), (R1, B), vec![keys.keys[0].0.untagged()]);
     assert!(net.collect(&pair, &keys).is_ok());
 }
 

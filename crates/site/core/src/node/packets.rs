@@ -1,14 +1,12 @@
 //! Gives each packet from another node to the link, stock or witness that it is for.
 
 use super::Node;
-use crate::site::Site;
 use crate::wire::{ChannelId, Packet, StockId, WitnessMessage};
 use crate::{LinkEnds, NodeId};
 
 impl Node {
     pub(super) fn on_packet(&mut self, from: NodeId, bytes: &[u8]) {
-        let Self { site, stocks, .. } = self;
-        let Site { env, relay, .. } = site;
+        let Self { env, carrier, stocks, .. } = self;
         let me = env.me();
         // A node may speak only on the channels of which it is the other end.
         let is_link = |channel| channel == ChannelId::Link(LinkEnds::new(me, from));
@@ -18,22 +16,18 @@ impl Node {
         };
         match Packet::decode(bytes).map(|(packet, _)| packet) {
             Some(Packet::Sealed(envelope)) if is_link(envelope.channel) => {
-                relay.on_envelope(env, from, envelope, bytes)
+                carrier.on_envelope(env, from, envelope, bytes)
             }
             Some(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
-                stocks.stir(env, stock).on_envelope(site, envelope, bytes)
+                stocks.on_envelope(env, carrier, stock, envelope, bytes)
             }
             Some(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
-                stocks.stir(env, stock).on_hello(env, &hello)
+                stocks.on_hello(env, stock, &hello)
             }
-            Some(Packet::Reserved { ticket, levels }) => {
-                if let Some(stock) = stocks.stir_shipper(ticket) {
-                    stock.on_reserved(site, ticket, &levels);
-                }
-            }
+            Some(Packet::Reserved { ticket, levels }) => stocks.on_reserved(env, carrier, ticket, &levels),
             Some(Packet::Witness(message)) => self.on_witness_message(from, message),
             packet => {
-                let Some(link) = relay.link(from) else { return };
+                let Some(link) = carrier.link(from) else { return };
                 match packet {
                     Some(Packet::Hello(hello)) if is_link(hello.channel) => link.on_hello(env, &hello),
                     Some(Packet::Seed(offer)) => link.on_seed(offer),
@@ -46,14 +40,14 @@ impl Node {
     }
 
     fn on_witness_message(&mut self, from: NodeId, message: WitnessMessage) {
-        let Site { env, witnesses, .. } = &mut self.site;
+        let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, self.stocks.serials());
         match message {
-            WitnessMessage::Ask { run } => self.notary.answer(env, from, run),
-            WitnessMessage::Record { run, note } => self.notary.record(env, from, run, note),
+            WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
+            WitnessMessage::Record { run, note } => self.notes_for_others.record(env, from, run, note),
             WitnessMessage::Answer { run, note, first_hand } => {
-                witnesses.on_answer(env, from, run, note, first_hand)
+                witnesses.on_answer(env, serials, from, run, note, first_hand)
             }
-            WitnessMessage::Recorded { run, note } => witnesses.on_recorded(env, from, run, note),
+            WitnessMessage::Recorded { run, note } => witnesses.on_recorded(env, serials, from, run, note),
         }
         self.progress = true;
     }

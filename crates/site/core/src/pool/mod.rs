@@ -15,7 +15,7 @@ use working::WorkingPool;
 use crate::Secret;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::journal::{Fence, Record};
+use crate::journal::{Pending, Record};
 use crate::wire::{BlockId, Message, PoolMessage, Span};
 
 /// A pool must be able to rise above the floors that lower classes have to leave.
@@ -29,21 +29,21 @@ pub(crate) struct Shelved<Label> {
     label: Option<Label>,
 }
 
-struct Grant<Label> {
-    pieces: Vec<(Span, Label)>,
-    erased: Fence,
-    sent: bool,
-}
+type Grant<Label> = Vec<(Span, Shelved<Label>)>;
 
 pub(crate) struct Pool<Label> {
     pub working: WorkingPool,
     reserve: BTreeMap<Span, Shelved<Label>>,
     reserve_bytes: u64,
     /// This session has compared reserves with the peer.
-    reconciled: bool,
-    grants: VecDeque<Grant<Label>>,
-    /// At the follower: the erasure that each unanswered grant waits for.
-    erasures: VecDeque<Fence>,
+    has_compared: bool,
+    /// At the leader: grants that wait for its own erasure, and then for the follower's.
+    erasing: VecDeque<Pending<Grant<Label>>>,
+    unanswered: VecDeque<Grant<Label>>,
+    /// The spans of both.
+    granting: BTreeSet<Span>,
+    /// At the follower: the answers to grants.
+    answers: VecDeque<Pending<PoolMessage>>,
 }
 
 impl<Label: Serialize> Pool<Label> {
@@ -52,9 +52,11 @@ impl<Label: Serialize> Pool<Label> {
             working: WorkingPool::default(),
             reserve: BTreeMap::new(),
             reserve_bytes: 0,
-            reconciled: false,
-            grants: VecDeque::new(),
-            erasures: VecDeque::new(),
+            has_compared: false,
+            erasing: VecDeque::new(),
+            unanswered: VecDeque::new(),
+            granting: BTreeSet::new(),
+            answers: VecDeque::new(),
         }
     }
 
@@ -70,23 +72,29 @@ impl<Label: Serialize> Pool<Label> {
         self.reserve_bytes
     }
 
+    /// The working pool, with the grants that are on their way to it.
+    pub fn memory_bytes(&self) -> u64 {
+        self.working.bytes() + self.granting_bytes()
+    }
+
+    pub fn granting_bytes(&self) -> u64 {
+        self.granting.iter().map(|span| u64::from(span.len)).sum()
+    }
+
     /// Whether any byte of this block is here.
     pub fn holds(&self, block: BlockId) -> bool {
-        let shelved = self.reserve.range(Span { block, offset: 0, len: 0 }..).next();
-        self.working.holds(block) || shelved.is_some_and(|(span, _)| span.block == block)
+        let spans = Span { block, offset: 0, len: 0 }..=Span { block, offset: u32::MAX, len: 0 };
+        self.working.holds(block)
+            || self.reserve.range(spans.clone()).next().is_some()
+            || self.granting.range(spans).next().is_some()
     }
 
-    pub fn is_reconciled(&self) -> bool {
-        self.reconciled
-    }
-
-    /// Bytes that count as in the working pool, but cannot be used until their grant completes.
-    pub fn granting_bytes(&self) -> u64 {
-        self.grants.iter().flat_map(|grant| &grant.pieces).map(|(span, _)| u64::from(span.len)).sum()
+    pub fn has_compared(&self) -> bool {
+        self.has_compared
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.grants.is_empty() || !self.erasures.is_empty()
+        !self.granting.is_empty() || !self.answers.is_empty()
     }
 
     pub fn open_session(&mut self, channel: &mut Channel) {
@@ -103,14 +111,14 @@ impl<Label: Serialize> Pool<Label> {
 
     /// Leader only: starts to grant at least `bytes` of the oldest key, or all that there is.
     pub fn grant(&mut self, env: &mut Env, channel: &Channel, bytes: u64) {
-        if !self.reconciled || !env.may_grant || self.reserve.is_empty() {
+        if !self.has_compared || !env.may_grant || self.reserve.is_empty() {
             return;
         }
-        let mut pieces = Vec::new();
-        for span in self.oldest(bytes) {
-            pieces.extend(self.unshelve(env, channel, span).map(|label| (span, label)));
-        }
-        self.grants.push_back(Grant { pieces, erased: env.journal.witnessed_fence(), sent: false });
+        let spans = self.oldest(bytes);
+        self.granting.extend(&spans);
+        let grant =
+            spans.into_iter().filter_map(|span| Some((span, self.erase(env, channel, span)?))).collect();
+        self.erasing.push_back(env.journal.once_witnessed(grant));
     }
 
     /// Leader only: discards the oldest key until the reserve holds at most `bytes`.
@@ -144,20 +152,25 @@ impl<Label: Serialize> Pool<Label> {
                 let ours_alone: Vec<_> =
                     self.reserve.keys().filter(|span| !theirs.contains(span)).copied().collect();
                 self.forget(env, channel, &ours_alone);
-                self.reconciled = true;
+                self.has_compared = true;
             }
             PoolMessage::Shelve(span) => self.store(env, channel, span, None),
             PoolMessage::Grant(spans) => {
                 for span in spans {
-                    self.unshelve(env, channel, span);
+                    if let Some(piece) = self.erase(env, channel, span) {
+                        self.working.insert(span, piece.bytes);
+                    }
                 }
-                self.erasures.push_back(env.journal.fence());
+                self.answers.push_back(env.journal.once_durable(PoolMessage::Granted));
             }
             PoolMessage::Granted => {
-                return self
-                    .grants
-                    .pop_front_if(|grant| grant.sent)
-                    .map_or_else(Vec::new, |grant| grant.pieces);
+                let grant = self.unanswered.pop_front().into_iter().flatten();
+                let complete = |(span, piece): (Span, Shelved<Label>)| {
+                    self.granting.remove(&span);
+                    self.working.insert(span, piece.bytes);
+                    Some((span, piece.label?))
+                };
+                return grant.filter_map(complete).collect();
             }
             PoolMessage::Discard(spans) => self.forget(env, channel, &spans),
         }
@@ -166,14 +179,12 @@ impl<Label: Serialize> Pool<Label> {
 
     /// Sends what was waiting for the disk or the witnesses.
     pub fn advance(&mut self, env: &Env, channel: &mut Channel) {
-        let is_due = |grant: &&mut Grant<Label>| !grant.sent && grant.erased <= env.journal.witnessed;
-        for grant in self.grants.iter_mut().filter(is_due) {
-            grant.sent = true;
-            let spans = grant.pieces.iter().map(|(span, _)| *span).collect();
-            channel.send(Message::Pool(PoolMessage::Grant(spans)));
+        while let Some(grant) = env.journal.release_next(&mut self.erasing) {
+            channel.send(Message::Pool(PoolMessage::Grant(grant.iter().map(|(span, _)| *span).collect())));
+            self.unanswered.push_back(grant);
         }
-        while self.erasures.pop_front_if(|erased| env.journal.is_durable(*erased)).is_some() {
-            channel.send(Message::Pool(PoolMessage::Granted));
+        while let Some(answer) = env.journal.release_next(&mut self.answers) {
+            channel.send(Message::Pool(answer));
         }
     }
 
@@ -192,7 +203,7 @@ impl<Label: Serialize> Pool<Label> {
 
     fn store(&mut self, env: &mut Env, channel: &Channel, span: Span, label: Option<Label>) {
         if let Some(bytes) = self.working.take(&[span]) {
-            let piece = Shelved { bytes, shelved_unix_ms: env.unix_ms, label };
+            let piece = Shelved { bytes: bytes.into_stored(), shelved_unix_ms: env.unix_ms, label };
             env.journal.put(Record::Reserve(channel.id, span), &piece);
             self.load(span, piece);
         }
@@ -203,12 +214,6 @@ impl<Label: Serialize> Pool<Label> {
         self.reserve_bytes -= u64::from(span.len);
         env.journal.delete(Record::Reserve(channel.id, span));
         Some(piece)
-    }
-
-    fn unshelve(&mut self, env: &mut Env, channel: &Channel, span: Span) -> Option<Label> {
-        let piece = self.erase(env, channel, span)?;
-        self.working.insert(span, piece.bytes);
-        piece.label
     }
 
     fn forget(&mut self, env: &mut Env, channel: &Channel, spans: &[Span]) {

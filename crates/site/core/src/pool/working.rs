@@ -21,8 +21,26 @@ impl Span {
     }
 }
 
+/// Bytes that have left a working pool. They cannot be copied, and each use consumes them.
+pub(crate) struct SingleUse(Secret);
+
+impl SingleUse {
+    /// Encrypts or decrypts `text` under these bytes as a one-time pad, if it is as long.
+    pub fn apply_to(mut self, text: &[u8]) -> Option<Secret> {
+        (self.0.len() == text.len()).then(|| {
+            self.0.xor(text);
+            self.0
+        })
+    }
+
+    /// For bytes that are to be stored: as an application's key, or in the reserve.
+    pub fn into_stored(self) -> Secret {
+        self.0
+    }
+}
+
 /// The last `len` bytes of `buffer` are unspent, so taking from the front moves nothing.
-struct Piece {
+struct Remainder {
     buffer: Secret,
     len: u32,
 }
@@ -30,7 +48,7 @@ struct Piece {
 #[derive(Default)]
 pub(crate) struct WorkingPool {
     /// By block and end offset.
-    pieces: BTreeMap<(BlockId, u32), Piece>,
+    pieces: BTreeMap<(BlockId, u32), Remainder>,
     bytes: u64,
 }
 
@@ -47,13 +65,13 @@ impl WorkingPool {
         assert_eq!(span.len as usize, buffer.len());
         if span.len > 0 {
             self.bytes += u64::from(span.len);
-            let replaced = self.pieces.insert((span.block, span.end()), Piece { buffer, len: span.len });
+            let replaced = self.pieces.insert((span.block, span.end()), Remainder { buffer, len: span.len });
             self.bytes -= replaced.map_or(0, |piece| u64::from(piece.len));
         }
     }
 
     /// Removes these spans and returns them joined, or `None` if any byte is not here.
-    pub fn take(&mut self, spans: &[Span]) -> Option<Secret> {
+    pub fn take(&mut self, spans: &[Span]) -> Option<SingleUse> {
         let len: u64 = spans.iter().map(|span| u64::from(span.len)).sum();
         let mut taken = Secret::zeroed((len <= self.bytes).then_some(len as usize)?);
         let mut rest = taken.expose_mut();
@@ -64,7 +82,7 @@ impl WorkingPool {
                 rest = &mut rest[moved as usize..];
             }
         }
-        Some(taken)
+        Some(SingleUse(taken))
     }
 
     /// Moves as much of the start of `span` as one piece holds, and returns how much that was.
@@ -107,7 +125,7 @@ mod tests {
             spent[256..].fill(true);
             for (offset, len) in takes {
                 let range = offset as usize..(offset + len) as usize;
-                let taken = pool.take(&[Span { block: 7, offset, len }]);
+                let taken = pool.take(&[Span { block: 7, offset, len }]).map(SingleUse::into_stored);
                 if spent[range.clone()].contains(&true) {
                     prop_assert!(taken.is_none());
                     // A failed take may have destroyed the bytes before the gap.

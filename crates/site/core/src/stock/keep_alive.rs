@@ -2,7 +2,7 @@
 
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::ledger::Account;
+use crate::stock::ledger::Account;
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// How long the source bears silence while issued keys are uncollected.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::block::{Block, Spoilt};
+use super::payload::{Payload, Spoilt};
 use super::shipping::ARRIVAL_TIMEOUT;
 use crate::channel::Channel;
 use crate::env::Env;
@@ -16,7 +16,7 @@ struct Half {
 }
 
 struct Whole {
-    block: Block,
+    payload: Payload,
     from_run: RunId,
     at: Micros,
 }
@@ -45,20 +45,20 @@ impl Landing {
             self.halves.insert(ticket.block, Half { lane: ticket.lane, bytes, at: env.now });
             return Ok(());
         };
-        let block = Block::open(ticket.block, manifest, first, second)?;
-        if let Some(secret) = block.secret() {
+        let payload = Payload::open(ticket.block, manifest, first, second)?;
+        if let Some(secret) = payload.secret() {
             channel.install_secret(env, ticket.block, secret);
             if channel.peer_run() != Some(manifest.run) {
                 channel.send_hello(env, false);
             }
         }
-        self.whole.push(Whole { block, from_run: manifest.run, at: env.now });
+        self.whole.push(Whole { payload, from_run: manifest.run, at: env.now });
         Ok(())
     }
 
-    /// The blocks that this run of the peer sent.
-    pub fn take_from(&mut self, run: Option<RunId>) -> impl Iterator<Item = Block> + use<'_> {
-        self.whole.extract_if(.., move |whole| Some(whole.from_run) == run).map(|whole| whole.block)
+    /// The payloads that this run of the peer sent.
+    pub fn take_from(&mut self, run: Option<RunId>) -> impl Iterator<Item = Payload> + use<'_> {
+        self.whole.extract_if(.., move |whole| Some(whole.from_run) == run).map(|whole| whole.payload)
     }
 
     pub fn expire(&mut self, now: Micros) {

@@ -27,7 +27,8 @@ impl Lot {
     }
 }
 
-pub(super) struct Piece {
+/// Where a key's bytes lie in the working pool.
+pub(super) struct CutKey {
     pub spans: Vec<Span>,
     pub paths: Vec<Path>,
     pub single_path: bool,
@@ -52,20 +53,20 @@ impl Lots {
     }
 
     /// Cuts all of the keys or none.
-    pub fn cut_batch(&mut self, count: u32, len: u32, allow_single: bool) -> Option<Vec<Piece>> {
+    pub fn cut_batch(&mut self, count: u32, len: u32, allow_single: bool) -> Option<Vec<CutKey>> {
         if self.bytes < count * len {
             return None;
         }
         let before = (count > 1).then(|| self.clone());
-        let pieces: Option<Vec<_>> = (0..count).map(|_| self.cut(len, allow_single)).collect();
-        if let (None, Some(before)) = (&pieces, before) {
+        let keys: Option<Vec<_>> = (0..count).map(|_| self.cut(len, allow_single)).collect();
+        if let (None, Some(before)) = (&keys, before) {
             *self = before;
         }
-        pieces
+        keys
     }
 
     /// Uses up the oldest bytes first, but takes at least one from each lane of one lot.
-    pub fn cut(&mut self, len: u32, allow_single: bool) -> Option<Piece> {
+    pub fn cut(&mut self, len: u32, allow_single: bool) -> Option<CutKey> {
         if self.bytes < len {
             return None;
         }
@@ -73,7 +74,7 @@ impl Lots {
         if braid.is_none() && !allow_single {
             return None;
         }
-        let mut piece = Piece { spans: Vec::new(), paths: Vec::new(), single_path: braid.is_none() };
+        let mut key = CutKey { spans: Vec::new(), paths: Vec::new(), single_path: braid.is_none() };
         let (mut needed, mut index) = (len, 0);
         let mut until_braid = braid;
         while needed > 0 {
@@ -85,10 +86,10 @@ impl Lots {
             }
             from_second = from_second.max(take.saturating_sub(lot.first.len));
             let spans = [lot.first.split_front(take - from_second), lot.second.split_front(from_second)];
-            piece.spans.extend(spans.iter().filter(|span| span.len > 0));
+            key.spans.extend(spans.iter().filter(|span| span.len > 0));
             for (path, span) in lot.paths.iter().zip(spans) {
-                if (span.len > 0 || lot.mixed) && !piece.paths.contains(path) {
-                    piece.paths.push(path.clone());
+                if (span.len > 0 || lot.mixed) && !key.paths.contains(path) {
+                    key.paths.push(path.clone());
                 }
             }
             needed -= take;
@@ -99,7 +100,7 @@ impl Lots {
             }
         }
         self.bytes -= len;
-        Some(piece)
+        Some(key)
     }
 }
 
@@ -125,15 +126,15 @@ mod tests {
             let (total, mut used) = (lots.bytes() as usize, BTreeSet::new());
             for (count, len, allow_single) in asks {
                 let enough = lots.bytes() >= count * len;
-                let pieces = lots.cut_batch(count, len, allow_single);
-                prop_assert!(pieces.is_some() || !(enough && allow_single));
-                for piece in pieces.into_iter().flatten() {
-                    prop_assert_eq!(piece.spans.iter().map(|span| span.len).sum::<u32>(), len);
-                    let lanes: BTreeSet<_> = piece.spans.iter().map(|span| (span.block, span.offset >= sizes[span.block as usize].0)).collect();
+                let keys = lots.cut_batch(count, len, allow_single);
+                prop_assert!(keys.is_some() || !(enough && allow_single));
+                for key in keys.into_iter().flatten() {
+                    prop_assert_eq!(key.spans.iter().map(|span| span.len).sum::<u32>(), len);
+                    let lanes: BTreeSet<_> = key.spans.iter().map(|span| (span.block, span.offset >= sizes[span.block as usize].0)).collect();
                     let braided = lanes.iter().any(|&(block, lane)| lanes.contains(&(block, !lane)));
-                    prop_assert_eq!(piece.single_path, !braided);
+                    prop_assert_eq!(key.single_path, !braided);
                     prop_assert!(braided || allow_single);
-                    for span in piece.spans {
+                    for span in key.spans {
                         prop_assert!((span.offset..span.end()).all(|offset| used.insert((span.block, offset))));
                     }
                 }

@@ -1,16 +1,16 @@
 //! What every part of a stock works on, at either end.
 
 use super::keep_alive::SOURCE_PATIENCE;
+use super::ledger::{StoredKey, TagKey};
 use super::lots::Lot;
-use super::shipping::{Cargo, Shipping};
-use crate::Micros;
+use super::shipping::{Contents, Shipping};
+use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::ledger::TagKey;
+use crate::policy::Route;
 use crate::pool::Pool;
-use crate::routing::Route;
-use crate::site::Site;
 use crate::wire::{Binding, ChannelId, Cut, Message, StockId, StockMessage};
+use crate::{MIN_KEY_BYTES, Micros};
 
 pub(super) struct Shared {
     pub id: StockId,
@@ -29,8 +29,8 @@ impl Shared {
         self.channel.send(Message::Stock(message));
     }
 
-    pub fn ship(&mut self, site: &mut Site, route: Route, cargo: Cargo) {
-        self.shipping.start(site, self.id, &mut self.channel, route, cargo);
+    pub fn ship(&mut self, env: &mut Env, carrier: &mut Carrier, route: Route, contents: Contents) {
+        self.shipping.start(env, carrier, self.id, &mut self.channel, route, contents);
     }
 
     /// Hides `tag_key` for the other node. `None` without a session.
@@ -44,6 +44,13 @@ impl Shared {
     pub fn tag_key(&self, binding: &Binding) -> Option<TagKey> {
         let first = binding.keys.first()?.id;
         self.channel.mask(binding.secret, first.0.as_bytes(), binding.hidden_tag_key).map(TagKey)
+    }
+
+    /// Spends the key's bytes, even if it then turns out to be of no use.
+    pub fn take_key(&mut self, tag_key: Option<&TagKey>, key: &Cut) -> Option<StoredKey> {
+        let bytes = self.pool.working.take(&key.spans)?.into_stored();
+        let tag_key = tag_key.filter(|_| bytes.len() >= MIN_KEY_BYTES as usize)?;
+        Some(StoredKey::new(bytes, tag_key, key.single_path))
     }
 
     /// Whether the destination has lately said that it holds none of the source's secrets.

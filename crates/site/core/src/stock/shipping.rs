@@ -1,15 +1,14 @@
 //! Shipments on their way out: first reserved along both lanes, then sent.
 
-use super::block::{self, Block};
 use super::lots::Lot;
-use super::restoring::Resent;
+use super::payload::{self, Payload};
+use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::routing::Route;
-use crate::site::Site;
+use crate::policy::Route;
 use crate::wire::{BlockId, Claim, Manifest, Receipt, Reservation, RunId, Span, StockId, Ticket};
-use crate::{MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
+use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
 const MAX_LIVE: usize = 32;
 /// Bounds the key that is burnt on replacements while shipments are not arriving.
@@ -37,8 +36,16 @@ pub(super) enum Purpose {
     Restore(Vec<Resent>),
 }
 
+/// One key in a shipment, which holds every key's head and then every key's tail.
+#[derive(PartialEq, Eq)]
+pub(super) struct Resent {
+    pub id: KeyId,
+    pub head_bytes: u32,
+    pub tail_bytes: u32,
+}
+
 /// What to ship. The last `second_bytes` of `key` take the second lane.
-pub(super) struct Cargo {
+pub(super) struct Contents {
     pub key: Secret,
     pub second_bytes: u32,
     pub has_secret: bool,
@@ -56,7 +63,7 @@ struct Lane {
 
 pub(super) struct Shipment {
     pub block: BlockId,
-    pub cargo: Cargo,
+    pub contents: Contents,
     manifest: Manifest,
     receipt: Receipt,
     lanes: Vec<Lane>,
@@ -66,38 +73,38 @@ pub(super) struct Shipment {
 }
 
 impl Shipment {
-    fn new(env: &mut Env, stock: StockId, run: RunId, route: Route, mut cargo: Cargo) -> Self {
+    fn new(env: &mut Env, stock: StockId, run: RunId, route: Route, mut contents: Contents) -> Self {
         let shielded = stock.grade.shielded;
         if shielded || route.second.is_none() {
-            cargo.second_bytes = 0;
+            contents.second_bytes = 0;
         }
-        let second_path = route.second.filter(|_| shielded || cargo.second_bytes > 0);
+        let second_path = route.second.filter(|_| shielded || contents.second_bytes > 0);
         let manifest = Manifest {
             stock,
             run,
             lanes: 1 + u8::from(second_path.is_some()),
-            check_bytes: block::check_bytes(stock, cargo.key.len() as u32),
-            has_secret: cargo.has_secret,
+            check_bytes: payload::check_bytes(stock, contents.key.len() as u32),
+            has_secret: contents.has_secret,
         };
-        let total = manifest.header_bytes() + cargo.key.len() as u32;
+        let total = manifest.header_bytes() + contents.key.len() as u32;
         let lane = |path, bytes, claim| Lane { path, bytes, claim, reserved: false };
-        let mut lanes = vec![lane(route.first, total - cargo.second_bytes, route.claim)];
+        let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
         lanes.extend(second_path.map(|path| match shielded {
             true => lane(path, total, route.claim),
-            false => lane(path, cargo.second_bytes, Claim::Essential),
+            false => lane(path, contents.second_bytes, Claim::Essential),
         }));
         let (block, started) = (env.random(), env.now);
-        Self { block, cargo, manifest, receipt: None, lanes, started, launched: false, stalled: false }
+        Self { block, contents, manifest, receipt: None, lanes, started, launched: false, stalled: false }
     }
 
     /// Where in its block the key lies.
     pub fn span(&self) -> Span {
-        Span { block: self.block, offset: self.manifest.header_bytes(), len: self.cargo.key.len() as u32 }
+        Span { block: self.block, offset: self.manifest.header_bytes(), len: self.contents.key.len() as u32 }
     }
 
     pub fn lot(&self) -> Lot {
         let mut second = self.span();
-        let first = second.split_front(second.len - self.cargo.second_bytes);
+        let first = second.split_front(second.len - self.contents.second_bytes);
         let paths = self.lanes.iter().map(|lane| lane.path.clone()).collect();
         let pretend = planted::has(Bug::UnmarkedSinglePath);
         Lot { first, second, paths, mixed: self.manifest.stock.grade.shielded || pretend }
@@ -114,16 +121,16 @@ impl Shipment {
     }
 
     /// Returns its paths, with the bytes on each.
-    fn launch(&mut self, site: &mut Site, channel: &mut Channel) -> Vec<(Path, u32)> {
+    fn launch(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) -> Vec<(Path, u32)> {
         self.launched = true;
-        let block = Block::pack(&mut site.env, self.block, self.manifest, &self.cargo.key);
-        if let Some(secret) = block.secret() {
-            channel.install_secret(&mut site.env, self.block, secret);
+        let payload = Payload::pack(env, self.block, self.manifest, &self.contents.key);
+        if let Some(secret) = payload.secret() {
+            channel.install_secret(env, self.block, secret);
         }
-        self.receipt = block.receipt();
-        let shares = block.into_lanes(&mut site.env, self.lanes[0].bytes);
+        self.receipt = payload.receipt();
+        let shares = payload.into_lanes(env, self.lanes[0].bytes);
         for ((ticket, lane), share) in self.tickets().zip(&self.lanes).zip(shares) {
-            site.relay.forward(&site.env, ticket, lane.path.clone(), self.manifest, share);
+            carrier.forward(env, ticket, lane.path.clone(), self.manifest, share);
         }
         self.lanes.iter().map(|lane| (lane.path.clone(), lane.bytes)).collect()
     }
@@ -145,14 +152,14 @@ impl Shipping {
     /// The bytes of key that are expected soon for this purpose.
     pub fn bytes_for(&self, purpose: &Purpose) -> u32 {
         self.live()
-            .filter(|shipment| shipment.cargo.purpose == *purpose)
+            .filter(|shipment| shipment.contents.purpose == *purpose)
             .map(|shipment| shipment.span().len)
             .sum()
     }
 
     /// Whether a new HMAC secret is expected to arrive soon.
     pub fn has_secret(&self) -> bool {
-        self.live().any(|shipment| shipment.cargo.has_secret)
+        self.live().any(|shipment| shipment.contents.has_secret)
     }
 
     pub fn has_room(&self, now: Micros) -> bool {
@@ -183,22 +190,23 @@ impl Shipping {
 
     pub fn start(
         &mut self,
-        site: &mut Site,
+        env: &mut Env,
+        carrier: &mut Carrier,
         stock: StockId,
         channel: &mut Channel,
         route: Route,
-        cargo: Cargo,
+        contents: Contents,
     ) {
         let is_rich = route.seconds_held >= UNRESERVED_RICH_SECONDS;
-        let mut shipment = Shipment::new(&mut site.env, stock, channel.run, route, cargo);
+        let mut shipment = Shipment::new(env, stock, channel.run, route, contents);
         // A frame that finds no pad is dropped. Its shipment stalls, and the next one reserves.
-        let skips_reserving = shipment.cargo.is_first
+        let skips_reserving = shipment.contents.is_first
             && shipment.longest_lane() >= FAR_NODES
             && shipment.span().end() <= MAX_UNRESERVED_BYTES
             && is_rich
             && self.shipments.is_empty();
         for (ticket, Lane { path, bytes, claim, .. }) in shipment.tickets().zip(&shipment.lanes) {
-            site.relay.prices.charge(path, *bytes, site.env.now);
+            carrier.expect_load(path, *bytes, env.now);
             if !skips_reserving {
                 let reservation = Reservation {
                     ticket,
@@ -207,37 +215,44 @@ impl Shipping {
                     claim: *claim,
                     levels: Vec::new(),
                 };
-                site.relay.reserve(&mut site.env, reservation);
+                carrier.reserve(env, reservation);
             }
         }
         if skips_reserving {
-            self.last_paths = shipment.launch(site, channel);
+            self.last_paths = shipment.launch(env, carrier, channel);
         }
-        site.env.counters.shipments += 1;
+        env.counters.shipments += 1;
         self.shipments.push(shipment);
     }
 
-    pub fn on_reserved(&mut self, site: &mut Site, channel: &mut Channel, ticket: Ticket, levels: &[u32]) {
+    pub fn on_reserved(
+        &mut self,
+        env: &mut Env,
+        carrier: &mut Carrier,
+        channel: &mut Channel,
+        ticket: Ticket,
+        levels: &[u32],
+    ) {
         // Any relay can send this, and a block must be launched only once.
         let awaits_it = |shipment: &&mut Shipment| shipment.block == ticket.block && !shipment.launched;
         let Some(shipment) = self.shipments.iter_mut().find(awaits_it) else { return };
         if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.reserved) {
             lane.reserved = true;
-            site.relay.prices.sight_path(&lane.path, levels, site.env.now);
+            carrier.on_reserved(&lane.path, levels, env.now);
             if shipment.lanes.iter().all(|lane| lane.reserved) {
-                self.last_paths = shipment.launch(site, channel);
+                self.last_paths = shipment.launch(env, carrier, channel);
             }
         }
     }
 
-    pub fn on_declined(&mut self, site: &mut Site, ticket: Ticket) {
-        self.remove_if(site, |shipment| shipment.block == ticket.block && !shipment.launched);
+    pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket) {
+        self.remove_if(carrier, |shipment| shipment.block == ticket.block && !shipment.launched);
     }
 
-    pub fn on_arrived(&mut self, site: &mut Site, span: Span, receipt: Receipt) -> Option<Shipment> {
+    pub fn on_arrived(&mut self, carrier: &mut Carrier, span: Span, receipt: Receipt) -> Option<Shipment> {
         let is_it =
             |shipment: &Shipment| shipment.launched && shipment.span() == span && shipment.receipt == receipt;
-        self.remove_if(site, is_it).pop()
+        self.remove_if(carrier, is_it).pop()
     }
 
     /// The other node has restarted, so what was sent to it is probably lost.
@@ -246,24 +261,24 @@ impl Shipping {
     }
 
     /// Marks slow shipments as stalled, and gives up on hopeless ones.
-    pub fn check_progress(&mut self, site: &mut Site, urgent: bool) {
+    pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, urgent: bool) {
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;
             shipment.stalled = match urgent {
-                true => site.env.reached(shipment.started + URGENT_STALL + hops * STALL_PER_HOP),
-                false => site.env.now >= shipment.started + ROUTINE_STALL,
+                true => env.reached(shipment.started + URGENT_STALL + hops * STALL_PER_HOP),
+                false => env.now >= shipment.started + ROUTINE_STALL,
             };
         }
-        let now = site.env.now;
-        self.remove_if(site, |shipment| {
+        let now = env.now;
+        self.remove_if(carrier, |shipment| {
             now >= shipment.started + if shipment.launched { ARRIVAL_TIMEOUT } else { RESERVE_TIMEOUT }
         });
     }
 
-    fn remove_if(&mut self, site: &mut Site, doomed: impl Fn(&Shipment) -> bool) -> Vec<Shipment> {
+    fn remove_if(&mut self, carrier: &mut Carrier, doomed: impl Fn(&Shipment) -> bool) -> Vec<Shipment> {
         let removed: Vec<_> = self.shipments.extract_if(.., |shipment| doomed(shipment)).collect();
         let unused = removed.iter().filter(|shipment| !shipment.launched).flat_map(Shipment::tickets);
-        unused.for_each(|ticket| site.relay.release(ticket));
+        unused.for_each(|ticket| carrier.release(ticket));
         removed
     }
 }

@@ -1,102 +1,69 @@
-//! All of a node's stocks, and which of them need attention.
+//! This node's end of every stock, and which of them have something to do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Stock;
+use super::end::End;
 use crate::env::Env;
-use crate::site::Site;
 use crate::wire::{StockId, Ticket};
-use crate::{Micros, NodeId};
 
 #[derive(Default)]
-pub(crate) struct Stocks {
-    stocks: BTreeMap<StockId, Stock>,
+pub(super) struct Table {
+    ends: BTreeMap<StockId, End>,
     /// Those that have had news since they last ran.
-    stirred: BTreeSet<StockId>,
+    active: BTreeSet<StockId>,
     /// Those that wait for a sync, the witnesses or a timer.
     waiting: BTreeSet<StockId>,
     /// Those with shipments on their way out.
     shipping: BTreeSet<StockId>,
 }
 
-impl Stocks {
-    pub fn get(&self, id: StockId) -> Option<&Stock> {
-        self.stocks.get(&id)
+impl Table {
+    pub fn get(&self, id: StockId) -> Option<&End> {
+        self.ends.get(&id)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Stock> {
-        self.stocks.values()
+    pub fn iter(&self) -> impl Iterator<Item = &End> {
+        self.ends.values()
     }
 
-    /// The stock, made if need be and marked as needing attention.
-    pub fn stir(&mut self, env: &mut Env, id: StockId) -> &mut Stock {
-        self.stirred.insert(id);
-        self.stocks.entry(id).or_insert_with(|| Stock::new(env, id))
+    /// This node's end of the stock, made if need be. It will run at the next poll.
+    pub fn activate(&mut self, env: &mut Env, id: StockId) -> &mut End {
+        self.active.insert(id);
+        self.ends.entry(id).or_insert_with(|| End::new(env, id))
     }
 
-    pub fn stir_waiting(&mut self) {
-        self.stirred.extend(&self.waiting);
+    pub fn activate_waiting(&mut self) {
+        self.active.extend(&self.waiting);
     }
 
-    /// The stock with a shipment under this ticket, marked as needing attention.
-    pub fn stir_shipper(&mut self, ticket: Ticket) -> Option<&mut Stock> {
-        let ships = |id: &&StockId| self.stocks.get(id).is_some_and(|stock| stock.ships(ticket));
+    pub fn activate_shipper(&mut self, ticket: Ticket) -> Option<&mut End> {
+        let ships = |id: &&StockId| self.ends.get(id).is_some_and(|end| end.ships(ticket));
         let id = *self.shipping.iter().find(ships)?;
-        self.stirred.insert(id);
-        self.stocks.get_mut(&id)
+        self.active.insert(id);
+        self.ends.get_mut(&id)
     }
 
-    pub fn on_connected(&mut self, env: &mut Env, peer: NodeId) {
-        for (id, stock) in
-            self.stocks.iter_mut().filter(|(id, _)| id.source == peer || id.destination == peer)
-        {
-            stock.probe(env);
-            self.stirred.insert(*id);
-        }
+    /// Applies `action` to every end, and activates those for which it returns true.
+    pub fn each(&mut self, mut action: impl FnMut(&mut End) -> bool) {
+        self.active.extend(self.ends.iter_mut().filter_map(|(id, end)| action(end).then_some(*id)));
     }
 
-    pub fn on_disconnected(&mut self, now: Micros, peer: NodeId) {
-        let toward_peer = self.stocks.iter_mut().filter(|(id, _)| id.destination == peer);
-        toward_peer.for_each(|(_, stock)| stock.on_disconnected(now));
+    pub fn retain(&mut self, mut keep: impl FnMut(&mut End) -> bool) {
+        self.ends.retain(|_, end| keep(end));
     }
 
-    pub fn discard_unissued(&mut self, site: &mut Site) {
-        self.stocks.values_mut().for_each(|stock| stock.discard_unissued(site));
-    }
-
-    pub fn discard_reserves(&mut self, env: &mut Env) {
-        self.stocks.values_mut().for_each(|stock| stock.discard_reserve(env));
-        self.stirred.extend(self.stocks.keys());
-    }
-
-    pub fn tick(&mut self, site: &mut Site) {
-        for (id, stock) in &mut self.stocks {
-            if stock.tick(site) {
-                self.stirred.insert(*id);
+    /// Returns whether any end was active.
+    pub fn run_active(&mut self, mut run: impl FnMut(&mut End)) -> bool {
+        let any = !self.active.is_empty();
+        while let Some(id) = self.active.pop_first() {
+            let Some(end) = self.ends.get_mut(&id) else { continue };
+            run(end);
+            for (set, is_member) in
+                [(&mut self.waiting, end.is_waiting()), (&mut self.shipping, end.is_shipping())]
+            {
+                _ = if is_member { set.insert(id) } else { set.remove(&id) };
             }
-        }
-    }
-
-    pub fn expire(&mut self, site: &mut Site) {
-        self.stocks.retain(|_, stock| stock.expire(site));
-    }
-
-    /// Runs every stock that has had news. Returns whether there were any.
-    pub fn advance(&mut self, site: &mut Site) -> bool {
-        let any = !self.stirred.is_empty();
-        while let Some(id) = self.stirred.pop_first() {
-            let Some(stock) = self.stocks.get_mut(&id) else { continue };
-            stock.advance(site);
-            mark(&mut self.waiting, id, stock.is_waiting());
-            mark(&mut self.shipping, id, stock.is_shipping());
         }
         any
     }
-}
-
-fn mark(set: &mut BTreeSet<StockId>, id: StockId, is_member: bool) {
-    match is_member {
-        true => set.insert(id),
-        false => set.remove(&id),
-    };
 }

@@ -3,19 +3,16 @@
 //! The disk carries a stamp, which moves on only after a quorum of witnesses has noted the last
 //! one. A disk is old if any witness knows a later stamp, or a different one with the same count.
 
-mod lender;
-mod notary;
-mod serials;
-mod testimony;
+mod answers;
+mod for_others;
 
-pub(crate) use lender::Lender;
-pub(crate) use notary::Notary;
-pub(crate) use serials::Serials;
-use testimony::{Answer, Testimony};
+use answers::{Answer, Answers};
+pub(crate) use for_others::NotesForOthers;
 
 use crate::env::Env;
-use crate::journal::{Fence, Record};
+use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
+use crate::serials::Serials;
 use crate::wire::{Note, Packet, RunId, Stamp, WitnessMessage};
 use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND};
 
@@ -30,31 +27,19 @@ const SILENCE_ALARM_AFTER: Micros = 5 * SECOND;
 const GIVE_UP_AFTER: Micros = 120 * SECOND;
 const ROLLBACK_ALARM: Micros = 60 * SECOND;
 
-/// What is known of the disk that this node started from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
-    Unknown,
-    /// No witness that has answered objects, but too few have vouched for it.
-    Plausible,
-    Current,
-    Old,
-}
-
 pub(crate) struct Witnesses {
-    pub serials: Serials,
-    pub standing: Standing,
     run: RunId,
     started: Micros,
     /// What the disk holds, and the write that put it there.
     note: Note,
-    written: Fence,
-    stamp_written: Fence,
+    written: Pending,
+    stamp_written: Pending,
     stamped_at: Micros,
     /// Everything in the reserves is known to be unused, so the stamp may move on.
     settled: bool,
     /// Enough witnesses have told of earlier leases for a new one to be asked for.
     leasing: bool,
-    testimony: Testimony,
+    answers: Answers,
     /// The highest count of any stamp that shows the disk to be old.
     conflict: Option<u64>,
     next_send: Micros,
@@ -64,42 +49,48 @@ pub(crate) struct Witnesses {
 impl Witnesses {
     pub fn new(env: &mut Env) -> Self {
         Self {
-            serials: Serials::default(),
-            standing: Standing::Unknown,
             run: env.random(),
             started: env.now,
             note: Note::default(),
-            written: Fence::default(),
-            stamp_written: Fence::default(),
+            written: Pending::default(),
+            stamp_written: Pending::default(),
             stamped_at: env.now,
             settled: false,
             leasing: false,
-            testimony: Testimony::default(),
+            answers: Answers::default(),
             conflict: None,
             next_send: 0,
             alarm_until: 0,
         }
     }
 
-    pub fn load(&mut self, note: Note) {
+    pub fn load(&mut self, serials: &mut Serials, note: Note) {
         self.note = note;
-        self.serials.resume(note.serial_ceiling);
+        serials.resume(note.serial_ceiling);
     }
 
-    pub fn on_answer(&mut self, env: &Env, from: NodeId, run: RunId, note: Option<Note>, first_hand: bool) {
-        if self.is_for_this_run(env, from, run) && !self.testimony.answers.contains_key(&from) {
-            self.testimony.answers.insert(from, Answer { note, first_hand });
+    pub fn on_answer(
+        &mut self,
+        env: &Env,
+        serials: &mut Serials,
+        from: NodeId,
+        run: RunId,
+        note: Option<Note>,
+        first_hand: bool,
+    ) {
+        if self.is_for_this_run(env, from, run) && !self.answers.first.contains_key(&from) {
+            self.answers.first.insert(from, Answer { note, first_hand });
             if self.leasing {
                 self.next_send = 0;
             }
-            self.compare(note.unwrap_or_default());
+            self.compare(serials, note.unwrap_or_default());
         }
     }
 
-    pub fn on_recorded(&mut self, env: &Env, from: NodeId, run: RunId, note: Note) {
+    pub fn on_recorded(&mut self, env: &Env, serials: &mut Serials, from: NodeId, run: RunId, note: Note) {
         if self.is_for_this_run(env, from, run) {
-            self.testimony.recorded.insert(from, note);
-            self.compare(note);
+            self.answers.recorded.insert(from, note);
+            self.compare(serials, note);
         }
     }
 
@@ -113,9 +104,9 @@ impl Witnesses {
         run == self.run && env.config.witnesses.contains(&from)
     }
 
-    fn compare(&mut self, theirs: Note) {
+    fn compare(&mut self, serials: &mut Serials, theirs: Note) {
         if theirs.serial_ceiling > self.note.serial_ceiling {
-            self.serials.raise(theirs.serial_ceiling);
+            serials.raise(theirs.serial_ceiling);
         }
         let (ours, theirs) = (self.note.stamp, theirs.stamp);
         if theirs.count >= ours.count && theirs != ours {
@@ -128,7 +119,7 @@ impl Witnesses {
     #[must_use]
     pub fn judge(&mut self, env: &mut Env) -> bool {
         if let Some(count) = self.conflict.take() {
-            self.standing = Standing::Old;
+            env.disk_may_be_old = true;
             self.alarm_until = env.now + ROLLBACK_ALARM;
             self.restamp(env, count.max(self.note.stamp.count));
             return !planted::has(Bug::TrustOldDisk);
@@ -136,58 +127,58 @@ impl Witnesses {
         if self.settled {
             return false;
         }
-        if self.testimony.is_conclusive(&env.config.witnesses) {
-            self.standing = Standing::Current;
+        if self.answers.is_conclusive(&env.config.witnesses) {
+            env.disk_may_be_old = false;
             self.settled = true;
             self.next_send = 0;
             self.stamped_at = env.now;
             return false;
         }
-        if self.testimony.holding_stamps() > 0 && env.reached(self.started + GRACE) {
-            self.standing = Standing::Plausible;
+        if self.answers.holding_stamps() > 0 && env.reached(self.started + GRACE) {
+            env.disk_may_be_old = false;
         }
         let nothing_to_lose = self.leasing && self.note.stamp.count == 0;
-        if self.testimony.all_answered(&env.config.witnesses)
+        if self.answers.all_answered(&env.config.witnesses)
             || nothing_to_lose
             || env.now >= self.started + GIVE_UP_AFTER
         {
-            self.standing = Standing::Plausible;
+            env.disk_may_be_old = false;
             self.restamp(env, self.note.stamp.count);
             return true;
         }
         false
     }
 
-    pub fn advance(&mut self, env: &mut Env) {
-        self.advance_lease(env);
+    pub fn advance(&mut self, env: &mut Env, serials: &mut Serials) {
+        self.advance_lease(env, serials);
         self.advance_stamp(env);
-        if env.journal.is_durable(self.written) && env.now >= self.next_send {
+        if env.journal.is_done(&self.written) && env.now >= self.next_send {
             self.send(env);
         }
     }
 
-    fn advance_lease(&mut self, env: &mut Env) {
+    fn advance_lease(&mut self, env: &mut Env, serials: &mut Serials) {
         if !self.leasing {
-            self.leasing = self.testimony.all_answered(&env.config.witnesses)
-                || (self.testimony.half_answered(&env.config.witnesses) && env.reached(self.started + GRACE));
+            self.leasing = self.answers.all_answered(&env.config.witnesses)
+                || (self.answers.half_answered(&env.config.witnesses) && env.reached(self.started + GRACE));
             if !self.leasing {
                 return;
             }
-            self.serials.raise_to_clock(env.unix_ms);
+            serials.raise_to_clock(env.unix_ms);
         }
-        if let Some(ceiling) = self.serials.renewal(self.note.serial_ceiling) {
+        if let Some(ceiling) = serials.renewal(self.note.serial_ceiling) {
             self.note.serial_ceiling = ceiling;
             self.write(env);
         }
         if self.is_noted(env, |note| note.serial_ceiling >= self.note.serial_ceiling) {
-            self.serials.on_leased(self.note.serial_ceiling);
+            serials.on_leased(self.note.serial_ceiling);
         }
     }
 
     fn advance_stamp(&mut self, env: &mut Env) {
         let stamp_noted = self.settled && self.is_noted(env, |note| note.stamp == self.note.stamp);
         if stamp_noted {
-            env.journal.witnessed = self.stamp_written;
+            env.journal.on_witnessed(&self.stamp_written);
             if env.journal.awaits_witnesses() || env.now >= self.stamped_at + STAMP_EVERY {
                 self.restamp(env, self.note.stamp.count);
             }
@@ -197,7 +188,7 @@ impl Witnesses {
 
     /// Whether this node's note is on its disk, and a quorum of witnesses has one that `holds`.
     fn is_noted(&self, env: &Env, holds: impl Fn(&Note) -> bool) -> bool {
-        env.journal.is_durable(self.written) && self.testimony.has_noted(&env.config.witnesses, holds)
+        env.journal.is_done(&self.written) && self.answers.has_noted(&env.config.witnesses, holds)
     }
 
     pub fn tick(&self, env: &mut Env) {
@@ -210,22 +201,17 @@ impl Witnesses {
         );
     }
 
-    /// Whether the witnesses have kept this node without a lease for too long to be worth waiting for.
-    pub fn are_overdue(&self, now: Micros) -> bool {
-        !self.serials.is_leased() && now >= self.started + SILENT_AFTER
-    }
-
     fn restamp(&mut self, env: &mut Env, after: u64) {
         self.settled = true;
         self.note.stamp = Stamp { count: after.saturating_add(1), nonce: env.random() };
         self.write(env);
-        self.stamp_written = self.written;
+        self.stamp_written = self.written.hold(());
         self.stamped_at = env.now;
     }
 
     fn write(&mut self, env: &mut Env) {
         env.journal.put(Record::OwnNote, &self.note);
-        self.written = env.journal.fence();
+        self.written = env.journal.once_durable(());
         self.next_send = 0;
     }
 
@@ -238,10 +224,9 @@ impl Witnesses {
             let behind = |theirs: &Note| {
                 theirs.stamp.count < stamp.count || theirs.serial_ceiling < note.serial_ceiling
             };
-            if !self.testimony.answers.contains_key(&witness) {
+            if !self.answers.first.contains_key(&witness) {
                 env.send(witness, &Packet::Witness(WitnessMessage::Ask { run }));
-            } else if (self.leasing || self.settled)
-                && self.testimony.recorded.get(&witness).is_none_or(behind)
+            } else if (self.leasing || self.settled) && self.answers.recorded.get(&witness).is_none_or(behind)
             {
                 env.send(witness, &Packet::Witness(WitnessMessage::Record { run, note }));
             }

@@ -1,30 +1,27 @@
 //! The source's end of a stock: serves `enc_keys` from it, and keeps it supplied.
 
 mod binding;
-mod demand;
-mod loan;
 mod reach;
+mod ready;
 mod second_path;
-mod slots;
 mod supply;
 mod top_up;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use loan::Loan;
 use reach::Reach;
-use slots::Slots;
+use ready::ReadyKeys;
 use supply::Supply;
 
-use super::Shared;
+use super::context::{Common, Context, Order};
+use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};
+use super::shared::Shared;
 use super::shipping::{Purpose, Shipment};
-use crate::desk::{Asking, Slot};
-use crate::env::{Env, MAX_WAITING};
-use crate::journal::Fence;
-use crate::ledger::UNISSUED_LIFETIME;
-use crate::site::Site;
-use crate::wire::StockId;
+use crate::env::{Env, MAX_WAITING, UNISSUED_LIFETIME};
+use crate::journal::Pending;
+use crate::serials::Loan;
+use crate::wire::{StockId, StockMessage};
 use crate::{
     AlarmKind, AlarmSubject, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, Refusal, SECOND, StockStatus,
 };
@@ -37,11 +34,11 @@ const ALARM_LASTS: Micros = 5 * SECOND;
 const SEED_DELAY: Micros = 250 * MILLISECOND;
 
 pub(super) struct Source {
+    pub ready: ReadyKeys,
+    pub loan: Loan,
     supply: Supply,
-    slots: Slots,
     reach: Reach,
-    loan: Loan,
-    waiting: VecDeque<Asking>,
+    waiting: VecDeque<Order>,
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
     next_nudge: Micros,
@@ -55,7 +52,7 @@ impl Source {
     pub fn new(stock: StockId) -> Self {
         Self {
             supply: Supply::default(),
-            slots: Slots::new(stock),
+            ready: ReadyKeys::new(stock),
             reach: Reach::default(),
             loan: Loan::default(),
             waiting: VecDeque::new(),
@@ -72,27 +69,27 @@ impl Source {
             destination: shared.id.destination,
             grade: shared.id.grade,
             reserve_bytes: shared.pool.reserve_bytes(),
-            working_bytes: shared.pool.working.bytes() + self.slots.bytes(),
+            working_bytes: shared.pool.memory_bytes() + self.ready.bytes(),
             demand_bytes_per_s: self.supply.demand.per_second(now),
             paths: shared.shipping.last_paths.clone(),
         }
     }
 
     pub fn bound_bytes(&self) -> u64 {
-        self.slots.bytes()
+        self.ready.bytes()
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || self.slots.is_binding() || self.bind_paused_until.is_some()
+        !self.waiting.is_empty() || self.ready.is_binding() || self.bind_paused_until.is_some()
     }
 
-    pub fn has_chores(&self) -> bool {
+    pub fn has_work(&self) -> bool {
         self.reach.is_suspect() || !self.alarms.is_empty()
     }
 
     /// Whether key should be shipped on the strength of `status` calls alone.
     pub fn has_hint(&self, now: Micros) -> bool {
-        self.supply.has_hint(now, self.slots.bytes())
+        self.supply.has_hint(now, self.ready.bytes())
     }
 
     pub fn hint(&mut self, env: &Env) {
@@ -101,39 +98,31 @@ impl Source {
         self.supply.demand.hint(env.now, rates.min().unwrap_or(0));
     }
 
-    pub fn issue(&mut self, site: &mut Site, shared: &mut Shared, asking: Asking) {
-        let now = site.env.now;
+    pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, order: Order) {
+        let now = env.now;
         self.reach.review(&shared.channel, now);
         if self.reach.is_suspect() {
             self.reach.suspect(now);
-            return site.env.refuse(asking.id, Refusal::PeerUnreachable);
+            return common.refuse(&order, Refusal::PeerUnreachable);
         }
         if self.waiting.len() >= MAX_WAITING {
-            return site.env.refuse(asking.id, Refusal::Overloaded);
+            return common.refuse(&order, Refusal::Overloaded);
         }
         if !self.reach.is_answering(&shared.channel, now) {
-            shared.channel.probe(&mut site.env);
+            shared.channel.probe(env);
         }
-        self.supply.demand.asked(now, asking.request.count, asking.request.key_bytes);
-        if asking.request.refuse_single_path {
+        self.supply.demand.asked(now, order.request.count, order.request.key_bytes);
+        if order.request.refuse_single_path {
             self.picky_until = now + UNISSUED_LIFETIME;
         }
-        self.waiting.push_back(asking);
+        self.waiting.push_back(order);
     }
 
     /// The old session's stock is gone at the other end, or in doubt there.
-    pub fn open_session(&mut self, site: &mut Site) {
+    pub fn open_session(&mut self, env: &mut Env, ledger: &mut Ledger) {
         self.supply.lots = Lots::default();
         self.loan = Loan::default();
-        self.discard_unissued(site);
-    }
-
-    pub fn discard_unissued(&mut self, site: &mut Site) {
-        self.slots.discard_all(site);
-    }
-
-    pub fn expire(&mut self, site: &mut Site) {
-        self.slots.expire(site);
+        self.ready.discard_all(env, ledger);
     }
 
     pub fn on_disconnected(&mut self, now: Micros) {
@@ -147,8 +136,8 @@ impl Source {
     pub fn on_arrived(&mut self, env: &mut Env, shared: &mut Shared, shipment: Shipment) {
         let (span, lot) = (shipment.span(), shipment.lot());
         self.supply.declines = 0;
-        shared.pool.working.insert(span, shipment.cargo.key);
-        match shipment.cargo.purpose {
+        shared.pool.working.insert(span, shipment.contents.key);
+        match shipment.contents.purpose {
             Purpose::Reserve => shared.pool.shelve(env, &mut shared.channel, span, lot),
             _ => self.supply.lots.add(lot),
         }
@@ -158,138 +147,137 @@ impl Source {
         self.supply.lots.add(lot);
     }
 
-    pub fn on_bound(&mut self, slot: KeyId) {
-        self.slots.on_bound(slot);
+    pub fn on_bound(&mut self, id: KeyId) {
+        self.ready.on_bound(id);
     }
 
-    pub fn on_lent(&mut self, site: &mut Site, shared: &Shared, first: Option<u64>) {
-        if self.loan == Loan::Asked {
-            self.loan.on_lent(site, shared, first);
-        }
-    }
-
-    /// `reconciled` means that this session has compared ledgers, so keys may be bound.
-    pub fn advance(&mut self, site: &mut Site, shared: &mut Shared, reconciled: bool) {
-        let now = site.env.now;
+    /// `is_in_step` means that this session has compared ledgers, so keys may be bound.
+    pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
+        let now = cx.env.now;
         self.reach.review(&shared.channel, now);
-        self.slots.advance(site);
+        self.ready.advance(cx.env);
         if self.reach.is_answering(&shared.channel, now) {
-            self.serve_waiting(site);
+            self.serve_waiting(cx.env, cx.common);
         }
-        self.refuse_overdue(site, shared);
-        shared.shipping.check_progress(site, !self.waiting.is_empty());
-        if reconciled {
-            self.loan.ask_if_needed(site, shared);
+        self.refuse_overdue(cx.env, cx.common, shared);
+        shared.shipping.check_progress(cx.env, cx.carrier, !self.waiting.is_empty());
+        if is_in_step && self.loan.should_ask(&cx.common.serials, shared.id.destination) {
+            shared.send(StockMessage::Borrow);
         }
-        if self.loan == Loan::Refused && site.witnesses.are_overdue(now) && !has_serials(site, shared) {
-            self.waiting.drain(..).for_each(|asking| site.env.refuse(asking.id, Refusal::CatchingUp));
+        if self.loan == Loan::Refused
+            && cx.common.serials.is_lease_overdue(now)
+            && !has_serials(cx.common, shared)
+        {
+            self.waiting.drain(..).for_each(|order| cx.common.refuse(&order, Refusal::CatchingUp));
         }
         // A session may need a first shipment, and a loan needs a session.
-        if !self.waiting.is_empty() && (has_serials(site, shared) || !reconciled) {
-            self.provide_for_waiting(site, shared, reconciled);
+        if !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step) {
+            self.provide_for_waiting(cx, shared, is_in_step);
         }
-        self.bind_paused_until.take_if(|until| site.env.reached(*until));
-        if reconciled && !self.reach.is_suspect() {
-            self.provide_ahead(site, shared);
+        self.bind_paused_until.take_if(|until| cx.env.reached(*until));
+        if is_in_step && !self.reach.is_suspect() {
+            self.provide_ahead(cx, shared);
         }
-        self.nudge(site, shared);
+        self.nudge(cx.env, shared);
         for (kind, _) in self.alarms.extract_if(.., |_, until| now >= *until) {
-            site.env.set_alarm(kind, AlarmSubject::Node(shared.id.destination), false);
+            cx.env.set_alarm(kind, AlarmSubject::Node(shared.id.destination), false);
         }
-        self.seed_if_asked(site, shared);
+        self.seed_if_asked(cx, shared);
     }
 
-    fn serve_waiting(&mut self, site: &mut Site) {
+    fn serve_waiting(&mut self, env: &mut Env, common: &mut Common) {
         for _ in 0..self.waiting.len() {
-            let Some(asking) = self.waiting.pop_front() else { break };
-            let (request, now) = (&asking.request, site.env.now);
-            if asking.exceeds_quota(site) {
-                site.env.refuse(asking.id, Refusal::Quota);
+            let Some(order) = self.waiting.pop_front() else { break };
+            let (request, now) = (&order.request, env.now);
+            if common.ledger.exceeds_quota(env, request) {
+                common.refuse(&order, Refusal::Quota);
                 continue;
             }
-            let last = site.replies.last_slot(request);
+            let last = common.ledger.last_issued(request);
             // Its slave has moved here, and every key bound for it would be discarded.
-            if site.witnesses.serials.is_above_loan(request.slave_node, last.serial()) {
-                site.env.refuse(asking.id, Refusal::CatchingUp);
+            if common.serials.is_above_loan(request.slave_node, last.serial()) {
+                common.refuse(&order, Refusal::CatchingUp);
                 continue;
             }
             // A pair that mixes sizes or grades can overtake the keys that were bound ahead.
-            if self.slots.is_overtaken(request.key_bytes, last) {
+            if self.ready.is_overtaken(request.key_bytes, last) {
                 self.supply.demand.stop_binding_ahead(now);
             }
             let wants_two_paths = request.refuse_single_path || self.supply.second_path.is_found();
             let unfit =
-                |slot: &Slot| slot.id <= last || slot.is_stale(now) || (slot.single_path && wants_two_paths);
-            let Some(slots) = self.slots.take(site, request.key_bytes, request.count, unfit) else {
-                self.waiting.push_back(asking);
+                |key: &ReadyKey| key.id <= last || key.is_stale(now) || (key.single_path && wants_two_paths);
+            let Some(keys) =
+                self.ready.take(env, &mut common.ledger, (request.key_bytes, request.count), unfit)
+            else {
+                self.waiting.push_back(order);
                 continue;
             };
-            if slots.iter().any(|slot| slot.single_path) {
-                self.raise(site, &asking, AlarmKind::SinglePath);
+            if keys.iter().any(|key| key.single_path) {
+                self.raise(env, &order, AlarmKind::SinglePath);
             }
-            self.supply.demand.served(now, asking.bytes());
-            site.replies.issue(&mut site.env, &mut site.ledger, asking, slots, Fence::default());
+            self.supply.demand.served(now, request.count * request.key_bytes);
+            common.fill(env, order, keys, &Pending::default());
         }
     }
 
-    fn refuse_overdue(&mut self, site: &mut Site, shared: &Shared) {
-        while let Some(asking) = self.waiting.pop_front_if(|asking| site.env.reached(asking.deadline)) {
-            let refusal = if site.env.journal.is_stalled(site.env.now) {
+    fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &Shared) {
+        while let Some(order) = self.waiting.pop_front_if(|order| env.reached(order.deadline)) {
+            let refusal = if env.journal.is_stalled(env.now) {
                 Refusal::Overloaded
-            } else if shared.channel.last_sign() <= asking.arrived() {
-                self.reach.suspect(site.env.now);
+            } else if shared.channel.last_sign() <= order.arrived() {
+                self.reach.suspect(env.now);
                 Refusal::PeerUnreachable
-            } else if !has_serials(site, shared) {
+            } else if !has_serials(common, shared) {
                 Refusal::CatchingUp
-            } else if self.slots.is_binding() {
+            } else if self.ready.is_binding() {
                 // The destination answers, but has not stored the key.
                 Refusal::Overloaded
             } else {
                 Refusal::Shortage
             };
-            self.refuse(site, &asking, refusal);
+            self.refuse(env, common, &order, refusal);
         }
     }
 
-    fn refuse(&mut self, site: &mut Site, asking: &Asking, refusal: Refusal) {
+    fn refuse(&mut self, env: &mut Env, common: &mut Common, order: &Order, refusal: Refusal) {
         if refusal == Refusal::Shortage {
-            self.raise(site, asking, AlarmKind::Shortage);
+            self.raise(env, order, AlarmKind::Shortage);
         }
-        site.env.refuse(asking.id, refusal);
+        common.refuse(order, refusal);
     }
 
-    fn nudge(&mut self, site: &mut Site, shared: &mut Shared) {
+    fn nudge(&mut self, env: &mut Env, shared: &mut Shared) {
         let due = match self.waiting.front() {
-            Some(asking) => site.env.reached((asking.arrived() + NUDGE).max(self.next_nudge)),
-            None => self.reach.is_suspect() && site.env.now >= self.next_nudge + NUDGE_SUSPECT,
+            Some(order) => env.reached((order.arrived() + NUDGE).max(self.next_nudge)),
+            None => self.reach.is_suspect() && env.now >= self.next_nudge + NUDGE_SUSPECT,
         };
         if due {
-            self.next_nudge = site.env.now + NUDGE;
-            site.env.wake_at(self.next_nudge);
-            shared.channel.probe(&mut site.env);
+            self.next_nudge = env.now + NUDGE;
+            env.wake_at(self.next_nudge);
+            shared.channel.probe(env);
         }
     }
 
     /// A destination that has lost its secrets asks for one, so that it can get its keys back.
-    fn seed_if_asked(&mut self, site: &mut Site, shared: &mut Shared) {
-        let now = site.env.now;
+    fn seed_if_asked(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let now = cx.env.now;
         if !shared.is_asked_for_secret(now) {
             self.asked_for_secret_since = None;
             return;
         }
         let since = *self.asked_for_secret_since.get_or_insert(now);
         match shared.channel.is_open() && now < since + SEED_DELAY {
-            true => shared.channel.probe(&mut site.env),
-            false => self.supply.seed(site, shared),
+            true => shared.channel.probe(cx.env),
+            false => self.supply.seed(cx, shared),
         }
     }
 
-    fn raise(&mut self, site: &mut Site, asking: &Asking, kind: AlarmKind) {
-        self.alarms.insert(kind, site.env.now + ALARM_LASTS);
-        site.env.set_alarm(kind, AlarmSubject::Node(asking.request.slave_node), true);
+    fn raise(&mut self, env: &mut Env, order: &Order, kind: AlarmKind) {
+        self.alarms.insert(kind, env.now + ALARM_LASTS);
+        env.set_alarm(kind, AlarmSubject::Node(order.request.slave_node), true);
     }
 }
 
-fn has_serials(site: &Site, shared: &Shared) -> bool {
-    site.witnesses.serials.has(shared.id.destination, MAX_KEYS_PER_REQUEST)
+fn has_serials(common: &Common, shared: &Shared) -> bool {
+    common.serials.has(shared.id.destination, MAX_KEYS_PER_REQUEST)
 }

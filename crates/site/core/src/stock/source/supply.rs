@@ -1,12 +1,14 @@
 //! Orders key for a stock: finds a route and ships, or draws on the reserve.
 
-use super::demand::{Demand, MAX_LOT};
 use super::second_path::SecondPath;
-use crate::routing::{self, Order, Route, THIN_LANE};
-use crate::site::Site;
+use crate::env::Env;
+use crate::policy::demand::{Demand, MAX_LOT, Size};
+use crate::policy::{self, Query, Route, THIN_LANE};
+use crate::stock::context::Context;
 use crate::stock::lots::Lots;
-use crate::stock::shipping::{Cargo, Purpose};
-use crate::stock::{Shared, block};
+use crate::stock::payload;
+use crate::stock::shared::Shared;
+use crate::stock::shipping::{Contents, Purpose};
 use crate::wire::Claim;
 use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, Refusal, SECOND};
 
@@ -26,19 +28,6 @@ const SECRET_BYTES_SHIPPED: u64 = 8 << 10;
 pub(super) struct Need {
     pub bytes: u32,
     pub keys: u32,
-}
-
-/// The bytes of key that a shipment may hold. Routing chooses between them.
-#[derive(Clone, Copy)]
-pub(super) struct Size {
-    pub least: u32,
-    pub most: u32,
-}
-
-impl Size {
-    pub fn exactly(bytes: u32) -> Self {
-        Self { least: bytes, most: bytes }
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,111 +53,109 @@ pub(super) struct Supply {
 
 impl Supply {
     /// The bytes that will be in hand once those on their way are here, or 0 if none are.
-    pub fn expected(&self, site: &mut Site, shared: &Shared) -> u32 {
-        let coming = self.coming(site, shared);
+    pub fn expected(&self, env: &mut Env, shared: &Shared) -> u32 {
+        let coming = self.coming(env, shared);
         if coming > 0 { coming + self.lots.bytes() } else { 0 }
     }
 
     /// Gets key on its way for waiting requests, or says why none can come.
     pub fn meet(
         &mut self,
-        site: &mut Site,
+        cx: &mut Context,
         shared: &mut Shared,
         need: Need,
         can_bind: bool,
     ) -> Result<(), Refusal> {
-        let now = site.env.now;
+        let now = cx.env.now;
         loop {
-            let coming = self.coming(site, shared);
+            let coming = self.coming(cx.env, shared);
             let short = need.bytes.saturating_sub(self.lots.bytes() + coming);
             let lacks_secret = shared.channel.needs_seed(now) && !shared.shipping.has_secret();
             let has_enough = short == 0 && !lacks_secret;
             if has_enough && (coming > 0 || !can_bind || need.keys == 0) {
                 return Ok(());
             }
-            if self.draw_on_reserve(site, shared, short) {
+            if self.draw_on_reserve(cx.env, shared, short) {
                 continue;
             }
             if !shared.shipping.has_room(now) {
                 return Ok(());
             }
-            let route = self.route_for_need(site, shared, short, need.keys)?;
-            if self.second_path.holds_up_request(&mut site.env)
-                || (has_enough && !self.second_path.is_found())
-            {
+            let route = self.route_for_need(cx, shared, short, need.keys)?;
+            if self.second_path.holds_up_request(cx.env) || (has_enough && !self.second_path.is_found()) {
                 return Ok(());
             }
-            site.env.counters.urgent_shipments += 1;
-            self.ship(site, shared, route, Purpose::Working, need.keys);
+            cx.env.counters.urgent_shipments += 1;
+            self.ship(cx, shared, route, Purpose::Working, need.keys);
         }
     }
 
     /// Ships nothing but a secret, so that a session can open.
-    pub fn seed(&mut self, site: &mut Site, shared: &mut Shared) {
-        let now = site.env.now;
+    pub fn seed(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let now = cx.env.now;
         if now >= self.next_seed && !shared.shipping.has_secret() && shared.shipping.has_room(now) {
             self.next_seed = now + RETRY_AFTER;
-            if let Ok(route) = self.route(site, shared, Size::exactly(0), Urgency::Awaited) {
-                self.ship(site, shared, route, Purpose::Working, 0);
+            if let Ok(route) = self.route(cx, shared, Size::exactly(0), Urgency::Awaited) {
+                self.ship(cx, shared, route, Purpose::Working, 0);
             }
         }
     }
 
     /// Returns whether a new grant has started.
-    pub fn draw_on_reserve(&mut self, site: &mut Site, shared: &mut Shared, bytes: u32) -> bool {
+    pub fn draw_on_reserve(&mut self, env: &mut Env, shared: &mut Shared, bytes: u32) -> bool {
         if shared.pool.granting_bytes() > 0 {
             return false;
         }
-        self.grant_started = site.env.now;
-        shared.pool.grant(&mut site.env, &shared.channel, bytes.max(1).into());
+        self.grant_started = env.now;
+        shared.pool.grant(env, &shared.channel, bytes.max(1).into());
         shared.pool.granting_bytes() > 0
     }
 
     /// The bytes in shipments and grants that are not overdue.
-    fn coming(&self, site: &mut Site, shared: &Shared) -> u32 {
+    fn coming(&self, env: &mut Env, shared: &Shared) -> u32 {
         let granting = shared.pool.granting_bytes() as u32;
-        let is_overdue = granting > 0 && site.env.reached(self.grant_started + GRANT_PATIENCE);
+        let is_overdue = granting > 0 && env.reached(self.grant_started + GRANT_PATIENCE);
         shared.shipping.bytes_for(&Purpose::Working) + if is_overdue { 0 } else { granting }
     }
 
     /// Tries for a lot of a worthwhile size, and then for no more than the requests lack.
     fn route_for_need(
         &mut self,
-        site: &Site,
+        cx: &Context,
         shared: &Shared,
         short: u32,
         keys: u32,
     ) -> Result<Route, Refusal> {
-        let lot = self.demand.lot(site.env.now);
+        let lot = self.demand.lot(cx.env.now);
         // With enough bytes in hand, what is missing is a second lane: a byte or two a key.
         let lacking = if short > 0 { short } else { 2 * keys };
         let least = lacking.min(LARGEST_MINIMUM.max(lot.most));
         let worthwhile =
             Size { least: least.max(lot.least), most: short.clamp(lot.most, MAX_LOT).max(least) };
-        let mut route = self.route(site, shared, worthwhile, Urgency::Awaited);
+        let mut route = self.route(cx, shared, worthwhile, Urgency::Awaited);
         if route.is_err() && least < lot.least && self.declines == 0 {
-            route = self.route(site, shared, Size::exactly(least), Urgency::Awaited);
+            route = self.route(cx, shared, Size::exactly(least), Urgency::Awaited);
         }
-        route.inspect_err(|_| self.second_path.on_no_route(site.env.now))
+        route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
     }
 
     /// The route's `bytes` is of key alone, without the block's overhead.
     pub fn route(
         &mut self,
-        site: &Site,
+        cx: &Context,
         shared: &Shared,
         size: Size,
         urgency: Urgency,
     ) -> Result<Route, Refusal> {
-        let now = site.env.now;
+        let now = cx.env.now;
         if self.declines >= MAX_DECLINES {
             self.declines = 0;
             return Err(Refusal::Shortage);
         }
-        let overhead = block::overhead(shared.id, self.wants_secret(shared, now));
-        let order = Order {
+        let overhead = payload::overhead(shared.id, self.wants_secret(shared, now));
+        let query = Query {
             to: shared.id.destination,
-            claim: self.claim(site, shared),
+            claim: self.claim(cx, shared),
             shielded: shared.id.grade.shielded,
             least: size.least + overhead,
             most: size.most.max(size.least) + overhead,
@@ -177,7 +164,7 @@ impl Supply {
             is_ahead: urgency == Urgency::Ahead,
             avoid: &shared.shipping.suspects(now),
         };
-        let mut route = routing::route(&site.relay.prices, site.env.me(), &order, now)?;
+        let mut route = policy::route(cx.carrier.levels(), cx.env.me(), &query, now)?;
         route.bytes -= overhead;
         // Whole keys, so that no scrap is left to wait for the next shipment.
         route.bytes = (route.bytes - route.bytes % self.demand.usual_key_bytes(now)).max(size.least);
@@ -187,13 +174,13 @@ impl Supply {
 
     pub fn ship(
         &mut self,
-        site: &mut Site,
+        cx: &mut Context,
         shared: &mut Shared,
         route: Route,
         purpose: Purpose,
         keys_waiting: u32,
     ) {
-        let now = site.env.now;
+        let now = cx.env.now;
         // One byte could not take both lanes.
         let bytes = if route.bytes == 1 { MIN_KEY_BYTES } else { route.bytes };
         // One byte for each key that this lot will serve, and more if the second path is cheap.
@@ -207,19 +194,19 @@ impl Supply {
             (self.secret_born, self.shipped_under_secret) = (now, 0);
         }
         self.shipped_under_secret += u64::from(bytes);
-        let key = site.env.random_secret(bytes as usize);
+        let key = cx.env.random_secret(bytes as usize);
         let is_first = keys_waiting > 0 && !shared.channel.is_open();
-        shared.ship(site, route, Cargo { key, second_bytes, has_secret, is_first, purpose });
+        shared.ship(cx.env, cx.carrier, route, Contents { key, second_bytes, has_secret, is_first, purpose });
     }
 
-    fn claim(&self, site: &Site, shared: &Shared) -> Claim {
+    fn claim(&self, cx: &Context, shared: &Shared) -> Claim {
         // Acknowledged keys cannot be restored without a session.
-        if shared.channel.needs_seed(site.env.now) && site.ledger.holds_keys(shared.id) {
+        if shared.channel.needs_seed(cx.env.now) && cx.common.ledger.holds_keys(shared.id) {
             return Claim::Essential;
         }
         Claim::Share {
             priority: shared.id.grade.priority,
-            bytes_per_s: self.demand.served_per_second(site.env.now),
+            bytes_per_s: self.demand.served_per_second(cx.env.now),
             is_detour: false,
         }
     }

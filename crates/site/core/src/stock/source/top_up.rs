@@ -1,10 +1,10 @@
 //! Ships key ahead of need, so that requests find it in stock.
 
-use super::demand::{MAX_HINTED_BYTES, MAX_LOT};
-use super::supply::{LARGEST_MINIMUM, RETRY_AFTER, Size, Supply, Urgency};
+use super::supply::{LARGEST_MINIMUM, RETRY_AFTER, Supply, Urgency};
 use crate::env::Env;
-use crate::site::Site;
-use crate::stock::Shared;
+use crate::policy::demand::{MAX_HINTED_BYTES, MAX_LOT, Size};
+use crate::stock::context::Context;
+use crate::stock::shared::Shared;
 use crate::stock::shipping::Purpose;
 use crate::{MILLISECOND, Micros, SECOND};
 
@@ -34,19 +34,19 @@ impl Supply {
         now >= self.next_top_up && bound_bytes < u64::from(HINTED_KEYS.start * self.demand.hinted_bytes(now))
     }
 
-    pub fn top_up(&mut self, site: &mut Site, shared: &mut Shared, bound_bytes: u32) {
-        let now = site.env.now;
+    pub fn top_up(&mut self, cx: &mut Context, shared: &mut Shared, bound_bytes: u32) {
+        let now = cx.env.now;
         if now < self.next_top_up || !shared.shipping.has_room(now) {
             return;
         }
         let held = bound_bytes + self.lots.bytes() + shared.shipping.bytes_for(&Purpose::Working);
         let lacking = self.demand.low_water(now).saturating_sub(held);
         let wish = match lacking {
-            0 => self.for_hints(&mut site.env, held).or_else(|| self.for_reserve(&mut site.env, shared)),
-            _ => Some(self.for_demand(&mut site.env)),
+            0 => self.for_hints(cx.env, held).or_else(|| self.for_reserve(cx.env, shared)),
+            _ => Some(self.for_demand(cx.env)),
         };
         let Some(Wish { purpose, size, rich_seconds }) = wish else { return };
-        if let Ok(route) = self.route(site, shared, size, Urgency::Ahead)
+        if let Ok(route) = self.route(cx, shared, size, Urgency::Ahead)
             && !self.second_path.holds_up_top_up(now)
             && (route.second.is_some() || purpose == Purpose::Working)
             && route.seconds_held >= rich_seconds
@@ -54,10 +54,10 @@ impl Supply {
             if route.bytes > MAX_LOT / 4 {
                 self.next_top_up = now + AFTER_LARGE_LOT;
             }
-            self.ship(site, shared, route, purpose, 0);
+            self.ship(cx, shared, route, purpose, 0);
         } else if lacking > 0 {
             self.next_top_up = now + RETRY_AFTER;
-            self.draw_on_reserve(site, shared, lacking);
+            self.draw_on_reserve(cx.env, shared, lacking);
         } else {
             self.next_top_up = now + SECOND;
         }

@@ -1,0 +1,145 @@
+//! Keeps each direction of a link supplied, so that frames seldom wait for a disk.
+
+use super::Link;
+use super::intake::Appetite;
+use crate::env::Env;
+use crate::wire::{LinkMessage, Message};
+use crate::{MILLISECOND, Micros, SECOND};
+
+/// Each direction aims to hold this many seconds of what it has been sending. A crash loses it.
+const SECONDS_IN_HAND: f64 = 2.0;
+/// An idle direction holds a second of the link's rate, ready for a reroute, within these bounds.
+const MIN_IDLE_BYTES: u32 = 512;
+const MAX_IDLE_BYTES: u32 = 128 << 10;
+/// Ends that disagree about the pool would otherwise hand pad back and forth without pause.
+const GIFT_PAUSE: Micros = 10 * MILLISECOND;
+/// Less than this is not worth a record on disk.
+const MIN_SHELVED_BYTES: u32 = 512;
+const MIN_RESERVE_SECONDS: u64 = 10;
+/// Bounds on memory, for fast links.
+const MAX_TARGET: u32 = 4 << 20;
+const MAX_RESERVE: u64 = 16 << 20;
+const MAX_DRAW: u32 = 1 << 20;
+/// Each draw costs a request to the device at both ends, and a sync.
+const MIN_DRAW_PAUSE: Micros = 100 * MILLISECOND;
+const MAX_DRAW_PAUSE: Micros = 2 * SECOND;
+/// Blocks of at least this size keep the digest's cost under 0.4%.
+const WORTHWHILE_DRAW: u32 = 1024;
+/// A link that is nearly dry cannot wait for that much.
+const HURRIED_DRAW: u32 = 128;
+
+/// The pad that one direction, or both, would have in the working pool.
+#[derive(Clone, Copy)]
+struct Wants {
+    /// Promised to shipments.
+    committed: u64,
+    /// What it would like beyond that.
+    target: u64,
+}
+
+impl Wants {
+    fn total(self) -> u64 {
+        self.committed + self.target
+    }
+}
+
+impl Link {
+    /// The spare pad that this end would like to hold.
+    pub(super) fn target(&self, now: Micros) -> u32 {
+        let busy = (self.sending.per_second(now) * SECONDS_IN_HAND) as u32;
+        busy.clamp(self.idle_target(), MAX_TARGET)
+    }
+
+    /// A thin pool is topped up often, and a full one only enough to turn it over.
+    pub(super) fn appetite(&self, env: &Env) -> Appetite {
+        let level = self.level(env);
+        let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
+        let room = (self.reserve_limit(env) + targets).saturating_sub(level.into());
+        if room < WORTHWHILE_DRAW.into() {
+            return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE };
+        }
+        let batch = match level < WORTHWHILE_DRAW / 2 {
+            true => HURRIED_DRAW,
+            false => (level / 4).clamp(WORTHWHILE_DRAW, MAX_DRAW),
+        };
+        let time_to_make = u64::from(batch) * SECOND / u64::from(self.spec.bytes_per_s.max(1));
+        Appetite {
+            max_bytes: room.min(MAX_DRAW.into()) as u32,
+            pause: time_to_make.clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE),
+        }
+    }
+
+    /// Shares the working pool between the directions, and at the leader keeps it near its target.
+    pub(super) fn balance(&mut self, env: &mut Env) {
+        let ours = Wants { committed: self.outbound.committed().into(), target: self.target(env.now).into() };
+        let theirs =
+            Wants { committed: self.peer_beat.committed.into(), target: self.peer_beat.target.into() };
+        let both =
+            Wants { committed: ours.committed + theirs.committed, target: ours.target + theirs.target };
+        self.give_to_peer(env.now, theirs, both);
+        if self.leads() {
+            self.grant_if_low(env, both);
+            self.shelve_surplus(env, ours, both);
+        }
+    }
+
+    /// The peer gets what it has promised, and its part of the rest once it has used a third of that.
+    fn give_to_peer(&mut self, now: Micros, theirs: Wants, both: Wants) {
+        let working = self.pool.working.bytes();
+        let they_hold = working.saturating_sub(self.outbound.bytes().into());
+        let unpromised = working.saturating_sub(both.committed);
+        let their_part = (unpromised * theirs.target / both.target).min(theirs.target);
+        let low_water = if now >= self.next_gift { their_part * 2 / 3 } else { 0 };
+        if they_hold >= theirs.committed + low_water {
+            return;
+        }
+        let we_can_spare = self.outbound.bytes().saturating_sub(self.outbound.committed());
+        let gift = (theirs.committed + their_part - they_hold).min(we_can_spare.into()) as u32;
+        if gift > 0
+            && let Some(spans) = self.outbound.take(gift)
+        {
+            self.channel.send(Message::Link(LinkMessage::Give(spans)));
+            self.next_gift = now + GIFT_PAUSE;
+        }
+    }
+
+    fn grant_if_low(&mut self, env: &mut Env, both: Wants) {
+        let granting = self.pool.granting_bytes();
+        let expected = self.pool.memory_bytes();
+        let expected_here = u64::from(self.outbound.bytes()) + granting;
+        let reservations_wait =
+            self.outbound.has_parked() && expected_here < self.outbound.committed().into();
+        if reservations_wait || expected < both.committed + both.target / 3 {
+            self.pool.grant(env, &self.channel, both.total().saturating_sub(expected).max(1));
+        }
+    }
+
+    fn shelve_surplus(&mut self, env: &mut Env, ours: Wants, both: Wants) {
+        // While the reserve is locked, key put there would be out of reach.
+        let slack = if env.may_grant { ours.target } else { self.reserve_limit(env) };
+        let high_water = ours.committed + both.target + slack;
+        if u64::from(self.outbound.bytes()) <= high_water {
+            return;
+        }
+        let mut surplus = self.outbound.bytes() - (high_water - ours.target) as u32;
+        // A grant takes whole pieces, so they are kept to about two seconds of key.
+        let piece = 2 * self.idle_target();
+        while surplus >= MIN_SHELVED_BYTES
+            && let Some(span) = self.outbound.take_newest(surplus.min(piece))
+        {
+            surplus -= span.len;
+            self.pool.shelve(env, &mut self.channel, span, ());
+        }
+        let limit = self.reserve_limit(env);
+        self.pool.trim(env, &mut self.channel, limit);
+    }
+
+    fn idle_target(&self) -> u32 {
+        self.spec.bytes_per_s.clamp(MIN_IDLE_BYTES, MAX_IDLE_BYTES)
+    }
+
+    fn reserve_limit(&self, env: &Env) -> u64 {
+        let seconds = env.config.limits.reserve_s.max(MIN_RESERVE_SECONDS);
+        u64::from(self.spec.bytes_per_s).saturating_mul(seconds).min(MAX_RESERVE)
+    }
+}

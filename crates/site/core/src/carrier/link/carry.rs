@@ -1,0 +1,82 @@
+//! What a link does for shipments: sets pad aside, encrypts and decrypts.
+
+use super::Link;
+use super::outbound::Settled;
+use crate::env::Env;
+use crate::levels::Reading;
+use crate::wire::{Message, RelayMessage, Reservation, Span, Ticket};
+use crate::{Micros, Secret};
+
+pub(crate) struct Encrypted {
+    pub pad: Vec<Span>,
+    pub ciphertext: Vec<u8>,
+}
+
+impl Link {
+    /// The key that is left for new shipments, in both directions together.
+    pub fn level(&self, env: &Env) -> u32 {
+        let is_reserve_locked = if self.leads() { !env.may_grant } else { self.peer_beat.reserve_locked };
+        let held = match is_reserve_locked {
+            true => self.pool.working.bytes(),
+            false => self.pool.memory_bytes() + self.pool.reserve_bytes(),
+        };
+        let committed = u64::from(self.outbound.committed()) + u64::from(self.peer_beat.committed);
+        u32::try_from(held.saturating_sub(committed)).unwrap_or(u32::MAX)
+    }
+
+    pub fn reading(&self, env: &Env) -> Reading {
+        Reading {
+            level: self.is_usable(env.now).then(|| self.level(env)),
+            burst: self.intake.cadence.burst(env.now, self.spec.bytes_per_s),
+        }
+    }
+
+    pub fn send(&mut self, message: RelayMessage) {
+        self.channel.send(Message::Relay(message));
+    }
+
+    /// Sets pad aside as soon as there is some, and then passes the reservation on.
+    pub fn reserve(&mut self, now: Micros, reservation: Reservation) {
+        if reservation.bytes > self.outbound.spare() {
+            // The heartbeat tells the other end that pad is wanted.
+            self.channel.send_now();
+        }
+        self.outbound.park(now, reservation);
+    }
+
+    /// Passes on the reservations that pad is now held for. Returns those that have waited too long.
+    pub fn settle_reservations(&mut self, now: Micros) -> Vec<Reservation> {
+        let mut lapsed = Vec::new();
+        while let Some(settled) = self.outbound.next_settled(now) {
+            match settled {
+                Settled::Held(reservation) => self.send(RelayMessage::Reserve(reservation)),
+                Settled::Lapsed(reservation) => lapsed.push(reservation),
+            }
+        }
+        lapsed
+    }
+
+    /// Returns whether pad was held, in which case later hops may hold some too.
+    pub fn release(&mut self, ticket: Ticket) -> bool {
+        self.outbound.release(ticket)
+    }
+
+    /// Encrypts under the pad held for `ticket`, or under spare pad if that hold has lapsed.
+    pub fn encrypt(&mut self, now: Micros, ticket: Ticket, plain: &Secret) -> Option<Encrypted> {
+        // A frame that holds no reservation is a new shipment, which an unusable link refuses.
+        if !self.outbound.release(ticket) && !self.is_usable(now) {
+            return None;
+        }
+        let pad = self.outbound.take(plain.len() as u32)?;
+        let text = self.pool.working.take(&pad)?.apply_to(plain.expose())?;
+        self.sending.add(now, plain.len() as u32);
+        self.sent_bytes += plain.len() as u64;
+        Some(Encrypted { pad, ciphertext: text.expose().to_vec() })
+    }
+
+    pub fn decrypt(&mut self, pad: &[Span], ciphertext: &[u8]) -> Option<Secret> {
+        let text = self.pool.working.take(pad)?.apply_to(ciphertext)?;
+        self.received_bytes += ciphertext.len() as u64;
+        Some(text)
+    }
+}

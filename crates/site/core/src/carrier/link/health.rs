@@ -1,0 +1,124 @@
+//! Whether a link can be used: heartbeats, broken connections and quarantine.
+
+use super::Link;
+use crate::env::Env;
+use crate::wire::Beat;
+use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, SECOND};
+
+const BEAT_EVERY: Micros = 500 * MILLISECOND;
+/// A neighbour this silent is routed around. Nothing else depends on it.
+const SUSPECT_AFTER: Micros = 1600 * MILLISECOND;
+/// A neighbour that has been silent since it was sent a reservation this old is probed. If it is
+/// still silent at the next tick it is routed around, long before its heartbeats would be missed.
+const RESERVATION_OVERDUE: Micros = 20 * MILLISECOND;
+const DOWN_ALARM_AFTER: Micros = 3 * SECOND;
+/// A frame that failed its tag is sent again and again at no cost in key, so the link comes back
+/// this long after the last failure.
+const QUARANTINE: Micros = 5 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Health {
+    last_beat_sent: Micros,
+    quarantined_until: Micros,
+    /// The connection broke, and no heartbeat has come since.
+    disconnected: bool,
+    /// When the neighbour was probed about a reservation.
+    probed: Option<Micros>,
+    /// It left that probe unanswered, and no heartbeat has come since.
+    unresponsive: bool,
+}
+
+impl Health {
+    fn is_quarantined(&self, now: Micros) -> bool {
+        now < self.quarantined_until
+    }
+}
+
+impl Link {
+    pub fn is_usable(&self, now: Micros) -> bool {
+        self.pool.has_compared()
+            && now < self.channel.heard + SUSPECT_AFTER
+            && !self.health.disconnected
+            && !self.health.unresponsive
+            && !self.health.is_quarantined(now)
+            && !self.peer_beat.quarantined
+    }
+
+    pub fn quarantine(&mut self, env: &mut Env) {
+        if !self.health.is_quarantined(env.now) {
+            self.channel.send_now();
+        }
+        self.health.quarantined_until = env.now + QUARANTINE;
+        env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), true);
+    }
+
+    pub fn on_connection(&mut self, env: &mut Env, open: bool) {
+        // Only a first failure probes, or each refused dial would cause the next at once.
+        if open || !self.health.disconnected {
+            self.channel.probe(env);
+        }
+        self.health.disconnected |= !open;
+    }
+
+    pub(super) fn on_beat(&mut self, beat: Beat) {
+        self.peer_beat = beat;
+        (self.health.disconnected, self.health.unresponsive) = (false, false);
+    }
+
+    /// The heartbeat for a segment that is about to leave.
+    pub(super) fn beat(&mut self, env: &Env) -> Beat {
+        self.health.last_beat_sent = env.now;
+        Beat {
+            committed: self.outbound.committed(),
+            target: self.target(env.now),
+            quarantined: self.health.is_quarantined(env.now),
+            reserve_locked: !env.may_grant,
+        }
+    }
+
+    pub(super) fn keep_alive(&mut self, env: &mut Env) {
+        if env.now >= self.health.last_beat_sent + BEAT_EVERY {
+            self.health.last_beat_sent = env.now;
+            match self.channel.is_open() {
+                true => self.channel.send_now(),
+                false => self.channel.probe(env),
+            }
+        }
+    }
+
+    pub(super) fn chase_reservations(&mut self, env: &mut Env) {
+        let heard = self.channel.heard;
+        if let Some(probed) = self.health.probed.take() {
+            self.health.unresponsive |= heard <= probed;
+        } else if self
+            .outbound
+            .held_since()
+            .any(|since| heard <= since && env.now >= since + RESERVATION_OVERDUE)
+        {
+            self.health.probed = Some(env.now);
+            self.channel.probe(env);
+        }
+    }
+
+    pub(super) fn review_alarms(&mut self, env: &mut Env) {
+        if self.leads() {
+            match self.is_usable(env.now) {
+                true => self.intake.watch_device(env),
+                false => self.intake.cadence.excuse_silence(env.now),
+            }
+        }
+        let silent = env.now >= self.channel.last_sign() + DOWN_ALARM_AFTER;
+        env.set_alarm(AlarmKind::PeerDown, AlarmSubject::Node(self.channel.peer), silent);
+        if !self.health.is_quarantined(env.now) {
+            env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), false);
+        }
+    }
+
+    pub(super) fn clear_alarms(&self, env: &mut Env) {
+        let subjects = [AlarmSubject::Link(self.spec.ends), AlarmSubject::Node(self.channel.peer)];
+        let raised = env.alarms.iter().filter(|alarm| subjects.contains(&alarm.about));
+        for alarm in raised.copied().collect::<Vec<_>>() {
+            env.set_alarm(alarm.kind, alarm.about, false);
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Takes blocks of key from a link's device, and confirms that both ends got the same.
+//!
+//! The leader draws a block, records it as spent and offers it. The follower fetches the same keys,
+//! compares the digest, records them too and confirms. One block is under way at a time.
+
+use super::block::{Block, HEADER_BYTES, Kind, Pad};
+use super::cadence::Cadence;
+use super::spent::SpentKeys;
+use crate::channel::Channel;
+use crate::env::Env;
+use crate::journal::Pending;
+use crate::wire::{BlockId, Confirmation, HMAC_SECRET_BYTES, LinkMessage, Message, Offer, Packet};
+use crate::{
+    AlarmKind, AlarmSubject, DeviceKey, LinkEnds, MILLISECOND, Micros, NodeId, Output, SECOND, Secret,
+};
+
+const SECRET_LIFETIME: Micros = 600 * SECOND;
+const SEED_BYTES: u32 = 2 * HMAC_SECRET_BYTES;
+/// Anyone can forge the `Hello` that earns a seed, so seeds are this far apart.
+const SEED_RETRY: Micros = SECOND;
+/// How often a device that has too little key for a seed is asked again.
+const SEED_POLL: Micros = 50 * MILLISECOND;
+/// Diverged key may have piled up in the device, so each diverged block makes the next draw this
+/// many times larger, up to the limit.
+const FLUSH_GROWTH: u32 = 8;
+const MAX_FLUSH: u32 = 1 << 20;
+
+/// How much the leader should draw, and how long after the last draw.
+pub(super) struct Appetite {
+    pub max_bytes: u32,
+    pub pause: Micros,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    /// Follower: waiting for the device to be free.
+    Named(Offer, Kind),
+    /// Follower: waiting for the device's answer.
+    Fetching(Offer, Kind),
+    /// The block's spend is on its way to disk.
+    Recording(Pending<Block>),
+    /// Leader: waiting for the follower's confirmation.
+    Offered(Block),
+}
+
+pub(super) struct Intake {
+    pub spent: SpentKeys,
+    pub cadence: Cadence,
+    ends: LinkEnds,
+    step: Step,
+    device_busy: bool,
+    /// Keys that are too few to make a block yet.
+    gathered: Vec<DeviceKey>,
+    last_draw: Micros,
+    least_draw: u32,
+    /// `None` until the peer has shown that it is alive, or a seed would be wasted.
+    next_seed: Option<Micros>,
+    next_secret: Micros,
+}
+
+impl Intake {
+    pub fn new(ends: LinkEnds, peer: NodeId, now: Micros) -> Self {
+        Self {
+            spent: SpentKeys::new(peer),
+            cadence: Cadence::new(now),
+            ends,
+            step: Step::Idle,
+            device_busy: false,
+            gathered: Vec::new(),
+            last_draw: 0,
+            least_draw: HEADER_BYTES,
+            next_seed: None,
+            next_secret: now + SECRET_LIFETIME,
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.step, Step::Recording(..))
+    }
+
+    pub fn open_session(&mut self, now: Micros) {
+        self.step = Step::Idle;
+        self.cadence.excuse_silence(now);
+        self.least_draw = HEADER_BYTES;
+    }
+
+    /// Returns a block's pad if this follower has just confirmed it.
+    pub fn advance(&mut self, env: &mut Env, channel: &mut Channel) -> Option<Pad> {
+        match std::mem::take(&mut self.step) {
+            Step::Named(offer, kind) if !self.device_busy => self.fetch(env, channel, offer, kind),
+            Step::Recording(block) => match env.journal.release(block) {
+                Ok(block) if channel.leads => self.offer(env, channel, block),
+                Ok(block) => return self.confirm(env, channel, &block),
+                Err(block) => self.step = Step::Recording(block),
+            },
+            unchanged => self.step = unchanged,
+        }
+        None
+    }
+
+    /// Either end has learnt that a block's two copies differ.
+    pub fn on_diverged(&mut self, env: &mut Env) {
+        self.least_draw = (self.least_draw * FLUSH_GROWTH).min(MAX_FLUSH);
+        self.alarm(env, AlarmKind::Divergence, true);
+    }
+
+    /// Both ends hold this block.
+    fn accept(&mut self, env: &mut Env, channel: &mut Channel, block: &Block) -> Pad {
+        if block.offer.has_secret {
+            self.install_secret(env, channel, block);
+        }
+        self.least_draw = HEADER_BYTES;
+        self.alarm(env, AlarmKind::NoKey, false);
+        self.alarm(env, AlarmKind::Divergence, false);
+        block.pad()
+    }
+
+    fn install_secret(&mut self, env: &mut Env, channel: &mut Channel, block: &Block) {
+        channel.install_secret(env, block.id(), block.secret());
+        self.next_secret = env.now + SECRET_LIFETIME;
+    }
+
+    fn alarm(&self, env: &mut Env, kind: AlarmKind, raised: bool) {
+        env.set_alarm(kind, AlarmSubject::Link(self.ends), raised);
+    }
+}
+
+/// The leader's part.
+impl Intake {
+    pub fn on_hello(&mut self, now: Micros) {
+        let earliest = if self.last_draw > 0 { self.last_draw + SEED_RETRY } else { now };
+        self.next_seed.get_or_insert(earliest.max(now));
+    }
+
+    pub fn draw_seed(&mut self, env: &mut Env, channel: &Channel) {
+        // Without a secret in common, no confirmation can come.
+        if matches!(self.step, Step::Offered(_)) {
+            self.step = Step::Idle;
+        }
+        if self.next_seed.is_some_and(|due| env.now >= due) {
+            self.draw(env, channel, Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL });
+        }
+    }
+
+    pub fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite) {
+        if matches!(self.step, Step::Idle) && !self.device_busy && env.now >= self.last_draw + appetite.pause
+        {
+            self.device_busy = true;
+            self.last_draw = env.now;
+            let max_bytes = appetite.max_bytes.max(self.least_draw);
+            env.out.push(Output::Draw { peer: channel.peer, max_bytes });
+        }
+    }
+
+    pub fn on_drawn(&mut self, env: &mut Env, channel: &Channel, keys: Vec<DeviceKey>, eavesdropping: bool) {
+        self.device_busy = false;
+        self.alarm(env, AlarmKind::Eavesdropping, eavesdropping);
+        self.gathered.extend(keys);
+        let parts: Vec<_> = self.gathered.iter().map(|key| key.bytes.expose()).collect();
+        if parts.iter().map(|part| part.len()).sum::<usize>() < HEADER_BYTES as usize {
+            return;
+        }
+        let bytes = Secret::concat(&parts);
+        let device_ids: Vec<_> = self.gathered.drain(..).map(|key| key.id).collect();
+        if let Some(recorded) = self.spent.record(env, &device_ids) {
+            let kind = if channel.needs_seed(env.now) { Kind::Seed } else { Kind::Pad };
+            let mut block = Block::new(kind, env.random(), device_ids, bytes);
+            block.offer.has_secret |= env.now >= self.next_secret;
+            self.step = Step::Recording(recorded.hold(block));
+        }
+    }
+
+    fn offer(&mut self, env: &mut Env, channel: &mut Channel, block: Block) {
+        match block.kind {
+            Kind::Seed => {
+                self.install_secret(env, channel, &block);
+                self.next_seed = None;
+                env.send(channel.peer, &Packet::Seed(block.offer));
+            }
+            Kind::Pad if channel.is_open() => {
+                channel.send(Message::Link(LinkMessage::Offer(block.offer.clone())));
+                self.step = Step::Offered(block);
+            }
+            Kind::Pad => {}
+        }
+    }
+
+    /// Returns the block's pad if both ends now hold it.
+    pub fn on_confirm(
+        &mut self,
+        env: &mut Env,
+        channel: &mut Channel,
+        id: BlockId,
+        outcome: Confirmation,
+    ) -> Option<Pad> {
+        match std::mem::take(&mut self.step) {
+            Step::Offered(block) if block.id() == id => match outcome {
+                Confirmation::Matches => {
+                    let pad = self.accept(env, channel, &block);
+                    channel.adopt_secret(id);
+                    return Some(pad);
+                }
+                Confirmation::Diverged => self.on_diverged(env),
+                Confirmation::Unavailable => {}
+            },
+            unchanged => self.step = unchanged,
+        }
+        None
+    }
+
+    /// Raises `no-key` if the device has been silent for too long.
+    pub fn watch_device(&self, env: &mut Env) {
+        if self.cadence.is_overdue(env.now) {
+            self.alarm(env, AlarmKind::NoKey, true);
+        }
+    }
+}
+
+/// The follower's part.
+impl Intake {
+    pub fn on_offer(&mut self, offer: Offer, kind: Kind) {
+        // A seed is not authenticated, so it must not displace anything.
+        if kind == Kind::Pad || matches!(self.step, Step::Idle) {
+            self.step = Step::Named(offer, kind);
+        }
+    }
+
+    fn fetch(&mut self, env: &mut Env, channel: &Channel, offer: Offer, kind: Kind) {
+        self.device_busy = true;
+        env.out.push(Output::Fetch { peer: channel.peer, ids: offer.device_ids.clone() });
+        self.step = Step::Fetching(offer, kind);
+    }
+
+    pub fn on_fetched(&mut self, env: &mut Env, channel: &mut Channel, bytes: Option<Secret>) {
+        self.device_busy = false;
+        match std::mem::take(&mut self.step) {
+            Step::Fetching(offer, kind) => {
+                let id = offer.block;
+                match self.check_and_record(env, offer, kind, bytes) {
+                    Ok(recording) => self.step = recording,
+                    Err(outcome) => refuse(env, channel, id, kind, outcome),
+                }
+            }
+            newer => self.step = newer,
+        }
+    }
+
+    fn check_and_record(
+        &mut self,
+        env: &mut Env,
+        offer: Offer,
+        kind: Kind,
+        bytes: Option<Secret>,
+    ) -> Result<Step, Confirmation> {
+        let bytes = bytes.filter(|bytes| bytes.len() >= HEADER_BYTES as usize);
+        let block = Block { kind, offer, bytes: bytes.ok_or(Confirmation::Unavailable)? };
+        if !block.matches_offer() {
+            self.on_diverged(env);
+            return Err(Confirmation::Diverged);
+        }
+        let recorded = self.spent.record(env, &block.offer.device_ids).ok_or(Confirmation::Unavailable)?;
+        Ok(Step::Recording(recorded.hold(block)))
+    }
+
+    fn confirm(&mut self, env: &mut Env, channel: &mut Channel, block: &Block) -> Option<Pad> {
+        match block.kind {
+            Kind::Seed => {
+                self.install_secret(env, channel, block);
+                channel.send_hello(env, false);
+                None
+            }
+            Kind::Pad => {
+                let outcome = Confirmation::Matches;
+                channel.send(Message::Link(LinkMessage::Confirm { block: block.id(), outcome }));
+                Some(self.accept(env, channel, block))
+            }
+        }
+    }
+}
+
+fn refuse(env: &mut Env, channel: &mut Channel, block: BlockId, kind: Kind, outcome: Confirmation) {
+    match kind {
+        Kind::Seed => {
+            let diverged = outcome == Confirmation::Diverged;
+            env.send(channel.peer, &Packet::SeedRefused { block, diverged });
+        }
+        Kind::Pad => channel.send(Message::Link(LinkMessage::Confirm { block, outcome })),
+    }
+}

@@ -1,0 +1,250 @@
+//! One end of a key link. This file passes its inputs to the parts that handle them.
+//!
+//! Key comes in through [`intake`], is shared between the two directions and the reserve by
+//! [`balance`], and is burnt by [`carry`].
+
+mod balance;
+mod block;
+mod briefing;
+mod cadence;
+mod carry;
+mod health;
+mod intake;
+mod outbound;
+mod spent;
+
+use block::{Kind, Pad};
+use briefing::Briefing;
+pub(crate) use carry::Encrypted;
+use health::Health;
+use intake::Intake;
+use outbound::Outbound;
+
+use crate::channel::{Channel, Received};
+use crate::decay::Fading;
+use crate::env::Env;
+use crate::journal::{self, Record};
+use crate::pool::Pool;
+use crate::wire::{Beat, ChannelId, Envelope, Hello, LinkMessage, LinkReport, Message, Offer, RelayMessage};
+use crate::{DeviceKey, LinkSpec, LinkStatus, Micros, Secret};
+
+/// A direction's working pool follows what it has sent over about this long.
+const SENDING_MEMORY_SECONDS: u64 = 5;
+
+/// What a link's messages hold for the rest of the node.
+pub(crate) enum Incoming {
+    Relay(RelayMessage),
+    Gossip(Vec<LinkReport>),
+}
+
+pub(crate) struct Link {
+    pub spec: LinkSpec,
+    /// Something has happened that [`advance`](Self::advance) should look at.
+    pub(super) is_active: bool,
+    channel: Channel,
+    pool: Pool<()>,
+    intake: Intake,
+    outbound: Outbound,
+    health: Health,
+    briefing: Briefing,
+    peer_beat: Beat,
+    sending: Fading<SENDING_MEMORY_SECONDS>,
+    next_gift: Micros,
+    intake_bytes: u64,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl Link {
+    pub fn new(env: &mut Env, spec: LinkSpec) -> Self {
+        let channel = Channel::new(env, ChannelId::Link(spec.ends));
+        Self {
+            spec,
+            is_active: true,
+            intake: Intake::new(spec.ends, channel.peer, env.now),
+            channel,
+            pool: Pool::new(),
+            outbound: Outbound::default(),
+            health: Health::default(),
+            briefing: Briefing::default(),
+            peer_beat: Beat::default(),
+            sending: Fading::default(),
+            next_gift: 0,
+            intake_bytes: 0,
+            sent_bytes: 0,
+            received_bytes: 0,
+        }
+    }
+
+    pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
+        match record {
+            Record::Secrets(_) => self.channel.load(journal::decode(value)?),
+            Record::Reserve(_, span) => self.pool.load(span, journal::decode(value)?)?,
+            Record::Intake { slot, .. } => self.intake.spent.load(slot, journal::decode(value)?),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Erases everything stored for a link that has been retired.
+    pub fn retire(mut self, env: &mut Env) {
+        self.pool.trim(env, &mut self.channel, 0);
+        self.intake.spent.erase(env);
+        env.journal.delete(Record::Secrets(self.channel.id));
+        self.clear_alarms(env);
+    }
+
+    pub fn discard_reserve(&mut self, env: &mut Env) {
+        if self.leads() {
+            self.pool.trim(env, &mut self.channel, 0);
+        }
+    }
+
+    pub fn status(&self, now: Micros) -> LinkStatus {
+        LinkStatus {
+            peer: self.channel.peer,
+            usable: self.is_usable(now),
+            reserve_bytes: self.pool.reserve_bytes(),
+            working_bytes: self.pool.memory_bytes(),
+            intake_bytes: self.intake_bytes,
+            sent_bytes: self.sent_bytes,
+            received_bytes: self.received_bytes,
+        }
+    }
+
+    pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
+        self.channel.on_hello(env, hello);
+        self.intake.on_hello(env.now);
+    }
+
+    pub fn on_seed(&mut self, offer: Offer) {
+        if !self.leads() {
+            self.intake.on_offer(offer, Kind::Seed);
+        }
+    }
+
+    pub fn on_seed_refused(&mut self, env: &mut Env, diverged: bool) {
+        if diverged && self.channel.needs_seed(env.now) {
+            self.intake.on_diverged(env);
+        }
+    }
+
+    pub fn on_drawn(&mut self, env: &mut Env, keys: Vec<DeviceKey>, eavesdropping: bool) {
+        self.intake.on_drawn(env, &self.channel, keys, eavesdropping);
+    }
+
+    pub fn on_fetched(&mut self, env: &mut Env, bytes: Option<Secret>) {
+        self.intake.on_fetched(env, &mut self.channel, bytes);
+    }
+
+    pub fn on_envelope(&mut self, env: &mut Env, envelope: Envelope, sealed: &[u8]) -> Vec<Incoming> {
+        match self.channel.on_envelope(env, envelope, sealed) {
+            Received::Nothing => {}
+            Received::Forged => self.quarantine(env),
+            Received::Opened => self.open_session(env.now),
+            Received::Messages(beat, messages) => {
+                if let Some(beat) = beat {
+                    self.on_beat(beat);
+                }
+                return messages.into_iter().filter_map(|message| self.on_message(env, message)).collect();
+            }
+        }
+        Vec::new()
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        self.is_active = true;
+        self.channel.tick(env.now);
+        self.outbound.expire(env.now);
+        self.keep_alive(env);
+        self.chase_reservations(env);
+        self.review_alarms(env);
+    }
+
+    pub fn expire(&mut self, env: &mut Env) {
+        self.pool.expire(env, &mut self.channel);
+    }
+
+    /// A sync has finished or a witness has answered.
+    pub fn on_progress(&mut self) {
+        self.is_active |= self.pool.is_waiting() || self.intake.is_waiting();
+    }
+
+    pub fn advance(&mut self, env: &mut Env) {
+        if let Some(pad) = self.intake.advance(env, &mut self.channel) {
+            self.take_in(env.now, pad);
+        }
+        if self.pool.has_compared() {
+            self.balance(env);
+        }
+        self.pool.advance(env, &mut self.channel);
+        if self.leads() {
+            self.draw(env);
+        }
+    }
+
+    pub fn flush(&mut self, env: &mut Env) {
+        if self.channel.has_output() {
+            self.send_gossip();
+            let beat = self.beat(env);
+            self.channel.flush(env, Some(beat));
+        }
+    }
+
+    fn leads(&self) -> bool {
+        self.channel.leads
+    }
+
+    fn open_session(&mut self, now: Micros) {
+        self.pool.open_session(&mut self.channel);
+        self.intake.open_session(now);
+        self.outbound = Outbound::default();
+        self.peer_beat = Beat::default();
+        self.ask_for_gossip();
+    }
+
+    fn on_message(&mut self, env: &mut Env, message: Message) -> Option<Incoming> {
+        match message {
+            Message::Relay(message) => return Some(Incoming::Relay(message)),
+            Message::Link(LinkMessage::Gossip(reports)) => return Some(Incoming::Gossip(reports)),
+            Message::Link(LinkMessage::AskGossip) => self.briefing.is_complete = false,
+            Message::Link(LinkMessage::Offer(offer)) if !self.leads() => {
+                self.intake.on_offer(offer, Kind::Pad)
+            }
+            Message::Link(LinkMessage::Confirm { block, outcome }) => {
+                if let Some(pad) = self.intake.on_confirm(env, &mut self.channel, block, outcome) {
+                    self.take_in(env.now, pad);
+                }
+            }
+            Message::Link(LinkMessage::Give(spans)) => {
+                spans.into_iter().for_each(|span| self.outbound.add(span))
+            }
+            Message::Pool(message) => {
+                for (span, ()) in self.pool.on_message(env, &self.channel, message) {
+                    self.outbound.add(span);
+                }
+            }
+            Message::Link(LinkMessage::Offer(_)) | Message::Stock(_) => {}
+        }
+        None
+    }
+
+    fn draw(&mut self, env: &mut Env) {
+        if self.channel.needs_seed(env.now) {
+            self.intake.draw_seed(env, &self.channel);
+        } else if self.is_usable(env.now) {
+            let appetite = self.appetite(env);
+            self.intake.draw(env, &self.channel, appetite);
+        }
+    }
+
+    /// New pad is the leader's until it gives some away.
+    fn take_in(&mut self, now: Micros, Pad { span, bytes }: Pad) {
+        self.intake.cadence.on_block(now, span.len, self.spec.bytes_per_s);
+        self.intake_bytes += u64::from(span.len);
+        self.pool.working.insert(span, bytes);
+        if self.leads() {
+            self.outbound.add(span);
+        }
+    }
+}

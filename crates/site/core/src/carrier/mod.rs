@@ -1,0 +1,226 @@
+//! The first layer: carries bytes between nodes, hop by hop under one-time pads.
+//!
+//! A sender first has pad set aside along a path, and then sends a frame along it. This layer knows
+//! nothing of what the bytes are for.
+
+mod link;
+
+use std::collections::BTreeMap;
+
+use link::{Encrypted, Incoming, Link};
+
+use crate::env::Env;
+use crate::levels::{Levels, News};
+use crate::policy::admission;
+use crate::wire::{Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Reservation, Ticket};
+use crate::{LinkStatus, Micros, NodeId, Path, Secret};
+
+/// What the carrier has for this node's own stocks.
+pub(crate) enum CarrierEvent {
+    Declined(Ticket),
+    Landed(Ticket, Manifest, Secret),
+}
+
+pub(crate) struct Carrier {
+    links: BTreeMap<NodeId, Link>,
+    levels: Levels,
+    events: Vec<CarrierEvent>,
+}
+
+impl Carrier {
+    pub fn new(env: &mut Env) -> Self {
+        let levels = Levels::new(env.config.topology.clone());
+        let mut carrier = Self { links: BTreeMap::new(), levels, events: Vec::new() };
+        carrier.reconfigure(env);
+        carrier
+    }
+
+    pub fn reconfigure(&mut self, env: &mut Env) {
+        let topology = env.config.topology.clone();
+        let mut retired = std::mem::take(&mut self.links);
+        for &(peer, index) in topology.neighbours(env.me()) {
+            let spec = topology.links()[index];
+            let mut link = retired.remove(&peer).unwrap_or_else(|| Link::new(env, spec));
+            link.spec = spec;
+            self.links.insert(peer, link);
+        }
+        retired.into_values().for_each(|link| link.retire(env));
+        self.levels.reconfigure(topology);
+        // Reports about a new link may have come before this node knew of it.
+        self.links.values_mut().for_each(Link::ask_for_gossip);
+    }
+
+    /// The link to `peer`, marked as needing attention.
+    pub fn link(&mut self, peer: NodeId) -> Option<&mut Link> {
+        let link = self.links.get_mut(&peer)?;
+        link.is_active = true;
+        Some(link)
+    }
+
+    pub fn levels(&self) -> &Levels {
+        &self.levels
+    }
+
+    pub fn status(&self, now: Micros) -> Vec<LinkStatus> {
+        self.links.values().map(|link| link.status(now)).collect()
+    }
+
+    pub fn each_link(&mut self, action: impl FnMut(&mut Link)) {
+        self.links.values_mut().for_each(action);
+    }
+
+    /// Allows for a lane of this node's own before any report can show it.
+    pub fn expect_load(&mut self, path: &[NodeId], bytes: u32, now: Micros) {
+        self.levels.charge(path, bytes, now);
+    }
+
+    /// Takes the levels that one of this node's reservations found on its way.
+    pub fn on_reserved(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
+        self.levels.sight_path(path, levels, now);
+    }
+
+    pub fn on_envelope(&mut self, env: &mut Env, from: NodeId, envelope: Envelope, sealed: &[u8]) {
+        let Some(link) = self.link(from) else { return };
+        for incoming in link.on_envelope(env, envelope, sealed) {
+            match incoming {
+                Incoming::Relay(message) => self.on_message(env, from, message),
+                Incoming::Gossip(reports) => self.on_gossip(env, from, reports),
+            }
+        }
+    }
+
+    fn on_gossip(&mut self, env: &Env, from: NodeId, reports: Vec<LinkReport>) {
+        for report in reports {
+            if let Some(news) = self.levels.learn(env, report) {
+                // A report that overrules an earlier run of this node is news to the sender too.
+                let has_heard = (news.report.reporter != env.me()).then_some(from);
+                self.spread(news, has_heard);
+            }
+        }
+    }
+
+    fn on_message(&mut self, env: &mut Env, from: NodeId, message: RelayMessage) {
+        match message {
+            RelayMessage::Reserve(reservation) => {
+                if before(env.me(), &reservation.path) == Some(from) {
+                    self.reserve(env, reservation);
+                }
+            }
+            RelayMessage::Declined { ticket, path, levels } => {
+                if after(env.me(), &path) == Some(from) {
+                    if let Some(link) = self.link(from) {
+                        link.release(ticket);
+                    }
+                    self.decline(env, ticket, path, levels);
+                }
+            }
+            RelayMessage::Release(ticket) => self.release(ticket),
+            RelayMessage::Frame(frame) => {
+                let plain = self.link(from).and_then(|link| link.decrypt(&frame.pad, &frame.ciphertext));
+                if let Some(plain) = plain
+                    && before(env.me(), &frame.path) == Some(from)
+                {
+                    self.forward(env, frame.ticket, frame.path, frame.manifest, plain);
+                }
+            }
+        }
+    }
+
+    /// Reserves pad on the next hop, or tells the first node that the whole lane is ready.
+    pub fn reserve(&mut self, env: &mut Env, mut reservation: Reservation) {
+        let Some(next) = after(env.me(), &reservation.path) else {
+            let Reservation { ticket, levels, path, .. } = reservation;
+            return env.send(path[0], &Packet::Reserved { ticket, levels });
+        };
+        let link = self.link(next).filter(|link| link.is_usable(env.now));
+        let level = link.as_ref().map_or(0, |link| link.level(env));
+        let left = level.checked_sub(reservation.bytes);
+        match link.zip(left) {
+            Some((link, left)) if left >= admission::floor(&link.spec, reservation.claim) => {
+                reservation.levels.push(left);
+                link.reserve(env.now, reservation);
+            }
+            _ => {
+                reservation.levels.push(level);
+                self.decline(env, reservation.ticket, reservation.path, reservation.levels);
+            }
+        }
+    }
+
+    fn decline(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>) {
+        match before(env.me(), &path) {
+            Some(previous) => self.send(previous, RelayMessage::Declined { ticket, path, levels }),
+            None => {
+                self.levels.sight_path(&path, &levels, env.now);
+                self.events.push(CarrierEvent::Declined(ticket));
+            }
+        }
+    }
+
+    /// Frees the pad held for `ticket`, here and on every later hop.
+    pub fn release(&mut self, ticket: Ticket) {
+        for link in self.links.values_mut() {
+            if link.release(ticket) {
+                link.is_active = true;
+                link.send(RelayMessage::Release(ticket));
+            }
+        }
+    }
+
+    /// Sends a lane's bytes over the next hop, or hands them over if this is the last node.
+    pub fn forward(&mut self, env: &Env, ticket: Ticket, path: Path, manifest: Manifest, plain: Secret) {
+        let Some(next) = after(env.me(), &path) else {
+            return self.events.push(CarrierEvent::Landed(ticket, manifest, plain));
+        };
+        if let Some(link) = self.link(next)
+            && let Some(Encrypted { pad, ciphertext }) = link.encrypt(env.now, ticket, &plain)
+        {
+            link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext }));
+        }
+    }
+
+    fn send(&mut self, peer: NodeId, message: RelayMessage) {
+        if let Some(link) = self.link(peer) {
+            link.send(message);
+        }
+    }
+
+    fn spread(&mut self, news: News, except: Option<NodeId>) {
+        for (&peer, link) in &mut self.links {
+            if Some(peer) != except {
+                link.tell(news);
+            }
+        }
+    }
+
+    /// Moves on every link that has had news, and returns what has happened since the last call.
+    pub fn advance(&mut self, env: &mut Env) -> Vec<CarrierEvent> {
+        while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.is_active) {
+            link.is_active = false;
+            let lapsed = link.settle_reservations(env.now);
+            link.advance(env);
+            let news = self.levels.observe_own(env, peer, link.reading(env));
+            link.brief(env.now, &self.levels);
+            if let Some(news) = news {
+                self.spread(news, None);
+            }
+            for Reservation { ticket, path, mut levels, .. } in lapsed {
+                // The key is there but out of reach, so the source should look elsewhere.
+                levels.pop();
+                levels.push(0);
+                self.decline(env, ticket, path, levels);
+            }
+        }
+        std::mem::take(&mut self.events)
+    }
+}
+
+fn before(node: NodeId, path: &[NodeId]) -> Option<NodeId> {
+    let place = path.iter().position(|other| *other == node)?;
+    path[..place].last().copied()
+}
+
+fn after(node: NodeId, path: &[NodeId]) -> Option<NodeId> {
+    let place = path.iter().position(|other| *other == node)?;
+    path.get(place + 1).copied()
+}

@@ -1,0 +1,125 @@
+//! What this node knows of every link's level, from gossip and from its own shipments.
+
+mod gossip;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use gossip::Gossip;
+pub(crate) use gossip::{News, Reading};
+
+use crate::env::Env;
+use crate::wire::{Burst, LinkReport};
+use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND, Topology};
+
+/// A level that a shipment saw gives way to the last report after this long.
+const SIGHTING_LASTS: Micros = 5 * SECOND;
+
+/// The best that is known of a usable link.
+#[derive(Clone, Copy)]
+pub(crate) struct Quote<'a> {
+    pub spec: &'a LinkSpec,
+    pub level: u32,
+    pub burst: Burst,
+    pub age: Micros,
+}
+
+/// A level that this node has seen for itself.
+#[derive(Clone, Copy)]
+struct Sighting {
+    level: u32,
+    at: Micros,
+}
+
+#[derive(Clone, Copy)]
+struct Known {
+    gossip: Gossip,
+    sighting: Option<Sighting>,
+}
+
+impl Known {
+    fn nothing(ends: LinkEnds) -> Self {
+        Self { gossip: Gossip::new(ends), sighting: None }
+    }
+}
+
+pub(crate) struct Levels {
+    pub topology: Arc<Topology>,
+    /// In the order of the topology's links.
+    links: Vec<Known>,
+}
+
+impl Levels {
+    pub fn new(topology: Arc<Topology>) -> Self {
+        Self { links: topology.links().iter().map(|link| Known::nothing(link.ends)).collect(), topology }
+    }
+
+    pub fn reconfigure(&mut self, topology: Arc<Topology>) {
+        let mut old: BTreeMap<_, _> = self.links.iter().map(|known| (known.gossip.ends, *known)).collect();
+        let keep = |link: &LinkSpec| old.remove(&link.ends).unwrap_or_else(|| Known::nothing(link.ends));
+        self.links = topology.links().iter().map(keep).collect();
+        self.topology = topology;
+    }
+
+    /// `None` if the link cannot be used.
+    pub fn quote(&self, link: usize, now: Micros) -> Option<Quote<'_>> {
+        let Known { gossip, sighting } = &self.links[link];
+        let reported = Sighting { level: gossip.level, at: gossip.reported_at };
+        let Sighting { level, at } =
+            sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
+        let spec = &self.topology.links()[link];
+        gossip.is_usable().then_some(Quote { spec, level, burst: gossip.burst, age: now - at })
+    }
+
+    /// Takes the levels that a reservation found along `path`.
+    pub fn sight_path(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
+        for (hop, &level) in path.windows(2).zip(levels) {
+            if let Some(link) = self.topology.link_index(hop[0], hop[1]) {
+                self.sight(link, level, now);
+            }
+        }
+    }
+
+    /// Allows for a shipment of this node's own before any report can show it.
+    pub fn charge(&mut self, path: &[NodeId], bytes: u32, now: Micros) {
+        for hop in path.windows(2) {
+            if let Some(link) = self.topology.link_index(hop[0], hop[1])
+                && let Some(quote) = self.quote(link, now)
+            {
+                self.sight(link, quote.level.saturating_sub(bytes), now);
+            }
+        }
+    }
+
+    /// Takes the state of this node's own link to `peer`.
+    pub fn observe_own(&mut self, env: &Env, peer: NodeId, reading: Reading) -> Option<News> {
+        let link = self.topology.link_index(env.me(), peer)?;
+        self.sight(link, reading.level.unwrap_or(0), env.now);
+        self.links[link].gossip.observe(env.me(), reading, env.now, env.unix_ms)
+    }
+
+    /// Takes a report from a neighbour.
+    pub fn learn(&mut self, env: &Env, report: LinkReport) -> Option<News> {
+        let link = self.topology.link_index(report.reporter, report.peer)?;
+        let Known { gossip, sighting } = &mut self.links[link];
+        if !gossip.is_news(&report) {
+            return None;
+        }
+        if report.reporter == env.me() {
+            return Some(gossip.overrule(report));
+        }
+        if report.reporter == gossip.ends.leader {
+            *sighting = None;
+        }
+        gossip.hear(&self.topology.links()[link], report, env.now)
+    }
+
+    /// Everything known, for a neighbour that may have missed some of it.
+    pub fn all_reports(&self) -> Vec<LinkReport> {
+        self.links.iter().flat_map(|known| known.gossip.reports()).collect()
+    }
+
+    fn sight(&mut self, link: usize, level: u32, now: Micros) {
+        self.links[link].sighting = Some(Sighting { level, at: now });
+    }
+}

@@ -1,0 +1,200 @@
+//! The serial numbers that make a node's key IDs increase, across restarts and lost disks.
+//!
+//! A node takes them in leases, each of which its witnesses note before it is used:
+//!
+//! ```text
+//! | ordinary serials | spares for node 0 | spares for node 1 | ...
+//! ```
+//!
+//! The run that takes a lease uses only its ordinary serials. The spares are for a later run that
+//! cannot reach the witnesses, which borrows them from each destination: see [`loans`].
+
+mod loans;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub(crate) use loans::{Lender, Loan};
+
+use crate::{Micros, NodeId, SECOND};
+
+/// Hours' worth at full speed.
+const ORDINARY: u64 = 1 << 30;
+const SPARES_PER_NODE: u64 = 1 << 16;
+const LEASE: u64 = ORDINARY + SPARES_PER_NODE * (NodeId::MAX as u64 + 1);
+/// Spares are lent this many at a time, since those that a run has borrowed die with it.
+const LOAN: u64 = 1 << 11;
+/// Leaves room for leases below the 62 bits of an ID.
+const HIGHEST_FLOOR: u64 = 3 << 60;
+/// A request is no longer kept waiting for a first lease this long after the node started.
+const LEASE_PATIENCE: Micros = SECOND;
+
+fn is_ordinary(serial: u64) -> bool {
+    serial % LEASE < ORDINARY
+}
+
+/// A destination's spares, in the lease that `serial` is part of.
+fn spares(serial: u64, destination: NodeId) -> Range<u64> {
+    let start = serial - serial % LEASE + ORDINARY + SPARES_PER_NODE * u64::from(destination.0);
+    start..start + SPARES_PER_NODE
+}
+
+fn ordinary_from(serial: u64) -> u64 {
+    if is_ordinary(serial) { serial } else { serial.next_multiple_of(LEASE) }
+}
+
+#[derive(Default)]
+pub(crate) struct Serials {
+    started: Micros,
+    next: u64,
+    /// A quorum of witnesses knows that this node may have used any serial below this.
+    leased: Option<u64>,
+    /// What is left of the spares that each destination has lent. A lease ends their use.
+    borrowed: BTreeMap<NodeId, Range<u64>>,
+}
+
+impl Serials {
+    pub fn new(started: Micros) -> Self {
+        Self { started, ..Self::default() }
+    }
+
+    /// Whether the witnesses have kept this node without a lease for too long to be worth waiting for.
+    pub fn is_lease_overdue(&self, now: Micros) -> bool {
+        !self.is_leased() && now >= self.started + LEASE_PATIENCE
+    }
+
+    /// Whether there are `count` serials for keys to this destination.
+    pub fn has(&self, destination: NodeId, count: u32) -> bool {
+        match self.leased {
+            Some(ceiling) => ordinary_from(self.next + u64::from(count)) < ceiling,
+            None => {
+                self.borrowed.get(&destination).is_some_and(|loan| loan.start + u64::from(count) <= loan.end)
+            }
+        }
+    }
+
+    pub fn take(&mut self, destination: NodeId) -> u64 {
+        assert!(self.has(destination, 1), "a serial must be leased before it is used");
+        if let Some(serial) = self.borrowed.get_mut(&destination).and_then(Range::next) {
+            return serial;
+        }
+        let serial = self.next;
+        self.next = ordinary_from(serial + 1);
+        serial
+    }
+
+    pub fn is_leased(&self) -> bool {
+        self.leased.is_some()
+    }
+
+    /// Whether to ask this destination for spares.
+    fn wants_loan(&self, destination: NodeId) -> bool {
+        !self.is_leased() && !self.has(destination, LOAN as u32 / 2)
+    }
+
+    /// Takes a loan that starts at `first`. Returns false if it is not this destination's to lend.
+    fn borrow(&mut self, destination: NodeId, first: u64) -> bool {
+        if first >= HIGHEST_FLOOR || !spares(first, destination).contains(&first) {
+            return false;
+        }
+        if self.is_leased() {
+            return true;
+        }
+        let end = (first + LOAN).min(spares(first, destination).end);
+        self.raise(end);
+        let loan = self.borrowed.entry(destination).or_default();
+        if first >= loan.end {
+            // A loan that follows straight on adds to the last. Any other replaces it.
+            loan.start = if first == loan.end { loan.start } else { loan.start.max(first) };
+            loan.end = end;
+        }
+        true
+    }
+
+    /// Makes every later serial for this destination higher than `used`.
+    pub fn pass(&mut self, destination: NodeId, used: u64) {
+        self.raise(used + 1);
+        // The first loan may be yet to come, through a stock that knows nothing of `used`.
+        let loan = self.borrowed.entry(destination).or_default();
+        loan.start = loan.start.max(used + 1);
+    }
+
+    /// Whether this destination has lent only serials below `serial`, which is then another's spare.
+    pub fn is_above_loan(&self, destination: NodeId, serial: u64) -> bool {
+        self.borrowed.get(&destination).is_some_and(|loan| !loan.is_empty() && loan.end <= serial)
+    }
+
+    /// Makes every later ordinary serial at least `floor`.
+    pub fn raise(&mut self, floor: u64) {
+        self.next = self.next.max(ordinary_from(floor.min(HIGHEST_FLOOR)));
+    }
+
+    /// Carries on above this node's own stored ceiling, which may be above any floor.
+    pub fn resume(&mut self, ceiling: u64) {
+        self.next = ordinary_from(ceiling.min((1 << 62) - 4 * LEASE));
+    }
+
+    /// The clock is a second guard, for when the witnesses have lost their disks too. A lease is
+    /// worth a second of it.
+    pub fn raise_to_clock(&mut self, unix_ms: u64) {
+        const YEAR_2020_MS: u64 = 1_577_836_800_000;
+        const UNTIL_2063_MS: u64 = 5 << 38;
+        let ms = unix_ms.saturating_sub(YEAR_2020_MS).min(UNTIL_2063_MS);
+        self.raise(ms / 1024 * LEASE + ms % 1024 * (ORDINARY / 1024));
+    }
+
+    /// A new ceiling to ask for, once the ordinary serials below `ceiling` are running out.
+    pub fn renewal(&self, ceiling: u64) -> Option<u64> {
+        let wanted = (ordinary_from(self.next + ORDINARY / 4) + 1).next_multiple_of(LEASE);
+        (wanted > ceiling).then_some(wanted)
+    }
+
+    pub fn on_leased(&mut self, ceiling: u64) {
+        self.leased = Some(ceiling);
+        self.borrowed.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_lease_covers_its_spares_and_its_own_run_never_takes_one(
+            lease in 0..(1u64 << 29), before_spares in 0..300u64, node in 0..=NodeId::MAX,
+        ) {
+            let (mut serials, node) = (Serials::default(), NodeId(node));
+            serials.raise(lease * LEASE + ORDINARY - before_spares);
+            let ceiling = serials.renewal(0).unwrap();
+            serials.on_leased(ceiling);
+            let taken: Vec<_> = (0..400).map(|_| serials.take(node)).collect();
+            prop_assert!(taken.is_sorted_by(|a, b| a < b));
+            prop_assert!(taken.iter().all(|serial| is_ordinary(*serial) && spares(*serial, node).end <= ceiling));
+        }
+    }
+
+    #[test]
+    fn a_destination_can_lend_only_its_own_spares() {
+        let mut serials = Serials::default();
+        for first in [0, spares(0, NodeId(2)).start, spares(HIGHEST_FLOOR, NodeId(1)).start, u64::MAX] {
+            assert!(!serials.borrow(NodeId(1), first));
+        }
+        assert!(serials.borrow(NodeId(1), spares(0, NodeId(1)).end - 1));
+        assert!(serials.has(NodeId(1), 1) && !serials.has(NodeId(1), 2) && !serials.has(NodeId(2), 1));
+    }
+
+    #[test]
+    fn a_loan_that_comes_late_is_not_used_twice() {
+        let (mut serials, node) = (Serials::default(), NodeId(1));
+        let first = spares(0, node).start;
+        assert!(serials.borrow(node, first + LOAN));
+        let taken = serials.take(node);
+        serials.borrow(node, first);
+        assert!(serials.take(node) > taken);
+    }
+}

@@ -1,0 +1,10 @@
+//! The third layer: serves applications from the stocks.
+
+mod collect;
+mod deferred;
+mod delivered;
+mod issue;
+mod replies;
+
+pub(crate) use collect::Slaves;
+pub(crate) use issue::Masters;

@@ -1,0 +1,55 @@
+//! What a stock can reach beyond its own state.
+
+use super::ledger::{Ledger, ReadyKey};
+use crate::carrier::Carrier;
+use crate::env::{Env, REQUEST_DEADLINE};
+use crate::journal::Pending;
+use crate::serials::{Lender, Serials};
+use crate::{IssueRequest, KeyId, Micros, Refusal, RequestId, Served};
+
+/// An `enc_keys` request that the stock layer is to fill or refuse by its deadline.
+pub(crate) struct Order {
+    pub id: RequestId,
+    pub request: IssueRequest,
+    pub deadline: Micros,
+}
+
+impl Order {
+    pub(super) fn arrived(&self) -> Micros {
+        self.deadline - REQUEST_DEADLINE
+    }
+}
+
+/// How an order ended. Each gets exactly one.
+pub(crate) enum StockEvent {
+    /// With the keys' untagged IDs, in case they must be withdrawn unseen.
+    Filled(Order, Vec<KeyId>, Pending<Served>),
+    Refused(RequestId, Refusal),
+}
+
+/// The state that all of a node's stocks have in common.
+pub(super) struct Common {
+    pub ledger: Ledger,
+    pub serials: Serials,
+    pub lender: Lender,
+    pub events: Vec<StockEvent>,
+}
+
+impl Common {
+    pub fn fill(&mut self, env: &mut Env, order: Order, keys: Vec<ReadyKey>, bound: &Pending) {
+        let ids = keys.iter().map(|key| key.id).collect();
+        let served = self.ledger.issue(env, &order.request, keys, bound);
+        self.events.push(StockEvent::Filled(order, ids, served));
+    }
+
+    pub fn refuse(&mut self, order: &Order, refusal: Refusal) {
+        self.events.push(StockEvent::Refused(order.id, refusal));
+    }
+}
+
+/// For the steps that may ship key.
+pub(super) struct Context<'a> {
+    pub env: &'a mut Env,
+    pub carrier: &'a mut Carrier,
+    pub common: &'a mut Common,
+}

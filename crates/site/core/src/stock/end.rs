@@ -1,0 +1,303 @@
+//! One end of a stock: passes each message and timer to the part that handles it.
+
+use super::context::{Common, Context, Order};
+use super::destination::Destination;
+use super::keep_alive::KeepAlive;
+use super::landing::Landing;
+use super::ledger::{Ending, Ledger};
+use super::ledger_sync::LedgerSync;
+use super::restoring::Restoring;
+use super::shared::Shared;
+use super::shipping::Purpose;
+use super::source::Source;
+use crate::carrier::Carrier;
+use crate::channel::Received;
+use crate::env::Env;
+use crate::journal::{self, Record};
+use crate::wire::{
+    Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket,
+};
+use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND, Secret, StockStatus};
+
+/// A stock that has been idle this long is dropped, with its key.
+const IDLE_LIMIT: Micros = 3600 * SECOND;
+const BAD_FRAME_ALARM: Micros = 5 * SECOND;
+
+enum Role {
+    Source(Box<Source>),
+    Destination(Destination),
+}
+
+pub(super) struct End {
+    role: Role,
+    shared: Shared,
+    landing: Landing,
+    ledger_sync: LedgerSync,
+    keep_alive: KeepAlive,
+    bad_frame_until: Option<Micros>,
+}
+
+impl End {
+    pub fn new(env: &mut Env, id: StockId) -> Self {
+        Self {
+            role: match id.source == env.me() {
+                true => Role::Source(Box::new(Source::new(id))),
+                false => Role::Destination(Destination::default()),
+            },
+            shared: Shared::new(env, id),
+            landing: Landing::default(),
+            ledger_sync: LedgerSync::default(),
+            keep_alive: KeepAlive::default(),
+            bad_frame_until: None,
+        }
+    }
+
+    pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
+        match record {
+            Record::Secrets(_) => self.shared.channel.load(journal::decode(value)?),
+            Record::Reserve(_, span) => self.shared.pool.load(span, journal::decode(value)?)?,
+            _ => return None,
+        }
+        Some(())
+    }
+
+    pub fn peer(&self) -> NodeId {
+        self.shared.channel.peer
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let bound = self.source().map_or(0, Source::bound_bytes);
+        self.shared.pool.reserve_bytes() + self.shared.pool.memory_bytes() + bound
+    }
+
+    pub fn status(&self, now: Micros) -> Option<StockStatus> {
+        self.source().map(|source| source.status(&self.shared, now))
+    }
+
+    pub fn order(&mut self, env: &mut Env, common: &mut Common, order: Order) {
+        if let Role::Source(source) = &mut self.role {
+            source.order(env, common, &mut self.shared, order);
+        }
+    }
+
+    pub fn expect(&mut self, env: &mut Env) {
+        if let Role::Source(source) = &mut self.role {
+            source.hint(env);
+        }
+        self.connect(env);
+    }
+
+    /// Opens a session if there is none.
+    pub fn connect(&mut self, env: &mut Env) {
+        if !self.shared.channel.is_open() {
+            self.shared.channel.probe(env);
+        }
+    }
+
+    /// Returns whether there is anything to send.
+    pub fn on_connection(&mut self, env: &mut Env, is_open: bool) -> bool {
+        if is_open {
+            self.shared.channel.probe(env);
+        } else if let Role::Source(source) = &mut self.role {
+            source.on_disconnected(env.now);
+        }
+        is_open
+    }
+
+    pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
+        self.shared.channel.on_hello(env, hello);
+    }
+
+    pub fn on_reserved(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
+        self.shared.shipping.on_reserved(env, carrier, &mut self.shared.channel, ticket, levels);
+    }
+
+    pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket) {
+        self.shared.shipping.on_declined(carrier, ticket);
+        if let Role::Source(source) = &mut self.role {
+            source.on_declined();
+        }
+    }
+
+    pub fn on_lane(&mut self, env: &mut Env, ticket: Ticket, manifest: Manifest, bytes: Secret) {
+        if self.landing.on_lane(env, &mut self.shared.channel, ticket, manifest, bytes).is_err() {
+            self.on_bad_frame(env);
+        }
+    }
+
+    pub fn on_envelope(&mut self, cx: &mut Context, envelope: Envelope, sealed: &[u8]) {
+        let was_open = self.shared.channel.is_open();
+        match self.shared.channel.on_envelope(cx.env, envelope, sealed) {
+            Received::Nothing => {}
+            Received::Forged => self.on_bad_frame(cx.env),
+            Received::Opened => {
+                if was_open {
+                    self.shared.shipping.stall_launched();
+                }
+                match &mut self.role {
+                    Role::Source(source) => source.open_session(cx.env, &mut cx.common.ledger),
+                    Role::Destination(destination) => *destination = Destination::default(),
+                }
+                self.shared.pool.open_session(&mut self.shared.channel);
+                self.ledger_sync = LedgerSync::open(&mut cx.common.ledger, &mut self.shared);
+            }
+            Received::Messages(_, messages) => {
+                for message in messages {
+                    match message {
+                        Message::Pool(message) => self.on_pool_message(cx.env, message),
+                        Message::Stock(message) => self.on_stock_message(cx, message),
+                        Message::Link(_) | Message::Relay(_) => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn on_pool_message(&mut self, env: &mut Env, message: PoolMessage) {
+        let granted = self.shared.pool.on_message(env, &self.shared.channel, message);
+        if let Role::Source(source) = &mut self.role {
+            granted.into_iter().for_each(|(_, lot)| source.on_granted(lot));
+        }
+    }
+
+    fn on_stock_message(&mut self, cx: &mut Context, message: StockMessage) {
+        let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
+        match (message, &mut self.role) {
+            (StockMessage::Arrived(span, receipt), _) => self.on_arrived(cx, span, receipt),
+            (StockMessage::Finished(ids), _) => {
+                ids.into_iter().for_each(|id| common.ledger.finish(env, shared.id, id, Ending::Reported))
+            }
+            (StockMessage::Restore(keys), _) => Restoring::on_restore(env, &mut common.ledger, shared, keys),
+            (StockMessage::Ledger { held, missing, complete_to }, _) => {
+                self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to)
+            }
+            (StockMessage::Bind(keys), Role::Destination(end)) => end.on_bind(env, common, shared, keys),
+            (StockMessage::Borrow, Role::Destination(end)) => end.on_borrow(common, shared),
+            (StockMessage::Bound(id), Role::Source(end)) => end.on_bound(id),
+            (StockMessage::Lent(first), Role::Source(end)) => {
+                end.loan.on_lent(&mut common.serials, shared.id.destination, first)
+            }
+            // These are for the other end.
+            (StockMessage::Bind(_) | StockMessage::Borrow, Role::Source(_))
+            | (StockMessage::Bound(_) | StockMessage::Lent(_), Role::Destination(_)) => {}
+        }
+    }
+
+    fn on_arrived(&mut self, cx: &mut Context, span: Span, receipt: Receipt) {
+        let shared = &mut self.shared;
+        let Some(shipment) = shared.shipping.on_arrived(cx.carrier, span, receipt) else {
+            shared.channel.send(Message::Pool(PoolMessage::Discard(vec![span])));
+            if shared.shipping.has(span.block) {
+                self.on_bad_frame(cx.env);
+            }
+            return;
+        };
+        shared.channel.adopt_secret(shipment.block);
+        if let Purpose::Restore(keys) = &shipment.contents.purpose {
+            self.ledger_sync.restoring.on_arrived(&cx.common.ledger, shared, &shipment, keys);
+        } else if let Role::Source(source) = &mut self.role {
+            source.on_arrived(cx.env, shared, shipment);
+        }
+    }
+
+    fn on_bad_frame(&mut self, env: &mut Env) {
+        self.bad_frame_until = Some(env.now + BAD_FRAME_ALARM);
+        env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), true);
+    }
+
+    pub fn discard_unissued(&mut self, env: &mut Env, ledger: &mut Ledger) {
+        if let Role::Source(source) = &mut self.role {
+            source.ready.discard_all(env, ledger);
+        }
+    }
+
+    pub fn discard_reserve(&mut self, env: &mut Env) {
+        if self.shared.channel.leads {
+            self.shared.pool.trim(env, &mut self.shared.channel, 0);
+        }
+    }
+
+    pub fn is_shipping(&self) -> bool {
+        !self.shared.shipping.is_empty()
+    }
+
+    pub fn ships(&self, ticket: Ticket) -> bool {
+        self.shared.shipping.has(ticket.block)
+    }
+
+    /// Whether it must run again after the next sync, witness's answer or timer.
+    pub fn is_waiting(&self) -> bool {
+        self.shared.pool.is_waiting()
+            || match &self.role {
+                Role::Source(source) => source.is_waiting(),
+                Role::Destination(destination) => destination.is_waiting(),
+            }
+    }
+
+    /// Runs slow timers. Returns whether [`advance`](Self::advance) has anything to do.
+    pub fn tick(&mut self, env: &mut Env, ledger: &Ledger) -> bool {
+        let now = env.now;
+        self.shared.channel.tick(now);
+        let account = ledger.find_account(self.shared.id);
+        if let Some(account) = account {
+            self.keep_alive.tick(env, &mut self.shared.channel, account);
+        }
+        if self.bad_frame_until.take_if(|until| now >= *until).is_some() {
+            env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), false);
+        }
+        let has_work =
+            |source: &Source| source.has_work() || (self.ledger_sync.is_in_step() && source.has_hint(now));
+        account.is_some_and(|account| !account.to_report.is_empty())
+            || self.shared.channel.has_output()
+            || self.shared.is_asked_for_secret(now)
+            || self.is_shipping()
+            || self.ledger_sync.has_work()
+            || self.source().is_some_and(has_work)
+    }
+
+    /// Discards old key. Returns false if the stock itself has been idle for too long to keep.
+    pub fn expire(&mut self, env: &mut Env, ledger: &mut Ledger) -> bool {
+        if let Role::Source(source) = &mut self.role {
+            source.ready.expire(env, ledger);
+        }
+        let in_use = self.source().is_some_and(|source| source.is_waiting() || source.has_work());
+        let shared = &mut self.shared;
+        self.landing.expire(env.now);
+        shared.pool.expire(env, &mut shared.channel);
+        if in_use || env.now < shared.channel.last_sign() + IDLE_LIMIT || ledger.holds_keys(shared.id) {
+            return true;
+        }
+        shared.pool.trim(env, &mut shared.channel, 0);
+        env.journal.delete(Record::Secrets(shared.channel.id));
+        ledger.account(shared.id).is_caught_up = false;
+        false
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let shared = &mut self.shared;
+        for payload in self.landing.take_from(shared.channel.peer_run()) {
+            let (span, key) = payload.key();
+            // A second block of the same name is a relay's, and must not replace the first, whichever
+            // end shipped that.
+            if !shared.pool.holds(span.block) && !shared.shipping.has(span.block) {
+                shared.pool.working.insert(span, key);
+                shared.send(StockMessage::Arrived(span, payload.receipt()));
+            }
+        }
+        match &mut self.role {
+            Role::Source(source) => source.advance(cx, shared, self.ledger_sync.is_in_step()),
+            Role::Destination(_) => shared.shipping.check_progress(cx.env, cx.carrier, false),
+        }
+        shared.pool.advance(cx.env, &mut shared.channel);
+        if let Role::Destination(destination) = &mut self.role {
+            destination.confirm_durable(cx.env, shared);
+        }
+        self.ledger_sync.report_finished(cx.env.now, &mut cx.common.ledger, shared);
+        self.ledger_sync.restoring.advance(cx, shared);
+        shared.channel.flush(cx.env, None);
+    }
+
+    fn source(&self) -> Option<&Source> {
+        if let Role::Source(source) = &self.role { Some(source) } else { None }
+    }
+}

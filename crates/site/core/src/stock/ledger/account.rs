@@ -1,0 +1,60 @@
+//! One stock's part of the ledger. A peer's messages reach only the account that it shares.
+
+use std::collections::BTreeMap;
+
+use super::HeldKey;
+use crate::KeyId;
+use crate::env::Env;
+use crate::journal::Record;
+use crate::wire::StockId;
+
+#[derive(Default)]
+pub(crate) struct Account {
+    /// The unfinished keys, by their [untagged](KeyId::untagged) IDs.
+    pub(super) entries: BTreeMap<KeyId, HeldKey>,
+    /// Every key up to this one has been entered, so one that is not here now is finished.
+    pub complete_to: KeyId,
+    stored_complete_to: KeyId,
+    /// How many of the keys this node has issued, or may have.
+    pub issued: usize,
+    /// How many of the keys this node has lost.
+    pub missing: usize,
+    /// Both nodes' ledgers have been compared since this one started.
+    pub is_caught_up: bool,
+    /// Finished here, which the other node has yet to be told.
+    pub to_report: Vec<KeyId>,
+}
+
+impl Account {
+    pub fn holds_keys(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    pub(super) fn insert(&mut self, untagged: KeyId, entry: HeldKey, is_source: bool) {
+        self.complete_to = self.complete_to.max(untagged);
+        self.issued += usize::from(is_source && entry.may_be_issued());
+        self.missing += usize::from(entry.stored.key.is_none());
+        self.entries.insert(untagged, entry);
+    }
+
+    pub(super) fn remove(&mut self, untagged: KeyId, is_source: bool) -> Option<HeldKey> {
+        let entry = self.entries.remove(&untagged)?;
+        self.issued -= usize::from(is_source && entry.may_be_issued());
+        self.missing -= usize::from(entry.stored.key.is_none());
+        Some(entry)
+    }
+
+    pub fn load_watermark(&mut self, untagged: KeyId) {
+        self.stored_complete_to = untagged;
+        self.complete_to = self.complete_to.max(untagged);
+    }
+
+    /// Keys on the disk show how far it is complete. Once one goes, a record must say so instead.
+    pub(super) fn store_watermark(&mut self, env: &mut Env, stock: StockId, at_least: KeyId) {
+        self.complete_to = self.complete_to.max(at_least);
+        if at_least > self.stored_complete_to {
+            self.stored_complete_to = self.complete_to;
+            env.journal.put(Record::Watermark(stock), &self.complete_to);
+        }
+    }
+}

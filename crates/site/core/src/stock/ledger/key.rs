@@ -1,0 +1,91 @@
+//! One bound key, as it is stored and as it is kept in memory.
+
+use serde::{Deserialize, Serialize};
+
+use super::TagKey;
+use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::{AppName, AuditEntry, AuditEvent, KeyId, Micros, Path, RetryToken, Secret};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredKey {
+    /// `None` if it was lost with a disk, until the other node has sent it again.
+    pub key: Option<Secret>,
+    pub tag_key: TagKey,
+    pub single_path: bool,
+    /// Known only at the master's node, and stored only if the request may be retried.
+    pub issued: Option<Issued>,
+}
+
+impl StoredKey {
+    pub fn new(key: Secret, tag_key: &TagKey, single_path: bool) -> Self {
+        Self { key: Some(key), tag_key: tag_key.clone(), single_path, issued: None }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Issued {
+    pub id: KeyId,
+    pub master: AppName,
+    pub slave: AppName,
+    pub retry: Option<RetryToken>,
+}
+
+impl Issued {
+    pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: Vec<Path>) {
+        env.journal.audit(AuditEntry {
+            unix_ms: env.unix_ms,
+            event,
+            id: self.id,
+            master: self.master.clone(),
+            slave: self.slave.clone(),
+            key_bits: 8 * key.len() as u32,
+            paths,
+        });
+    }
+}
+
+/// What the source needs to issue a key that is bound at both nodes, and belongs to no pair yet.
+pub(crate) struct ReadyKey {
+    pub id: KeyId,
+    pub single_path: bool,
+    pub paths: Vec<Path>,
+    pub bound_at: Micros,
+}
+
+impl ReadyKey {
+    /// The destination would not keep it for a whole lifetime if it were issued now.
+    pub fn is_stale(&self, now: Micros) -> bool {
+        now >= self.bound_at + UNISSUED_LIFETIME
+    }
+}
+
+/// How a key came to be in this run's ledger.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    Bound,
+    /// From the disk, so it is only as current as the disk is.
+    Loaded,
+    /// From the other node, after this one had lost it.
+    Restored,
+}
+
+pub(crate) struct HeldKey {
+    pub stored: StoredKey,
+    pub arrival: Arrival,
+    /// The slave may have had this key already.
+    pub in_doubt: bool,
+    /// A reply with this key is on its way to the slave.
+    pub delivering: bool,
+    pub(super) expires: Micros,
+}
+
+impl HeldKey {
+    pub(super) fn new(stored: StoredKey, arrival: Arrival, expires: Micros) -> Self {
+        Self { stored, arrival, in_doubt: arrival != Arrival::Bound, delivering: false, expires }
+    }
+
+    /// For the source. An earlier run may have issued any key that it stored.
+    pub(super) fn may_be_issued(&self) -> bool {
+        self.in_doubt || self.stored.issued.is_some()
+    }
+}

@@ -1,0 +1,85 @@
+//! Keeps the two nodes' ledgers in step, for one session: compares them, and reports finished keys.
+
+use super::context::Common;
+use super::ledger::{Ledger, Listing};
+use super::restoring::Restoring;
+use super::shared::Shared;
+use crate::env::Env;
+use crate::wire::StockMessage;
+use crate::{KeyId, MILLISECOND, Micros};
+
+/// Collected keys are reported together this often. The source erases its copies within a further
+/// 2.5 s, and takes the reports as signs of life.
+const REPORT_DELAY: Micros = 1400 * MILLISECOND;
+/// This many are reported without delay.
+const REPORT_BATCH: usize = 256;
+const IDS_PER_REPORT: usize = 16_384;
+
+#[derive(Default)]
+enum Session {
+    #[default]
+    Closed,
+    /// With the parts of the other node's ledger that have come so far.
+    Comparing(Listing),
+    /// Each end knows what the other holds, so keys may be bound.
+    InStep,
+}
+
+#[derive(Default)]
+pub(super) struct LedgerSync {
+    pub restoring: Restoring,
+    session: Session,
+    report_at: Option<Micros>,
+}
+
+impl LedgerSync {
+    pub fn open(ledger: &mut Ledger, shared: &mut Shared) -> Self {
+        ledger.listing(shared.id).into_iter().for_each(|message| shared.send(message));
+        Self { session: Session::Comparing(Listing::default()), ..Self::default() }
+    }
+
+    pub fn is_in_step(&self) -> bool {
+        matches!(self.session, Session::InStep)
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.restoring.owed.is_empty() || self.report_at.is_some()
+    }
+
+    pub fn on_ledger(
+        &mut self,
+        env: &mut Env,
+        Common { ledger, serials, .. }: &mut Common,
+        shared: &Shared,
+        (held, missing): (Vec<KeyId>, Vec<KeyId>),
+        complete_to: Option<KeyId>,
+    ) {
+        let Session::Comparing(theirs) = &mut self.session else {
+            let is_here = |id: &KeyId| ledger.get(shared.id, *id).is_some();
+            return self.restoring.owed.extend(missing.into_iter().filter(is_here));
+        };
+        theirs.held.extend(held);
+        theirs.missing.extend(missing);
+        let Some(complete_to) = complete_to else { return };
+        self.restoring.owed =
+            ledger.reconcile(env, shared.id, Listing { complete_to, ..std::mem::take(theirs) });
+        self.session = Session::InStep;
+        if shared.channel.leads {
+            serials.pass(shared.id.destination, ledger.account(shared.id).complete_to.serial());
+        }
+    }
+
+    pub fn report_finished(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
+        let finished = &mut ledger.account(shared.id).to_report;
+        if finished.is_empty() {
+            return;
+        }
+        let due = *self.report_at.get_or_insert(now + REPORT_DELAY);
+        let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
+        if is_going_anyway || finished.len() >= REPORT_BATCH || now >= due {
+            finished.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
+            finished.clear();
+            self.report_at = None;
+        }
+    }
+}
