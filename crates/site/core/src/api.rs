@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
+pub use keybraid_types::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES, Refusal, Secret};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ids::StockId;
-use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Secret, Topology};
+use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Topology};
 
-pub const MIN_KEY_BYTES: u32 = 2;
-pub const MAX_KEY_BYTES: u32 = 1024;
-pub const MAX_KEYS_PER_REQUEST: u32 = 128;
 /// No message between nodes is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
@@ -170,16 +168,6 @@ pub enum Denied {
     NotFound,
     /// Status 401: a key belongs to another pair.
     WrongPair,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Refusal {
-    Shortage,
-    PeerUnreachable,
-    CatchingUp,
-    Quota,
-    Overloaded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
