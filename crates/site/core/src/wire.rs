@@ -55,7 +55,7 @@ pub enum Packet {
         diverged: bool,
     },
     /// From a lane's last node to its first: every hop holds pad for it.
-    Reserved {
+    Booked {
         ticket: Ticket,
         levels: Vec<u32>,
     },
@@ -208,20 +208,20 @@ pub struct Ticket {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayMessage {
-    Reserve(Reservation),
+    Book(Booking),
     /// Travels back to the lane's first node. `levels` ends with the link that declined.
     Declined {
         ticket: Ticket,
         path: Path,
         levels: Vec<u32>,
     },
-    /// Travels forward, freeing a reservation that will not be used.
+    /// Travels forward, freeing a booking that will not be used.
     Release(Ticket),
     Frame(Frame),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reservation {
+pub struct Booking {
     pub ticket: Ticket,
     pub path: Path,
     pub bytes: u32,

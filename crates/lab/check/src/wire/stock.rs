@@ -136,7 +136,7 @@ impl Stocks {
     pub fn check_issued(&mut self, key: &Issued, log: &mut Log) {
         let mut report =
             |kind, what| log.add(key.at_s, kind, format!("pair {} got {}, {what}", key.pair, key.id));
-        let bound = self.bound.remove(&key.id.untagged());
+        let bound = self.bound.remove(&key.id.slot());
         let Some(bound) = bound.filter(|bound| (bound.stock.source, bound.stock.destination) == key.ends)
         else {
             return report(Kind::NotOnWire, "which was never bound between its two nodes");

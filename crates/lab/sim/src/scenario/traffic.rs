@@ -102,7 +102,7 @@ impl Traffic {
 fn packet_kind(packet: &Packet) -> Kind {
     match packet {
         Packet::Witness(_) => Kind::Witness,
-        Packet::Reserved { .. } => Kind::Reservation,
+        Packet::Booked { .. } => Kind::Reservation,
         _ => Kind::Envelope,
     }
 }

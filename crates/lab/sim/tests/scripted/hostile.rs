@@ -273,8 +273,8 @@ fn a_relay_cannot_have_an_unreserved_shipment_sent_twice() {
         })
     });
     for lane in 0..2 {
-        let reserved = Packet::Reserved { ticket: Ticket { block, lane }, levels: Vec::new() };
-        net.world().inject(R1, A, reserved.encode());
+        let booked = Packet::Booked { ticket: Ticket { block, lane }, levels: Vec::new() };
+        net.world().inject(R1, A, booked.encode());
     }
     net.finish_asking(&pair, asking);
     let frames = net.frames_since(start);

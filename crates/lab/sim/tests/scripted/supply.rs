@@ -154,11 +154,11 @@ fn a_status_call_stocks_its_destination_only_once() {
 #[test]
 fn only_a_far_pairs_first_shipment_goes_unreserved() {
     let (mut net, pair) = Net::across_ring(40);
-    let reserved = |net: &Net| net.sent.iter().any(|sent| matches!(sent.packet, Packet::Reserved { .. }));
+    let booked = |net: &Net| net.sent.iter().any(|sent| matches!(sent.packet, Packet::Booked { .. }));
     assert!(!net.rekey(&pair).single_path);
-    assert!(!reserved(&net));
+    assert!(!booked(&net));
     net.rekey_for(SECOND, &pair);
-    assert!(reserved(&net));
+    assert!(booked(&net));
 }
 
 #[test]

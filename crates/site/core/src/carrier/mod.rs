@@ -12,7 +12,7 @@ use link::{Encrypted, Incoming, Link};
 use crate::env::Env;
 use crate::levels::{Levels, News};
 use crate::policy::admission;
-use crate::wire::{Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Reservation, Ticket};
+use crate::wire::{Booking, Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Ticket};
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
 /// What the carrier has for this node's own stocks.
@@ -74,8 +74,8 @@ impl Carrier {
         self.levels.charge(path, bytes, now);
     }
 
-    /// Takes the levels that one of this node's reservations found on its way.
-    pub fn on_reserved(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
+    /// Takes the levels that one of this node's bookings found on its way.
+    pub fn on_booked(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
         self.levels.sight_path(path, levels, now);
     }
 
@@ -101,9 +101,9 @@ impl Carrier {
 
     fn on_message(&mut self, env: &mut Env, from: NodeId, message: RelayMessage) {
         match message {
-            RelayMessage::Reserve(reservation) => {
-                if before(env.me(), &reservation.path) == Some(from) {
-                    self.reserve(env, reservation);
+            RelayMessage::Book(booking) => {
+                if before(env.me(), &booking.path) == Some(from) {
+                    self.book(env, booking);
                 }
             }
             RelayMessage::Declined { ticket, path, levels } => {
@@ -126,23 +126,23 @@ impl Carrier {
         }
     }
 
-    /// Reserves pad on the next hop, or tells the first node that the whole lane is ready.
-    pub fn reserve(&mut self, env: &mut Env, mut reservation: Reservation) {
-        let Some(next) = after(env.me(), &reservation.path) else {
-            let Reservation { ticket, levels, path, .. } = reservation;
-            return env.send(path[0], &Packet::Reserved { ticket, levels });
+    /// Books pad on the next hop, or tells the first node that the whole lane is ready.
+    pub fn book(&mut self, env: &mut Env, mut booking: Booking) {
+        let Some(next) = after(env.me(), &booking.path) else {
+            let Booking { ticket, levels, path, .. } = booking;
+            return env.send(path[0], &Packet::Booked { ticket, levels });
         };
         let link = self.link(next).filter(|link| link.is_usable(env.now));
         let level = link.as_ref().map_or(0, |link| link.level(env));
-        let left = level.checked_sub(reservation.bytes);
+        let left = level.checked_sub(booking.bytes);
         match link.zip(left) {
-            Some((link, left)) if left >= admission::floor(&link.spec, reservation.claim) => {
-                reservation.levels.push(left);
-                link.reserve(env.now, reservation);
+            Some((link, left)) if left >= admission::floor(&link.spec, booking.claim) => {
+                booking.levels.push(left);
+                link.book(env.now, booking);
             }
             _ => {
-                reservation.levels.push(level);
-                self.decline(env, reservation.ticket, reservation.path, reservation.levels);
+                booking.levels.push(level);
+                self.decline(env, booking.ticket, booking.path, booking.levels);
             }
         }
     }
@@ -197,14 +197,14 @@ impl Carrier {
     pub fn advance(&mut self, env: &mut Env) -> Vec<CarrierEvent> {
         while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.is_active) {
             link.is_active = false;
-            let lapsed = link.settle_reservations(env.now);
+            let lapsed = link.settle_bookings(env.now);
             link.advance(env);
             let news = self.levels.observe_own(env, peer, link.reading(env));
             link.brief(env.now, &self.levels);
             if let Some(news) = news {
                 self.spread(news, None);
             }
-            for Reservation { ticket, path, mut levels, .. } in lapsed {
+            for Booking { ticket, path, mut levels, .. } in lapsed {
                 // The key is there but out of reach, so the source should look elsewhere.
                 levels.pop();
                 levels.push(0);

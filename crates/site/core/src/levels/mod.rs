@@ -71,7 +71,7 @@ impl Levels {
         gossip.is_usable().then_some(Quote { spec, level, burst: gossip.burst, age: now - at })
     }
 
-    /// Takes the levels that a reservation found along `path`.
+    /// Takes the levels that a booking found along `path`.
     pub fn sight_path(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
         for (hop, &level) in path.windows(2).zip(levels) {
             if let Some(link) = self.topology.link_index(hop[0], hop[1]) {

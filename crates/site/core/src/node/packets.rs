@@ -24,7 +24,7 @@ impl Node {
             Some(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
                 stocks.on_hello(env, stock, &hello)
             }
-            Some(Packet::Reserved { ticket, levels }) => stocks.on_reserved(env, carrier, ticket, &levels),
+            Some(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
             Some(Packet::Witness(message)) => self.on_witness_message(from, message),
             packet => {
                 let Some(link) = carrier.link(from) else { return };

@@ -108,8 +108,8 @@ impl End {
         self.shared.channel.on_hello(env, hello);
     }
 
-    pub fn on_reserved(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
-        self.shared.shipping.on_reserved(env, carrier, &mut self.shared.channel, ticket, levels);
+    pub fn on_booked(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
+        self.shared.shipping.on_booked(env, carrier, &mut self.shared.channel, ticket, levels);
     }
 
     pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket) {

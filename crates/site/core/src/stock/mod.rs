@@ -110,9 +110,9 @@ impl Stocks {
         end.on_envelope(&mut Context { env, carrier, common: &mut self.common }, envelope, sealed);
     }
 
-    pub fn on_reserved(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
+    pub fn on_booked(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
         if let Some(end) = self.table.activate_shipper(ticket) {
-            end.on_reserved(env, carrier, ticket, levels);
+            end.on_booked(env, carrier, ticket, levels);
         }
     }
 

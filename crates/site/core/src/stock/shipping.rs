@@ -1,4 +1,4 @@
-//! Shipments on their way out: first reserved along both lanes, then sent.
+//! Shipments on their way out: first booked along both lanes, then sent.
 
 use super::lots::Lot;
 use super::payload::{self, Payload};
@@ -7,7 +7,7 @@ use crate::channel::Channel;
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::policy::Route;
-use crate::wire::{BlockId, Claim, Manifest, Receipt, Reservation, RunId, Span, StockId, Ticket};
+use crate::wire::{BlockId, Booking, Claim, Manifest, Receipt, RunId, Span, StockId, Ticket};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
 const MAX_LIVE: usize = 32;
@@ -19,14 +19,14 @@ const STALL_REMEMBERED: Micros = 2 * SECOND;
 const URGENT_STALL: Micros = 40 * MILLISECOND;
 const STALL_PER_HOP: Micros = 2 * MILLISECOND;
 const ROUTINE_STALL: Micros = 500 * MILLISECOND;
-const RESERVE_TIMEOUT: Micros = SECOND;
+const BOOKING_TIMEOUT: Micros = SECOND;
 /// Its pad is spent, so a late arrival is still worth having.
 pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
-/// Over a lane of this many nodes, a request that must also open a session has no time to reserve
+/// Over a lane of this many nodes, a request that must also open a session has no time to book
 /// first. Its shipment goes on the pad that idle links keep ready, if it is small and key is plentiful.
 const FAR_NODES: usize = 16;
-const MAX_UNRESERVED_BYTES: u32 = 256;
-const UNRESERVED_RICH_SECONDS: u32 = 4;
+const MAX_UNBOOKED_BYTES: u32 = 256;
+const UNBOOKED_RICH_SECONDS: u32 = 4;
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -58,7 +58,7 @@ struct Lane {
     path: Path,
     bytes: u32,
     claim: Claim,
-    reserved: bool,
+    booked: bool,
 }
 
 pub(super) struct Shipment {
@@ -87,7 +87,7 @@ impl Shipment {
             has_secret: contents.has_secret,
         };
         let total = manifest.header_bytes() + contents.key.len() as u32;
-        let lane = |path, bytes, claim| Lane { path, bytes, claim, reserved: false };
+        let lane = |path, bytes, claim| Lane { path, bytes, claim, booked: false };
         let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
         lanes.extend(second_path.map(|path| match shielded {
             true => lane(path, total, route.claim),
@@ -184,7 +184,7 @@ impl Shipping {
     pub fn suspects(&self, now: Micros) -> Vec<NodeId> {
         let stalled = self.recently_stalled(now);
         let lanes = stalled
-            .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.launched || !lane.reserved));
+            .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.launched || !lane.booked));
         lanes.flat_map(|lane| lane.path.iter().copied()).collect()
     }
 
@@ -197,35 +197,30 @@ impl Shipping {
         route: Route,
         contents: Contents,
     ) {
-        let is_rich = route.seconds_held >= UNRESERVED_RICH_SECONDS;
+        let is_rich = route.seconds_held >= UNBOOKED_RICH_SECONDS;
         let mut shipment = Shipment::new(env, stock, channel.run, route, contents);
-        // A frame that finds no pad is dropped. Its shipment stalls, and the next one reserves.
-        let skips_reserving = shipment.contents.is_first
+        // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
+        let skips_booking = shipment.contents.is_first
             && shipment.longest_lane() >= FAR_NODES
-            && shipment.span().end() <= MAX_UNRESERVED_BYTES
+            && shipment.span().end() <= MAX_UNBOOKED_BYTES
             && is_rich
             && self.shipments.is_empty();
         for (ticket, Lane { path, bytes, claim, .. }) in shipment.tickets().zip(&shipment.lanes) {
             carrier.expect_load(path, *bytes, env.now);
-            if !skips_reserving {
-                let reservation = Reservation {
-                    ticket,
-                    path: path.clone(),
-                    bytes: *bytes,
-                    claim: *claim,
-                    levels: Vec::new(),
-                };
-                carrier.reserve(env, reservation);
+            if !skips_booking {
+                let booking =
+                    Booking { ticket, path: path.clone(), bytes: *bytes, claim: *claim, levels: Vec::new() };
+                carrier.book(env, booking);
             }
         }
-        if skips_reserving {
+        if skips_booking {
             self.last_paths = shipment.launch(env, carrier, channel);
         }
         env.counters.shipments += 1;
         self.shipments.push(shipment);
     }
 
-    pub fn on_reserved(
+    pub fn on_booked(
         &mut self,
         env: &mut Env,
         carrier: &mut Carrier,
@@ -236,10 +231,10 @@ impl Shipping {
         // Any relay can send this, and a block must be launched only once.
         let awaits_it = |shipment: &&mut Shipment| shipment.block == ticket.block && !shipment.launched;
         let Some(shipment) = self.shipments.iter_mut().find(awaits_it) else { return };
-        if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.reserved) {
-            lane.reserved = true;
-            carrier.on_reserved(&lane.path, levels, env.now);
-            if shipment.lanes.iter().all(|lane| lane.reserved) {
+        if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.booked) {
+            lane.booked = true;
+            carrier.on_booked(&lane.path, levels, env.now);
+            if shipment.lanes.iter().all(|lane| lane.booked) {
                 self.last_paths = shipment.launch(env, carrier, channel);
             }
         }
@@ -271,7 +266,7 @@ impl Shipping {
         }
         let now = env.now;
         self.remove_if(carrier, |shipment| {
-            now >= shipment.started + if shipment.launched { ARRIVAL_TIMEOUT } else { RESERVE_TIMEOUT }
+            now >= shipment.started + if shipment.launched { ARRIVAL_TIMEOUT } else { BOOKING_TIMEOUT }
         });
     }
 

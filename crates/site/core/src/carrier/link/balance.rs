@@ -107,9 +107,8 @@ impl Link {
         let granting = self.pool.granting_bytes();
         let expected = self.pool.memory_bytes();
         let expected_here = u64::from(self.outbound.bytes()) + granting;
-        let reservations_wait =
-            self.outbound.has_parked() && expected_here < self.outbound.committed().into();
-        if reservations_wait || expected < both.committed + both.target / 3 {
+        let bookings_wait = self.outbound.has_parked() && expected_here < self.outbound.committed().into();
+        if bookings_wait || expected < both.committed + both.target / 3 {
             self.pool.grant(env, &self.channel, both.total().saturating_sub(expected).max(1));
         }
     }

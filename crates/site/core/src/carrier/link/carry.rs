@@ -4,7 +4,7 @@ use super::Link;
 use super::outbound::Settled;
 use crate::env::Env;
 use crate::levels::Reading;
-use crate::wire::{Message, RelayMessage, Reservation, Span, Ticket};
+use crate::wire::{Booking, Message, RelayMessage, Span, Ticket};
 use crate::{Micros, Secret};
 
 pub(crate) struct Encrypted {
@@ -35,22 +35,22 @@ impl Link {
         self.channel.send(Message::Relay(message));
     }
 
-    /// Sets pad aside as soon as there is some, and then passes the reservation on.
-    pub fn reserve(&mut self, now: Micros, reservation: Reservation) {
-        if reservation.bytes > self.outbound.spare() {
+    /// Sets pad aside as soon as there is some, and then passes the booking on.
+    pub fn book(&mut self, now: Micros, booking: Booking) {
+        if booking.bytes > self.outbound.spare() {
             // The heartbeat tells the other end that pad is wanted.
             self.channel.send_now();
         }
-        self.outbound.park(now, reservation);
+        self.outbound.park(now, booking);
     }
 
-    /// Passes on the reservations that pad is now held for. Returns those that have waited too long.
-    pub fn settle_reservations(&mut self, now: Micros) -> Vec<Reservation> {
+    /// Passes on the bookings that pad is now held for. Returns those that have waited too long.
+    pub fn settle_bookings(&mut self, now: Micros) -> Vec<Booking> {
         let mut lapsed = Vec::new();
         while let Some(settled) = self.outbound.next_settled(now) {
             match settled {
-                Settled::Held(reservation) => self.send(RelayMessage::Reserve(reservation)),
-                Settled::Lapsed(reservation) => lapsed.push(reservation),
+                Settled::Held(booking) => self.send(RelayMessage::Book(booking)),
+                Settled::Lapsed(booking) => lapsed.push(booking),
             }
         }
         lapsed
@@ -63,7 +63,7 @@ impl Link {
 
     /// Encrypts under the pad held for `ticket`, or under spare pad if that hold has lapsed.
     pub fn encrypt(&mut self, now: Micros, ticket: Ticket, plain: &Secret) -> Option<Encrypted> {
-        // A frame that holds no reservation is a new shipment, which an unusable link refuses.
+        // A frame that holds no booking is a new shipment, which an unusable link refuses.
         if !self.outbound.release(ticket) && !self.is_usable(now) {
             return None;
         }

@@ -8,9 +8,9 @@ use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, SECOND};
 const BEAT_EVERY: Micros = 500 * MILLISECOND;
 /// A neighbour this silent is routed around. Nothing else depends on it.
 const SUSPECT_AFTER: Micros = 1600 * MILLISECOND;
-/// A neighbour that has been silent since it was sent a reservation this old is probed. If it is
+/// A neighbour that has been silent since it was sent a booking this old is probed. If it is
 /// still silent at the next tick it is routed around, long before its heartbeats would be missed.
-const RESERVATION_OVERDUE: Micros = 20 * MILLISECOND;
+const BOOKING_OVERDUE: Micros = 20 * MILLISECOND;
 const DOWN_ALARM_AFTER: Micros = 3 * SECOND;
 /// A frame that failed its tag is sent again and again at no cost in key, so the link comes back
 /// this long after the last failure.
@@ -22,7 +22,7 @@ pub(super) struct Health {
     quarantined_until: Micros,
     /// The connection broke, and no heartbeat has come since.
     disconnected: bool,
-    /// When the neighbour was probed about a reservation.
+    /// When the neighbour was probed about a booking.
     probed: Option<Micros>,
     /// It left that probe unanswered, and no heartbeat has come since.
     unresponsive: bool,
@@ -86,14 +86,11 @@ impl Link {
         }
     }
 
-    pub(super) fn chase_reservations(&mut self, env: &mut Env) {
+    pub(super) fn chase_bookings(&mut self, env: &mut Env) {
         let heard = self.channel.heard;
         if let Some(probed) = self.health.probed.take() {
             self.health.unresponsive |= heard <= probed;
-        } else if self
-            .outbound
-            .held_since()
-            .any(|since| heard <= since && env.now >= since + RESERVATION_OVERDUE)
+        } else if self.outbound.held_since().any(|since| heard <= since && env.now >= since + BOOKING_OVERDUE)
         {
             self.health.probed = Some(env.now);
             self.channel.probe(env);

@@ -157,7 +157,7 @@ impl Link {
         self.channel.tick(env.now);
         self.outbound.expire(env.now);
         self.keep_alive(env);
-        self.chase_reservations(env);
+        self.chase_bookings(env);
         self.review_alarms(env);
     }
 

@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::wire::{Reservation, Span, Ticket};
+use crate::wire::{Booking, Span, Ticket};
 use crate::{MILLISECOND, Micros, SECOND};
 
-/// A reservation that no frame has used by then is freed.
+/// A booking that no frame has used by then is freed.
 const HOLD: Micros = 2 * SECOND;
-/// How long a reservation may wait for a grant, or for the other end to give up pad.
+/// How long a booking may wait for a grant, or for the other end to give up pad.
 const PARK: Micros = 100 * MILLISECOND;
 
 pub(super) enum Settled {
-    Held(Reservation),
+    Held(Booking),
     /// No pad came in time.
-    Lapsed(Reservation),
+    Lapsed(Booking),
 }
 
 struct Hold {
@@ -21,9 +21,9 @@ struct Hold {
     since: Micros,
 }
 
-/// A reservation that is waiting for pad.
+/// A booking that is waiting for pad.
 struct Parked {
-    reservation: Reservation,
+    booking: Booking,
     until: Micros,
 }
 
@@ -50,10 +50,10 @@ impl Outbound {
 
     /// Pad that is promised, whether or not it is here yet.
     pub fn committed(&self) -> u32 {
-        self.held + self.parked.iter().map(|parked| parked.reservation.bytes).sum::<u32>()
+        self.held + self.parked.iter().map(|parked| parked.booking.bytes).sum::<u32>()
     }
 
-    /// When each reservation that no frame has yet used was passed on.
+    /// When each booking that no frame has yet used was passed on.
     pub fn held_since(&self) -> impl Iterator<Item = Micros> {
         self.holds.values().map(|hold| hold.since)
     }
@@ -97,28 +97,28 @@ impl Outbound {
         (part.len > 0).then_some(part)
     }
 
-    pub fn park(&mut self, now: Micros, reservation: Reservation) {
-        self.parked.push_back(Parked { reservation, until: now + PARK });
+    pub fn park(&mut self, now: Micros, booking: Booking) {
+        self.parked.push_back(Parked { booking, until: now + PARK });
     }
 
-    /// The next parked reservation that there is pad for, or that has waited too long.
+    /// The next parked booking that there is pad for, or that has waited too long.
     pub fn next_settled(&mut self, now: Micros) -> Option<Settled> {
         let spare = self.spare();
-        let is_settled = |parked: &Parked| parked.reservation.bytes <= spare || now >= parked.until;
+        let is_settled = |parked: &Parked| parked.booking.bytes <= spare || now >= parked.until;
         let index = self.parked.iter().position(is_settled)?;
-        let Parked { reservation, .. } = self.parked.remove(index)?;
-        if reservation.bytes > spare {
-            return Some(Settled::Lapsed(reservation));
+        let Parked { booking, .. } = self.parked.remove(index)?;
+        if booking.bytes > spare {
+            return Some(Settled::Lapsed(booking));
         }
-        self.release(reservation.ticket);
-        self.holds.insert(reservation.ticket, Hold { bytes: reservation.bytes, since: now });
-        self.held += reservation.bytes;
-        Some(Settled::Held(reservation))
+        self.release(booking.ticket);
+        self.holds.insert(booking.ticket, Hold { bytes: booking.bytes, since: now });
+        self.held += booking.bytes;
+        Some(Settled::Held(booking))
     }
 
     /// Returns whether pad was held.
     pub fn release(&mut self, ticket: Ticket) -> bool {
-        self.parked.retain(|parked| parked.reservation.ticket != ticket);
+        self.parked.retain(|parked| parked.booking.ticket != ticket);
         let Some(hold) = self.holds.remove(&ticket) else { return false };
         self.held -= hold.bytes;
         true
