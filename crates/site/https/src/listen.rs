@@ -1,20 +1,49 @@
 //! A listening socket with a longer queue than tokio's default.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 
 /// Every caller may reconnect at once after a restart.
 const BACKLOG: u32 = 4096;
 
-/// An error names the address.
+/// `[::]` stands for every address that the machine has, whether of IPv4, IPv6 or both. An error
+/// names the address.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let (socket, address) = match address {
+            SocketAddr::V4(_) => (TcpSocket::new_v4()?, address),
+            SocketAddr::V6(_) => match TcpSocket::new_v6() {
+                Err(_) if address.ip().is_unspecified() => {
+                    (TcpSocket::new_v4()?, (Ipv4Addr::UNSPECIFIED, address.port()).into())
+                }
+                socket => {
+                    let socket = socket?;
+                    SockRef::from(&socket).set_only_v6(false)?;
+                    (socket, address)
+                }
+            },
+        };
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
     bind().map_err(|cause| io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_unspecified_ipv6_address_takes_callers_of_either_family() {
+        let listener = listen("[::]:0".parse().unwrap()).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+        for host in ["127.0.0.1"].into_iter().chain(has_ipv6.then_some("::1")) {
+            tokio::net::TcpStream::connect((host, port)).await.unwrap();
+        }
+    }
 }
