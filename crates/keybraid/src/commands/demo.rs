@@ -141,7 +141,7 @@ impl<'a> Table<'a> {
         let served_per_s = (counts.served - last_served) as f64 / (now_s - last_s);
         let spent_kbps = kbit(spent.saturating_sub(last_spent)) / (now_s - last_s);
         let in_cut = self.cut.map(|cut| format!("{:>18.0} kbit", left(Some(cut)))).unwrap_or_default();
-        let (missed, in_all) = (counts.missed, left(None));
+        let (missed, in_all) = (counts.asked - counts.served - counts.excused, left(None));
         println!(
             "{now_s:>5.0} s{served_per_s:>11.0}{missed:>9}{spent_kbps:>10.0} kbit/s{in_all:>15.0} kbit{in_cut}"
         );

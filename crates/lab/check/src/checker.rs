@@ -21,7 +21,7 @@ use crate::{
 pub struct Options {
     /// Every device key and every packet will be given, from the start of the cluster.
     pub wire: bool,
-    /// Solve the bound. Without it nothing is shed and there is no `bound_share`.
+    /// Solve the bound. Without it nothing is shed, and there is no `bound_share` or `margin`.
     pub solve: bool,
 }
 
@@ -42,12 +42,13 @@ pub struct Checker {
 impl Checker {
     pub fn new(scenario: &Scenario, options: Options) -> Self {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
+        let service = Service::new(scenario);
         Self {
             scenario: scenario.clone(),
             options,
             safety: Safety::new(names, options.wire),
-            service: Service::new(scenario, options.solve),
-            supply: Supply::new(scenario),
+            supply: Supply::new(scenario, service.step_s()),
+            service,
             history: None,
             alarms: Vec::new(),
             probes: WrongPairProbes::default(),
@@ -84,14 +85,14 @@ impl Checker {
         read.map_err(|error| file_error(path, Some(error.line as usize), error.cause))
     }
 
-    /// A link's device released good key, the same at both ends.
+    /// A link's device released good key, the same at both ends, no earlier than `at_s`.
     pub fn link_generated(&mut self, at_s: f64, link: LinkEnds, bytes: u64) {
         self.supply.generate(at_s, link, bytes);
     }
 
     /// A link's device threw good key away.
-    pub fn link_dropped(&mut self, _link: LinkEnds, bytes: u64) {
-        self.supply.drop(bytes);
+    pub fn link_dropped(&mut self, link: LinkEnds, bytes: u64) {
+        self.supply.drop(link, bytes);
     }
 
     /// See [`Safety::link_key`].
@@ -101,12 +102,12 @@ impl Checker {
 
     /// See [`Safety::packet`].
     pub fn packet(&mut self, at_s: f64, from: NodeId, to: NodeId, bytes: &[u8]) {
-        self.supply.sample(at_s, &self.safety.wire);
+        self.supply.sample(at_s, &self.safety.wire, &self.service.sites);
         self.safety.packet(at_s, from, to, bytes);
     }
 
     pub fn decoded(&mut self, at_s: f64, from: NodeId, to: NodeId, packet: &Packet) {
-        self.supply.sample(at_s, &self.safety.wire);
+        self.supply.sample(at_s, &self.safety.wire, &self.service.sites);
         self.safety.decoded(at_s, from, to, packet);
     }
 
@@ -115,7 +116,7 @@ impl Checker {
     /// # Panics
     /// If the scenario has no such pair.
     pub fn rekey(&mut self, rekey: Rekey) {
-        self.service.record(&self.scenario, &rekey);
+        self.service.record(&rekey);
         let pair = self.service.pair(rekey.pair).expect("just recorded");
         if let Some(history) = &mut self.history {
             history.push(rekey, label(&self.scenario, pair));
@@ -201,6 +202,7 @@ impl Checker {
         }
     }
 
+    /// So far. A prompt refusal is neither shed nor missed until the run has ended.
     pub fn counts(&self) -> &RekeyCounts {
         &self.service.counts
     }
@@ -224,8 +226,17 @@ impl Checker {
         if !self.options.wire {
             self.note("The wire was not recorded, so the use of pad and the paths of keys were not checked.");
         }
-        let Self { scenario, options, mut safety, service, supply, history, mut alarms, probes, notes } =
-            self;
+        let Self {
+            scenario,
+            options,
+            mut safety,
+            mut service,
+            mut supply,
+            history,
+            mut alarms,
+            probes,
+            mut notes,
+        } = self;
         if let Some(history) = history {
             history.finish(|pair| label(&scenario, service.pair(pair).expect("its rekey was recorded")))?;
         }
@@ -235,7 +246,14 @@ impl Checker {
         })?;
         alarms.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let wire = options.wire.then_some(&safety.wire);
-        let generated = supply.generated_bits(f64::MIN..f64::MAX).filter(|_| options.solve);
+        let (link_bits, generated) = (supply.account(wire), supply.generated_bits());
+        if options.solve && generated.is_none() {
+            supply.replay(&scenario);
+            notes.push(
+                "The links were not recorded, so their key is taken from the scenario and its seed.".into(),
+            );
+        }
+        let (margin, shortages) = service.settle(&scenario, options.solve.then_some(&supply));
         let faults =
             scenario.faults.iter().map(|fault| FaultReport::new(fault, &scenario, &service, &alarms, wire));
         Ok(Report {
@@ -249,10 +267,11 @@ impl Checker {
                 wait_ms: service.refusal_waits.summary(),
                 over_10_ms: service.slow_refusals,
             },
-            link_bits: supply.account(wire),
-            bound_share: generated.map(|generated| service.bound_share(&scenario, &generated)),
+            link_bits,
+            margin,
+            bound_share: generated.filter(|_| options.solve).map(|generated| service.bound_share(&generated)),
             faults: faults.collect(),
-            shortages: service.shortage_reports(&scenario, &supply),
+            shortages,
             wrong_pair_probes: probes,
             alarms,
             violations,

@@ -14,6 +14,7 @@ pub mod report;
 mod safety;
 mod series;
 mod service;
+mod site_pairs;
 mod supply;
 mod violation;
 mod wire;

@@ -34,7 +34,7 @@ impl Outage {
         matches!(self.kind, OutageKind::Down { disk_lost: true, .. })
     }
 
-    fn parts(&self, (a, b): (NodeId, NodeId)) -> bool {
+    pub(crate) fn parts(&self, (a, b): (NodeId, NodeId)) -> bool {
         match &self.kind {
             OutageKind::Down { node, .. } => [a, b].contains(node),
             OutageKind::CutOff(nodes) => nodes.contains(&a) != nodes.contains(&b),

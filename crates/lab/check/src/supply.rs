@@ -1,24 +1,36 @@
 //! The link key of a run: what was generated, where it went and what was left.
 
-use std::ops::Range;
-
 use keybraid_core::{LinkEnds, NodeId, NodeStatus, Topology};
-use keybraid_model::Scenario;
+use keybraid_model::{FaultKind, LinkFault, Scenario};
 
+use crate::LATE_MS;
 use crate::report::{LinkBits, LinkBitsSource};
 use crate::series::Series;
+use crate::site_pairs::SitePairs;
 use crate::wire::Wire;
+
+const LATE_S: f64 = LATE_MS / 1000.0;
 
 pub(crate) struct Supply {
     pub topology: Topology,
-    /// Good bytes, by link.
-    generated: Series<u64>,
-    dropped_bytes: u64,
+    /// Good bytes, by link: first the head start's, then those in time for each step's rekeys.
+    pub generated: Series<u64>,
+    /// By link.
+    dropped_bytes: Vec<u64>,
+    /// How things stood at the start of each step, by the wire.
+    pub inventories: Vec<Inventory>,
     /// Bytes in each link's pools and reserve, where sampled.
     pub levels: Series<Option<u32>>,
     next_sample_s: f64,
     /// What each link's leader last said of it. Used only for estimates.
     reported: Vec<Option<Reported>>,
+}
+
+pub(crate) struct Inventory {
+    /// For each link, all the good bytes that have been used or lost.
+    pub gone_bytes: Vec<u64>,
+    /// For each pair of sites, the end-to-end bytes that it holds.
+    pub stock_bytes: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,12 +41,13 @@ struct Reported {
 }
 
 impl Supply {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, step_s: f64) -> Self {
         let (time_s, links) = (-scenario.head_start_s..scenario.duration_s, scenario.network.links.len());
         Self {
             topology: scenario.network.topology(),
-            generated: Series::new(time_s.clone(), links),
-            dropped_bytes: 0,
+            generated: Series::with_step(-step_s..scenario.duration_s, links, step_s),
+            dropped_bytes: vec![0; links],
+            inventories: Vec::new(),
             levels: Series::new(time_s, links),
             next_sample_s: f64::MIN,
             reported: vec![None; links],
@@ -43,15 +56,32 @@ impl Supply {
 
     pub fn generate(&mut self, at_s: f64, link: LinkEnds, bytes: u64) {
         if let Some(index) = self.topology.link_index(link.leader, link.follower) {
-            self.generated.at(at_s)[index] += bytes;
+            // A rekey may wait for key, and key released at the very end of a step belongs to it.
+            self.generated.at(at_s - LATE_S - 1e-6)[index] += bytes;
         }
     }
 
-    pub fn drop(&mut self, bytes: u64) {
-        self.dropped_bytes += bytes;
+    pub fn drop(&mut self, link: LinkEnds, bytes: u64) {
+        if let Some(index) = self.topology.link_index(link.leader, link.follower) {
+            self.dropped_bytes[index] += bytes;
+        }
     }
 
-    pub fn sample(&mut self, at_s: f64, wire: &Wire) {
+    pub fn sample(&mut self, at_s: f64, wire: &Wire, sites: &SitePairs) {
+        while at_s >= self.inventories.len() as f64 * self.generated.step_s {
+            let gone = self.topology.links().iter().zip(&self.dropped_bytes).map(|(spec, dropped)| {
+                dropped
+                    + wire
+                        .links
+                        .get(&spec.ends)
+                        .map_or(0, |link| link.drawn_bytes.saturating_sub(link.level_bytes))
+            });
+            let mut stock_bytes = vec![0; sites.len()];
+            for (stock, bytes) in wire.stocks.held() {
+                sites.find(stock).into_iter().for_each(|at| stock_bytes[at] += bytes as u32);
+            }
+            self.inventories.push(Inventory { gone_bytes: gone.collect(), stock_bytes });
+        }
         if at_s >= self.next_sample_s {
             self.next_sample_s = at_s.floor() + self.levels.step_s;
             for (level, spec) in self.levels.at(at_s).iter_mut().zip(self.topology.links()) {
@@ -71,22 +101,44 @@ impl Supply {
         }
     }
 
-    /// The good bits that each link generated over this time, if the run recorded any.
-    pub fn generated_bits(&self, time_s: Range<f64>) -> Option<Vec<(LinkEnds, f64)>> {
-        _ = self.generated.rows().next()?;
-        let mut links: Vec<_> = self.topology.links().iter().map(|link| (link.ends, 0.0)).collect();
+    /// The good bits that each link generated, if the run recorded any.
+    pub fn generated_bits(&self) -> Option<Vec<(LinkEnds, f64)>> {
+        _ = self.generated.row(0)?;
+        let bits = |link: usize| self.generated.rows().map(|(_, row)| 8.0 * row[link] as f64).sum();
+        Some(self.topology.links().iter().enumerate().map(|(index, link)| (link.ends, bits(index))).collect())
+    }
+
+    /// For a run without a record of its links: what the link simulator releases on the scenario's seed.
+    pub fn replay(&mut self, scenario: &Scenario) {
         let step_s = self.generated.step_s;
-        for (at_s, row) in self.generated.during(time_s.clone()) {
-            let share = (time_s.end.min(at_s + step_s) - time_s.start.max(at_s)) / step_s;
-            links.iter_mut().zip(row).for_each(|((_, bits), &bytes)| *bits += 8.0 * bytes as f64 * share);
+        let steps = (0..=(scenario.duration_s / step_s).ceil() as u32).map(|step| f64::from(step) * step_s);
+        for (index, spec) in scenario.network.links.iter().enumerate() {
+            let faults = scenario.faults.iter().filter_map(|each| match each.kind {
+                FaultKind::Link { link, fault } if link == index => Some((each, fault)),
+                _ => None,
+            });
+            let changes = faults.clone().flat_map(|(fault, _)| [fault.at_s, fault.end_s()]);
+            let mut times: Vec<_> = changes.chain(steps.clone().map(|at_s| at_s + LATE_S)).collect();
+            times.sort_by(f64::total_cmp);
+            let (mut source, mut is_good) = (scenario.link_yield(index), true);
+            for at_s in times.into_iter().filter(|at_s| at_s.is_finite()) {
+                let bytes = source.release(scenario.head_start_s + at_s);
+                self.generate(at_s, spec.link_ends(), if is_good { bytes } else { 0 });
+                let mut active =
+                    faults.clone().filter(|(each, _)| each.is_active(at_s)).map(|(_, fault)| fault);
+                source.set_factor(
+                    scenario.head_start_s + at_s,
+                    active.clone().map(LinkFault::yield_factor).product(),
+                );
+                is_good = active.all(|fault| fault != LinkFault::Diverge);
+            }
         }
-        Some(links)
     }
 
     pub fn account(&self, wire: Option<&Wire>) -> LinkBits {
         let generated =
             self.generated.rows().map(|(_, row)| 8 * row.iter().sum::<u64>()).reduce(|a, b| a + b);
-        let dropped = 8 * self.dropped_bytes;
+        let dropped = 8 * self.dropped_bytes.iter().sum::<u64>();
         let mut bits =
             LinkBits { generated, dropped_by_devices: generated.map(|_| dropped), ..LinkBits::default() };
         let reported: Option<Vec<_>> = self.reported.iter().copied().collect();

@@ -1,9 +1,8 @@
-//! Excuses, shedding, waits, the measures of a shortage, and the report's forms.
+//! Excuses, waits and the report's forms.
 
 mod common;
 
 use common::{checker, refused, served, uncollected};
-use keybraid_check::report::ShortageReport;
 use keybraid_check::{Outcome, Rekey, RekeyCounts};
 use keybraid_core::{Alarm, AlarmKind, AlarmSubject, LinkEnds, LinkStatus, NodeId, NodeStatus};
 use serde_json::json;
@@ -13,7 +12,7 @@ const TWO_PAIRS: &str = r#"{ from = "a", to = "far", pairs = 1 }, { from = "a", 
 fn judge(faults: &str, rekey: Rekey) -> &'static str {
     let mut checker = checker(TWO_PAIRS, faults);
     checker.rekey(rekey);
-    match *checker.counts() {
+    match checker.finish(100.0).unwrap().rekeys {
         RekeyCounts { served: 1, excused: 0, shed: 0, missed: 0, .. } => "served",
         RekeyCounts { served: 0, excused: 1, shed: 0, missed: 0, .. } => "excused",
         RekeyCounts { served: 0, excused: 0, shed: 1, missed: 0, .. } => "shed",
@@ -47,55 +46,6 @@ fn other_nodes_outages_excuse_nothing() {
     let cut_off = |nodes| format!(r#"{{ at_s = 10, kind = "partition", nodes = [{nodes}] }}"#);
     assert_eq!(judge(&cut_off(r#""a""#), refused(1, 20.0)), "excused");
     assert_eq!(judge(&cut_off(r#""a", "c,\"é""#), refused(1, 20.0)), "missed");
-}
-
-#[test]
-fn only_a_prompt_refusal_of_a_pair_that_needs_the_scarce_link_is_shed() {
-    let cut = r#"{ at_s = 10, kind = "link-cut", link = ["b", "far"], for_s = 20 }"#;
-    assert_eq!(judge(cut, refused(0, 9.0)), "missed");
-    assert_eq!(judge(cut, refused(0, 11.0)), "shed");
-    assert_eq!(judge(cut, refused(0, 34.9)), "shed");
-    assert_eq!(judge(cut, refused(0, 35.1)), "missed");
-    assert_eq!(judge(cut, refused(1, 11.0)), "missed");
-    assert_eq!(judge(cut, Rekey { wait_ms: 300.0, ..refused(0, 11.0) }), "missed");
-    assert_eq!(judge(cut, uncollected(0, 11.0)), "missed");
-}
-
-/// From 10 s to 50 s the link to `far` carries 5 keys a second. Two critical pairs ask for them, and
-/// three normal pairs from each of two sites. `refuse` picks the pairs that go without from 20 s on.
-fn shortage(refuse: &[u32], until_s: f64) -> ShortageReport {
-    let traffic = r#"{ from = "a", to = "far", pairs = 2, priority = "critical" },
-        { from = "a", to = "far", pairs = 3 }, { from = "b", to = "far", pairs = 3 },
-        { from = "a", to = "b", pairs = 1 }"#;
-    let slow = r#"{ at_s = 10, kind = "link-slow", link = ["b", "far"], factor = 0.5, for_s = 40 }"#;
-    let mut checker = checker(traffic, slow);
-    for (due_s, pair) in (0..100).flat_map(|second| (0..9).map(move |pair| (f64::from(second) + 0.5, pair))) {
-        let without = refuse.contains(&pair) && (20.0..until_s).contains(&due_s);
-        checker.rekey(if without { refused(pair, due_s) } else { served(pair, due_s) });
-    }
-    let report = checker.finish(100.0).unwrap();
-    assert!(report.to_string().contains("on b-far"), "{report}");
-    report.shortages.into_iter().next().unwrap()
-}
-
-#[test]
-fn a_fair_shortage_measures_well() {
-    let fair = shortage(&[2, 3, 5], 52.0);
-    assert_eq!((fair.first_refusal_s, fair.refused, fair.refused_elsewhere), (Some(20.0), 90, 0));
-    assert_eq!((fair.common_end.as_deref(), fair.class_inversion_s), (Some("far"), 0.0));
-    assert_eq!((fair.delivered_share, fair.recovery_s), (Some(1.0), Some(1.5)));
-    let least = fair.least_fair_share.unwrap();
-    assert_eq!((least.sites, least.fraction), (["a", "far"].map(String::from), 1.0 / 1.5));
-}
-
-#[test]
-fn each_measure_of_a_shortage_can_go_wrong() {
-    assert_eq!(shortage(&[2, 3, 4], 50.0).least_fair_share.unwrap().fraction, 0.0);
-    assert_eq!(shortage(&[0], 50.0).class_inversion_s, 30.0);
-    assert_eq!(shortage(&[2, 3, 4, 5, 6, 7], 50.0).delivered_share, Some(0.4));
-    assert_eq!(shortage(&[2, 5], 70.0).recovery_s, Some(19.5));
-    let spread = shortage(&[5, 6, 8], 50.0);
-    assert_eq!(spread.refused_elsewhere, 30);
 }
 
 #[test]

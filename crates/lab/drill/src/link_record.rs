@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use keybraid_check::Checker;
 use keybraid_core::{LinkEnds, NodeId};
-use keybraid_links::record::{Entry, Event};
+use keybraid_links::record::{Entry, Event, PERIOD};
 use keybraid_model::Network;
 
 use crate::clock::{Clock, unix_now_s};
@@ -37,7 +37,9 @@ impl LinkRecord {
                 ends.map(|name| self.ids.get(&name).context("the link simulator has an unknown node"));
             let link = LinkEnds::new(*a?, *b?);
             match event {
-                Event::Generated { bytes } => checker.link_generated(unix_s - zero_unix_s, link, bytes),
+                Event::Generated { bytes } => {
+                    checker.link_generated(unix_s - zero_unix_s - PERIOD.as_secs_f64(), link, bytes)
+                }
                 Event::Dropped { bytes } => checker.link_dropped(link, bytes),
                 Event::Key { id, bytes, far_bytes } => {
                     checker.link_key(link, id, &bytes, !far_bytes.is_empty())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use keybraid_etsi::{ApiError, Call, response};
@@ -20,8 +20,6 @@ use crate::device::{self, Device};
 use crate::link::Link;
 use crate::record::{self, Event};
 use crate::{Config, LinkConfig};
-
-const RECORD_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Simulator {
     listener: TcpListener,
@@ -72,7 +70,7 @@ impl Simulator {
         });
         let keep_record = async {
             loop {
-                tokio::time::sleep(RECORD_PERIOD).await;
+                tokio::time::sleep(crate::record::PERIOD).await;
                 state.lock().expect("a panic ends the process").advance_all()?;
             }
         };

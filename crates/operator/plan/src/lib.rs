@@ -14,7 +14,7 @@ mod report;
 mod shortage;
 mod what_if;
 
-pub use flow::{Bound, bound};
+pub use flow::{Bound, Demand, Prices, Shares, Solver, bound, water_level};
 pub use phase::{Phase, phases};
 pub use report::{Loss, Lost, Options, PhasePlan, Plan, SecondPath, ShortagePlan, Study, Upgrade};
 pub use shortage::Shortage;

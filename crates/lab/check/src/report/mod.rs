@@ -2,16 +2,18 @@
 
 mod fault;
 mod plots;
+mod shortage;
 mod summary;
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{AlarmKind, Priority};
+use keybraid_core::AlarmKind;
 use serde::Serialize;
 
 use crate::{Violation, ViolationKind};
 pub use fault::{FaultReport, WorstSecond};
 pub use plots::Plots;
+pub use shortage::{FairShare, Margin, ShortageReport};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -27,6 +29,8 @@ pub struct Report {
     pub link_bits: LinkBits,
     /// `None` without the link simulator's record.
     pub bound_share: Option<f64>,
+    /// `None` if no rekey needed a link.
+    pub margin: Option<Margin>,
     pub faults: Vec<FaultReport>,
     pub shortages: Vec<ShortageReport>,
     pub wrong_pair_probes: WrongPairProbes,
@@ -116,39 +120,6 @@ pub enum LinkBitsSource {
     NodeCounters,
     #[default]
     Unknown,
-}
-
-/// A phase in which demand exceeded supply and rekeys were refused.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct ShortageReport {
-    pub from_s: f64,
-    pub to_s: f64,
-    pub supply: f64,
-    pub scarce_links: Vec<[String; 2]>,
-    /// `None` if the reserves lasted to its end.
-    pub first_refusal_s: Option<f64>,
-    /// Rekeys of pairs that need the scarce links.
-    pub refused: u64,
-    /// Rekeys of pairs that do not.
-    pub refused_elsewhere: u64,
-    pub refused_site_pairs: usize,
-    /// A node at which every refused pair has an end.
-    pub common_end: Option<String>,
-    /// The time for which a class was refused while a lower one was spared.
-    pub class_inversion_s: f64,
-    /// Of the scarce links' key since the first refusal, the share that carried served keys.
-    pub delivered_share: Option<f64>,
-    pub least_fair_share: Option<FairShare>,
-    /// From the shortage's end to the last rekey that was shed or missed. `None` if it did not end.
-    pub recovery_s: Option<f64>,
-}
-
-/// What two sites got, as a fraction of their max-min fair share.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct FairShare {
-    pub fraction: f64,
-    pub priority: Priority,
-    pub sites: [String; 2],
 }
 
 /// Requests for a key by another pair's slave.

@@ -6,7 +6,9 @@ use std::fmt;
 use keybraid_core::AlarmKind;
 use keybraid_plan::plot::Page;
 
-use super::{AlarmReport, FaultReport, LinkBits, LinkBitsSource, RekeyCounts, Report, ShortageReport, Waits};
+use super::{
+    AlarmReport, FaultReport, LinkBits, LinkBitsSource, Margin, RekeyCounts, Report, ShortageReport, Waits,
+};
 
 /// A terminal lists this many links for each kind of alarm.
 const MOST_NAMES: usize = 6;
@@ -67,6 +69,7 @@ impl Report {
         let share =
             |share: f64| format!("served {:.1}% of the most that any routing could{caveat}", 100.0 * share);
         add("Bound", self.bound_share.map(share).into_iter().collect());
+        add("Margin", self.margin.map(margin_line).into_iter().collect());
         add("Faults", self.faults.iter().map(fault_line).collect());
         self.shortages.iter().for_each(|shortage| add("Shortage", shortage_lines(shortage)));
         add("Alarms", alarm_lines(&self.alarms));
@@ -159,30 +162,37 @@ fn fault_line(fault: &FaultReport) -> String {
     line
 }
 
+fn margin_line(Margin { supply, at_s }: Margin) -> String {
+    format!(
+        "at its tightest, by {at_s} s, the links had released {supply:.3} times the key that was asked for"
+    )
+}
+
 fn shortage_lines(shortage: &ShortageReport) -> Vec<String> {
-    let ShortageReport { from_s, to_s, supply, first_refusal_s, class_inversion_s, .. } = shortage;
+    let ShortageReport { from_s, dry_s, to_s, supply, first_refusal_s, class_inversion_s, .. } = shortage;
     let links = some_of(shortage.scarce_links.iter().map(|ends| ends.join("-")).collect());
     let common =
         shortage.common_end.as_ref().map_or(String::new(), |node| format!(", all with an end at {node}"));
     let sites = counted(shortage.refused_site_pairs as u64, "pair");
     let (refused, elsewhere) = (grouped(shortage.refused), grouped(shortage.refused_elsewhere));
-    let mut lines = vec![format!("{from_s} to {to_s} s, supply {supply:.3} times demand, on {links}")];
-    if let Some(first_s) = first_refusal_s {
-        lines.push(format!("refusals from {first_s} s between {sites} of sites{common}"));
-        lines.push(format!("{refused} refused that need these links, {elsewhere} that do not"));
-        lines.push(format!("a class was refused before a lower one for {class_inversion_s} s"));
-    }
+    let mut lines = vec![
+        format!("{from_s} to {to_s} s, supply {supply:.3} times demand, on {links}"),
+        format!("stored key could have lasted until {dry_s} s"),
+        format!("refusals from {first_refusal_s:.1} s between {sites} of sites{common}"),
+        format!("{refused} refused that need these links, {elsewhere} that do not"),
+        format!("a class was refused before a lower one for {class_inversion_s} s"),
+    ];
     lines.extend(
         shortage.delivered_share.map(|share| format!("{:.1}% of their key delivered", 100.0 * share)),
     );
-    lines.extend(shortage.least_fair_share.as_ref().map(|least| {
-        format!(
-            "worst off: {}, with {:.0}% of its fair share",
-            least.sites.join(" to "),
-            100.0 * least.fraction
-        )
-    }));
-    lines.extend(shortage.recovery_s.map(|after_s| format!("normal service {after_s:.1} s after its end")));
+    for least in shortage.least_fair_share.iter().chain(&shortage.least_application_share) {
+        let who = least.pair.map_or("sites".into(), |pair| format!("applications: pair {pair},"));
+        let (sites, percent) = (least.sites.join(" to "), 100.0 * least.fraction);
+        lines.push(format!("worst-off {who} {sites}, with {percent:.0}% of a fair share"));
+    }
+    lines.extend(
+        shortage.recovery_s.map(|after_s| format!("refusals ended {after_s:.1} s after supply returned")),
+    );
     lines
 }
 

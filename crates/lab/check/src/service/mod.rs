@@ -1,37 +1,45 @@
 //! How well applications were served: which rekeys were missed, and how long the rest waited.
 
-mod fair_share;
+mod books;
+mod measures;
 mod shortage;
 
 use hdrhistogram::Histogram;
+use keybraid_core::LinkEnds;
 use keybraid_model::{Pair, Scenario};
 
-use crate::report::{RekeyCounts, Waits};
-use crate::series::Series;
+use crate::report::{Margin, RekeyCounts, ShortageReport, Waits};
+use crate::series::{self, Series};
+use crate::site_pairs::SitePairs;
+use crate::supply::Supply;
 use crate::{FAILED_MS, LATE_MS, Outages, Outcome, Rekey};
-use shortage::Shortages;
+use books::{Books, Traffic};
+use shortage::Judge;
 
 /// The target for a refusal. Only one slower than [`LATE_MS`] stops being prompt.
 pub(crate) const REFUSAL_TARGET_MS: f64 = 10.0;
+/// Supply is weighed against demand at the end of each step, so a very long run gets longer steps.
+const MOST_STEPS: f64 = 10_000.0;
 
 pub(crate) struct Service {
     pairs: Vec<PairTally>,
+    pub sites: SitePairs,
     pub outages: Outages,
-    pub shortages: Shortages,
     pub counts: RekeyCounts,
     pub waits: WaitTally,
     pub first_waits: WaitTally,
     pub refusal_waits: WaitTally,
     pub slow_refusals: u64,
     pub seconds: Series<Second>,
-    /// By traffic entry.
-    flows: Series<FlowTally>,
+    /// By pair of sites.
+    traffic: Series<Traffic>,
+    keyless: Vec<Keyless>,
 }
 
 struct PairTally {
     pair: Pair,
-    /// Its entry in the traffic list.
-    flow: usize,
+    /// Its place in [`SitePairs`].
+    sites: usize,
     asked: u64,
 }
 
@@ -44,44 +52,59 @@ pub(crate) struct Second {
     pub shed: u32,
     pub missed: u32,
     pub longest_wait_ms: f32,
-    /// When the last rekey that was shed or missed fell due.
-    last_unserved_s: f64,
 }
 
-/// Rekeys that were not excused.
-#[derive(Clone, Copy, Default)]
-struct FlowTally {
-    asked: u32,
-    got_key: u32,
-    refused: u32,
+/// A rekey that got no key.
+#[derive(Clone, Copy)]
+struct Keyless {
+    due_s: f64,
+    pair: u32,
+    is_refused: bool,
+    finding: Finding,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    Excused,
+    /// A prompt refusal, which a shortage may yet justify.
+    Open,
+    /// By the search for shortages that began at this moment.
+    Shed(u32),
+    Missed,
 }
 
 impl Service {
-    pub fn new(scenario: &Scenario, solve: bool) -> Self {
-        let flows = scenario.traffic.iter().enumerate().flat_map(|(flow, t)| (0..t.pairs).map(move |_| flow));
-        let pairs =
-            scenario.pairs().into_iter().zip(flows).map(|(pair, flow)| PairTally { pair, flow, asked: 0 });
+    pub fn new(scenario: &Scenario) -> Self {
+        let sites = SitePairs::of(scenario);
+        let tally = |pair: Pair| PairTally { pair, sites: sites.of_pair(&pair), asked: 0 };
+        let (length_s, columns) = (scenario.duration_s, sites.len().max(scenario.network.links.len()));
+        let step_s = series::step_s(length_s, columns).max((length_s / MOST_STEPS).ceil());
         Self {
-            pairs: pairs.collect(),
+            pairs: scenario.pairs().into_iter().map(tally).collect(),
             outages: Outages::of(scenario),
-            shortages: if solve { Shortages::of(scenario) } else { Shortages::default() },
             counts: RekeyCounts::default(),
             waits: WaitTally::default(),
             first_waits: WaitTally::default(),
             refusal_waits: WaitTally::default(),
             slow_refusals: 0,
-            seconds: Series::new(0.0..scenario.duration_s, 1),
-            flows: Series::new(0.0..scenario.duration_s, scenario.traffic.len()),
+            seconds: Series::new(0.0..length_s, 1),
+            traffic: Series::with_step(0.0..length_s, sites.len(), step_s),
+            keyless: Vec::new(),
+            sites,
         }
+    }
+
+    pub fn step_s(&self) -> f64 {
+        self.traffic.step_s
     }
 
     pub fn pair(&self, index: u32) -> Option<&Pair> {
         self.pairs.get(index as usize).map(|tally| &tally.pair)
     }
 
-    pub fn record(&mut self, scenario: &Scenario, rekey: &Rekey) {
+    pub fn record(&mut self, rekey: &Rekey) {
         let &Rekey { due_s, outcome, wait_ms, .. } = rekey;
-        let PairTally { pair, flow, asked } = &mut self.pairs[rekey.pair as usize];
+        let PairTally { pair, sites, asked } = &mut self.pairs[rekey.pair as usize];
         let (counts, second) = (&mut self.counts, &mut self.seconds.at(due_s)[0]);
         *asked += 1;
         counts.asked += 1;
@@ -94,26 +117,36 @@ impl Service {
             Outcome::Failed => &mut counts.failed,
         } += 1;
 
-        let tally = &mut self.flows.at(due_s)[*flow];
-        let refused = outcome == Outcome::Refused;
+        let is_refused = outcome == Outcome::Refused;
         if outcome == Outcome::Served {
             second.served += 1;
-        } else if self.outages.excuses((pair.from, pair.to), due_s, rekey.end_s()) {
-            counts.excused += 1;
-            second.excused += 1;
-            return;
         } else {
-            let shed =
-                refused && self.shortages.sheds(scenario, *flow, due_s, rekey.end_s()) && wait_ms <= LATE_MS;
-            *if shed { &mut counts.shed } else { &mut counts.missed } += 1;
-            *if shed { &mut second.shed } else { &mut second.missed } += 1;
-            second.last_unserved_s = second.last_unserved_s.max(due_s);
+            let finding = if self.outages.excuses((pair.from, pair.to), due_s, rekey.end_s()) {
+                counts.excused += 1;
+                second.excused += 1;
+                Finding::Excused
+            } else if is_refused && wait_ms <= LATE_MS {
+                Finding::Open
+            } else {
+                counts.missed += 1;
+                second.missed += 1;
+                Finding::Missed
+            };
+            self.keyless.extend((!outcome.got_key()).then_some(Keyless {
+                due_s,
+                pair: pair.index,
+                is_refused,
+                finding,
+            }));
+            if finding == Finding::Excused {
+                return;
+            }
         }
-        tally.asked += 1;
-        tally.got_key += u32::from(outcome.got_key());
-        tally.refused += u32::from(refused);
+        let traffic = &mut self.traffic.at(due_s)[*sites];
+        traffic.asked_bits += u64::from(pair.key_bits);
+        traffic.got_bits += u64::from(pair.key_bits) * u64::from(outcome.got_key());
 
-        if refused {
+        if is_refused {
             self.refusal_waits.add(wait_ms);
             self.slow_refusals += u64::from(wait_ms > REFUSAL_TARGET_MS);
         } else {
@@ -127,22 +160,46 @@ impl Service {
         }
     }
 
+    /// Decides which prompt refusals were shed. Without a `supply` to judge by, none was.
+    pub fn settle(
+        &mut self,
+        scenario: &Scenario,
+        supply: Option<&Supply>,
+    ) -> (Option<Margin>, Vec<ShortageReport>) {
+        self.keyless.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
+        let findings = supply.map(|supply| {
+            let books = Books::new(scenario, supply, &self.traffic, self.sites.len(), &self.outages);
+            let mut solver = self.sites.solver(&scenario.network);
+            let mut judge = Judge::new(&books, &mut solver, scenario.burst_s, &self.pairs, &mut self.keyless);
+            let (margin, shortages) = (judge.margin(), judge.shed());
+            (margin, measures::reports(self, &scenario.network, &books, &mut solver, &shortages))
+        });
+        for Keyless { due_s, finding, .. } in &mut self.keyless {
+            let second = &mut self.seconds.at(*due_s)[0];
+            if let Finding::Shed(_) = finding {
+                self.counts.shed += 1;
+                second.shed += 1;
+            } else if *finding == Finding::Open {
+                *finding = Finding::Missed;
+                self.counts.missed += 1;
+                second.missed += 1;
+            }
+        }
+        findings.unwrap_or_default()
+    }
+
     /// How many rekeys the scenario schedules.
     pub fn scheduled(&self) -> u64 {
         self.pairs.iter().map(|tally| tally.pair.rekeys).sum()
     }
 
     /// 1/λ, where λ is the largest multiple of the key served that `generated` could have carried.
-    pub fn bound_share(&self, scenario: &Scenario, generated: &[(keybraid_core::LinkEnds, f64)]) -> f64 {
-        let mut served: Vec<_> = scenario.traffic.iter().map(|flow| (flow.from, flow.to, 0.0)).collect();
-        for (_, row) in self.flows.rows() {
-            for ((served, tally), flow) in served.iter_mut().zip(row).zip(&scenario.traffic) {
-                served.2 += f64::from(tally.got_key) * f64::from(flow.key_bits);
-            }
-        }
-        served.retain(|&(from, to, bits)| from != to && bits > 0.0);
+    pub fn bound_share(&self, generated: &[(LinkEnds, f64)]) -> f64 {
+        let got = |at: usize| self.traffic.rows().map(|(_, row)| row[at].got_bits as f64).sum();
+        let served =
+            self.sites.iter().enumerate().map(|(at, sites)| (sites.source, sites.destination, got(at)));
         // Where the bound is approximate, its upper end gives the lower share.
-        1.0 / keybraid_plan::bound(generated, &served).upper
+        1.0 / keybraid_plan::bound(generated, &served.collect::<Vec<_>>()).upper
     }
 }
 

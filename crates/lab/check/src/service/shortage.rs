@@ -1,198 +1,214 @@
-//! Which refusals a shortage justifies, and how fairly it was shared.
+//! Which refusals a shortage justifies.
+//!
+//! The proof of a shortage is a set of [`Prices`] at which the demand up to some moment costs more than
+//! the supply up to that moment is worth. The solver only suggests prices, and the proof is added up here.
+//! So a poor solution can leave a refusal unjustified, but cannot justify one wrongly.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use keybraid_core::{NodeId, Priority};
-use keybraid_model::Scenario;
-use keybraid_plan::{Phase, Shortage, phases};
+use keybraid_plan::{Prices, Solver};
 
-use super::Service;
-use super::fair_share::{Bundles, max_min};
-use crate::report::{FairShare, ShortageReport};
-use crate::supply::Supply;
+use super::books::{Books, Takeover};
+use super::{Finding, Keyless, PairTally};
+use crate::report::Margin;
 
 /// Refusals are still justified this long after a shortage.
 const AFTERMATH_S: f64 = 5.0;
-const CLASSES: [Priority; 3] = [Priority::Critical, Priority::Normal, Priority::Bulk];
+/// How closely the tightest moment is looked for.
+const GAP: f64 = 1e-3;
+/// Traffic that needs scarce links is cut to this much of what they can carry, which takes it out of
+/// the way of the next shortage.
+const RELIEF: f64 = 0.98;
+/// Bounds the work on a network that is short almost everywhere.
+const MOST_SHORTAGES_AT_ONCE: usize = 200;
 
-/// The times of the scenario's phases. Each is solved when a rekey is first refused in it.
-#[derive(Default)]
-pub(crate) struct Shortages(Vec<(Range<f64>, OnceCell<Option<Shortage>>)>);
-
-impl Shortages {
-    pub fn of(scenario: &Scenario) -> Self {
-        Self(phases(scenario).iter().map(|phase| (phase.from_s..phase.to_s, OnceCell::new())).collect())
-    }
-
-    /// Whether this traffic entry needed links that were scarce over this time, or just before.
-    pub fn sheds(&self, scenario: &Scenario, flow: usize, due_s: f64, end_s: f64) -> bool {
-        let near =
-            |&index: &usize| self.0[index].0.start <= end_s && due_s < self.0[index].0.end + AFTERMATH_S;
-        let mut shortages = (0..self.0.len()).filter(near).filter_map(|index| self.solved(scenario, index));
-        shortages.any(|shortage| needs(shortage, flow))
-    }
-
-    fn solved(&self, scenario: &Scenario, index: usize) -> Option<&Shortage> {
-        self.0[index].1.get_or_init(|| phases(scenario)[index].shortage()).as_ref()
-    }
+/// Its moments are those of the [`Books`].
+pub(super) struct Shortage {
+    pub prices: Prices,
+    /// When supply was last furthest ahead of demand.
+    pub from: usize,
+    /// The start of the first step at whose end demand was ahead.
+    pub dry: usize,
+    /// When demand was furthest ahead, and by what cost.
+    pub to: usize,
+    deficit: f64,
 }
 
-fn needs(shortage: &Shortage, flow: usize) -> bool {
-    shortage.traffic.binary_search(&flow).is_ok()
+pub(super) struct Judge<'a> {
+    books: &'a Books<'a>,
+    solver: &'a mut Solver,
+    burst_s: f64,
+    pairs: &'a [PairTally],
+    /// In order of time.
+    rekeys: &'a mut [Keyless],
 }
 
-/// What one class between two sites asked for and got, in bits.
-struct SitePair {
-    route: Vec<usize>,
-    asked: f64,
-    got: f64,
-}
-
-impl Service {
-    /// One for each phase of shortage in which, or just after which, a rekey was refused.
-    pub fn shortage_reports(&self, scenario: &Scenario, supply: &Supply) -> Vec<ShortageReport> {
-        let phases = phases(scenario);
-        let reports =
-            phases.iter().zip(&self.shortages.0).enumerate().filter_map(|(index, (phase, (_, solution)))| {
-                let shortage = solution.get()?.as_ref()?;
-                let report = self.shortage_report(scenario, supply, phase, shortage);
-                Some(ShortageReport { recovery_s: self.recovery_s(scenario, index + 1), ..report })
-            });
-        reports.collect()
+impl<'a> Judge<'a> {
+    pub fn new(
+        books: &'a Books,
+        solver: &'a mut Solver,
+        burst_s: f64,
+        pairs: &'a [PairTally],
+        rekeys: &'a mut [Keyless],
+    ) -> Self {
+        Self { books, solver, burst_s, pairs, rekeys }
     }
 
-    fn shortage_report(
-        &self,
-        scenario: &Scenario,
-        supply: &Supply,
-        phase: &Phase,
-        shortage: &Shortage,
-    ) -> ShortageReport {
-        let (network, time_s) = (&scenario.network, phase.from_s..phase.to_s);
-        let (mut first_refusal_s, mut refused, mut refused_elsewhere) = (None, 0, 0);
-        let mut refused_sites = BTreeSet::new();
-        for (at_s, row) in self.flows.during(time_s.clone()) {
-            for (flow, tally) in row.iter().enumerate().filter(|(_, tally)| tally.refused > 0) {
-                refused_sites.insert([scenario.traffic[flow].from, scenario.traffic[flow].to]);
-                if needs(shortage, flow) {
-                    first_refusal_s.get_or_insert(at_s);
-                    refused += u64::from(tally.refused);
-                } else {
-                    refused_elsewhere += u64::from(tally.refused);
-                }
+    pub fn margin(&mut self) -> Option<Margin> {
+        let run = self.books.whole_run();
+        let (supply, at, _) =
+            self.tightest(&run, self.books.end, &vec![1.0; run.demand(0).len()], f64::INFINITY)?;
+        Some(Margin { supply, at_s: self.books.time_s(at) })
+    }
+
+    /// Marks the refusals that are shed, and returns the shortages that justify them.
+    pub fn shed(&mut self) -> Vec<Shortage> {
+        let mut found = Vec::new();
+        for stretch in self.books.stretches() {
+            let mut start = Some(stretch.start);
+            while let Some(at) = start {
+                let mut shortages = self.search(at..stretch.end);
+                shortages.sort_by_key(|(shortage, _)| shortage.dry);
+                // Start again from the real pools as soon as every shortage has let up.
+                start = shortages.first().map(|(first, _)| {
+                    let overlapping = |to: usize, (next, _): &(Shortage, _)| {
+                        if next.dry < to { to.max(next.to) } else { to }
+                    };
+                    shortages.iter().fold(first.to, overlapping)
+                });
+                found.extend(
+                    shortages.into_iter().filter(|(_, is_needed)| *is_needed).map(|(shortage, _)| shortage),
+                );
             }
         }
-        // Until the first refusal the reserves hide the shortage, so only whole steps after it count.
-        let step_s = self.flows.step_s;
-        let end_s = (phase.to_s / step_s).floor() * step_s;
-        let dry_s = first_refusal_s.map_or(end_s, |at_s| end_s.min(at_s + step_s))..end_s;
-        let nominal =
-            || phase.capacities.iter().map(|&(ends, rate)| (ends, rate * (dry_s.end - dry_s.start)));
-        let mut links = supply.generated_bits(dry_s.clone()).unwrap_or_else(|| nominal().collect());
-        // A failed node's links, and tampered ones, generate key that cannot carry anything.
-        links
-            .iter_mut()
-            .zip(&phase.capacities)
-            .filter(|(_, phase)| phase.1 == 0.0)
-            .for_each(|(link, _)| link.1 = 0.0);
-        let bundles = Bundles::new(network.nodes.len(), &links, &shortage.links);
-        let pairs = self.site_pairs(scenario, shortage, &bundles, dry_s);
-        let capacity: f64 = bundles.capacities.iter().sum();
-        let delivered: f64 = pairs.values().map(|pair| pair.got * pair.route.len() as f64).sum();
-        let name = |node: NodeId| network.node(node).name.clone();
-        let is_common = |node: &&NodeId| refused_sites.iter().all(|ends| ends.contains(node));
-        ShortageReport {
-            from_s: phase.from_s,
-            to_s: phase.to_s,
-            supply: shortage.supply,
-            scarce_links: shortage.links.iter().map(|&i| network.links[i].ends.map(name)).collect(),
-            first_refusal_s,
-            refused,
-            refused_elsewhere,
-            refused_site_pairs: refused_sites.len(),
-            common_end: refused_sites.first().into_iter().flatten().find(is_common).map(|&node| name(node)),
-            class_inversion_s: self.class_inversion_s(scenario, shortage, &bundles, time_s),
-            delivered_share: (capacity > 0.0).then(|| delivered / capacity),
-            least_fair_share: least_fair_share(&pairs, bundles.capacities)
-                .map(|((priority, ends), fraction)| FairShare { fraction, priority, sites: ends.map(name) }),
-            recovery_s: None,
-        }
+        found
     }
 
-    fn site_pairs(
-        &self,
-        scenario: &Scenario,
-        shortage: &Shortage,
-        bundles: &Bundles,
-        time_s: Range<f64>,
-    ) -> BTreeMap<(Priority, [NodeId; 2]), SitePair> {
-        let mut pairs = BTreeMap::new();
-        for &index in &shortage.traffic {
-            let flow = &scenario.traffic[index];
-            let new = || SitePair { route: bundles.route(flow.from, flow.to), asked: 0.0, got: 0.0 };
-            let pair = pairs.entry((flow.priority, [flow.from, flow.to])).or_insert_with(new);
-            for (_, row) in self.flows.during(time_s.clone()) {
-                pair.asked += f64::from(row[index].asked) * f64::from(flow.key_bits);
-                pair.got += f64::from(row[index].got_key) * f64::from(flow.key_bits);
+    /// Finds the worst shortage, then the worst that remains once the traffic in that one is cut to fit,
+    /// and so on while any refusal is open. Each comes with whether it justified one.
+    fn search(&mut self, steps: Range<usize>) -> Vec<(Shortage, bool)> {
+        let takeover = self.books.takeover(steps.start);
+        let (mut kept, mut found) = (vec![1.0; takeover.demand(steps.start).len()], Vec::new());
+        for _ in 0..MOST_SHORTAGES_AT_ONCE {
+            let near =
+                self.due_within(self.books.time_s(steps.start)..self.books.time_s(steps.end) + AFTERMATH_S);
+            if near.iter().all(|rekey| rekey.finding != Finding::Open) {
+                break;
             }
+            let Some((supply, _, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
+            let mut start = steps.start;
+            while let Some(shortage) = self.next_shortage(&prices, start..steps.end) {
+                start = shortage.to;
+                let is_needed = self.justify(&shortage, Finding::Shed(steps.start as u32));
+                found.push((shortage, is_needed));
+            }
+            let needy = kept.iter_mut().zip(&prices.demands).filter(|(_, cost)| **cost > 0.0);
+            needy.for_each(|(kept, _)| *kept *= RELIEF * supply);
         }
-        pairs.retain(|_, pair| !pair.route.is_empty());
-        pairs
+        found
     }
 
-    /// The time for which a class was refused while a lower one, crossing the same bundles, was
-    /// asking and had not been refused in that step or the one before.
-    fn class_inversion_s(
-        &self,
-        scenario: &Scenario,
-        shortage: &Shortage,
-        bundles: &Bundles,
-        time_s: Range<f64>,
-    ) -> f64 {
-        let mut groups = BTreeMap::<_, [Vec<usize>; 3]>::new();
-        for &index in &shortage.traffic {
-            let flow = &scenario.traffic[index];
-            let route = BTreeSet::from_iter(bundles.route(flow.from, flow.to));
-            groups.entry(route).or_default()[flow.priority as usize].push(index);
-        }
-        let rows: Vec<_> = self.flows.during(time_s).map(|(_, row)| row).collect();
-        let is_inverted = |step: usize, classes: &[Vec<usize>; 3]| {
-            let refused =
-                |step: usize, class: usize| classes[class].iter().any(|&f| rows[step][f].refused > 0);
-            let spared = |class: usize| {
-                let asked = classes[class].iter().any(|&flow| rows[step][flow].asked > 0);
-                asked && !refused(step, class) && !refused(step.saturating_sub(1), class)
-            };
-            (0..CLASSES.len()).any(|high| refused(step, high) && (high + 1..CLASSES.len()).any(spared))
+    /// The least multiple of demand that supply had reached at any moment up to `end`, if it is under
+    /// `ceiling`, with that moment and the prices that prove it. Only the share `kept` of each demand counts.
+    fn tightest(
+        &mut self,
+        takeover: &Takeover,
+        end: usize,
+        kept: &[f64],
+        ceiling: f64,
+    ) -> Option<(f64, usize, Prices)> {
+        let moments = takeover.at + 1..=end;
+        let of_kept = |amounts: &[f64]| {
+            amounts.iter().zip(kept).map(|(amount, kept)| amount * kept).collect::<Vec<_>>()
         };
-        let steps = (0..rows.len()).filter(|&step| groups.values().any(|classes| is_inverted(step, classes)));
-        steps.count() as f64 * self.flows.step_s
+        let weigh = |(_, prices): (_, Prices)| {
+            let prices = Prices { demands: of_kept(&prices.demands), ..prices };
+            let multiples = moments.clone().filter_map(|by| {
+                let cost = prices.cost(&takeover.demand(by));
+                (cost > 0.0).then(|| (prices.worth(&takeover.supply(by)) / cost, by))
+            });
+            multiples.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(multiple, by)| (multiple, by, prices))
+        };
+        // The routes for one moment usually do for the next, so most moments take no solving.
+        let mut best: Option<(f64, usize, Prices)> = None;
+        for by in moments.clone().rev() {
+            let least = best.as_ref().map_or(ceiling, |best| best.0);
+            let found = self.solver.estimate(
+                &takeover.supply(by),
+                &of_kept(&takeover.demand(by)),
+                least * (1.0 - GAP),
+                GAP,
+            );
+            best = found.and_then(weigh).filter(|found| found.0 < least).or(best);
+        }
+        // Exact prices fall on no link that is not scarce.
+        let (least, by, _) = *best.as_ref()?;
+        let exact = self.solver.solve(&takeover.supply(by), &of_kept(&takeover.demand(by)), f64::INFINITY);
+        exact.and_then(weigh).filter(|found| found.0 < ceiling.min(least * (1.0 + GAP))).or(best)
     }
 
-    /// How far into this phase the last rekey was shed or missed, if it is one without shortage.
-    fn recovery_s(&self, scenario: &Scenario, index: usize) -> Option<f64> {
-        let (phase, _) =
-            self.shortages.0.get(index).filter(|_| self.shortages.solved(scenario, index).is_none())?;
-        let seconds = self.seconds.during(phase.clone());
-        Some(seconds.map(|(_, row)| row[0].last_unserved_s - phase.start).fold(0.0, f64::max))
+    /// The first shortage that these prices prove, for a router that takes over as `steps` begin.
+    fn next_shortage(&self, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
+        let takeover = self.books.takeover(steps.start);
+        let deficit =
+            |by: usize| prices.cost(&takeover.demand(by)) - (1.0 + 1e-9) * prices.worth(&takeover.supply(by));
+        let (mut from, mut dry) = ((steps.start, deficit(steps.start)), steps.start);
+        while let next = (dry < steps.end).then(|| deficit(dry + 1))?
+            && next <= 0.0
+        {
+            dry += 1;
+            from = if next <= from.1 { (dry, next) } else { from };
+        }
+        // One burst of key, or a few good seconds, is not the end of it.
+        let (mut to, mut worst) = (dry + 1, deficit(dry + 1));
+        for by in dry + 2..=steps.end {
+            if self.books.time_s(by - 1 - to) > self.burst_s + AFTERMATH_S {
+                break;
+            }
+            (to, worst) = Some((by, deficit(by))).filter(|next| next.1 > worst).unwrap_or((to, worst));
+        }
+        to = if self.books.time_s(steps.end - to) < self.burst_s { steps.end } else { to };
+        Some(Shortage { prices: prices.clone(), from: from.0, dry, to, deficit: worst })
+    }
+
+    /// Sheds the refusals of pairs that need the scarce links. Returns whether any was still open.
+    ///
+    /// A node may refuse before the key has run out, to keep it for a higher class. But such early
+    /// refusals may together save no more key than the shortage will lack.
+    fn justify(&mut self, shortage: &Shortage, shed: Finding) -> bool {
+        let (books, pairs) = (self.books, self.pairs);
+        // The step before holds the moment itself of a fault.
+        let time_s = books.time_s(shortage.from) - books.step_s..books.time_s(shortage.to) + AFTERMATH_S;
+        let (mut to_save, mut is_needed) = (shortage.deficit, false);
+        // This search has already cut the traffic that it shed. An earlier one may have found this
+        // very shortage, so what that one shed counts.
+        let counts = |finding| matches!(finding, Finding::Open | Finding::Shed(_)) && finding != shed;
+        for rekey in self.due_within(time_s).iter_mut().rev().filter(|rekey| counts(rekey.finding)) {
+            let PairTally { pair, sites, .. } = &pairs[rekey.pair as usize];
+            let cost = shortage.prices.demands[*sites] * f64::from(pair.key_bits);
+            if rekey.due_s < books.time_s(shortage.dry) {
+                if to_save <= 0.0 {
+                    break;
+                }
+                to_save -= cost;
+            }
+            if cost > 0.0 && rekey.finding == Finding::Open {
+                (rekey.finding, is_needed) = (shed, true);
+            }
+        }
+        is_needed
+    }
+
+    fn due_within(&mut self, time_s: Range<f64>) -> &mut [Keyless] {
+        let found = Keyless::due_within(self.rekeys, time_s);
+        &mut self.rekeys[found]
     }
 }
 
-/// The pair that got least of its max-min share of what the higher classes left.
-fn least_fair_share(
-    pairs: &BTreeMap<(Priority, [NodeId; 2]), SitePair>,
-    mut left: Vec<f64>,
-) -> Option<((Priority, [NodeId; 2]), f64)> {
-    let mut fractions = Vec::new();
-    for class in CLASSES {
-        let members: Vec<_> = pairs.iter().filter(|((priority, _), _)| *priority == class).collect();
-        let flows: Vec<_> = members.iter().map(|(_, pair)| (&pair.route[..], pair.asked)).collect();
-        for ((&key, pair), share) in members.iter().copied().zip(max_min(&flows, left.clone())) {
-            pair.route.iter().for_each(|&bundle| left[bundle] -= pair.got);
-            fractions.extend((share > 0.0).then(|| (key, pair.got / share)));
-        }
+impl Keyless {
+    /// Their places in a list that is in order of time.
+    pub(super) fn due_within(rekeys: &[Self], time_s: Range<f64>) -> Range<usize> {
+        let place = |at_s| rekeys.partition_point(|rekey| rekey.due_s < at_s);
+        place(time_s.start)..place(time_s.end.max(time_s.start))
     }
-    fractions.into_iter().min_by(|a, b| a.1.total_cmp(&b.1))
 }

@@ -47,6 +47,7 @@ struct Stock {
 pub(crate) struct CutKey {
     stock: StockId,
     digest: Digest,
+    bytes: u64,
     /// With the bytes that each carried.
     paths: Vec<(Path, u32)>,
     /// These two follow from `paths`, which have left the cache by the time that the key is issued.
@@ -57,11 +58,12 @@ pub(crate) struct CutKey {
 }
 
 impl CutKey {
-    fn new(stock: StockId, digest: Digest, paths: Vec<(Path, u32)>) -> Self {
+    fn new(stock: StockId, key: &[u8], paths: Vec<(Path, u32)>) -> Self {
         let has_two_paths =
             (1..paths.len()).any(|i| paths[..i].iter().any(|earlier| link_disjoint(&earlier.0, &paths[i].0)));
         let pad_bytes = paths.iter().map(|(path, bytes)| pad_along(path, *bytes)).sum();
-        Self { stock, digest, paths, has_two_paths, pad_bytes, finished: false }
+        let (digest, bytes) = (Digest::of(key), key.len() as u64);
+        Self { stock, digest, bytes, paths, has_two_paths, pad_bytes, finished: false }
     }
 }
 
@@ -129,7 +131,7 @@ impl Stocks {
                 format!("sent all shares of {} over one relay or link", cut.id),
             ));
         }
-        Ok(Some(CutKey::new(id, Digest::of(&self.bytes), paths)))
+        Ok(Some(CutKey::new(id, &self.bytes, paths)))
     }
 
     /// Compares what a master got with what the wire carried.
@@ -181,6 +183,14 @@ impl Stocks {
         let uncut =
             shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range)));
         uncut.chain(self.bound.values().filter(|key| !key.finished).map(|key| key.pad_bytes)).sum()
+    }
+
+    /// The bytes that each stock holds, in no order and in several parts.
+    pub fn held(&self) -> impl Iterator<Item = (StockId, u64)> {
+        let uncut = self.stocks.iter().map(|(&id, stock)| {
+            (id, stock.shipments.values().flat_map(|s| &s.block).map(Block::held_bytes).sum())
+        });
+        uncut.chain(self.bound.values().filter(|key| !key.finished).map(|key| (key.stock, key.bytes)))
     }
 
     pub fn latest_key(&self) -> Option<KeyPaths> {

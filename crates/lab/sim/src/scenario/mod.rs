@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
-use keybraid_check::{Checker, Options, Report, ViolationKind};
-use keybraid_core::{Limits, Micros, NodeId, Refusal, SECOND};
+use keybraid_check::{Checker, LATE_MS, Options, Report, ViolationKind};
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Refusal, SECOND};
 use keybraid_model::{Disk, FaultKind, Scenario};
 use serde::Serialize;
 
@@ -23,6 +23,8 @@ use crate::{micros, seconds};
 const OLD_DISK_AGE: Micros = 10 * SECOND;
 /// How long slaves may go on trying once the run is over and its faults have ended.
 const LAST_CHANCE: Micros = 60 * SECOND;
+/// The checker must learn when key was released, even if no node draws it.
+const READ_DEVICES_EVERY: Micros = LATE_MS as Micros * MILLISECOND;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -107,6 +109,7 @@ pub fn simulate(
         traffic: Traffic::new(&scenario.network, settings.itemise_traffic),
         origin,
         end,
+        next_reading: origin,
     };
 
     let mut levels = Levels::new(&scenario.network);
@@ -160,13 +163,18 @@ struct Runner {
     /// The scenario's time 0.
     origin: Micros,
     end: Micros,
+    next_reading: Micros,
 }
 
 impl Runner {
     fn until(&mut self, until: Micros) {
         loop {
-            match self.world.run_until(until.min(self.pairs.next_at())) {
+            match self.world.run_until(until.min(self.pairs.next_at()).min(self.next_reading)) {
                 Some(notice) => self.observe(notice),
+                None if self.next_reading <= self.world.now() => {
+                    self.world.flush_devices();
+                    self.next_reading += READ_DEVICES_EVERY;
+                }
                 None if self.pairs.next_at() <= until => self.pairs.act(&mut self.world, &mut self.checker),
                 None => return,
             }

@@ -45,7 +45,8 @@ fn optimise_shares(flow: &mut Flow) -> Option<Vec<f64>> {
 
     let (rows, values) = entries.into_iter().unzip();
     let constraints = CscMatrix::new(first_share + shares, shares + 1, starts, rows, values);
-    let limits = [vec![1.0; first_link], vec![0.0; links + shares]].concat();
+    let totals = flow.commodities.iter().map(|commodity| f64::from(!commodity.routes.is_empty()));
+    let limits = [totals.collect(), vec![0.0; links + shares]].concat();
     let objective = [vec![0.0; shares], vec![1.0]].concat();
     let cones = [ZeroConeT(first_link), NonnegativeConeT(links + shares)];
     let settings = DefaultSettings { verbose: false, ..DefaultSettings::default() };

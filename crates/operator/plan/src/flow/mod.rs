@@ -7,7 +7,9 @@
 
 mod balance;
 mod exact;
+mod fair;
 mod graph;
+mod prices;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +17,9 @@ use std::sync::Arc;
 use keybraid_core::{LinkEnds, NodeId};
 use rayon::prelude::*;
 
+pub use fair::{Shares, water_level};
 use graph::Graph;
+pub use prices::{Demand, Prices, Solver};
 
 /// The linear program's cost grows with the cube of the links, so larger networks are approximated.
 const MAX_EXACT_LINKS: usize = 400;
@@ -174,7 +178,7 @@ impl Flow {
     pub fn stranded(&self) -> impl Iterator<Item = Need> {
         self.commodities
             .iter()
-            .filter(|commodity| commodity.routes.is_empty())
+            .filter(|commodity| commodity.rate > 0.0 && commodity.routes.is_empty())
             .map(|commodity| commodity.need)
     }
 
@@ -303,8 +307,9 @@ impl Flow {
         let supply = worth(&lengths);
 
         // A commodity whose routes are all free needs no search, and counting it as free is safe.
-        let pays =
-            |commodity: &Commodity| commodity.routes.iter().any(|route| cost(&route.links, &prices) > 0.0);
+        let pays = |Commodity { rate, routes, .. }: &Commodity| {
+            *rate > 0.0 && routes.iter().any(|route| cost(&route.links, &prices) > 0.0)
+        };
         let costs = self.add_routes(&lengths, pays);
         let demand: f64 = self.needs().zip(&costs).map(|((_, rate), cost)| rate * cost).sum();
         let upper = if demand > 0.0 { supply / demand } else { f64::INFINITY };

@@ -1,0 +1,182 @@
+//! A run's supply and demand in bits, added up from its start. Moment `n` is the start of step `n`.
+
+use std::ops::Range;
+
+use keybraid_model::{FaultKind, LinkFault, Scenario};
+
+use crate::Outages;
+use crate::series::Series;
+use crate::supply::{Inventory, Supply};
+
+/// One pair of sites' rekeys that fell due in one step, and were not excused.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Traffic {
+    pub asked_bits: u64,
+    pub got_bits: u64,
+}
+
+pub(super) struct Books<'a> {
+    pub step_s: f64,
+    /// The moment at which the run ended.
+    pub end: usize,
+    /// For each moment, then each link.
+    released: Vec<Vec<f64>>,
+    /// For each moment, then each pair of sites.
+    asked: Vec<Vec<f64>>,
+    got: Vec<Vec<f64>>,
+    inventories: &'a [Inventory],
+    /// Links that could carry nothing, whatever key they held, and the steps wholly inside that time.
+    blocked: Vec<(usize, Range<usize>)>,
+}
+
+/// What a router would have had to work with, had it taken over the network at one moment.
+pub(super) struct Takeover<'a> {
+    books: &'a Books<'a>,
+    pub at: usize,
+    /// For each link, the key that it had released and no longer held. Infinite if it is blocked.
+    gone: Vec<f64>,
+    /// For each pair of sites, the demand that was past, and that its stock covered.
+    covered: Vec<f64>,
+}
+
+impl<'a> Books<'a> {
+    pub fn new(
+        scenario: &Scenario,
+        supply: &'a Supply,
+        traffic: &Series<Traffic>,
+        sites: usize,
+        outages: &Outages,
+    ) -> Self {
+        let (step_s, links) = (traffic.step_s, &scenario.network.links);
+        let end = (scenario.duration_s / step_s).ceil() as usize;
+        let steps =
+            |from_s: f64, to_s: f64| (from_s / step_s).ceil() as usize..end.min((to_s / step_s) as usize);
+        let corrupted = scenario.faults.iter().filter_map(|fault| match fault.kind {
+            FaultKind::Link { link, fault: LinkFault::Corrupt } => {
+                Some((link, steps(fault.at_s, fault.end_s())))
+            }
+            _ => None,
+        });
+        let parted = outages.0.iter().flat_map(|outage| {
+            let is_parted = |link: &usize| outage.parts(links[*link].ends.into());
+            (0..links.len()).filter(is_parted).map(|link| (link, steps(outage.from_s, outage.to_s)))
+        });
+        let before = |moment: usize| traffic.row(moment.checked_sub(1)?);
+        Self {
+            step_s,
+            end,
+            released: totals(end, links.len(), |moment| supply.generated.row(moment), |bytes| 8 * bytes),
+            asked: totals(end, sites, before, |traffic| traffic.asked_bits),
+            got: totals(end, sites, before, |traffic| traffic.got_bits),
+            inventories: &supply.inventories,
+            blocked: corrupted.chain(parted).filter(|(_, steps)| !steps.is_empty()).collect(),
+        }
+    }
+
+    pub fn time_s(&self, moment: usize) -> f64 {
+        moment as f64 * self.step_s
+    }
+
+    pub fn step_of(&self, at_s: f64) -> usize {
+        ((at_s / self.step_s) as usize).min(self.end - 1)
+    }
+
+    /// The run, split wherever a link is blocked or freed.
+    pub fn stretches(&self) -> Vec<Range<usize>> {
+        let changes = self.blocked.iter().flat_map(|(_, steps)| [steps.start, steps.end]);
+        let mut changes: Vec<_> = changes.chain([0, self.end]).collect();
+        changes.sort_unstable();
+        changes.dedup();
+        changes.windows(2).map(|span| span[0]..span[1]).collect()
+    }
+
+    /// With all the key that was ever released, and no link blocked.
+    pub fn whole_run(&self) -> Takeover<'_> {
+        Takeover {
+            books: self,
+            at: 0,
+            gone: vec![0.0; self.released[0].len()],
+            covered: self.asked[0].clone(),
+        }
+    }
+
+    pub fn takeover(&self, at: usize) -> Takeover<'_> {
+        let (mut takeover, asked) = (Takeover { at, ..self.whole_run() }, &self.asked[at]);
+        if let Some(Inventory { gone_bytes, stock_bytes }) = self.inventories.get(at).filter(|_| at > 0) {
+            takeover.gone = gone_bytes.iter().map(|&bytes| 8.0 * bytes as f64).collect();
+            takeover.covered =
+                asked.iter().zip(stock_bytes).map(|(past, &bytes)| past + 8.0 * f64::from(bytes)).collect();
+        } else if self.blocked_at(at).next().is_none() {
+            // Without the wire the pools are unknown, but the keys that were served came out of them.
+            takeover.covered = minus(asked, &self.got[at]);
+        } else {
+            takeover.covered = asked.clone();
+        }
+        self.blocked_at(at).for_each(|link| takeover.gone[link] = f64::INFINITY);
+        takeover
+    }
+
+    /// What each link released over these steps, unless it was blocked.
+    pub fn released(&self, steps: &Range<usize>) -> Vec<f64> {
+        let mut bits = minus(&self.released[steps.end], &self.released[steps.start]);
+        self.blocked_at(steps.start).for_each(|link| bits[link] = 0.0);
+        bits
+    }
+
+    /// The same, or what the link gave up if that is more, because its pools ran down.
+    pub fn available(&self, steps: &Range<usize>) -> Vec<f64> {
+        let mut bits = self.released(steps);
+        if let Some((first, last)) = self.inventories.get(steps.start).zip(self.inventories.get(steps.end)) {
+            for ((bits, &before), &after) in bits.iter_mut().zip(&first.gone_bytes).zip(&last.gone_bytes) {
+                *bits = bits.max(8.0 * after.saturating_sub(before) as f64);
+            }
+            self.blocked_at(steps.start).for_each(|link| bits[link] = 0.0);
+        }
+        bits
+    }
+
+    pub fn asked(&self, steps: &Range<usize>) -> Vec<f64> {
+        minus(&self.asked[steps.end], &self.asked[steps.start])
+    }
+
+    pub fn got(&self, steps: &Range<usize>) -> Vec<f64> {
+        minus(&self.got[steps.end], &self.got[steps.start])
+    }
+
+    fn blocked_at(&self, step: usize) -> impl Iterator<Item = usize> {
+        self.blocked.iter().filter(move |(_, steps)| steps.contains(&step)).map(|(link, _)| *link)
+    }
+}
+
+impl Takeover<'_> {
+    /// The key that each link held, and released by this moment.
+    pub fn supply(&self, by: usize) -> Vec<f64> {
+        minus(&self.books.released[by], &self.gone)
+    }
+
+    /// The key that each pair of sites asked for by this moment, beyond its stock.
+    pub fn demand(&self, by: usize) -> Vec<f64> {
+        minus(&self.books.asked[by], &self.covered)
+    }
+}
+
+/// Never below 0.
+fn minus(a: &[f64], b: &[f64]) -> Vec<f64> {
+    a.iter().zip(b).map(|(a, b)| (a - b).max(0.0)).collect()
+}
+
+/// For each moment up to `end`, the sum of the rows so far.
+fn totals<'a, T: Copy + 'a>(
+    end: usize,
+    columns: usize,
+    row: impl Fn(usize) -> Option<&'a [T]>,
+    bits: impl Fn(T) -> u64,
+) -> Vec<Vec<f64>> {
+    let sums = (0..=end).scan(vec![0.0; columns], |sums, moment| {
+        sums.iter_mut()
+            .zip(row(moment).unwrap_or_default())
+            .for_each(|(sum, &cell)| *sum += bits(cell) as f64);
+        Some(sums.clone())
+    });
+    sums.collect()
+}

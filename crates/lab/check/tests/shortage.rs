@@ -1,0 +1,177 @@
+//! Shortages that are small enough to solve by hand.
+
+mod common;
+
+use std::ops::Range;
+
+use common::{checker, refused, scenario, served, uncollected};
+use keybraid_check::report::{FairShare, Margin, ShortageReport};
+use keybraid_check::{Rekey, Report};
+use keybraid_core::{LinkEnds, NodeId};
+
+/// Pairs 0 to 7 need the link to `far`, and pair 8 does not.
+const TRAFFIC: &str = r#"{ from = "a", to = "far", pairs = 2, priority = "critical" },
+    { from = "a", to = "far", pairs = 3 }, { from = "b", to = "far", pairs = 3 },
+    { from = "a", to = "b", pairs = 1 }"#;
+
+/// The link to `far` releases `keys(second)` in each second, and the others plenty.
+fn run_with(
+    traffic: &str,
+    faults: &str,
+    keys: impl Fn(u32) -> u64,
+    rekey: impl Fn(u32, f64) -> Rekey,
+) -> Report {
+    let mut checker = checker(traffic, faults);
+    for second in 0..100 {
+        for (a, b, keys) in [(0, 1, 400), (1, 2, 400), (0, 2, 400), (1, 3, keys(second))] {
+            checker.link_generated(f64::from(second) + 0.5, LinkEnds::new(NodeId(a), NodeId(b)), 32 * keys);
+        }
+    }
+    for pair in scenario(traffic, faults).pairs() {
+        (0..).map_while(|n| pair.due_s(n)).for_each(|due_s| checker.rekey(rekey(pair.index, due_s)));
+    }
+    checker.finish(100.0).unwrap()
+}
+
+fn refusing(pairs: &[u32], time_s: Range<f64>) -> impl Fn(u32, f64) -> Rekey {
+    move |pair, due_s| {
+        if pairs.contains(&pair) && time_s.contains(&due_s) {
+            refused(pair, due_s)
+        } else {
+            served(pair, due_s)
+        }
+    }
+}
+
+/// Against a demand of 8: 30 keys are saved by 10 s and gone by 20 s, and 90 more are lacking by 50 s.
+fn slowed(second: u32) -> u64 {
+    if (10..50).contains(&second) { 5 } else { 11 }
+}
+
+fn shed_and_missed(report: Report) -> (u64, u64) {
+    (report.rekeys.shed, report.rekeys.missed)
+}
+
+fn shortage(pairs: &[u32], until_s: f64) -> ShortageReport {
+    let report = run_with(TRAFFIC, "", slowed, refusing(pairs, 20.0..until_s));
+    assert!(report.to_string().contains("on b-far"), "{report}");
+    report.shortages.into_iter().next().unwrap()
+}
+
+fn is_near(found: f64, expected: f64) -> bool {
+    (found - expected).abs() < 1e-6
+}
+
+#[test]
+fn the_margin_is_that_of_the_tightest_moment() {
+    let Margin { supply, at_s } = run_with(TRAFFIC, "", slowed, served).margin.unwrap();
+    assert!(is_near(supply, 310.0 / 400.0) && at_s == 50.0, "{supply} at {at_s}");
+}
+
+#[test]
+fn a_dip_that_stored_key_covers_justifies_nothing() {
+    let dip = |end| move |second| if (10..end).contains(&second) { 5 } else { 11 };
+    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", dip(20), refusing(&[2], 19.0..20.0))), (0, 1));
+    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", dip(21), refusing(&[2], 19.0..20.0))), (1, 0));
+}
+
+#[test]
+fn key_that_comes_late_is_a_shortage_although_there_is_enough_in_all() {
+    let bursts = |second| if second % 20 == 19 { 400 } else { 0 };
+    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", bursts, refusing(&[2], 0.0..40.0))), (24, 16));
+}
+
+#[test]
+fn only_a_prompt_refusal_of_a_pair_that_needs_the_scarce_link_is_shed() {
+    let run = |pairs: &[u32], time_s| shed_and_missed(run_with(TRAFFIC, "", slowed, refusing(pairs, time_s)));
+    assert_eq!(run(&[2], 0.0..9.0), (0, 9));
+    assert_eq!(run(&[2, 3, 5], 20.0..60.0), (3 * 35, 3 * 5));
+    assert_eq!(run(&[8], 20.0..50.0), (0, 30));
+    let slow = |pair, due_s| Rekey { wait_ms: 300.0, ..refusing(&[2], 20.0..50.0)(pair, due_s) };
+    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", slowed, slow)), (0, 30));
+    let lost = |pair, due_s| {
+        if pair == 2 && (20.0..50.0).contains(&due_s) {
+            uncollected(pair, due_s)
+        } else {
+            served(pair, due_s)
+        }
+    };
+    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", slowed, lost)), (0, 30));
+}
+
+#[test]
+fn early_refusals_may_save_only_what_the_shortage_will_lack() {
+    let lacking_12 = |second| if (10..24).contains(&second) { 5 } else { 11 };
+    assert_eq!(
+        shed_and_missed(run_with(TRAFFIC, "", lacking_12, refusing(&[2, 3, 4], 10.0..20.0))),
+        (12, 18)
+    );
+}
+
+#[test]
+fn a_second_shortage_starts_from_what_the_first_left() {
+    // The first leaves nothing. By 70 s 60 keys are saved, which last until 90 s.
+    let twice = |second| if second >= 70 { 5 } else { slowed(second) };
+    let rekey =
+        |pair, due_s| refusing(&[2, 3, 5], if due_s < 55.0 { 20.0..50.0 } else { 60.0..100.0 })(pair, due_s);
+    let report = run_with(TRAFFIC, "", twice, rekey);
+    let times: Vec<_> = report.shortages.iter().map(|s| [s.from_s, s.dry_s, s.to_s]).collect();
+    assert_eq!(times, [[10.0, 20.0, 50.0], [70.0, 90.0, 100.0]]);
+    assert_eq!(shed_and_missed(report), (90 + 30 + 30, 60));
+}
+
+#[test]
+fn key_behind_a_dead_relay_is_no_supply() {
+    let traffic = r#"{ from = "a", to = "far", pairs = 1 }, { from = "a", to = "c,\"é", pairs = 1 }"#;
+    let kill = r#"{ at_s = 10, kind = "node-kill", node = "b", for_s = 20 }"#;
+    assert_eq!(shed_and_missed(run_with(traffic, kill, |_| 11, refusing(&[0], 10.0..40.0))), (25, 5));
+    assert_eq!(shed_and_missed(run_with(traffic, kill, |_| 11, refusing(&[1], 10.0..40.0))), (0, 30));
+}
+
+#[test]
+fn a_pair_that_can_never_be_shielded_excuses_no_other() {
+    let traffic =
+        r#"{ from = "a", to = "far", pairs = 1, shielded = true }, { from = "a", to = "far", pairs = 1 }"#;
+    assert_eq!(shed_and_missed(run_with(traffic, "", |_| 11, refusing(&[0, 1], 0.0..100.0))), (100, 100));
+}
+
+#[test]
+fn without_a_record_of_the_links_their_key_comes_from_the_scenario() {
+    let cut = r#"{ at_s = 10, kind = "link-cut", link = ["b", "far"], for_s = 40 }"#;
+    let mut checker = checker(TRAFFIC, cut);
+    for (due_s, pair) in (0..100).flat_map(|second| (0..9).map(move |pair| (f64::from(second) + 0.5, pair))) {
+        checker.rekey(refusing(&[0, 1, 2, 3, 4, 5, 6, 7], 10.0..60.0)(pair, due_s));
+    }
+    let report = checker.finish(100.0).unwrap();
+    assert_eq!((report.shortages[0].to_s, report.rekeys.shed, report.rekeys.missed), (50.0, 8 * 45, 8 * 5));
+}
+
+#[test]
+fn a_fair_shortage_measures_well() {
+    let fair = shortage(&[2, 3, 5], 52.0);
+    assert_eq!((fair.first_refusal_s.floor(), fair.refused, fair.refused_elsewhere), (20.0, 90, 0));
+    assert_eq!((fair.common_end.as_deref(), fair.class_inversion_s), (Some("far"), 0.0));
+    assert!(is_near(fair.delivered_share.unwrap(), 1.0) && is_near(fair.supply, 5.0 / 8.0), "{fair:?}");
+    assert_eq!(fair.recovery_s.map(f64::floor), Some(1.0));
+    let shares: Vec<_> = fair.site_shares.iter().map(|s| (s.sites.join(" "), s.fraction)).collect();
+    assert_eq!(shares, [("a far".into(), 1.0 / 1.5), ("b far".into(), 2.0 / 1.5)]);
+}
+
+#[test]
+fn each_measure_of_a_shortage_can_go_wrong() {
+    assert_eq!(shortage(&[2, 3, 4], 50.0).least_fair_share.unwrap().fraction, 0.0);
+    assert_eq!(shortage(&[0], 50.0).class_inversion_s, 30.0);
+    assert!(is_near(shortage(&[2, 3, 4, 5, 6, 7], 50.0).delivered_share.unwrap(), 0.4));
+    assert_eq!(shortage(&[2, 3, 5], 70.0).recovery_s.map(f64::floor), Some(19.0));
+    assert_eq!(shortage(&[5, 6, 8], 50.0).refused_elsewhere, 30);
+}
+
+#[test]
+fn a_greedy_application_is_due_only_what_the_modest_ones_leave() {
+    let traffic =
+        r#"{ from = "a", to = "far", pairs = 2 }, { from = "a", to = "far", pairs = 1, rekey_hz = 20 }"#;
+    let report = run_with(traffic, "", |_| 10, refusing(&[0], 0.0..100.0));
+    let in_keys_a_second = |share: &FairShare| (share.pair, share.share_bits / 256 / 99, share.fraction);
+    let shares: Vec<_> = report.shortages[0].application_shares.iter().map(in_keys_a_second).collect();
+    assert_eq!(shares, [(Some(0), 1, 0.0), (Some(2), 8, 2.5)]);
+}
