@@ -156,6 +156,12 @@ async fn the_pypi_client_works_unmodified() {
 }
 
 #[tokio::test]
+#[ignore = "needs the PyPI package skip-qkd"]
+async fn the_skip_client_works_unmodified() {
+    outside_client_works(Command::new("python3").arg(format!("{INTEROP}/skip_client.py"))).await;
+}
+
+#[tokio::test]
 #[ignore = "needs the headers of OpenSSL and libsodium"]
 async fn the_etsi014_client_crate_works_unmodified() {
     let target = concat!(env!("CARGO_TARGET_TMPDIR"), "/interop");

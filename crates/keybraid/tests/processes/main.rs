@@ -17,5 +17,6 @@ mod monitoring;
 mod planning;
 mod recovery;
 mod relay;
+mod skip;
 mod topology;
 mod up;

@@ -6,6 +6,7 @@ use futures_executor::block_on;
 use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
 use keybraid_etsi::{Action, Call, KeyLimits, Method, Reply, Status};
 use keybraid_node::framing::{agree_version, push_frame, read_frame};
+use keybraid_node::skip;
 use keybraid_tls::{Authority, Identity, Role};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -52,6 +53,29 @@ pub const ETSI_REQUEST: Target = Target {
         ])
     },
     test_inputs: 20_000,
+};
+
+/// The path and query.
+pub const SKIP_REQUEST: Target = Target {
+    name: "skip_request",
+    run: |input| {
+        let line = String::from_utf8_lossy(input);
+        let (path, query) = line.split_once('?').unwrap_or((&line, ""));
+        let Ok(request) = skip::Request::parse(path, query) else { return false };
+        if let skip::Request::NewKey { bytes, .. } | skip::Request::Entropy { bytes } = request {
+            assert!((MIN_KEY_BYTES..=MAX_KEY_BYTES).contains(&bytes));
+        }
+        true
+    },
+    examples: || {
+        texts(&[
+            "/capabilities",
+            "/entropy?minentropy=16",
+            "/key?remoteSystemID=b%C3%B6b&size=8192",
+            "/key/0A1B2C3D00008000800000000000000f?remoteSystemID=alice",
+        ])
+    },
+    test_inputs: 10_000,
 };
 
 /// However the bytes are split into reads, the reply is the same.

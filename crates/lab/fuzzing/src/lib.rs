@@ -20,7 +20,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 23] = [
+pub const TARGETS: [Target; 24] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -29,6 +29,7 @@ pub const TARGETS: [Target; 23] = [
     storage::AUDIT_QUERY,
     admin::ADMIN_UPDATE,
     http::ETSI_REQUEST,
+    http::SKIP_REQUEST,
     http::DEVICE_REPLY,
     http::PEER_FRAMING,
     http::CERTIFICATE,

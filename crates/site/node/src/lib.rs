@@ -17,5 +17,6 @@ mod listener;
 mod logging;
 mod metrics;
 mod peers;
+pub mod skip;
 
 pub use daemon::{DiskFailure, check, run};

@@ -26,7 +26,13 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
         },
         Action::DecKeys(ids) => Ask::Collect(ids.into_iter().map(KeyId).collect()),
     };
-    let call = Call { caller: caller.clone(), peer: peer.as_str().into(), ask, retry: retry_name(request) };
+    let call = Call {
+        caller: caller.clone(),
+        peer: peer.as_str().into(),
+        ask,
+        retry: retry_name(request),
+        shows_marks: true,
+    };
     let (answer, receipt) = keys.answer(call).await.map_err(api_error)?;
     Ok(match answer {
         Answer::Supply(supply) => response::status(status(supply, caller.to_string(), peer)),

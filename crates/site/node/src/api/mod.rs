@@ -4,11 +4,12 @@ mod adapter;
 mod admin;
 mod etsi;
 mod monitor;
+mod skip;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use keybraid_https::{HttpRequest, Response, ServeLimits, Server};
+use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, StatusCode};
 use keybraid_store::AuditReader;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
@@ -51,11 +52,17 @@ impl Api {
     }
 
     async fn route(self: Arc<Self>, caller: Arc<Identity>, request: HttpRequest) -> Response {
-        // A base URL that ends in a slash doubles the first one.
+        // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
+        // future of a request for keys stays small.
         match request.uri().path().split('/').find(|part| !part.is_empty()) {
             Some("api") => etsi::serve(&self.keys, &caller, request).await,
-            // Boxed, so that the future of a request for keys stays small.
-            _ => Box::pin(self.serve_operator(&caller, request)).await.unwrap_or_else(Response::from),
+            Some("capabilities" | "key" | "entropy") => {
+                Box::pin(skip::serve(&self.keys, &caller, request)).await
+            }
+            Some("admin" | "metrics" | "healthz" | "readyz") => {
+                Box::pin(self.serve_operator(&caller, request)).await.unwrap_or_else(Response::from)
+            }
+            _ => HttpError::new(StatusCode::NOT_FOUND, "no such path").into(),
         }
     }
 

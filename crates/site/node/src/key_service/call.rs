@@ -13,6 +13,8 @@ pub struct Call {
     pub ask: Ask,
     /// The caller's own name for this call, which its retries share.
     pub retry: Option<Vec<u8>>,
+    /// Whether the reply can say that a key took one path.
+    pub shows_marks: bool,
 }
 
 /// The adapter has checked that counts and sizes are within what the core takes.

@@ -33,7 +33,7 @@ impl KeyService {
     pub async fn answer(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         let retry = call.retry_token();
-        let Call { caller, peer, ask, .. } = call;
+        let Call { caller, peer, ask, shows_marks, .. } = call;
         let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
         let own =
             own.ok_or_else(|| Rejection::Forbidden(format!("{caller:?} is not enrolled at this node")))?;
@@ -48,6 +48,7 @@ impl KeyService {
             return Err(Rejection::Forbidden(format!("application {caller:?} may not pair with {peer:?}")));
         }
         let grade = Grade { priority: own.priority, shielded: own.shielded || other.shielded };
+        let would_be_misled = !shows_marks;
 
         let request = match ask {
             Ask::Supply => {
@@ -67,7 +68,7 @@ impl KeyService {
                 grade: Grade { shielded: grade.shielded || shielded, ..grade },
                 count,
                 key_bytes,
-                refuse_single_path: own.refuse_single_path || other.refuse_single_path,
+                refuse_single_path: own.refuse_single_path || other.refuse_single_path || would_be_misled,
                 retry,
             }),
             // Any node can tag a key for any pair, but only the master's own has seen its certificate.
@@ -81,6 +82,11 @@ impl KeyService {
             }
         };
         let (served, receipt) = self.engine.call(request).await?;
+        if served.single_path && would_be_misled {
+            return Err(Rejection::Forbidden(
+                "the key took one path, which this reply cannot say: enrol the caller with refuse_single_path so that it is issued no such key".into(),
+            ));
+        }
         Ok((Answer::Keys(served), receipt))
     }
 }

@@ -1,0 +1,164 @@
+//! Cisco's SKIP, by certificate and, through the documented stunnel recipe, by pre-shared key.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+
+use keybraid_etsi::{ClientError, Request};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// A triangle, and a spur that only one path reaches.
+const NETWORK: &str = r#"
+node = [
+  { name = "west", apps = ["alice", "anna"] },
+  { name = "east", apps = ["bob", "carol"] },
+  { name = "relay" },
+  { name = "spur", apps = ["sam", "sue"] },
+]
+link = [
+  { ends = ["west", "east"], kbps = 400 },
+  { ends = ["west", "relay"], kbps = 400 },
+  { ends = ["relay", "east"], kbps = 400 },
+  { ends = ["east", "spur"], kbps = 400 },
+]
+"#;
+
+/// Waits out refusals.
+async fn get(app: &App, target: &str) -> Value {
+    eventually(async || Ok::<_, ClientError>(app.send(&Request::get(target)).await?.json()?)).await
+}
+
+async fn status(app: &App, target: &str) -> u16 {
+    app.send(&Request::get(target)).await.unwrap().status.as_u16()
+}
+
+fn collecting(issued: &Value, master: &str) -> String {
+    format!("/key/{}?remoteSystemID={master}", issued["keyId"].as_str().unwrap())
+}
+
+fn in_skip_form(key: &keybraid_etsi::Key) -> Value {
+    let digits: String = key.bytes.expose().iter().map(|byte| format!("{byte:02x}")).collect();
+    json!({ "keyId": key.id.simple().to_string(), "key": digits })
+}
+
+#[tokio::test]
+async fn a_skip_application_pairs_with_an_etsi_one_either_way() {
+    let net = Net::start(NETWORK).await;
+    let (alice, bob) = (net.app("alice"), net.app("bob"));
+    let issued = in_skip_form(&net.pair().issue().await.0);
+    assert_eq!(status(&net.app("carol"), &collecting(&issued, "alice")).await, 401);
+    assert_eq!(get(&bob, &collecting(&issued, "alice")).await, issued);
+
+    let issued = get(&alice, "/key?remoteSystemID=bob&size=384").await;
+    let collect = Request::dec_keys("alice", &[&issued["keyId"]]);
+    let key = eventually(async || bob.send(&collect).await?.keys()).await.keys.remove(0);
+    assert_eq!((in_skip_form(&key), key.bytes.len()), (issued, 48));
+}
+
+#[tokio::test]
+async fn capabilities_and_errors_are_as_the_draft_has_them() {
+    let net = Net::start(NETWORK).await;
+    let alice = net.app("alice");
+    for (name, remotes) in [("alice", json!(["*"])), ("anna", json!(["*"]))] {
+        let capabilities = get(&net.app(name), "/capabilities").await;
+        assert_eq!(
+            (&capabilities["localSystemID"], &capabilities["remoteSystemID"]),
+            (&json!(name), &remotes)
+        );
+    }
+    let (first, second) = (get(&alice, "/entropy").await, get(&alice, "/entropy").await);
+    assert_eq!((first["minentropy"].as_u64(), first["randomStr"].as_str().unwrap().len()), (Some(256), 64));
+    assert_ne!(first, second);
+
+    for target in [
+        "/key",
+        "/key?remoteSystemID=nobody",
+        "/key?remoteSystemID=bob&size=33",
+        "/key/xyz?remoteSystemID=bob",
+    ] {
+        assert_eq!(status(&alice, target).await, 400, "{target}");
+    }
+    assert_eq!(status(&alice, "/key/a/b").await, 404);
+    assert_eq!(status(&alice, "/keys").await, 404);
+    assert_eq!(alice.send(&Request::post("/key?remoteSystemID=bob", Vec::new())).await.unwrap().status, 405);
+}
+
+const PSK: &str = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
+
+/// The recipe, in front of `bob`'s node.
+struct Stunnel {
+    process: Child,
+    address: String,
+}
+
+impl Stunnel {
+    fn start(net: &Net) -> Self {
+        let (folder, bob) = (net.dir().join("stunnel"), net.layout().application("bob"));
+        std::fs::create_dir(&folder).unwrap();
+        for (from, to) in [(net.layout().ca(), "ca.pem"), (bob.cert, "bob.pem"), (bob.key, "bob.key")] {
+            std::fs::copy(from, folder.join(to)).unwrap();
+        }
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let node = &net.cluster.operator().unwrap().map.nodes[net.id("east").index()].url;
+        let recipe = include_str!("../../../../examples/stunnel-skip.conf")
+            .replace("0.0.0.0:8443", &address)
+            .replace("localhost:7443", node.trim_start_matches("https://"))
+            .replace("/var/lib/keybraid-skip", folder.to_str().unwrap());
+        std::fs::write(folder.join("stunnel.conf"), recipe).unwrap();
+        std::fs::write(folder.join("bob.psk"), format!("router-7:{PSK}\n")).unwrap();
+        let log = std::fs::File::create(folder.join("stunnel.log")).unwrap();
+        let process = Command::new("stunnel4").arg("stunnel.conf").current_dir(folder).stderr(log).spawn();
+        Self { process: process.unwrap(), address }
+    }
+
+    /// Calls as a router does, with OpenSSL's own client.
+    fn get(&self, tls: &str, psk: &str, target: &str) -> Result<Value, String> {
+        let mut client = Command::new("openssl");
+        client.args([
+            "s_client",
+            "-quiet",
+            "-connect",
+            &self.address,
+            "-psk_identity",
+            "router-7",
+            "-psk",
+            psk,
+        ]);
+        client.args(tls.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut client = client.spawn().unwrap();
+        let request = format!("GET {target} HTTP/1.1\r\nConnection: close\r\n\r\n");
+        let _ = client.stdin.take().unwrap().write_all(request.as_bytes());
+        let output = client.wait_with_output().unwrap();
+        let reply = String::from_utf8_lossy(&output.stdout);
+        match reply.split_once("\r\n\r\n") {
+            Some((head, body)) if head.starts_with("HTTP/1.1 200") => Ok(serde_json::from_str(body).unwrap()),
+            _ => Err(format!("{reply}{}", String::from_utf8_lossy(&output.stderr))),
+        }
+    }
+}
+
+impl Drop for Stunnel {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs stunnel and openssl"]
+async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
+    let net = Net::start(NETWORK).await;
+    let (alice, stunnel) = (net.app("alice"), Stunnel::start(&net));
+    for tls in ["-tls1_2 -cipher PSK-AES256-GCM-SHA384", "-tls1_3"] {
+        let router = async |target: &str| eventually(async || stunnel.get(tls, PSK, target)).await;
+        assert_eq!(router("/capabilities").await["localSystemID"], "bob");
+
+        let issued = router("/key?remoteSystemID=alice").await;
+        assert_eq!(get(&alice, &collecting(&issued, "bob")).await, issued);
+        let issued = get(&alice, "/key?remoteSystemID=bob").await;
+        assert_eq!(router(&collecting(&issued, "alice")).await, issued);
+
+        assert!(stunnel.get(tls, &PSK.replace("00", "ff"), "/capabilities").is_err());
+    }
+}

@@ -1,0 +1,60 @@
+//! Cisco's SKIP, as an adapter on the key service.
+//!
+//! SKIP names key providers rather than applications, so each application is shown a provider of its
+//! own, whose system ID is its SAE ID.
+
+use keybraid_core::Secret;
+use keybraid_etsi::ApiError;
+use keybraid_etsi::response::error;
+use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
+use keybraid_tls::Identity;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+use serde_json::json;
+
+use super::adapter::{api_error, retry_name, with_receipt};
+use crate::key_service::{Answer, Ask, Call, KeyService};
+use crate::skip::{Request, entropy_reply, key_reply};
+
+pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Response {
+    if request.method() != Method::GET {
+        return response::allowing("GET", HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "use GET").into());
+    }
+    answer(keys, caller, request).await.unwrap_or_else(error)
+}
+
+async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
+    let caller = keys.admit(caller).map_err(api_error)?;
+    let (peer, ask) = match Request::parse(request.uri().path(), request.uri().query().unwrap_or(""))? {
+        Request::Capabilities => return Ok(capabilities(&caller)),
+        Request::Entropy { bytes } => return entropy(bytes),
+        Request::NewKey { remote, bytes } => {
+            (remote, Ask::NewKeys { count: 1, key_bytes: bytes, shielded: false })
+        }
+        Request::Collect { remote, id } => (remote, Ask::Collect(vec![id])),
+    };
+    let call = Call { caller, peer: peer.into(), ask, retry: retry_name(request), shows_marks: false };
+    let (Answer::Keys(served), receipt) = keys.answer(call).await.map_err(api_error)? else {
+        unreachable!("keys were asked for");
+    };
+    let (id, key) = &served.keys[0];
+    Ok(with_receipt(key_reply(*id, key.expose()), receipt))
+}
+
+fn capabilities(caller: &str) -> Response {
+    let capabilities = json!({
+        "entropy": true,
+        "key": true,
+        "algorithm": "Keybraid trusted relay",
+        "localSystemID": caller,
+        "remoteSystemID": ["*"],
+    });
+    response::json(StatusCode::OK, &capabilities)
+}
+
+fn entropy(bytes: u32) -> Result<Response, ApiError> {
+    let mut random = Secret::zeroed(bytes as usize);
+    let failed = |cause| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("no random bytes: {cause}"));
+    OsRng.try_fill_bytes(random.expose_mut()).map_err(failed)?;
+    Ok(entropy_reply(random.expose()))
+}
