@@ -2,11 +2,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Deployment, Operator, Renewal, backup};
+use keybraid_cluster::{Deployment, Operator, backup};
 use keybraid_core::Priority;
 use keybraid_model::{App, Device, Link, Node};
 
-use super::setup::OwnAuthority;
+use super::certificates;
 
 /// Change a network while it runs
 ///
@@ -30,6 +30,12 @@ pub struct Args {
 enum Action {
     #[command(flatten)]
     Change(Change),
+    /// List the directory's certificates. Exits with 1 if one expires soon, is invalid or is awaited
+    Certs {
+        /// Print one JSON array
+        #[arg(long)]
+        json: bool,
+    },
     /// Save the configuration and identities, without key material or storage keys, in a tar file
     Backup { file: PathBuf },
     /// Recreate the directory, which must be empty, from a backup. Nothing is sent to the nodes
@@ -116,29 +122,8 @@ enum Change {
         #[arg(long)]
         host: Option<String>,
     },
-    /// Issue new certificates and keys: all of them, unless some are named
-    Renew {
-        /// A node to renew; repeat for each
-        #[arg(long = "node", value_name = "NAME")]
-        nodes: Vec<String>,
-        /// An application to renew; repeat for each
-        #[arg(long = "app", value_name = "NAME")]
-        applications: Vec<String>,
-        /// Renew the operator's certificate
-        #[arg(long)]
-        operator: bool,
-        /// How long they last [default: as when the network was made]
-        #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
-        days: Option<u32>,
-    },
-    /// Have nodes refuse one certificate, of any role
-    RevokeCert { file: PathBuf },
-    /// Trust a further CA, and issue certificates with it from now on
-    AddCa(OwnAuthority),
-    /// Accept certificates from a further CA, without having its key
-    TrustCa { file: PathBuf },
-    /// Stop trusting every CA but the one that issues
-    DropOldCas,
+    #[command(flatten)]
+    Certificates(certificates::Change),
     /// Bring every node and link simulator into line with the directory
     Sync,
 }
@@ -149,6 +134,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let dir = dir.context("name the network's directory with --dir or KEYBRAID_DIR")?;
     match action {
         Action::Change(change) => return make(change, &dir, offline).await,
+        Action::Certs { json } => return certificates::list(&dir, json),
         Action::Backup { file } => {
             let count = backup::back_up(&Deployment::open(&dir)?, &file)?;
             println!("Saved {count} files in {}. It holds the CA's key, so keep it safe.", file.display());
@@ -166,7 +152,7 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     // A node that missed a step in a change of CA would stop accepting the operator after the next.
     if !offline
         && deployment.is_changing_authority()
-        && matches!(change, Change::Renew { .. } | Change::DropOldCas)
+        && matches!(&change, Change::Certificates(change) if change.needs_every_node())
     {
         ensure!(
             send(&deployment, None).await?,
@@ -184,9 +170,11 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     };
 
     let simulators = deployment.simulator_folders();
-    edit(&mut deployment, change)?;
+    let notes = edit(&mut deployment, change)?;
     deployment.save()?;
-    if let Some(files) = enrolled {
+    notes.iter().for_each(|note| println!("{note}"));
+    certificates::mention_requests(&deployment);
+    if let Some(files) = enrolled.filter(|files| files.cert.exists()) {
         println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
     }
     if let Some(name) = &newcomer {
@@ -199,7 +187,8 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     Ok(if everywhere { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn edit(deployment: &mut Deployment, change: Change) -> Result<()> {
+/// Returns what to tell the operator once the change is saved.
+fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
     match change {
         Change::Enrol { name, node, priority, shielded, refuse_single_path, peers } => deployment
             .enrol(deployment.node_id(&node)?, App { name, priority, shielded, refuse_single_path, peers }),
@@ -226,18 +215,17 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<()> {
         Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
         Change::Drain { node } => deployment.set_drained(&node, true),
         Change::Undrain { node } => deployment.set_drained(&node, false),
-        Change::Replace { node, host } => deployment.replace_machine(deployment.node_id(&node)?, host),
-        Change::Renew { nodes, applications, operator, days } => {
-            days.map_or(Ok(()), |days| deployment.set_valid_days(days))?;
-            let all = nodes.is_empty() && applications.is_empty() && !operator;
-            deployment.renew(if all { Renewal::All } else { Renewal::Only { nodes, applications, operator } })
+        Change::Replace { node, host } => {
+            let remade = deployment.replace_machine(deployment.node_id(&node)?, host)?;
+            let note = |folder: PathBuf| {
+                format!("Bundle of that machine's link simulator, which is revoked too: {}", folder.display())
+            };
+            return Ok(remade.into_iter().map(note).collect());
         }
-        Change::RevokeCert { file } => deployment.revoke_certificate(&file),
-        Change::AddCa(authority) => deployment.change_authority(authority.files().as_ref()),
-        Change::TrustCa { file } => deployment.trust_authority(&file),
-        Change::DropOldCas => deployment.drop_old_authorities(),
+        Change::Certificates(change) => return change.make(deployment),
         Change::Sync => Ok(()),
-    }
+    }?;
+    Ok(Vec::new())
 }
 
 /// Whether every process now agrees with the directory. A `newcomer` is not running yet.

@@ -50,6 +50,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         network.nodes.len(),
         list.display()
     );
-    println!("The rest of {} holds the CA's key, and stays with the operator.", setup.dir.display());
+    println!("The rest of {} holds private keys, and stays with the operator.", setup.dir.display());
+    super::certificates::mention_requests(&deployment);
     Ok(ExitCode::SUCCESS)
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
-use keybraid_cluster::{IdentityFiles, Options};
+use keybraid_cluster::{IdentityFiles, Issuer, Options};
 use keybraid_model::{Network, Scenario};
 
 use super::scenario::load_scenario;
@@ -28,15 +28,19 @@ pub struct Setup {
     /// How long certificates last
     #[arg(long, default_value_t = keybraid_tls::DEFAULT_VALID_DAYS, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
+
+    /// Make signing requests for RSA keys of 3,072 bits, not P-256 ones
+    #[arg(long, requires = "ca_cert", conflicts_with = "ca_key")]
+    rsa: bool,
 }
 
 #[derive(clap::Args)]
 pub struct OwnAuthority {
-    /// Issue certificates with your own CA, not a new one: its certificate, then any above it
-    #[arg(long, requires = "ca_key", value_name = "FILE")]
+    /// Use your own CA, not a new one: its certificate, then any above it, which are not trusted
+    #[arg(long, value_name = "FILE")]
     ca_cert: Option<PathBuf>,
 
-    /// Your CA's private key, in PKCS#8 PEM
+    /// Your CA's private key. Without it, signing requests are written for the CA to sign
     #[arg(long, requires = "ca_cert", value_name = "FILE")]
     ca_key: Option<PathBuf>,
 }
@@ -51,7 +55,15 @@ impl Setup {
             }
             None => (load_network(&self.network.clone().unwrap_or_default())?, Options::default()),
         };
-        Ok((network, Options { authority: self.authority.files(), valid_days: self.days, ..options }))
+        Ok((
+            network,
+            Options {
+                issuer: self.authority.issuer(),
+                rsa_requests: self.rsa,
+                valid_days: self.days,
+                ..options
+            },
+        ))
     }
 }
 
@@ -63,7 +75,11 @@ fn load_network(path: &Path) -> Result<Network> {
 }
 
 impl OwnAuthority {
-    pub fn files(&self) -> Option<IdentityFiles> {
-        Some(IdentityFiles { cert: self.ca_cert.clone()?, key: self.ca_key.clone()? })
+    pub fn issuer(&self) -> Issuer {
+        match (self.ca_cert.clone(), self.ca_key.clone()) {
+            (Some(cert), Some(key)) => Issuer::Own(IdentityFiles { cert, key }),
+            (Some(cert), None) => Issuer::Outside(cert),
+            (None, _) => Issuer::New,
+        }
     }
 }

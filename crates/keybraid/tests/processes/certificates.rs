@@ -1,6 +1,6 @@
 //! An operator renews and revokes certificates, and changes the CA, while the network runs.
 
-use keybraid_cluster::{IdentityFiles, Options};
+use keybraid_cluster::{IdentityFiles, Issuer, Options};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::STATUS_PATH;
 use keybraid_tls::{Authority, Role};
@@ -66,7 +66,7 @@ async fn a_network_can_start_with_the_customers_ca() {
     // Its certificate file has its key too, which must not end up among the CAs that nodes are given.
     let pem = own.read().unwrap();
     std::fs::write(&own.cert, format!("{}{}", *pem.key, pem.cert)).unwrap();
-    let net = Net::start_with(SMALL, Options { authority: Some(own), ..Options::default() }).await;
+    let net = Net::start_with(SMALL, Options { issuer: Issuer::Own(own), ..Options::default() }).await;
     assert_eq!(std::fs::read_to_string(net.layout().ca()).unwrap(), pem.cert);
     net.pair().rekey().await;
 }

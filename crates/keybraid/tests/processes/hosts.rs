@@ -20,7 +20,10 @@ async fn a_dead_machine_is_replaced_by_one_at_another_address() {
     running.pop().unwrap().end(Signal::KILL).await;
 
     run_in(dir, "admin replace east --host 127.0.0.2:80").fails(2, "not a DNS name or an IP address");
-    run_in(dir, "admin replace east --host 127.0.0.2").succeeds();
+    // The dead machine had the link simulator too. Were it to answer, it would not be sent its next key.
+    run_in(dir, "admin replace east --host 127.0.0.2").fails(1, "its certificate is revoked");
+    running.remove(0).end(Signal::KILL).await;
+    let _simulator = deployed.install("links", "links/127.0.0.1");
     assert_eq!(host_of(&deployed, "nodes/east"), "127.0.0.2");
     let _east = deployed.install("node", "nodes/east");
 

@@ -1,6 +1,6 @@
 //! `inventory.json`: what the operator knows about a network beyond what its nodes are told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +28,17 @@ pub(crate) struct Inventory {
     pub valid_days: u32,
     /// The CA has changed since certificates were last all renewed.
     pub renewal_due: bool,
+    /// Signing requests for an outside CA are for RSA keys.
+    #[serde(default)]
+    pub rsa_requests: bool,
+    /// By host, every certificate that the link simulator's present machine has had.
+    #[serde(default)]
+    pub simulator_certificates: BTreeMap<String, Vec<Fingerprint>>,
+    /// The keys of the CAs that stay trusted when the one that issues changes.
+    #[serde(default)]
+    pub lasting_cas: BTreeSet<Fingerprint>,
+    #[serde(default)]
+    pub auditors: BTreeSet<String>,
 }
 
 /// Which machines the processes run on.

@@ -86,6 +86,28 @@ impl Layout {
         IdentityFiles::new(&self.root, "operator")
     }
 
+    /// The folder that an auditor is given. `status`, `dashboard` and `audit` take it as `--dir`.
+    pub fn of_auditor(&self, name: &str) -> Self {
+        Self { root: self.root.join("auditors").join(stem(name)) }
+    }
+
+    /// In an auditor's folder, where it takes the operator's place.
+    pub fn auditor(&self) -> IdentityFiles {
+        IdentityFiles::new(&self.root, "auditor")
+    }
+
+    /// The signing requests that wait for a CA. It holds nothing secret.
+    pub fn requests(&self) -> PathBuf {
+        self.root.join("requests")
+    }
+
+    /// A signing request, in the place of the certificate, and the key that waits with it.
+    pub(crate) fn request(&self, kind: &str, name: &str) -> IdentityFiles {
+        let name = format!("{kind}-{}", stem(name));
+        let key = self.root.join("pending").join(format!("{name}.key"));
+        IdentityFiles { cert: self.requests().join(format!("{name}.csr")), key }
+    }
+
     pub fn application(&self, name: &str) -> IdentityFiles {
         IdentityFiles::new(&self.root.join("apps"), &stem(name))
     }

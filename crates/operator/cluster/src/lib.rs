@@ -20,7 +20,7 @@ mod sync;
 
 pub use cluster::Cluster;
 pub use cluster_file::{AppEntry, ClusterFile, NodeEntry, SimulatorEntry};
-pub use deployment::{Deployment, Options, Renewal};
+pub use deployment::{Deployment, Issuer, Options, Renewal, Standing};
 pub use inventory::Placement;
 pub use layout::{Bundle, IdentityFiles, Layout};
 pub use load_kit::LoadKit;

@@ -14,7 +14,7 @@ use keybraid_tls::{Credentials, Role, Trust, api_client};
 use tokio::sync::Mutex;
 
 use crate::inventory::Inventory;
-use crate::{Layout, files};
+use crate::{Layout, Placement, files};
 
 /// A paused node accepts a connection and then says nothing.
 const CALL_LIMIT: Duration = Duration::from_secs(5);
@@ -34,18 +34,25 @@ pub(crate) struct RemoteSimulator {
 }
 
 impl Operator {
-    /// `dir` was made by `up` or `bundle`.
+    /// `dir` was made by `up` or `bundle`, or is an auditor's folder.
     pub fn open(dir: &Path) -> Result<Self> {
         let layout = Layout::new(dir)?;
-        let inventory = Inventory::read(&layout)?;
+        let (own, simulators, is_local) = if layout.auditor().cert.exists() {
+            (layout.auditor(), Default::default(), false)
+        } else {
+            let inventory = Inventory::read(&layout)?;
+            (layout.operator(), inventory.simulators, inventory.placement == Placement::Loopback)
+        };
         let map = files::parse(&layout.map(), NetworkMap::parse)?;
-        let own = Credentials::load(&layout.operator().cert, &layout.operator().key)?;
-        let trust = Trust::load([layout.ca()])?;
+        let own = Credentials::load(&own.cert, &own.key)?;
+        let cas = Trust::load([layout.ca()])?;
+        let trust = cas.without(&map.revoked_certs)?;
         let tls = api_client(&own, &trust, Role::Node)?;
         let nodes =
             map.nodes.iter().map(|node| Ok(KeepAlive::new(Endpoint::new(&node.url, tls.clone())?).into()));
-        let simulators = inventory.simulators.into_iter().map(|(host, url)| {
-            let control = Control::new(&url, &own, &trust)?;
+        let simulators = simulators.into_iter().map(|(host, url)| {
+            // One on this very machine outlives a replaced node, and is sent its next certificate.
+            let control = Control::new(&url, &own, if is_local { &cas } else { &trust })?;
             Ok(RemoteSimulator { host, url, control })
         });
         Ok(Self {

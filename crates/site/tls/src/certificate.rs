@@ -62,11 +62,24 @@ impl Certificate {
         self.parsed().is_ca()
     }
 
-    /// Whether it is in its last 30 days, or the last third of a life too short for that.
-    pub fn is_due(&self, now_unix_s: i64) -> bool {
+    /// Of a chain in any order, the one that is not above another.
+    pub fn lowest(chain: &[Self]) -> &Self {
+        let is_above = |ca: &Self| chain.iter().any(|below| below.names_as_issuer(ca));
+        let holder = chain.iter().find(|certificate| !certificate.is_ca() && !is_above(certificate));
+        holder.or_else(|| chain.iter().find(|ca| !is_above(ca))).unwrap_or(&chain[0])
+    }
+
+    /// When its last 30 days begin, or the last third of a life too short for that.
+    pub fn due_unix_s(&self) -> i64 {
         // Certificates are often dated a day back.
         let life_s = self.not_after_unix_s - self.not_before_unix_s - DAY_S;
-        now_unix_s > self.not_after_unix_s - (life_s / 3).clamp(DAY_S / 3, WARNING_S)
+        self.not_after_unix_s - (life_s / 3).clamp(DAY_S / 3, WARNING_S)
+    }
+
+    /// What to tell an operator, once it is due.
+    pub fn warning(&self, now_unix_s: i64) -> Option<String> {
+        let tense = if now_unix_s > self.not_after_unix_s { "expired" } else { "expires" };
+        (now_unix_s > self.due_unix_s()).then(|| format!("{self} {tense} on {}", date(self.not_after_unix_s)))
     }
 
     pub(crate) fn check_dates(&self, now_unix_s: i64) -> Result<(), Error> {

@@ -75,6 +75,11 @@ pub fn key_id(key_pem: &str) -> Result<String, Error> {
     id_of(&*signing_key(key_pem)?)
 }
 
+/// Where a node keeps a key that it has made, until its certificate comes.
+pub fn next_key_path(key: &Path) -> std::path::PathBuf {
+    key.with_added_extension("next")
+}
+
 fn signing_key(pem: &str) -> Result<Arc<dyn SigningKey>, Error> {
     config::API_CRYPTO
         .key_provider

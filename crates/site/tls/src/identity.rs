@@ -72,7 +72,8 @@ impl Identity {
     /// Reads a certificate and its CAs, in any order, without verifying them.
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
         let mut chain = Certificate::all_in(pem)?;
-        let own = chain.iter().position(|certificate| !certificate.is_ca()).unwrap_or(0);
+        let lowest = Certificate::lowest(&chain);
+        let own = chain.iter().position(|certificate| certificate == lowest).unwrap_or(0);
         chain[..=own].rotate_right(1);
         Self::from_chain(chain)
     }

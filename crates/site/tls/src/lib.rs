@@ -22,7 +22,7 @@ use std::path::PathBuf;
 pub use authority::{Authority, DEFAULT_VALID_DAYS};
 pub use certificate::{Certificate, date, now_unix_s};
 pub use config::{api_client, api_server, peer_client, peer_server};
-pub use files::{Credentials, Pem, key_id, replace_file};
+pub use files::{Credentials, Pem, key_id, next_key_path, replace_file};
 pub use formats::{pem_text, read_pem};
 pub use identity::{Identity, Role};
 pub use request::{KeyKind, SigningRequest};

@@ -118,6 +118,16 @@ impl Trust {
         Self::new(kept.0.trusted.clone(), kept.0.above.clone(), &self.0.revoked | revoked)
     }
 
+    /// With the CAs between it and the root, which a CA may not send and OpenSSL's clients need.
+    pub fn with_chain(&self, holder: Identity) -> Identity {
+        let all: Vec<_> = holder.chain.iter().chain(self.certificates()).cloned().collect();
+        let between = all[0].lineage(&all).skip(1).filter(|ca| !ca.is_root());
+        let completed =
+            Identity { chain: all[..1].iter().chain(between).cloned().collect(), ..holder.clone() };
+        // Two CAs may share a name.
+        if self.accepts(&completed) { completed } else { holder }
+    }
+
     /// Whether the certificate is good now. Use it on open connections after a change.
     pub fn accepts(&self, holder: &Identity) -> bool {
         self.check(holder).is_ok()

@@ -1,169 +1,225 @@
-//! Issuing, renewing and revoking certificates, and changing the CA.
+//! Issuing, renewing and revoking certificates.
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
-use keybraid_node::config::Fingerprint;
-use keybraid_tls::{Authority, Identity, Pem, Role, Trust};
+use keybraid_model::check_name;
+use keybraid_tls::{Certificate, Identity, Pem, Role, now_unix_s, read_pem};
 use rayon::prelude::*;
 
 use super::Deployment;
-use crate::files::{self, Durability};
+use super::holder::Holder;
+use crate::files::Durability;
 use crate::layout::PAIRS;
-use crate::{IdentityFiles, load_kit};
+use crate::load_kit;
 
 /// Whose certificates to renew. The old ones stay valid until they expire or are revoked.
 pub enum Renewal {
     All,
-    Only { nodes: Vec<String>, applications: Vec<String>, operator: bool },
+    Only { nodes: Vec<String>, applications: Vec<String>, auditors: Vec<String>, operator: bool },
+}
+
+/// How one certificate in the directory stands.
+#[derive(Debug, serde::Serialize)]
+pub struct Standing {
+    pub holder: String,
+    /// Its own expiry, or an earlier one of a CA above it. `None` while a CA has yet to send it.
+    pub expires_unix_s: Option<i64>,
+    /// What an operator must see to, if anything.
+    pub warning: Option<String>,
 }
 
 impl Deployment {
+    /// Without the CA's key, it writes [signing requests](Self::signing_requests) instead.
     pub fn renew(&mut self, renewal: Renewal) -> Result<()> {
-        let Renewal::Only { nodes, applications, operator } = renewal else { return self.renew_all() };
+        let Renewal::Only { nodes, applications, auditors, operator } = renewal else {
+            return self.renew_all();
+        };
+        let mut holders = Vec::from_iter(operator.then_some(Holder::Operator));
         for name in nodes {
-            self.certify_node(self.node_id(&name)?)?;
+            holders.push(Holder::Node(self.node_id(&name)?));
         }
-        let places: Vec<usize> = applications.iter().map(|name| self.place(name)).collect::<Result<_>>()?;
-        self.certify_applications(&places)?;
-        if operator { self.certify_operator() } else { Ok(()) }
+        for name in applications {
+            holders.push(Holder::Application(self.place(&name)?));
+        }
+        for name in auditors {
+            ensure!(self.inventory.auditors.contains(&name), "there is no auditor named {name:?}");
+            holders.push(Holder::Auditor(name));
+        }
+        self.certify(&holders)
     }
 
     fn renew_all(&mut self) -> Result<()> {
-        for node in self.nodes_in_service() {
-            self.certify_node(node)?;
-        }
-        for host in self.inventory.simulators.keys().cloned().collect::<Vec<_>>() {
-            self.certify_simulator(&host)?;
-        }
         let pairs = load_kit::read_pairs(&self.layout.load_kit())?;
-        let enrolled = (0..self.applications.len()).filter(|place| !self.applications[*place].revoked);
-        let (pair_places, places): (Vec<_>, Vec<_>) =
-            enrolled.partition(|place| pairs.contains_key(&self.applications[*place].name));
-        self.certify_applications(&places)?;
-        self.certify_pairs(&pair_places)?;
-        self.inventory.renewal_due = false;
-        self.certify_operator()
+        let (mut holders, mut pair_places) = (Vec::new(), Vec::new());
+        for holder in self.holders() {
+            match holder {
+                Holder::Application(place) if pairs.contains_key(&self.applications[place].name) => {
+                    pair_places.push(place);
+                }
+                holder => holders.push(holder),
+            }
+        }
+        self.inventory.renewal_due &= self.authority.is_none();
+        self.certify(&holders)?;
+        self.certify_pairs(&pair_places)
     }
 
     /// Sets how long the certificates of this edit last.
     pub fn set_valid_days(&mut self, days: u32) -> Result<()> {
-        self.authority = Authority::from_pem(self.authority.pem().clone())?.valid_for_days(days);
+        let authority = self.authority.take().context("an outside CA decides how long certificates last")?;
+        self.authority = Some(authority.valid_for_days(days));
         Ok(())
     }
 
-    /// Revokes one certificate of any role, such as a leaked operator's.
-    pub fn revoke_certificate(&mut self, cert: &Path) -> Result<()> {
-        let revoked =
-            fingerprint(&files::read_certificates(cert)?).with_context(|| cert.display().to_string())?;
-        let nodes =
-            self.nodes_in_service().into_iter().map(|node| self.layout.node(self.name(node)).identity());
-        for own in nodes.chain([self.layout.operator()]) {
-            let in_use = fingerprint(&files::read(&own.cert)?)? == revoked;
-            ensure!(!in_use, "that certificate is in use as {}; renew it first", own.cert.display());
+    /// Gives someone a folder with which to watch the network and read its audit trail.
+    pub fn add_auditor(&mut self, name: &str) -> Result<()> {
+        check_name(name).map_err(Error::msg)?;
+        ensure!(self.inventory.auditors.insert(name.into()), "there is already an auditor named {name:?}");
+        self.certify(&[Holder::Auditor(name.into())])
+    }
+
+    /// Revokes the key of one certificate of any role, or of a CA and so all beneath it.
+    pub fn revoke_certificate(&mut self, file: &Path) -> Result<Certificate> {
+        let all = Certificate::all_in(&read_pem(file)?).with_context(|| file.display().to_string())?;
+        let certificate = Certificate::lowest(&all).clone();
+        let mut revoked = self.map.revoked_certs.clone();
+        revoked.insert(certificate.key_id.clone());
+
+        let issues = self.issuer_certificates()?.iter().any(|ca| ca.key_id == certificate.key_id);
+        ensure!(!issues, "{certificate} issues this network's certificates; move to another CA first");
+        if let Some(holder) =
+            self.first_shut_out(self.essential_holders(), &self.trust()?.without(&revoked)?)?
+        {
+            bail!("{certificate} is in use by {}; renew it first, with a new key", self.describe(&holder));
         }
-        self.map.revoked_certs.insert(revoked);
+        // Or the next renewal would let them back in.
+        for name in self.inventory.auditors.clone() {
+            let own = self.certificate_of(&Holder::Auditor(name.clone()))?;
+            if own.is_some_and(|own| own.key_id == certificate.key_id) {
+                self.inventory.auditors.remove(&name);
+            }
+        }
+        self.map.revoked_certs = revoked;
+        Ok(certificate)
+    }
+
+    fn issuer_certificates(&self) -> Result<Vec<Certificate>> {
+        Ok(Certificate::all_in(&crate::files::read_certificates(&self.layout.authority().cert)?)?)
+    }
+
+    /// Revokes every certificate that the machine of a node or a link simulator has had.
+    pub(super) fn revoke_machine(&mut self, holder: &Holder) -> Result<()> {
+        let present = self.certificate_of(holder)?.map(|own| own.key_id);
+        let earlier = self.record_of(holder).map(std::mem::take).unwrap_or_default();
+        self.map.revoked_certs.extend(earlier.into_iter().chain(present));
         Ok(())
     }
 
-    /// Trusts a further CA, which issues all certificates from now on. Without files, it is created.
-    pub fn change_authority(&mut self, own: Option<&IdentityFiles>) -> Result<()> {
-        let authority = load_or_create(own, &self.map.name)?;
-        let trusted = files::read(&self.layout.ca())? + "\n" + &authority.pem().cert;
-        self.authority = authority.valid_for_days(self.inventory.valid_days);
-        self.inventory.renewal_due = true;
-        self.stage_authority(trusted);
-        Ok(())
-    }
-
-    /// Trusts a CA whose key we do not have, so that applications can bring their own certificates.
-    pub fn trust_authority(&mut self, cert: &Path) -> Result<()> {
-        let text = files::read_certificates(cert)?;
-        Trust::from_pem(&text).with_context(|| cert.display().to_string())?;
-        self.stage_authority(files::read(&self.layout.ca())? + "\n" + &text);
-        Ok(())
-    }
-
-    /// Whether some certificates are from an earlier CA than the one that now issues.
-    pub fn is_changing_authority(&self) -> bool {
-        self.inventory.renewal_due
-    }
-
-    /// Stops trusting every CA but the one that now issues.
-    pub fn drop_old_authorities(&mut self) -> Result<()> {
-        ensure!(!self.inventory.renewal_due, "certificates from an old CA are in use; renew them all first");
-        self.stage_authority(self.authority.pem().cert.clone());
-        Ok(())
-    }
-
-    pub(super) fn stage_authority(&mut self, trusted: String) {
-        self.stage(self.layout.authority(), self.authority.pem().clone(), Durability::Synced);
-        self.unsaved.files.push((self.layout.ca(), trusted.into(), Durability::Synced));
-    }
-
-    pub(super) fn certify_operator(&mut self) -> Result<()> {
-        let pem = self.authority.issue(Role::Operator, "operator", &[])?;
-        self.stage(self.layout.operator(), pem, Durability::Synced);
-        Ok(())
+    /// The trusted CAs, then each certificate that the directory has or waits for.
+    pub fn standings(&self) -> Result<Vec<Standing>> {
+        let (trust, now) = (self.trust()?.without(&self.map.revoked_certs)?, now_unix_s());
+        let standing = |holder: String, ending: &Certificate, fault: Option<String>| Standing {
+            holder,
+            expires_unix_s: Some(ending.not_after_unix_s),
+            warning: fault.or_else(|| ending.warning(now)),
+        };
+        let mut all: Vec<_> = trust.certificates().map(|ca| standing(format!("CA {ca}"), ca, None)).collect();
+        for holder in self.holders() {
+            let (name, request) = (self.describe(&holder), self.request_files(&holder).cert);
+            if let Some(own) = self.certificate_of(&holder)? {
+                let fault = trust.check(&own).err().map(|fault| fault.to_string());
+                all.push(standing(name, trust.first_to_expire(&own), fault));
+            } else if request.exists() {
+                let warning = Some(format!("waits for the CA to sign {}", request.display()));
+                all.push(Standing { holder: name, expires_unix_s: None, warning });
+            }
+        }
+        Ok(all)
     }
 
     pub(super) fn certify_node(&mut self, node: NodeId) -> Result<()> {
-        let hosts = self.inventory.placement.server_names(self.host(node));
-        let pem = self.authority.issue(Role::Node, self.name(node), &hosts)?;
-        self.inventory.nodes[node.index()].certificates.push(fingerprint(&pem.cert)?);
-        self.stage(self.layout.node(self.name(node)).identity(), pem, Durability::Synced);
-        Ok(())
+        self.certify(&[Holder::Node(node)])
     }
 
     pub(super) fn certify_simulator(&mut self, host: &str) -> Result<()> {
-        let hosts = self.inventory.placement.server_names(host);
-        let pem = self.authority.issue(Role::Device, "link simulator", &hosts)?;
-        self.stage(self.layout.simulator(host).identity(), pem, Durability::Synced);
-        Ok(())
+        self.certify(&[Holder::Simulator(host.into())])
     }
 
     pub(super) fn certify_applications(&mut self, places: &[usize]) -> Result<()> {
-        for (place, pem) in places.iter().zip(self.issue_to_applications(places)?) {
-            self.stage(self.layout.application(&self.applications[*place].name), pem, Durability::Cached);
+        self.certify(&places.iter().copied().map(Holder::Application).collect::<Vec<_>>())
+    }
+
+    pub(super) fn certify(&mut self, holders: &[Holder]) -> Result<()> {
+        if self.authority.is_none() {
+            return self.request(holders);
+        }
+        for (holder, pem) in holders.iter().zip(self.issue(holders)?) {
+            let files = self.files_of(holder);
+            // Applications come by the thousand, and can be renewed again.
+            let is_many = matches!(holder, Holder::Application(_));
+            let durability = if is_many { Durability::Cached } else { Durability::Synced };
+            self.unsaved
+                .files
+                .extend([(files.key, pem.key, durability), (files.cert, pem.cert.into(), durability)]);
         }
         Ok(())
     }
 
     /// Replaces the load kit's identities.
     pub(super) fn certify_pairs(&mut self, places: &[usize]) -> Result<()> {
-        let lines = places.iter().zip(self.issue_to_applications(places)?);
+        let holders: Vec<_> = places.iter().copied().map(Holder::Application).collect();
+        let lines = places.iter().zip(self.issue(&holders)?);
         let lines = lines.map(|(place, pem)| load_kit::pair_line(&self.applications[*place].name, pem));
         let text: String = lines.collect::<Result<_>>()?;
         self.unsaved.files.push((self.layout.load_kit().join(PAIRS), text.into(), Durability::Cached));
         Ok(())
     }
 
-    fn issue_to_applications(&mut self, places: &[usize]) -> Result<Vec<Pem>> {
-        let issue =
-            |place: &usize| self.authority.issue(Role::Application, &self.applications[*place].name, &[]);
-        let issued: Vec<Pem> = places.par_iter().map(issue).collect::<Result<_, _>>()?;
-        for (place, pem) in places.iter().zip(&issued) {
-            if let Some(accepted) = &mut self.applications[*place].only_certs {
-                accepted.push(fingerprint(&pem.cert)?);
-            }
+    fn issue(&mut self, holders: &[Holder]) -> Result<Vec<Pem>> {
+        let issue = |holder| {
+            let authority = self.authority.as_ref().context("a scenario's pairs need the CA's key")?;
+            let subject = self.subject(holder);
+            let issued = authority.issue(subject.role, &subject.name, &subject.hosts());
+            issued.with_context(|| format!("the CA cannot certify {}", self.describe(holder)))
+        };
+        let issued: Vec<Pem> = holders.par_iter().map(issue).collect::<Result<_>>()?;
+        for (holder, pem) in holders.iter().zip(&issued) {
+            self.note(holder, &pem.cert)?;
         }
         Ok(issued)
     }
 
-    fn stage(&mut self, files: IdentityFiles, pem: Pem, durability: Durability) {
-        self.unsaved
-            .files
-            .extend([(files.key, pem.key, durability), (files.cert, pem.cert.into(), durability)]);
+    /// Remembers a new certificate where its holder's are listed.
+    pub(super) fn note(&mut self, holder: &Holder, cert: &str) -> Result<()> {
+        if self.record_of(holder).is_none() {
+            return Ok(());
+        }
+        let new = Identity::from_pem(cert)?;
+        let names = match new.role {
+            Role::Application => vec![new.fingerprint],
+            // The one that it replaces may be from before these were listed.
+            _ => self.certificate_of(holder)?.into_iter().chain([new]).map(|own| own.key_id).collect(),
+        };
+        let record = self.record_of(holder).expect("checked above");
+        for name in names {
+            if !record.contains(&name) {
+                record.push(name);
+            }
+        }
+        Ok(())
     }
-}
 
-pub(super) fn load_or_create(own: Option<&IdentityFiles>, network_name: &str) -> Result<Authority> {
-    let Some(own) = own else { return Ok(Authority::create(network_name)?) };
-    let pem = Pem { cert: files::read_certificates(&own.cert)?, ..own.read()? };
-    Authority::from_pem(pem).with_context(|| format!("{} with {}", own.cert.display(), own.key.display()))
-}
-
-fn fingerprint(pem: &str) -> Result<Fingerprint> {
-    Ok(Identity::from_pem(pem)?.fingerprint)
+    /// A machine's certificates, to revoke when it is replaced, or the only ones an application may use.
+    fn record_of(&mut self, holder: &Holder) -> Option<&mut Vec<String>> {
+        match holder {
+            Holder::Node(node) => Some(&mut self.inventory.nodes[node.index()].certificates),
+            Holder::Simulator(host) => {
+                Some(self.inventory.simulator_certificates.entry(host.clone()).or_default())
+            }
+            Holder::Application(place) => self.applications[*place].only_certs.as_mut(),
+            Holder::Operator | Holder::Auditor(_) => None,
+        }
+    }
 }

@@ -11,7 +11,7 @@ use keybraid_model::{Device, Link};
 use keybraid_node::config::{DeviceSettings, MapLink};
 
 use super::Deployment;
-use crate::files::{self, Durability};
+use crate::files::Durability;
 use crate::inventory::check_host;
 use crate::layout::{CA, stem};
 use crate::{IdentityFiles, Placement};
@@ -96,7 +96,11 @@ impl Deployment {
         let (ca, IdentityFiles { cert, key }) = (folder.join(CA), IdentityFiles::new(&folder, "client"));
         let bundle = self.layout.node(self.name(link.ends[end]));
         for (from, to) in [(&device.ca, &ca), (&near.cert, &cert), (&near.key, &key)] {
-            self.unsaved.files.push((bundle.folder.join(to), files::read(from)?.into(), Durability::Synced));
+            self.unsaved.files.push((
+                bundle.folder.join(to),
+                keybraid_tls::read_pem(from)?,
+                Durability::Synced,
+            ));
         }
         Ok(DeviceSettings {
             peer,

@@ -4,9 +4,12 @@
 //! changes nothing. A new network is an empty one to which every node, link and application is added.
 
 mod applications;
+mod authorities;
 mod certificates;
+mod holder;
 mod links;
 mod nodes;
+mod requests;
 mod save;
 
 use std::collections::{BTreeMap, HashMap};
@@ -23,15 +26,18 @@ use zeroize::Zeroizing;
 
 use crate::inventory::Inventory;
 use crate::ports::PortClaim;
-use crate::{IdentityFiles, Layout, Placement, files};
-pub use certificates::Renewal;
+use crate::{Layout, Placement, files};
+pub use authorities::Issuer;
+pub use certificates::{Renewal, Standing};
+use holder::Holder;
 
 /// How to set up a network, beyond what its file says.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub placement: Placement,
-    /// The customer's own CA. Without it, one is created.
-    pub authority: Option<IdentityFiles>,
+    pub issuer: Issuer,
+    /// Signing requests for an outside CA are for RSA keys.
+    pub rsa_requests: bool,
     pub valid_days: u32,
     /// Further applications, whose identities go in the [`LoadKit`](crate::LoadKit).
     pub pair_apps: Vec<(NodeId, App)>,
@@ -45,7 +51,8 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             placement: Placement::Loopback,
-            authority: None,
+            issuer: Issuer::New,
+            rsa_requests: false,
             valid_days: DEFAULT_VALID_DAYS,
             pair_apps: Vec::new(),
             dial: HashMap::new(),
@@ -82,7 +89,8 @@ pub struct Deployment {
     pub(crate) claims: Vec<PortClaim>,
     node_ids: HashMap<String, NodeId>,
     application_places: HashMap<String, usize>,
-    authority: Authority,
+    /// `None` if the directory does not have the CA's key.
+    authority: Option<Authority>,
     unsaved: Unsaved,
     _lock: File,
 }
@@ -93,6 +101,8 @@ struct Unsaved {
     simulators: BTreeMap<String, keybraid_links::Config>,
     /// Certificates and keys. Only applications' are not worth a sync each.
     files: Vec<(PathBuf, Zeroizing<String>, files::Durability)>,
+    /// Files to delete, if they are there.
+    removals: Vec<PathBuf>,
     /// Bundles whose data and storage key belong to a machine that is gone.
     shut_out: Vec<crate::Bundle>,
 }
@@ -101,7 +111,7 @@ impl Deployment {
     /// Creates and saves the directory for a network.
     pub fn create(dir: &Path, network: &Network, options: Options) -> Result<Self> {
         let layout = Layout::new(dir)?;
-        let authority = certificates::load_or_create(options.authority.as_ref(), &network.name)?;
+        let (authority, trust) = options.issuer.load(&network.name)?;
         let lock = lock(&layout)?;
         anyhow::ensure!(!layout.is_provisioned(), "{} already holds a network", dir.display());
         let inventory = Inventory {
@@ -113,11 +123,16 @@ impl Deployment {
             simulation: options.simulation,
             valid_days: options.valid_days,
             renewal_due: false,
+            rsa_requests: options.rsa_requests,
+            simulator_certificates: BTreeMap::new(),
+            lasting_cas: Default::default(),
+            auditors: Default::default(),
         };
         let map = NetworkMap { name: network.name.clone(), ..NetworkMap::default() };
-        let mut new = Self::assemble(layout, inventory, map, Vec::new(), authority, lock)?;
-        new.stage_authority(new.authority.pem().cert.clone());
-        new.certify_operator()?;
+        let mut new = Self::assemble(layout, inventory, map, Vec::new(), None, lock)?;
+        new.stage_issuer(authority, &trust);
+        new.stage_trust(&trust);
+        new.certify(&[Holder::Operator])?;
 
         for node in &network.nodes {
             new.place_node(node)?;
@@ -148,7 +163,8 @@ impl Deployment {
         let applications = files::parse(&layout.applications(), |text| {
             parse_directory(text).map(|line| Ok(line?.1)).collect()
         })?;
-        let authority = Authority::load(&layout.authority().cert, &layout.authority().key)?;
+        let ca = layout.authority();
+        let authority = ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?;
         Self::assemble(layout, inventory, map, applications, authority, lock)
     }
 
@@ -157,13 +173,13 @@ impl Deployment {
         inventory: Inventory,
         map: NetworkMap,
         applications: Vec<Application>,
-        authority: Authority,
+        authority: Option<Authority>,
         lock: File,
     ) -> Result<Self> {
         Ok(Self {
             node_ids: map.ids()?,
             application_places: applications.iter().map(|app| app.name.clone()).zip(0..).collect(),
-            authority: authority.valid_for_days(inventory.valid_days),
+            authority: authority.map(|authority| authority.valid_for_days(inventory.valid_days)),
             layout,
             inventory,
             map,

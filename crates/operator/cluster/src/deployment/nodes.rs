@@ -1,6 +1,7 @@
 //! Adding, draining, replacing and retiring nodes.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
@@ -8,6 +9,7 @@ use keybraid_model::{Link, Node, check_name};
 use keybraid_node::config::{MapNode, NodeSettings};
 
 use super::Deployment;
+use super::holder::Holder;
 use crate::Placement;
 use crate::inventory::{LOCALHOST, NodeRecord, address, check_host};
 use crate::layout::{APPLICATIONS, CA, DATA, MAP, STORAGE_KEY};
@@ -109,17 +111,27 @@ impl Deployment {
         Ok(())
     }
 
-    /// Shuts the node's old machine out, and makes its bundle ready for a new one with an empty disk.
-    pub fn replace_machine(&mut self, node: NodeId, new_host: Option<String>) -> Result<()> {
+    /// Shuts the node's old machine out, with any link simulator on it,
+    /// and makes its bundle ready for a new one with an empty disk.
+    /// Returns the simulator's bundle, if that must be installed again.
+    pub fn replace_machine(&mut self, node: NodeId, new_host: Option<String>) -> Result<Option<PathBuf>> {
+        let old_host = self.host(node).to_owned();
+        let had_simulator = self.inventory.simulators.contains_key(&old_host);
+        if had_simulator {
+            self.revoke_machine(&Holder::Simulator(old_host.clone()))?;
+            self.certify_simulator(&old_host)?;
+        }
         if let Some(host) = new_host.filter(|host| host != self.host(node)) {
             self.check_may_use(&host)?;
             let Listeners { api, peer, monitor } = self.move_to(node, host)?;
             let settings = self.settings(node)?;
             (settings.api_listen, settings.peer_listen, settings.monitor_listen) = (api, peer, Some(monitor));
         }
-        self.shut_out(node);
+        self.shut_out(node)?;
         self.inventory.nodes[node.index()].replacements += 1;
-        self.certify_node(node)
+        self.certify_node(node)?;
+        let is_remote = had_simulator && self.inventory.placement != Placement::Loopback;
+        Ok(is_remote.then(|| self.layout.simulator(&old_host).folder))
     }
 
     /// Removes the node's links too. Its name and number are never used again.
@@ -132,13 +144,12 @@ impl Deployment {
             self.retire_link(node, peer)?;
         }
         self.map.nodes[node.index()].retired = true;
-        self.shut_out(node);
-        Ok(())
+        self.shut_out(node)
     }
 
     /// Revokes the machine's certificates, and drops our copy of the key to its disk.
-    fn shut_out(&mut self, node: NodeId) {
-        self.map.revoked_certs.extend(self.inventory.nodes[node.index()].certificates.drain(..));
+    fn shut_out(&mut self, node: NodeId) -> Result<()> {
         self.unsaved.shut_out.push(self.layout.node(self.name(node)));
+        self.revoke_machine(&Holder::Node(node))
     }
 }

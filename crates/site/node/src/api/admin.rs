@@ -1,4 +1,4 @@
-//! What only an operator may do. The paths and JSON are in [`crate::admin_api`].
+//! What only an operator may do, and an auditor may read. The paths and JSON are in [`crate::admin_api`].
 
 use std::sync::Arc;
 
@@ -10,7 +10,10 @@ use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 
 use super::Api;
-use crate::admin_api::{AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, Revision, STATUS_PATH, Update};
+use crate::admin_api::{
+    AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, Revision,
+    STATUS_PATH, Update,
+};
 use crate::config::{Loaded, finish_replacing, replace_files};
 
 impl Api {
@@ -19,9 +22,18 @@ impl Api {
         caller: &Identity,
         request: HttpRequest,
     ) -> Result<Response, HttpError> {
-        let admitted = self.config().admit(caller, Role::Operator);
+        let (method, path) = (request.method(), request.uri().path());
+        // Whatever is added later is for operators alone, unless it is listed here.
+        let only_reads = matches!(
+            (method, path),
+            (&Method::GET, STATUS_PATH | METRICS_PATH | HEALTH_PATH | READY_PATH)
+                | (&Method::POST, AUDIT_PATH | AUDIT_EXPORT_PATH)
+        );
+        let config = self.config();
+        let admitted =
+            if only_reads { config.admit_reader(caller) } else { config.admit(caller, Role::Operator) };
         admitted.map_err(|cause| HttpError::unauthorized(cause.to_string()))?;
-        match (request.method(), request.uri().path()) {
+        match (method, path) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
             (&Method::POST, AUDIT_PATH) => self.read_audit(request, AuditReader::query).await,
             (&Method::POST, AUDIT_EXPORT_PATH) => self.read_audit(request, AuditReader::export).await,
@@ -80,8 +92,7 @@ impl Api {
         let server = self.server.clone();
         blocking(move || {
             server.close_where(|caller| {
-                let admitted =
-                    new.admit_application(caller).is_ok() || new.admit(caller, Role::Operator).is_ok();
+                let admitted = new.admit_application(caller).is_ok() || new.admit_reader(caller).is_ok();
                 !admitted || (new.trust_digest != old_trust && !new.trust.accepts(caller))
             });
             Ok(revision)

@@ -5,13 +5,13 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::{AppName, NodeId};
 use keybraid_etsi::Endpoint;
-use keybraid_tls::{Credentials, Identity, Pem, Role, ServerConfig, Trust};
+use keybraid_tls::{Credentials, Identity, Pem, Role, ServerConfig, Trust, key_id, next_key_path, pem_text};
 use tokio::sync::watch;
 use zeroize::Zeroizing;
 
-use super::index::{DirectoryIndex, Enrolment};
+use super::index::DirectoryIndex;
 use super::replace::Replacement;
 use super::{DeviceSettings, Fingerprint, MapNode, NetworkMap, NodeSettings, sha256_hex, without_bom};
 use crate::admin_api::{Revision, Update};
@@ -71,11 +71,17 @@ impl Loaded {
                 Ok((DirectoryIndex::build(text, &ids, id)?, sha256_hex(text)))
             })?;
         let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
-        let own = [(&settings.cert, update.cert.as_deref()), (&settings.key, update.key.as_deref())];
+        let trust = trust.without(&map.revoked_certs)?;
+        let trust_digest = sha256_hex(&format!("{trust_digest}{:?}", map.revoked_certs));
+        let next_key = files.next_key(&settings);
+        let key = update.key.as_deref().or(next_key.as_deref().map(String::as_str));
+        let own = [(&settings.cert, update.cert.as_deref()), (&settings.key, key)];
         let credentials = files.credentials(own)?;
         let Identity { role, name, fingerprint, .. } = &credentials.identity;
         ensure!(
-            *role == Role::Node && **name == settings.name && !map.revoked_certs.contains(fingerprint),
+            *role == Role::Node
+                && **name == settings.name
+                && !credentials.identity.is_revoked(&map.revoked_certs),
             "{}: this is not a certificate for node {:?}, or it is revoked",
             folder.join(&settings.cert).display(),
             settings.name
@@ -136,11 +142,8 @@ impl Loaded {
             old.nodes.iter().zip(0..).all(kept),
             "the map may append or retire nodes, but not remove or move them"
         );
-        ensure!(
-            self.trust.accepts(&self.credentials.identity),
-            "the node's certificate is out of date, or not from a CA that the node trusts"
-        );
-        Ok(())
+        let checked = self.trust.check(&self.credentials.identity);
+        checked.context("the node's certificate is out of date, or not from a CA that the node trusts")
     }
 
     pub fn name(&self, node: NodeId) -> &str {
@@ -154,10 +157,7 @@ impl Loaded {
 
     pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
         ensure!(identity.role == role, "{identity} is not allowed here: this needs the {role} role");
-        ensure!(
-            !self.revoked_certs.contains(&identity.fingerprint),
-            "the certificate of {identity} is revoked"
-        );
+        ensure!(!identity.is_revoked(&self.revoked_certs), "the certificate of {identity} is revoked");
         Ok(())
     }
 
@@ -168,13 +168,28 @@ impl Loaded {
             .with_context(|| format!("{identity} is retired, or is not another node in the map"))
     }
 
-    pub fn admit_application(&self, identity: &Identity) -> Result<Enrolment> {
+    /// An operator, or an auditor.
+    pub fn admit_reader(&self, identity: &Identity) -> Result<()> {
+        self.admit(identity, if identity.role == Role::Auditor { Role::Auditor } else { Role::Operator })
+    }
+
+    /// The SAE ID that a certificate stands for: its common name if that is enrolled, and otherwise
+    /// the one alternative name that is.
+    pub fn admit_application(&self, identity: &Identity) -> Result<AppName> {
         self.admit(identity, Role::Application)?;
-        let enrolment = self.directory.find(&identity.name).filter(|found| found.node == self.core.id);
-        let enrolment = enrolment.with_context(|| format!("{identity} is not enrolled at this node"))?;
+        let enrolled = |name: &AppName| Some((name.clone(), self.directory.find(name)?));
+        let mut alternatives = identity.alternative_names.iter().filter_map(enrolled);
+        let found = enrolled(&identity.name).or_else(|| {
+            alternatives.next().filter(|(first, _)| alternatives.all(|(other, _)| other == *first))
+        });
+        let (name, enrolment) = found.filter(|(_, found)| found.node == self.core.id).with_context(|| {
+            let several = identity.alternative_names.len() > 1;
+            let or = if several { ", or its certificate names several applications" } else { "" };
+            format!("{identity} is not enrolled at this node{or}")
+        })?;
         let accepted = self.directory.accepts_certificate(enrolment, &identity.fingerprint);
         ensure!(accepted, "the certificate of {identity} is revoked");
-        Ok(enrolment)
+        Ok(name)
     }
 }
 
@@ -193,6 +208,20 @@ impl Files<'_> {
         new: Option<&str>,
         parse: impl FnOnce(&str) -> Result<T>,
     ) -> Result<T> {
+        self.read(path, new, |path| Ok(std::fs::read_to_string(path)?.into()), parse)
+    }
+
+    fn pem(&mut self, path: &Path, new: Option<&str>) -> Result<Zeroizing<String>> {
+        self.read(path, new, read_pem, |text| Ok(without_bom(text).to_owned().into()))
+    }
+
+    fn read<T>(
+        &mut self,
+        path: &Path,
+        new: Option<&str>,
+        read: fn(&Path) -> Result<Zeroizing<String>>,
+        parse: impl FnOnce(&str) -> Result<T>,
+    ) -> Result<T> {
         let path = self.folder.join(path);
         self.replacements.extend(new.and_then(|text| Replacement::new(path.clone(), text)));
         // One file may serve twice, but a change to it for one use must not spoil it for the other.
@@ -207,21 +236,25 @@ impl Files<'_> {
         };
         let parsed = match new {
             Some(text) => parse(text),
-            None => std::fs::read_to_string(&path)
-                .map_err(Into::into)
-                .and_then(|text| parse(&Zeroizing::new(text))),
+            None => read(&path).and_then(|text| parse(&text)),
         };
         parsed.with_context(|| path.display().to_string())
     }
 
     fn trust(&mut self, path: &Path, new: Option<&str>) -> Result<(Trust, String)> {
-        self.parse(path, new, |text| Ok((Trust::from_pem(without_bom(text))?, sha256_hex(text))))
+        self.read(path, new, read_pem, |text| Ok((Trust::from_pem(without_bom(text))?, sha256_hex(text))))
+    }
+
+    /// The key that `keybraid request` made on this machine, once its certificate has come.
+    fn next_key(&self, settings: &NodeSettings) -> Option<Zeroizing<String>> {
+        let key = read_pem(&next_key_path(&self.folder.join(&settings.key))).ok()?;
+        let sent = self.update.cert.clone().map(Zeroizing::new);
+        let cert = sent.or_else(|| read_pem(&self.folder.join(&settings.cert)).ok())?;
+        (Identity::from_pem(without_bom(&cert)).ok()?.key_id == key_id(&key).ok()?).then_some(key)
     }
 
     fn credentials(&mut self, [cert, key]: [(&PathBuf, Option<&str>); 2]) -> Result<Credentials> {
-        let mut text =
-            |(path, new): (&PathBuf, _)| self.parse(path, new, |text| Ok(without_bom(text).to_owned()));
-        let pem = Pem { cert: text(cert)?, key: text(key)?.into() };
+        let pem = Pem { cert: self.pem(cert.0, cert.1)?.to_string(), key: self.pem(key.0, key.1)? };
         pem.credentials().with_context(|| format!("{} with {}", cert.0.display(), key.0.display()))
     }
 
@@ -258,4 +291,8 @@ impl Files<'_> {
             tls_digest: trust_digest + &credentials.identity.fingerprint,
         })
     }
+}
+
+fn read_pem(path: &Path) -> Result<Zeroizing<String>> {
+    Ok(pem_text(&Zeroizing::new(std::fs::read(path)?))?)
 }

@@ -1,0 +1,172 @@
+//! Certificates for keys that the CA never sees: signing requests, and taking the certificates back.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_tls::{Identity, KeyKind, Role, SigningRequest, Trust, key_id, read_pem};
+use rayon::prelude::*;
+use zeroize::Zeroizing;
+
+use super::Deployment;
+use super::holder::Holder;
+use crate::IdentityFiles;
+use crate::files::Durability::Synced;
+
+impl Deployment {
+    /// Where the signing requests are, if some wait for a CA.
+    pub fn signing_requests(&self) -> Option<(PathBuf, usize)> {
+        let waiting = std::fs::read_dir(self.layout.requests()).map_or(0, Iterator::count);
+        (waiting > 0).then(|| (self.layout.requests(), waiting))
+    }
+
+    /// A holder's signing request, and the key that waits for its certificate.
+    pub(super) fn request_files(&self, holder: &Holder) -> IdentityFiles {
+        match (holder, self.subject(holder)) {
+            (Holder::Simulator(host), _) => self.layout.request("links", host),
+            (_, subject) => self.layout.request(&subject.role.to_string(), &subject.name),
+        }
+    }
+
+    /// The holders keep their present keys until [`install_certificates`](Self::install_certificates).
+    pub(super) fn request(&mut self, holders: &[Holder]) -> Result<()> {
+        let kind = if self.inventory.rsa_requests { KeyKind::Rsa3072 } else { KeyKind::P256 };
+        let write = |holder| {
+            let (files, subject) = (self.request_files(holder), self.subject(holder));
+            // The CA may already have a request for the key that waits.
+            let key = if files.key.exists() { read_pem(&files.key)? } else { kind.generate()? };
+            let request = SigningRequest::write(&key, subject.role, &subject.name, &subject.hosts())?;
+            Ok([(files.key, key, Synced), (files.cert, request.into(), Synced)])
+        };
+        let written: Vec<_> = holders.par_iter().map(write).collect::<Result<_>>()?;
+        self.unsaved.files.extend(written.into_iter().flatten());
+        Ok(())
+    }
+
+    /// Certifies a key that its holder made, and returns the certificate. The request must be for
+    /// `role`, since whoever made it chose what it asks for.
+    pub fn sign_request(&mut self, file: &Path, role: Role) -> Result<String> {
+        let request =
+            SigningRequest::from_pem(&read_pem(file)?).with_context(|| file.display().to_string())?;
+        let SigningRequest { role: asked, name, .. } = &request;
+        ensure!(*asked == role, "the request is for {asked} {name:?}; if that is right, add --role {asked}");
+        let authority = self.authority.as_ref().context("this directory does not have the CA's key")?;
+        if role == Role::Operator {
+            return Ok(authority.sign(&request, &[])?);
+        }
+        let holder = self.holder_named(role, name)?;
+        let cert = authority.sign(&request, &self.subject(&holder).hosts())?;
+        self.install(&holder, &Identity::from_pem(&cert)?, None, &self.trust()?)?;
+        Ok(cert)
+    }
+
+    /// Checks each certificate, and gives it to the holder that it names. `key` is for one whose key
+    /// was made by hand. Returns the holders.
+    pub fn install_certificates(&mut self, files: &[PathBuf], key: Option<&Path>) -> Result<Vec<String>> {
+        ensure!(key.is_none() || files.len() == 1, "a key goes with one certificate");
+        let (trust, key) = (self.trust()?, key.map(read_pem).transpose()?);
+        let mut installed = Vec::new();
+        for file in files {
+            let text = read_pem(file)?;
+            let mut install = || {
+                let identity = trust.with_chain(Identity::from_pem(&text)?);
+                let holder = self.holder_of(&identity)?;
+                ensure!(installed.iter().all(|(other, _)| *other != holder), "{identity} has two of these");
+                self.install(&holder, &identity, key.clone(), &trust).map(|()| (holder, identity))
+            };
+            let done = install().with_context(|| file.display().to_string())?;
+            installed.push(done);
+        }
+        if self.inventory.renewal_due {
+            let mut others = self.essential_holders();
+            let issuer = self.issuer_trust()?;
+            others.retain(|other| {
+                !installed.iter().any(|(holder, new)| holder == other && issuer.accepts(new))
+            });
+            self.inventory.renewal_due = self.first_shut_out(others, &issuer)?.is_some();
+        }
+        let name = |(holder, new): &(Holder, Identity)| match holder {
+            Holder::Operator => new.to_string(),
+            _ => self.describe(holder),
+        };
+        Ok(installed.iter().map(name).collect())
+    }
+
+    fn holder_of(&self, identity: &Identity) -> Result<Holder> {
+        ensure!(!identity.certificate().is_ca(), "this is a CA's certificate; `trust-ca` takes those");
+        if identity.role == Role::Device {
+            let host = self.inventory.simulators.keys().find(|host| identity.names_host(host));
+            return Ok(Holder::Simulator(host.context("it names no link simulator's host")?.clone()));
+        }
+        let by_name = self.holder_named(identity.role, &identity.name);
+        if by_name.is_ok() || identity.role != Role::Application {
+            return by_name;
+        }
+        let enrolled = |name: &&std::sync::Arc<str>| self.holder_named(Role::Application, name).is_ok();
+        match identity.alternative_names.iter().filter(enrolled).collect::<Vec<_>>()[..] {
+            [name] => self.holder_named(Role::Application, name),
+            _ => by_name.context(
+                "it has no unit such as OU=keybraid-node, so it is an application's, and must name one",
+            ),
+        }
+    }
+
+    fn holder_named(&self, role: Role, name: &str) -> Result<Holder> {
+        Ok(match role {
+            Role::Node => Holder::Node(self.node_id(name)?),
+            Role::Operator => Holder::Operator,
+            Role::Auditor if self.inventory.auditors.contains(name) => Holder::Auditor(name.into()),
+            Role::Auditor => bail!("there is no auditor named {name:?}; `add-auditor` comes first"),
+            Role::Device => bail!("a link simulator gets its certificate from `renew`"),
+            Role::Application => {
+                let place = self.place(name)?;
+                let enrolled = &self.applications[place];
+                ensure!(enrolled.name == name, "{name:?} is enrolled with other Unicode characters");
+                ensure!(!enrolled.revoked, "{name:?} is revoked; enrol it again first");
+                Holder::Application(place)
+            }
+        })
+    }
+
+    fn install(
+        &mut self,
+        holder: &Holder,
+        new: &Identity,
+        key: Option<Zeroizing<String>>,
+        trust: &Trust,
+    ) -> Result<()> {
+        trust.without(&self.map.revoked_certs)?.check(new)?;
+        if let Some(host) = self.subject(holder).hosts.iter().find(|host| !new.names_host(host)) {
+            bail!("it lacks {host} as a subject alternative name, so callers would refuse it");
+        }
+        let (files, request) = (self.files_of(holder), self.request_files(holder));
+        let fits = |key: &Zeroizing<String>| key_id(key).is_ok_and(|id| id == new.key_id);
+        if let Some(key) = &key {
+            ensure!(key_id(key)? == new.key_id, "the private key does not belong to the certificate");
+        }
+        if let Holder::Application(place) = holder {
+            let is_dead = self.applications[*place].only_certs.as_ref().is_some_and(Vec::is_empty)
+                && self.certificate_of(holder)?.is_some_and(|old| old.key_id == new.key_id);
+            ensure!(!is_dead, "this is the key that {new} had when it was revoked");
+        }
+        let ours =
+            [request.key.clone(), files.key.clone()].into_iter().filter_map(|path| read_pem(&path).ok());
+        match key.into_iter().chain(ours).find(fits) {
+            Some(key) => self.unsaved.files.push((files.key, key, Synced)),
+            None if matches!(holder, Holder::Operator | Holder::Simulator(_)) => {
+                bail!("this directory does not have its private key; give that with --key");
+            }
+            // Its holder has the key, and ours no longer matches.
+            None => self.unsaved.removals.push(files.key),
+        }
+        // Under `up`, a node that had no good certificate is started by this.
+        if let Holder::Node(node) = holder
+            && self.certificate_of(holder)?.is_none_or(|old| old.is_revoked(&self.map.revoked_certs))
+        {
+            self.inventory.nodes[node.index()].replacements += 1;
+        }
+        self.note(holder, &new.to_pem())?;
+        self.unsaved.files.push((files.cert, new.to_pem().into(), Synced));
+        self.unsaved.removals.extend([request.cert, request.key]);
+        Ok(())
+    }
+}
