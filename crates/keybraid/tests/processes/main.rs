@@ -20,3 +20,4 @@ mod relay;
 mod skip;
 mod topology;
 mod up;
+mod upgrade;

@@ -5,7 +5,16 @@ use std::path::PathBuf;
 
 use super::{Daemon, KEYBRAID, SMALL, Scratch, copy_folder, run_in, until};
 
-const PORTS_NEEDED: u16 = 13;
+pub const PORTS_NEEDED: u16 = 13;
+
+/// The ports from this socket's on are free. They are below those of `up`, and claimed in the same way.
+pub fn claim_ports() -> UdpSocket {
+    let claim = |base: u16| {
+        let held = UdpSocket::bind(("127.0.0.1", base)).ok()?;
+        (base..base + PORTS_NEEDED).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()).then_some(held)
+    };
+    (10_100..11_000).step_by(PORTS_NEEDED.into()).find_map(claim).unwrap()
+}
 
 /// A network made by `keybraid bundle`, whose every "machine" is a folder on this one.
 pub struct Deployed {
@@ -16,14 +25,7 @@ pub struct Deployed {
 
 impl Deployed {
     pub fn bundle() -> Self {
-        // Below the ports of `up`, and claimed in the same way.
-        let claim = |base: u16| {
-            let held = UdpSocket::bind(("127.0.0.1", base)).ok()?;
-            (base..base + PORTS_NEEDED)
-                .all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-                .then_some(held)
-        };
-        let ports = (10_100..11_000).step_by(PORTS_NEEDED.into()).find_map(claim).unwrap();
+        let ports = claim_ports();
         let (scratch, base) = (Scratch::new(), ports.local_addr().unwrap().port());
         let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("operator"));
         std::fs::write(&network, SMALL).unwrap();

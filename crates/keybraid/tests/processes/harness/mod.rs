@@ -14,7 +14,7 @@ use keybraid_model::Network;
 use tempfile::TempDir;
 
 pub use application::{App, Pair};
-pub use deployed::Deployed;
+pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
 
 /// Long enough for a machine that is busy with other work.

@@ -1,0 +1,204 @@
+//! What release 0.1.0 left on disk, as `tests/released/make.sh` recorded it, under today's code.
+//! These files can never be made again: if a test fails, the code needs a migration.
+
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
+use std::path::PathBuf;
+use std::process::Command;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use keybraid_cluster::{IdentityFiles, Layout, Operator};
+use keybraid_etsi::Request;
+use keybraid_store::{Retention, Store};
+use serde_json::Value;
+
+use crate::harness::*;
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/0.1.0.tar.gz");
+const NODES: [&str; 4] = ["west", "north", "south", "east"];
+const RECORDED_BASE_PORT: u16 = 9400;
+
+/// An unpacked copy, moved to ports that are free.
+struct Released {
+    _ports: UdpSocket,
+    scratch: Scratch,
+}
+
+impl Released {
+    fn unpack() -> Self {
+        let (scratch, ports) = (Scratch::new(), claim_ports());
+        let tar = Command::new("tar").args(["-xzf", ARCHIVE]).current_dir(scratch.path()).status();
+        assert!(tar.unwrap().success());
+        let base = ports.local_addr().unwrap().port();
+        for path in files_under(scratch.path()) {
+            if path.extension().is_some_and(|extension| extension == "toml" || extension == "json") {
+                let moved = (0..PORTS_NEEDED).fold(std::fs::read_to_string(&path).unwrap(), |text, n| {
+                    text.replace(&format!(":{}\"", RECORDED_BASE_PORT + n), &format!(":{}\"", base + n))
+                });
+                std::fs::write(&path, moved).unwrap();
+            }
+        }
+        Self { _ports: ports, scratch }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.scratch.path().join(name)
+    }
+
+    fn json(&self, name: &str) -> Vec<Value> {
+        values(&std::fs::read_to_string(self.path(name)).unwrap())
+    }
+
+    fn start(&self, command: &str, machine: &str) -> Daemon {
+        let config = self.path(&format!("machines/{machine}/{command}.toml"));
+        let log = config.with_extension("log");
+        Daemon::start(&[KEYBRAID, command, "--config", config.to_str().unwrap()], &log)
+    }
+
+    fn run(&self, words: &str) -> Outcome {
+        run_in(&self.path("operator"), words)
+    }
+
+    fn app(&self, name: &Value) -> App {
+        App::enrolled(&self.path("operator"), name.as_str().unwrap())
+    }
+
+    async fn status(&self, node: &str) -> Value {
+        let operator = Operator::open(&self.path("operator")).unwrap();
+        let id = operator.node_id(node).unwrap();
+        serde_json::to_value(eventually(async || operator.status(id).await).await.status).unwrap()
+    }
+
+    /// Every entry that the release could find is there, with at least the fields that it had.
+    fn assert_trail_kept(&self, node: &str) {
+        let dir = self.path("operator");
+        let query = keybraid(&["audit", "query", "--json", "--node", node, "--dir", dir.to_str().unwrap()]);
+        let (then, now) = (self.json(&format!("found/{node}-trail.jsonl")), values(&query.succeeds().stdout));
+        assert!(now.len() >= then.len(), "{node} has {} of {} entries", now.len(), then.len());
+        for (then, now) in then.iter().zip(&now) {
+            then.as_object().unwrap().iter().for_each(|(field, value)| assert_eq!(&now[field], value));
+        }
+    }
+}
+
+fn values(text: &str) -> Vec<Value> {
+    serde_json::Deserializer::from_str(text).into_iter().map(Result::unwrap).collect()
+}
+
+fn reserves(status: &Value, of: &str) -> Vec<u64> {
+    status[of].as_array().unwrap().iter().map(|each| each["reserve_bytes"].as_u64().unwrap()).collect()
+}
+
+/// Otherwise the tests below would not notice a change to one of them.
+#[test]
+fn the_data_folders_hold_every_kind_of_record() {
+    let (released, mut kinds) = (Released::unpack(), BTreeSet::new());
+    for node in NODES {
+        let machine = released.path("machines").join(node);
+        let key = std::fs::read(machine.join("storage.key")).unwrap();
+        let (_, records) = Store::open(&machine.join("data"), &key, Retention::default()).unwrap();
+        kinds.extend(records.iter().map(|(name, _)| name[0]));
+    }
+    assert!((0..8).all(|kind| kinds.contains(&kind)), "{kinds:?}");
+}
+
+#[tokio::test]
+async fn each_node_alone_finds_the_reserves_keys_and_trail_that_the_release_did() {
+    let released = Released::unpack();
+    for node in NODES {
+        // The second start is on the migrated folder, after a crash.
+        for _ in 0..2 {
+            let _alone = released.start("node", node);
+            let (then, now) =
+                (&released.json(&format!("found/{node}-status.json"))[0], released.status(node).await);
+            assert!(reserves(then, "links").iter().all(|bytes| *bytes > 0));
+            assert_eq!(reserves(then, "stocks").iter().any(|bytes| *bytes > 0), node == "west");
+            assert_eq!(reserves(&now, "links"), reserves(then, "links"), "{node}");
+            assert_eq!(reserves(&now, "stocks"), reserves(then, "stocks"), "{node}");
+            assert_eq!(now["uncollected_keys"], then["uncollected_keys"], "{node}");
+            released.assert_trail_kept(node);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_network_comes_up_with_nothing_lost() {
+    let released = Released::unpack();
+    // No link simulator runs yet, so every new key is relayed under the old reserves.
+    let _nodes = NODES.map(|node| released.start("node", node));
+
+    let waiting = released.json("waiting.jsonl");
+    for key in &waiting {
+        let id = &key["key_ID"];
+        let (slave, request) =
+            (released.app(&key["slave"]), Request::dec_keys(key["master"].as_str().unwrap(), &[id]));
+        let collected = eventually(async || slave.send(&request).await?.keys()).await;
+        assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
+    }
+
+    let earlier = [waiting, released.json("collected.jsonl")].concat();
+    let mut pair = Pair::enrolled(&released.path("operator"), "alice", "bob");
+    // More than the stock's own reserve holds.
+    for _ in 0..40 {
+        let (key, _) = pair.issue().await;
+        pair.collect(&key).await;
+        for old in earlier.iter().filter(|old| old["slave"] == "bob") {
+            assert!(key.id.to_string().as_str() > old["key_ID"].as_str().unwrap(), "{} is too low", key.id);
+            assert_ne!(BASE64_STANDARD.encode(key.bytes.expose()), old["key"]);
+        }
+    }
+    for node in NODES {
+        released.assert_trail_kept(node);
+        assert!(!released.status(node).await["alarms"].to_string().contains("rolled-back"));
+    }
+
+    // The old export and a new one are one unbroken history.
+    let (dir, old, new) =
+        (released.path("operator"), released.path("west.jsonl"), released.path("new.jsonl"));
+    let export = keybraid(&["audit", "export", "--node", "west", "--dir", dir.to_str().unwrap()]);
+    std::fs::write(&new, export.succeeds().stdout).unwrap();
+    keybraid(&["audit", "verify", old.to_str().unwrap(), new.to_str().unwrap()]).succeeds();
+
+    // The directory still governs the network, and what it had revoked stays so.
+    let _links = released.start("links", "links");
+    until("all are in line", async || released.run("admin sync").code == Some(0)).await;
+    released.run("admin enrol erin --node east").succeeds();
+    Pair::enrolled(&dir, "alice", "erin").rekey().await;
+    let east = &Operator::open(&dir).unwrap().map.nodes[3].url;
+    for name in ["mallory", "bob"] {
+        let [cert, key] =
+            ["pem", "key"].map(|extension| released.path(&format!("revoked/{name}.{extension}")));
+        let credentials = IdentityFiles { cert, key }.read().unwrap().credentials().unwrap();
+        let revoked = App::calling(east, &Layout::new(&dir).unwrap(), credentials);
+        assert!(matches!(revoked.enc_keys_status("alice").await, None | Some(401)), "{name} was let in");
+    }
+}
+
+#[test]
+fn the_export_verifies() {
+    let released = Released::unpack();
+    let verdict = keybraid(&["audit", "verify", released.path("west.jsonl").to_str().unwrap()]).succeeds();
+    let last = released.json("west.jsonl").pop().unwrap();
+    assert!(verdict.stdout.contains(last["hash"].as_str().unwrap()), "{verdict:?}");
+}
+
+#[test]
+fn the_backup_restores_a_directory_that_can_be_changed() {
+    let released = Released::unpack();
+    let restored = released.path("restored");
+    run_in(&restored, &format!("admin restore {}", released.path("backup.tar").display())).succeeds();
+    let read = |path: PathBuf| std::fs::read_to_string(path).unwrap();
+    for name in ["apps/alice.key", "apps/dave.pem", "nodes/west/node.key", "operator.pem", "authority.key"] {
+        assert_eq!(read(restored.join(name)), read(released.path("operator").join(name)), "{name}");
+    }
+    assert_eq!(
+        values(&read(restored.join("applications.jsonl"))),
+        released.json("operator/applications.jsonl")
+    );
+    run_in(&restored, "admin --offline enrol erin --node east").succeeds();
+    for node in NODES {
+        let config = restored.join(format!("nodes/{node}/node.toml"));
+        keybraid(&["node", "--check", "--config", config.to_str().unwrap()]).succeeds();
+    }
+}
