@@ -11,9 +11,10 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use keybraid_core::{AuditEntry, RecordKey, Secret};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde_bytes::Bytes;
 
 use crate::audit::{Entry, Event, Retention};
@@ -25,13 +26,21 @@ use crate::{Records, StoreError};
 
 pub const DATABASE: &str = "store.db";
 pub const JOURNALS: [&str; 2] = ["journal-a", "journal-b"];
-/// Past this, a commit waits for a fold, which bounds memory and the time to recover.
-const MAX_JOURNAL_BYTES: u64 = 32 << 20;
+/// How long deleted bytes stay in the files, plus the time that a fold takes.
+const FOLD_INTERVAL: Duration = Duration::from_secs(1);
+/// A journal this full is folded without waiting for the second to end. Small folds keep the disk's
+/// queue short for commits, and their buffers small.
+const FOLD_BYTES: u64 = 4 << 20;
+/// Only a disk that cannot keep up gets here. Commits then wait, which bounds memory and the time
+/// to recover.
+const MAX_JOURNAL_BYTES: u64 = 128 << 20;
 
 pub struct Folder {
     dir: PathBuf,
     sealer: Sealer,
     pub(crate) front: Mutex<Front>,
+    /// Wakes the thread that folds, when `front` is full or closing.
+    due: Condvar,
     /// Taken before `front` by whoever needs both.
     pub(crate) back: Mutex<Back>,
     /// After a failed sync the kernel may drop the data and report success next time, so never retry.
@@ -43,6 +52,7 @@ pub struct Folder {
 pub struct Front {
     pub(crate) journal: Journal,
     committed: u64,
+    closing: bool,
 }
 
 pub struct Back {
@@ -94,7 +104,8 @@ impl Folder {
         let folder = Self {
             dir: dir.clone(),
             sealer,
-            front: Mutex::new(Front { journal, committed }),
+            front: Mutex::new(Front { journal, committed, closing: false }),
+            due: Condvar::new(),
             back: Mutex::new(Back { database, spare }),
             failure: OnceLock::new(),
             _lock: lock,
@@ -117,9 +128,32 @@ impl Folder {
             front.committed = commit.number;
             Ok(())
         })?;
-        let is_full = front.journal.used() > MAX_JOURNAL_BYTES;
+        let used = front.journal.used();
         drop(front);
-        if is_full { self.fold().map(drop) } else { Ok(()) }
+        if used > FOLD_BYTES {
+            self.due.notify_one();
+        }
+        if used > MAX_JOURNAL_BYTES { self.fold().map(drop) } else { Ok(()) }
+    }
+
+    /// Folds whenever that is due, until [`close`](Self::close) or a failure.
+    pub fn keep_folding(&self) -> Result<(), StoreError> {
+        loop {
+            let mut front = self.front.lock();
+            let can_wait = |front: &mut Front| !front.closing && front.journal.used() <= FOLD_BYTES;
+            self.due.wait_while_for(&mut front, can_wait, FOLD_INTERVAL);
+            let is_last = front.closing;
+            drop(front);
+            drop(self.fold()?);
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn close(&self) {
+        self.front.lock().closing = true;
+        self.due.notify_one();
     }
 
     /// Moves every commit so far into the database and erases it from the journal. Commits go on

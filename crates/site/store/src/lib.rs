@@ -1,6 +1,6 @@
 //! A node's data folder: its records and its audit trail.
 //!
-//! A commit is one write and one sync to a journal file. Once a second, another thread folds the
+//! A commit is one write and one sync to a journal file. Once a second or sooner, another thread folds the
 //! journal into SQLite and zeroes it. Most records are deleted by then and never reach SQLite.
 
 pub mod audit;
@@ -17,9 +17,8 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use keybraid_core::{Batch, RecordKey, Secret};
 
@@ -28,17 +27,13 @@ pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Ret
 pub use error::StoreError;
 use folder::Folder;
 
-/// How long deleted bytes stay in the files, plus the time that a fold takes.
-const FOLD_INTERVAL: Duration = Duration::from_secs(1);
-
 /// Every record in a store.
 pub type Records = Vec<(RecordKey, Secret)>;
 
 /// An open data folder. Dropping it erases whatever is still due to be erased.
 pub struct Store {
     folder: Arc<Folder>,
-    /// Dropping the sender stops the thread.
-    folding: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    folding: Option<JoinHandle<()>>,
 }
 
 impl Store {
@@ -48,19 +43,11 @@ impl Store {
     pub fn open(dir: &Path, identity: &[u8], retention: Retention) -> Result<(Self, Records), StoreError> {
         let (folder, records) = Folder::open(dir, identity, retention, migrate::STEPS)?;
         let folder = Arc::new(folder);
-        let (stop, stopped) = mpsc::channel();
         let shared = folder.clone();
-        let fold_until_stopped = move || {
-            loop {
-                let last = stopped.recv_timeout(FOLD_INTERVAL) != Err(RecvTimeoutError::Timeout);
-                if shared.fold().inspect_err(|error| tracing::error!("{error}")).is_err() || last {
-                    return;
-                }
-            }
-        };
-        let thread = thread::Builder::new().name("store-fold".into()).spawn(fold_until_stopped);
+        let fold = move || shared.keep_folding().unwrap_or_else(|error| tracing::error!("{error}"));
+        let thread = thread::Builder::new().name("store-fold".into()).spawn(fold);
         let thread = thread.map_err(StoreError::io("start a thread for", dir))?;
-        Ok((Self { folder, folding: Some((stop, thread)) }, records))
+        Ok((Self { folder, folding: Some(thread) }, records))
     }
 
     /// Makes the whole batch durable, or none of it. After an error, stop the node: every later
@@ -82,8 +69,8 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.folding.take() {
-            drop(stop);
+        if let Some(thread) = self.folding.take() {
+            self.folder.close();
             let _ = thread.join();
         }
     }

@@ -282,6 +282,16 @@ fn damage_to_the_last_commit_of_a_running_node_is_fatal() {
 }
 
 #[test]
+fn commits_go_on_through_a_long_fold() {
+    let dir = tempdir().unwrap();
+    let folder = std::sync::Arc::new(open(dir.path()).unwrap().0);
+    let (_folding, (done, finished)) = (folder.back.lock(), std::sync::mpsc::channel());
+    let shared = folder.clone();
+    std::thread::spawn(move || done.send((0..40).try_for_each(|_| put(&shared, b"pad", &vec![1; 1 << 20]))));
+    assert_eq!(finished.recv_timeout(std::time::Duration::from_secs(60)), Ok(Ok(())));
+}
+
+#[test]
 fn disk_use_levels_off() {
     let (dir, mut workload) = (tempdir().unwrap(), Workload::new(6));
     let (folder, _) = open(dir.path()).unwrap();
