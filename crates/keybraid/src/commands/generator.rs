@@ -18,14 +18,17 @@ pub struct ConductArgs {
     /// Rekey again as soon as the last rekey has ended, whatever rekey_hz says
     #[arg(long)]
     closed_loop: bool,
+    /// Take this many keys in each rekey. The history has the first ID, and a digest of them all
+    #[arg(long, value_name = "KEYS", value_parser = clap::value_parser!(u32).range(1..=128))]
+    batch: Option<u32>,
     /// The generator's threads [default: enough for the scheduled load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
 }
 
 impl From<ConductArgs> for Conduct {
-    fn from(ConductArgs { handshake_per_call, cold, closed_loop, threads }: ConductArgs) -> Self {
-        Self { handshake_per_call, cold, closed_loop, threads: threads.map(usize::from) }
+    fn from(ConductArgs { handshake_per_call, cold, closed_loop, batch, threads }: ConductArgs) -> Self {
+        Self { handshake_per_call, cold, closed_loop, batch, threads: threads.map(usize::from) }
     }
 }
 

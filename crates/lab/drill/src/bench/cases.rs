@@ -34,6 +34,8 @@ const SMALL_KEYS: TwoPaths =
 /// Asks for 92% of what these links make.
 const LARGE_KEYS: TwoPaths =
     TwoPaths { pairs: 1000, rekeys_per_s: 45_000.0, key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
+/// Each rekey is a batch.
+const BATCHES: TwoPaths = TwoPaths { pairs: 4, rekeys_per_s: 400.0, link_kbps: 200_000.0, ..SMALL_KEYS };
 
 const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> Case {
     Case {
@@ -53,7 +55,7 @@ const fn on_two_paths(name: &'static str, load: TwoPaths, options: &'static [&'s
     Case { name, workload: Workload::TwoPaths(load), duration_s: 20.0, options, sync_ms: None }
 }
 
-pub const CASES: [Case; 12] = [
+pub const CASES: [Case; 13] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -63,6 +65,7 @@ pub const CASES: [Case; 12] = [
     two_paths("50000-2-hops", 2, 1000, &[]),
     two_paths("flat-out-2-hops", 2, 256, &["--closed-loop"]),
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
+    on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
     on_two_paths("large-keys", LARGE_KEYS, &[]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),

@@ -7,9 +7,10 @@ use keybraid_core::KeyId;
 use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request};
 use tokio::task::JoinHandle;
 
-/// What a history records of a key.
+/// What a history records of a key. A batch counts as one long key.
 pub(super) struct Fetched {
-    pub id: KeyId,
+    /// Never empty, and rising.
+    pub ids: Vec<KeyId>,
     pub digest: Digest,
     pub single_path: bool,
 }
@@ -55,14 +56,15 @@ impl Application {
         self.call_on(connection, request).await
     }
 
-    /// A call whose reply must hold one key.
+    /// A call whose reply must hold keys.
     pub async fn fetch(&mut self, request: &Request) -> Result<Fetched, ClientError> {
         let container = self.call(request).await?.keys()?;
-        let [key] = &container.keys[..] else {
-            return Err(ClientError::Malformed(format!("it has {} keys, not one", container.keys.len())));
-        };
-        let single_path = container.extension.single_path;
-        Ok(Fetched { id: KeyId(key.id), digest: Digest::of(key.bytes.expose()), single_path })
+        let ids: Vec<_> = container.keys.iter().map(|key| KeyId(key.id)).collect();
+        if ids.is_empty() || !ids.is_sorted_by(|earlier, later| earlier < later) {
+            return Err(ClientError::Malformed("it has no keys, or their IDs do not rise".into()));
+        }
+        let keys: Vec<_> = container.keys.iter().map(|key| key.bytes.expose()).collect();
+        Ok(Fetched { ids, digest: Digest::of(&keys.concat()), single_path: container.extension.single_path })
     }
 
     async fn call_on(&mut self, mut connection: Connection, request: &Request) -> Result<Reply, ClientError> {

@@ -34,6 +34,7 @@ pub(super) struct PairTask {
     next_probe_s: f64,
     master_name: String,
     enc_keys: Request,
+    batch: u32,
     backlog: Option<Backlog>,
     shared: Arc<Shared>,
 }
@@ -47,11 +48,12 @@ enum Trouble {
 impl PairTask {
     pub fn new(
         pair: Pair,
+        batch: u32,
         [master, slave]: [Application; 2],
         wrong_slave: Option<Application>,
         shared: Arc<Shared>,
     ) -> Self {
-        let enc_keys = Request::enc_keys(&pair.slave_name(), 1, pair.key_bits);
+        let enc_keys = Request::enc_keys(&pair.slave_name(), batch, pair.key_bits);
         let next_probe_s = pair.first_due_s + f64::from(pair.to.0) % PROBE_PERIOD_S;
         Self {
             pair,
@@ -61,6 +63,7 @@ impl PairTask {
             next_probe_s,
             master_name: pair.master_name(),
             enc_keys,
+            batch,
             backlog: None,
             shared,
         }
@@ -122,15 +125,19 @@ impl PairTask {
         let Ok(reply) = timeout(CALL_PATIENCE, self.master.fetch(&self.enc_keys)).await else {
             return Err(self.unanswered(clock, "enc_keys", self.pair.from, sent_s));
         };
-        let Fetched { id, digest, single_path } = reply.map_err(|error| match error {
+        let Fetched { ids, digest, single_path } = reply.map_err(|error| match error {
             ClientError::Api(api) if api.status == StatusCode::SERVICE_UNAVAILABLE => {
                 Trouble::Refused(describe("enc_keys", &api.into()))
             }
             _ => Trouble::Failed(describe("enc_keys", &error)),
         })?;
+        if ids.len() != self.batch as usize {
+            return Err(Trouble::Failed(format!("enc_keys: {} keys, not {}", ids.len(), self.batch)));
+        }
+        let id = ids[0];
         (rekey.key_id, rekey.master, rekey.single_path) = (Some(id), Some(digest), single_path);
 
-        let request = Request::dec_keys(&self.master_name, &[id.0]);
+        let request = Request::dec_keys(&self.master_name, &ids);
         if sent_s >= self.next_probe_s {
             self.next_probe_s = sent_s + PROBE_PERIOD_S;
             self.probe(id, &request, sent_s).await;
