@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding;
 use crate::planted::{self, Bug};
 use crate::wire::{ChannelId, Span, StockId};
-use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, RetryToken, Secret};
+use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, RetryToken};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
 const LAZY_DELAY: Micros = 400 * MILLISECOND;
@@ -31,16 +32,9 @@ impl Record {
     }
 }
 
+/// `None` if the bytes are damaged, or of a later release's kind.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
-}
-
-/// Sizes the buffer first, since one that grew would leave copies of key behind.
-fn encode(value: &impl Serialize) -> Secret {
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let mut bytes = Secret::zeroed(size.expect("counting cannot fail"));
-    postcard::to_slice(value, bytes.expose_mut()).expect("the buffer was sized to fit");
-    bytes
+    encoding::decode(bytes).ok()
 }
 
 /// A value that must not be acted on until some writes are durable. Only the journal gives it back.
@@ -82,7 +76,7 @@ pub(crate) struct Journal {
 
 impl Journal {
     pub fn put(&mut self, record: Record, value: &impl Serialize) {
-        self.open.writes.push((record.key(), Some(encode(value))));
+        self.open.writes.push((record.key(), Some(encoding::encode_secret(value))));
     }
 
     pub fn delete(&mut self, record: Record) {

@@ -50,6 +50,7 @@ mod api;
 mod carrier;
 mod channel;
 mod decay;
+mod encoding;
 mod env;
 mod ids;
 mod journal;

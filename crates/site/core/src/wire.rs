@@ -1,16 +1,18 @@
 //! The messages between nodes. Public so that a checker can read recorded traffic.
 //!
-//! A packet is a [`Packet`] in postcard's encoding. A sealed one is followed by [`TAG_BYTES`] of
-//! HMAC-SHA-256 over all that precedes them.
+//! A sealed [`Packet`] is followed by [`TAG_BYTES`] of HMAC-SHA-256 over all that precedes them.
+//! Add fields and kinds only at the end: `encoding.rs` says why.
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::encoding;
+pub use crate::encoding::Unreadable;
 pub use crate::ids::StockId;
 use crate::{KeyId, LinkEnds, NodeId, Path, Priority};
 
-/// The version of these messages. Nodes agree on one when they connect.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// Nodes connect only if this is the same at both. New fields and kinds do not change it.
+pub const PROTOCOL_VERSION: u32 = 2;
 pub const TAG_BYTES: usize = 16;
 /// The first bytes of each link block hide its digest.
 pub const DIGEST_BYTES: u32 = 4;
@@ -107,6 +109,7 @@ pub struct Segment {
     pub beat: Option<Beat>,
     /// The position of the first of `messages`.
     pub position: u64,
+    #[serde(with = "encoding::each_framed")]
     pub messages: Vec<Message>,
 }
 
@@ -122,8 +125,11 @@ pub struct Beat {
     pub reserve_locked: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Message {
+    /// From a later release. It keeps its place in the stream, and is ignored.
+    #[default]
+    Unknown,
     Pool(PoolMessage),
     Link(LinkMessage),
     Relay(RelayMessage),
@@ -354,14 +360,21 @@ pub enum WitnessMessage {
 }
 
 impl Packet {
-    /// Reads a packet, and returns the bytes after it: the tag, if it is sealed.
+    /// Reads a packet, and returns its tag if it is sealed.
+    pub fn read(bytes: &[u8]) -> Result<(Self, &[u8]), Unreadable> {
+        const SEALED: u8 = 0;
+        let tag_bytes = if bytes.first().is_none_or(|kind| *kind == SEALED) { TAG_BYTES } else { 0 };
+        let (text, tag) = bytes.split_at(bytes.len().checked_sub(tag_bytes).ok_or(Unreadable::Malformed)?);
+        Ok((encoding::decode(text)?, tag))
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        postcard::take_from_bytes(bytes).ok()
+        Self::read(bytes).ok()
     }
 
     /// The packet's bytes, without any tag.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, Vec::with_capacity(192)).expect("writing to a Vec cannot fail")
+        encoding::encode(self)
     }
 
     /// The stream messages inside, if any.

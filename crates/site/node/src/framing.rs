@@ -5,28 +5,30 @@
 //! Either end may send on a connection, whichever dialled it.
 
 use std::io::{Error, ErrorKind, Result};
-use std::ops::RangeInclusive;
 
 use keybraid_core::MAX_MESSAGE_BYTES;
 use keybraid_core::wire::PROTOCOL_VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: [u8; 4] = *b"KBRD";
-const VERSIONS: RangeInclusive<u32> = 1..=PROTOCOL_VERSION;
 
-/// Exchanges greetings, and returns the newest version that both ends speak.
-pub async fn agree_version(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<u32> {
-    let (oldest, newest) = VERSIONS.into_inner();
-    stream.write_all(&[MAGIC, oldest.to_le_bytes(), newest.to_le_bytes()].concat()).await?;
+/// Exchanges greetings, and fails unless the other end speaks this protocol.
+pub async fn agree_version(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Result<()> {
+    let ours = PROTOCOL_VERSION.to_le_bytes();
+    stream.write_all(&[MAGIC, ours, ours].concat()).await?;
     stream.flush().await?;
     if stream.read_u32().await?.to_be_bytes() != MAGIC {
         return Err(Error::new(ErrorKind::InvalidData, "the other end is not a Keybraid node"));
     }
     let theirs = stream.read_u32_le().await?..=stream.read_u32_le().await?;
-    VERSIONS.rev().find(|version| theirs.contains(version)).ok_or_else(|| {
-        let cause = format!("no common protocol version: we speak {VERSIONS:?}, the peer {theirs:?}");
-        Error::new(ErrorKind::InvalidData, cause)
-    })
+    if theirs.contains(&PROTOCOL_VERSION) {
+        return Ok(());
+    }
+    let older = if *theirs.end() < PROTOCOL_VERSION { "the peer" } else { "this node" };
+    let cause = format!(
+        "no common protocol version: we speak {PROTOCOL_VERSION}, the peer {theirs:?}; upgrade {older} as the changelog says"
+    );
+    Err(Error::new(ErrorKind::InvalidData, cause))
 }
 
 /// Appends a message to bytes that are about to be written.

@@ -115,5 +115,6 @@ fn message_kind(message: &Message) -> Kind {
         Message::Relay(RelayMessage::Frame(_)) => Kind::Frame,
         Message::Relay(_) => Kind::Reservation,
         Message::Stock(_) => Kind::Binding,
+        Message::Unknown => Kind::Envelope,
     }
 }

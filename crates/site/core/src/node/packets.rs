@@ -1,7 +1,7 @@
 //! Gives each packet from another node to the link, stock or witness that it is for.
 
 use super::Node;
-use crate::wire::{ChannelId, Packet, StockId, WitnessMessage};
+use crate::wire::{ChannelId, Packet, StockId, Unreadable, WitnessMessage};
 use crate::{LinkEnds, NodeId};
 
 impl Node {
@@ -14,24 +14,25 @@ impl Node {
             let ChannelId::Stock(stock) = channel else { return None };
             (stock.peer_of(me) == Some(from)).then_some(stock)
         };
-        match Packet::decode(bytes).map(|(packet, _)| packet) {
-            Some(Packet::Sealed(envelope)) if is_link(envelope.channel) => {
+        match Packet::read(bytes).map(|(packet, _)| packet) {
+            Ok(Packet::Sealed(envelope)) if is_link(envelope.channel) => {
                 carrier.on_envelope(env, from, envelope, bytes)
             }
-            Some(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
+            Ok(Packet::Sealed(envelope)) if let Some(stock) = stock_of(envelope.channel) => {
                 stocks.on_envelope(env, carrier, stock, envelope, bytes)
             }
-            Some(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
+            Ok(Packet::Hello(hello)) if let Some(stock) = stock_of(hello.channel) => {
                 stocks.on_hello(env, stock, &hello)
             }
-            Some(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
-            Some(Packet::Witness(message)) => self.on_witness_message(from, message),
+            Ok(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
+            Ok(Packet::Witness(message)) => self.on_witness_message(from, message),
+            Err(Unreadable::UnknownKind) => {}
             packet => {
                 let Some(link) = carrier.link(from) else { return };
                 match packet {
-                    Some(Packet::Hello(hello)) if is_link(hello.channel) => link.on_hello(env, &hello),
-                    Some(Packet::Seed(offer)) => link.on_seed(offer),
-                    Some(Packet::SeedRefused { diverged, .. }) => link.on_seed_refused(env, diverged),
+                    Ok(Packet::Hello(hello)) if is_link(hello.channel) => link.on_hello(env, &hello),
+                    Ok(Packet::Seed(offer)) => link.on_seed(offer),
+                    Ok(Packet::SeedRefused { diverged, .. }) => link.on_seed_refused(env, diverged),
                     // No node sends this, so it was altered on the way.
                     _ => link.quarantine(env),
                 }

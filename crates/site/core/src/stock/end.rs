@@ -146,7 +146,7 @@ impl End {
                     match message {
                         Message::Pool(message) => self.on_pool_message(cx.env, message),
                         Message::Stock(message) => self.on_stock_message(cx, message),
-                        Message::Link(_) | Message::Relay(_) => {}
+                        Message::Link(_) | Message::Relay(_) | Message::Unknown => {}
                     }
                 }
             }

@@ -224,7 +224,7 @@ impl Link {
                     self.outbound.add(span);
                 }
             }
-            Message::Link(LinkMessage::Offer(_)) | Message::Stock(_) => {}
+            Message::Link(LinkMessage::Offer(_)) | Message::Stock(_) | Message::Unknown => {}
         }
         None
     }
