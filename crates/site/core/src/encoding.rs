@@ -23,16 +23,15 @@ pub enum Unreadable {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    let decoded = match postcard::from_bytes(bytes) {
-        Err(Error::DeserializeUnexpectedEnd) => {
-            postcard::from_bytes(Secret::concat(&[bytes, &ROOM_TO_GROW]).expose())
+    match postcard::from_bytes(bytes) {
+        Ok(value) => Ok(value),
+        // Serde reports an unknown variant as a custom error, and nothing else here does.
+        Err(Error::SerdeDeCustom) => Err(Unreadable::UnknownKind),
+        Err(_) => {
+            let extended = Secret::concat(&[bytes, &ROOM_TO_GROW]);
+            postcard::from_bytes(extended.expose()).map_err(|_| Unreadable::Malformed)
         }
-        decoded => decoded,
-    };
-    // Serde reports an unknown variant as a custom error, and nothing else here does.
-    decoded.map_err(|error| {
-        if error == Error::SerdeDeCustom { Unreadable::UnknownKind } else { Unreadable::Malformed }
-    })
+    }
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
