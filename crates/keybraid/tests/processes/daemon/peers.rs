@@ -49,6 +49,8 @@ async fn a_peer_must_share_a_version_and_keep_to_the_size_limit() {
     };
     wait_until_closed(&mut greet(900, 901).await).await;
     wait_for_log(&net, "west", "no common protocol version").await;
+    wait_until_closed(&mut greet(1, 1).await).await;
+    wait_for_log(&net, "west", "upgrade the peer").await;
 
     // A newer node that still speaks our version gets as far as its first message.
     let mut stream = greet(1, 901).await;
