@@ -5,11 +5,13 @@
 //! replay nor a forgery can end a session, which would cost its working pool.
 
 mod keyring;
+mod liveness;
 mod stream;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use keyring::Keyring;
+use liveness::Liveness;
 use stream::Stream;
 
 use crate::env::Env;
@@ -43,15 +45,13 @@ pub(crate) struct Channel {
     pub peer: NodeId,
     pub leads: bool,
     pub run: RunId,
-    /// When the peer last sent anything new under a good tag.
-    pub heard: Micros,
-    /// When a `Hello` last came. Anyone can send one.
-    pub greeted: Option<Micros>,
+    pub liveness: Liveness,
     challenge: u64,
     keyring: Keyring,
     session: Option<Session>,
     no_common_secret: bool,
     next_hello: Micros,
+    last_probe: Micros,
 }
 
 impl ChannelId {
@@ -68,18 +68,20 @@ impl Channel {
     pub fn new(env: &mut Env, id: ChannelId) -> Self {
         let (leader, follower) = id.ends();
         let leads = leader == env.me();
+        let mut liveness = Liveness::default();
+        liveness.on_heard(env.now);
         Self {
             id,
             peer: if leads { follower } else { leader },
             leads,
             run: env.random(),
-            heard: env.now,
-            greeted: None,
+            liveness,
             challenge: env.random(),
             keyring: Keyring::default(),
             session: None,
             no_common_secret: true,
             next_hello: 0,
+            last_probe: 0,
         }
     }
 
@@ -90,11 +92,6 @@ impl Channel {
 
     pub fn peer_run(&self) -> Option<RunId> {
         self.session.as_ref().map(|session| session.peer_run)
-    }
-
-    /// When the peer last showed that it is running.
-    pub fn last_sign(&self) -> Micros {
-        self.heard.max(self.greeted.unwrap_or(0))
     }
 
     pub fn is_open(&self) -> bool {
@@ -108,7 +105,9 @@ impl Channel {
 
     /// Whether the leader must supply a secret before a session can open.
     pub fn needs_seed(&self, now: Micros) -> bool {
-        self.leads && self.no_common_secret && (!self.is_open() || now >= self.heard + SEED_AFTER_SILENCE)
+        self.leads
+            && self.no_common_secret
+            && (!self.is_open() || now >= self.liveness.heard + SEED_AFTER_SILENCE)
     }
 
     pub fn install_secret(&mut self, env: &mut Env, id: SecretId, secret: &[u8]) {
@@ -156,10 +155,19 @@ impl Channel {
 
     /// Asks the peer for a sign of life and for anything that was lost.
     pub fn probe(&mut self, env: &mut Env) {
+        self.last_probe = env.now;
         match &mut self.session {
             Some(session) => session.stream.probe(env.now),
             None => self.greet(env),
         }
+    }
+
+    /// Probes unless the last probe was within `spacing`. Returns when it would do so again.
+    pub fn probe_every(&mut self, env: &mut Env, spacing: Micros) -> Micros {
+        if env.now >= self.last_probe + spacing {
+            self.probe(env);
+        }
+        self.last_probe + spacing
     }
 
     pub fn flush(&mut self, env: &mut Env, beat: Option<Beat>) {
@@ -172,7 +180,7 @@ impl Channel {
     }
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
-        self.greeted = Some(env.now);
+        self.liveness.on_greeted(env.now);
         let common = self.keyring.ids().find(|id| hello.secrets.contains(id));
         self.no_common_secret = common.is_none();
         // Secrets that this end never confirmed may have pushed the session's off the peer's ring.
@@ -209,7 +217,7 @@ impl Channel {
                 let beat = segment.beat.filter(|_| is_new);
                 let messages = session.stream.receive(env.now, segment);
                 if is_new {
-                    self.heard = env.now;
+                    self.liveness.on_heard(env.now);
                     self.no_common_secret = false;
                     self.adopt_secret(envelope.secret);
                 }
@@ -217,7 +225,7 @@ impl Channel {
             }
             (Body::Proof { challenge }, None) if challenge == self.challenge => {
                 self.challenge = env.random();
-                self.heard = env.now;
+                self.liveness.on_heard(env.now);
                 self.no_common_secret = false;
                 let stream = Stream::default();
                 self.session = Some(Session { peer_run: envelope.from_run, secret: envelope.secret, stream });

@@ -2,7 +2,6 @@
 
 use super::context::{Common, Context, Order};
 use super::destination::Destination;
-use super::keep_alive::KeepAlive;
 use super::landing::Landing;
 use super::ledger::{Ending, Ledger};
 use super::ledger_sync::LedgerSync;
@@ -33,7 +32,6 @@ pub(super) struct End {
     shared: Shared,
     landing: Landing,
     ledger_sync: LedgerSync,
-    keep_alive: KeepAlive,
     bad_frame_until: Option<Micros>,
 }
 
@@ -47,7 +45,6 @@ impl End {
             shared: Shared::new(env, id),
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
-            keep_alive: KeepAlive::default(),
             bad_frame_until: None,
         }
     }
@@ -98,8 +95,8 @@ impl End {
     pub fn on_connection(&mut self, env: &mut Env, is_open: bool) -> bool {
         if is_open {
             self.shared.channel.probe(env);
-        } else if let Role::Source(source) = &mut self.role {
-            source.on_disconnected(env.now);
+        } else {
+            self.shared.channel.liveness.on_disconnected(env.now);
         }
         is_open
     }
@@ -240,13 +237,14 @@ impl End {
         self.shared.channel.tick(now);
         let account = ledger.find_account(self.shared.id);
         if let Some(account) = account {
-            self.keep_alive.tick(env, &mut self.shared.channel, account);
+            self.shared.keep_alive(env, account);
         }
         if self.bad_frame_until.take_if(|until| now >= *until).is_some() {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), false);
         }
-        let has_work =
-            |source: &Source| source.has_work() || (self.ledger_sync.is_in_step() && source.has_hint(now));
+        let has_work = |source: &Source| {
+            source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.has_hint(now))
+        };
         account.is_some_and(|account| !account.to_report.is_empty())
             || self.shared.channel.has_output()
             || self.shared.is_asked_for_secret(now)
@@ -260,11 +258,15 @@ impl End {
         if let Role::Source(source) = &mut self.role {
             source.ready.expire(env, ledger);
         }
-        let in_use = self.source().is_some_and(|source| source.is_waiting() || source.has_work());
+        let in_use =
+            self.source().is_some_and(|source| source.is_waiting() || source.has_work(&self.shared, env.now));
         let shared = &mut self.shared;
         self.landing.expire(env.now);
         shared.pool.expire(env, &mut shared.channel);
-        if in_use || env.now < shared.channel.last_sign() + IDLE_LIMIT || ledger.holds_keys(shared.id) {
+        if in_use
+            || env.now < shared.channel.liveness.last_sign() + IDLE_LIMIT
+            || ledger.holds_keys(shared.id)
+        {
             return true;
         }
         shared.pool.trim(env, &mut shared.channel, 0);

@@ -8,7 +8,6 @@ mod context;
 mod destination;
 mod end;
 mod hand_over;
-mod keep_alive;
 mod landing;
 mod ledger;
 mod ledger_sync;

@@ -1,7 +1,6 @@
 //! What every part of a stock works on, at either end.
 
-use super::keep_alive::SOURCE_PATIENCE;
-use super::ledger::{StoredKey, TagKey};
+use super::ledger::{Account, StoredKey, TagKey};
 use super::lots::Lot;
 use super::shipping::{Contents, Shipping};
 use crate::carrier::Carrier;
@@ -10,7 +9,14 @@ use crate::env::Env;
 use crate::policy::Route;
 use crate::pool::Pool;
 use crate::wire::{Binding, ChannelId, Cut, Message, StockId, StockMessage};
-use crate::{MIN_KEY_BYTES, Micros};
+use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, SECOND};
+
+/// How long the source bears silence while issued keys are uncollected.
+const SOURCE_PATIENCE: Micros = 2800 * MILLISECOND;
+/// The destination cannot tell which keys are issued, so it probes too, but less often.
+const DESTINATION_PATIENCE: Micros = 8 * SECOND;
+/// With no session, or with keys to be sent again.
+const RECOVERY_PATIENCE: Micros = SECOND / 2;
 
 pub(super) struct Shared {
     pub id: StockId,
@@ -55,6 +61,27 @@ impl Shared {
 
     /// Whether the destination has lately said that it holds none of the source's secrets.
     pub fn is_asked_for_secret(&self, now: Micros) -> bool {
-        self.channel.needs_seed(now) && self.channel.greeted.is_some_and(|at| now < at + SOURCE_PATIENCE)
+        self.channel.needs_seed(now)
+            && self.channel.liveness.greeted.is_some_and(|at| now < at + SOURCE_PATIENCE)
+    }
+
+    /// Whether the next shipment must bring a secret, or no session can open.
+    pub fn lacks_secret(&self, now: Micros) -> bool {
+        self.channel.needs_seed(now) && !self.shipping.has_secret()
+    }
+
+    /// Probes a quiet peer while it shares unfinished keys, in case it has restarted and lost them.
+    pub fn keep_alive(&mut self, env: &mut Env, account: &Account) {
+        let channel = &mut self.channel;
+        let patience = match channel.leads {
+            _ if !account.holds_keys() => return,
+            _ if !channel.is_open() || account.missing > 0 => RECOVERY_PATIENCE,
+            true if account.issued == 0 => return,
+            true => SOURCE_PATIENCE,
+            false => DESTINATION_PATIENCE,
+        };
+        if !channel.is_open() || env.now >= channel.liveness.heard + patience {
+            channel.probe_every(env, patience.min(SECOND));
+        }
     }
 }

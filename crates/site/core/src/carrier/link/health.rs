@@ -8,9 +8,10 @@ use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, SECOND};
 const BEAT_EVERY: Micros = 500 * MILLISECOND;
 /// A neighbour this silent is routed around. Nothing else depends on it.
 const SUSPECT_AFTER: Micros = 1600 * MILLISECOND;
-/// A neighbour that has been silent since it was sent a booking this old is probed. If it is
-/// still silent at the next tick it is routed around, long before its heartbeats would be missed.
+/// A neighbour that has been silent since it was sent a booking this old is probed.
 const BOOKING_OVERDUE: Micros = 20 * MILLISECOND;
+/// If it does not answer in this long it is routed around, well before its heartbeats would be missed.
+const ANSWER_WITHIN: Micros = 200 * MILLISECOND;
 const DOWN_ALARM_AFTER: Micros = 3 * SECOND;
 /// A frame that failed its tag is sent again and again at no cost in key, so the link comes back
 /// this long after the last failure.
@@ -20,12 +21,6 @@ const QUARANTINE: Micros = 5 * SECOND;
 pub(super) struct Health {
     last_beat_sent: Micros,
     quarantined_until: Micros,
-    /// The connection broke, and no heartbeat has come since.
-    disconnected: bool,
-    /// When the neighbour was probed about a booking.
-    probed: Option<Micros>,
-    /// It left that probe unanswered, and no heartbeat has come since.
-    unresponsive: bool,
 }
 
 impl Health {
@@ -37,9 +32,7 @@ impl Health {
 impl Link {
     pub fn is_usable(&self, now: Micros) -> bool {
         self.pool.has_compared()
-            && now < self.channel.heard + SUSPECT_AFTER
-            && !self.health.disconnected
-            && !self.health.unresponsive
+            && self.channel.liveness.is_answering(now, SUSPECT_AFTER)
             && !self.health.is_quarantined(now)
             && !self.peer_beat.quarantined
     }
@@ -54,15 +47,9 @@ impl Link {
 
     pub fn on_connection(&mut self, env: &mut Env, open: bool) {
         // Only a first failure probes, or each refused dial would cause the next at once.
-        if open || !self.health.disconnected {
+        if open || self.channel.liveness.on_disconnected(env.now) {
             self.channel.probe(env);
         }
-        self.health.disconnected |= !open;
-    }
-
-    pub(super) fn on_beat(&mut self, beat: Beat) {
-        self.peer_beat = beat;
-        (self.health.disconnected, self.health.unresponsive) = (false, false);
     }
 
     /// The heartbeat for a segment that is about to leave.
@@ -87,12 +74,9 @@ impl Link {
     }
 
     pub(super) fn chase_bookings(&mut self, env: &mut Env) {
-        let heard = self.channel.heard;
-        if let Some(probed) = self.health.probed.take() {
-            self.health.unresponsive |= heard <= probed;
-        } else if self.outbound.held_since().any(|since| heard <= since && env.now >= since + BOOKING_OVERDUE)
-        {
-            self.health.probed = Some(env.now);
+        let heard = self.channel.liveness.heard;
+        if self.outbound.held_since().any(|since| heard <= since && env.now >= since + BOOKING_OVERDUE) {
+            self.channel.liveness.expect_answer(env.now, ANSWER_WITHIN);
             self.channel.probe(env);
         }
     }
@@ -104,7 +88,7 @@ impl Link {
                 false => self.intake.cadence.excuse_silence(env.now),
             }
         }
-        let silent = env.now >= self.channel.last_sign() + DOWN_ALARM_AFTER;
+        let silent = env.now >= self.channel.liveness.last_sign() + DOWN_ALARM_AFTER;
         env.set_alarm(AlarmKind::PeerDown, AlarmSubject::Node(self.channel.peer), silent);
         if !self.health.is_quarantined(env.now) {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), false);

@@ -143,9 +143,7 @@ impl Link {
             Received::Forged => self.quarantine(env),
             Received::Opened => self.open_session(env.now),
             Received::Messages(beat, messages) => {
-                if let Some(beat) = beat {
-                    self.on_beat(beat);
-                }
+                self.peer_beat = beat.unwrap_or(self.peer_beat);
                 return messages.into_iter().filter_map(|message| self.on_message(env, message)).collect();
             }
         }

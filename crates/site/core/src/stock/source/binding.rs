@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use super::Source;
 use super::supply::Need;
+use crate::channel::Channel;
+use crate::env::Env;
 use crate::stock::context::{Context, Order};
 use crate::stock::shared::Shared;
 use crate::{MILLISECOND, Micros, Refusal};
@@ -15,6 +17,10 @@ const BATCH: u32 = 512;
 const PAUSE: Micros = 3 * MILLISECOND;
 /// Keeps sums of bytes far from overflowing.
 const MAX_NEED_BYTES: u32 = 1 << 30;
+/// With no path for key, a destination that spoke this recently is taken to be up.
+const JUST_HEARD: Micros = 200 * MILLISECOND;
+/// Otherwise it is asked, and gets this long to answer.
+const ANSWER_WITHIN: Micros = 40 * MILLISECOND;
 
 impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
@@ -25,10 +31,6 @@ impl Source {
         for (order, keys) in self.waiting.iter().zip(&lacking) {
             need.bytes = (need.bytes + keys * order.request.key_bytes).min(MAX_NEED_BYTES);
             need.keys += keys;
-        }
-        // Keys bound in a session that the destination has lost will never be confirmed.
-        if need.keys == 0 && !shared.channel.needs_seed(cx.env.now) {
-            return;
         }
         let outcome = self.supply.meet(cx, shared, need, is_in_step);
         let only_one_path = self.supply.second_path.is_given_up(cx.env.now);
@@ -41,7 +43,7 @@ impl Source {
             let refusal = match outcome {
                 _ if keys > 0 && only_one_path && order.request.refuse_single_path => Some(Refusal::Shortage),
                 Err(Refusal::PeerUnreachable) if bytes > expected => {
-                    self.reach.explain_no_path(cx.env, &mut shared.channel, order.arrived())
+                    explain_no_path(cx.env, &mut shared.channel, order.arrived())
                 }
                 Err(refusal) if bytes > expected => Some(refusal),
                 _ => None,
@@ -101,5 +103,21 @@ impl Source {
             lacking
         };
         self.waiting.iter().map(provide).collect()
+    }
+}
+
+/// Why a request that came at `arrived` must be refused, now that routing has found no path. A
+/// destination that is up is short of key. Returns `None` while it is being asked if it is.
+fn explain_no_path(env: &mut Env, channel: &mut Channel, arrived: Micros) -> Option<Refusal> {
+    let has_spoken = channel.is_open() || channel.liveness.greeted.is_some();
+    if channel.liveness.is_suspect(env.now) || channel.liveness.is_cut_off() {
+        Some(Refusal::PeerUnreachable)
+    } else if has_spoken && arrived < channel.liveness.last_sign() + JUST_HEARD {
+        Some(Refusal::Shortage)
+    } else {
+        let due = channel.liveness.expect_answer(env.now, ANSWER_WITHIN);
+        env.wake_at(due);
+        channel.probe(env);
+        None
     }
 }

@@ -1,7 +1,6 @@
 //! The source's end of a stock: serves `enc_keys` from it, and keeps it supplied.
 
 mod binding;
-mod reach;
 mod ready;
 mod second_path;
 mod supply;
@@ -9,7 +8,6 @@ mod top_up;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reach::Reach;
 use ready::ReadyKeys;
 use supply::Supply;
 
@@ -18,6 +16,7 @@ use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};
 use super::shared::Shared;
 use super::shipping::{Purpose, Shipment};
+use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, UNISSUED_LIFETIME};
 use crate::journal::Pending;
 use crate::serials::Loan;
@@ -28,7 +27,9 @@ use crate::{
 
 /// How often an overdue answer is asked for again.
 const NUDGE: Micros = 40 * MILLISECOND;
-const NUDGE_SUSPECT: Micros = 4 * NUDGE;
+const NUDGE_SUSPECT: Micros = 5 * NUDGE;
+/// Keys are issued without asking the destination only if it has been heard this recently.
+const TRUST_SILENCE: Micros = 3 * SECOND;
 const ALARM_LASTS: Micros = 5 * SECOND;
 /// Anyone can replay a `Hello`, so a peer with a session gets this long to show that it has lost nothing.
 const SEED_DELAY: Micros = 250 * MILLISECOND;
@@ -37,11 +38,9 @@ pub(super) struct Source {
     pub ready: ReadyKeys,
     pub loan: Loan,
     supply: Supply,
-    reach: Reach,
     waiting: VecDeque<Order>,
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
-    next_nudge: Micros,
     bind_paused_until: Option<Micros>,
     asked_for_secret_since: Option<Micros>,
     /// The alarms about this destination, and when each clears.
@@ -53,11 +52,9 @@ impl Source {
         Self {
             supply: Supply::default(),
             ready: ReadyKeys::new(stock),
-            reach: Reach::default(),
             loan: Loan::default(),
             waiting: VecDeque::new(),
             picky_until: 0,
-            next_nudge: 0,
             bind_paused_until: None,
             asked_for_secret_since: None,
             alarms: BTreeMap::new(),
@@ -83,8 +80,8 @@ impl Source {
         !self.waiting.is_empty() || self.ready.is_binding() || self.bind_paused_until.is_some()
     }
 
-    pub fn has_work(&self) -> bool {
-        self.reach.is_suspect() || !self.alarms.is_empty()
+    pub fn has_work(&self, shared: &Shared, now: Micros) -> bool {
+        shared.channel.liveness.is_suspect(now) || !self.alarms.is_empty()
     }
 
     /// Whether key should be shipped on the strength of `status` calls alone.
@@ -100,15 +97,14 @@ impl Source {
 
     pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, order: Order) {
         let now = env.now;
-        self.reach.review(&shared.channel, now);
-        if self.reach.is_suspect() {
-            self.reach.suspect(now);
+        if shared.channel.liveness.is_suspect(now) {
+            shared.channel.liveness.suspect(now);
             return common.refuse(&order, Refusal::PeerUnreachable);
         }
         if self.waiting.len() >= MAX_WAITING {
             return common.refuse(&order, Refusal::Overloaded);
         }
-        if !self.reach.is_answering(&shared.channel, now) {
+        if !is_answering(&shared.channel, now) {
             shared.channel.probe(env);
         }
         self.supply.demand.asked(now, order.request.count, order.request.key_bytes);
@@ -123,10 +119,6 @@ impl Source {
         self.supply.lots = Lots::default();
         self.loan = Loan::default();
         self.ready.discard_all(env, ledger);
-    }
-
-    pub fn on_disconnected(&mut self, now: Micros) {
-        self.reach.on_disconnected(now);
     }
 
     pub fn on_declined(&mut self) {
@@ -154,9 +146,8 @@ impl Source {
     /// `is_in_step` means that this session has compared ledgers, so keys may be bound.
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
         let now = cx.env.now;
-        self.reach.review(&shared.channel, now);
         self.ready.advance(cx.env);
-        if self.reach.is_answering(&shared.channel, now) {
+        if is_answering(&shared.channel, now) {
             self.serve_waiting(cx.env, cx.common);
         }
         self.refuse_overdue(cx.env, cx.common, shared);
@@ -171,18 +162,18 @@ impl Source {
             self.waiting.drain(..).for_each(|order| cx.common.refuse(&order, Refusal::CatchingUp));
         }
         // A session may need a first shipment, and a loan needs a session.
-        if !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step) {
+        let can_serve = !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step);
+        if self.owes_secret(cx.env, shared) || can_serve {
             self.provide_for_waiting(cx, shared, is_in_step);
         }
         self.bind_paused_until.take_if(|until| cx.env.reached(*until));
-        if is_in_step && !self.reach.is_suspect() {
+        if is_in_step && !shared.channel.liveness.is_suspect(now) {
             self.provide_ahead(cx, shared);
         }
-        self.nudge(cx.env, shared);
+        self.nudge(cx.env, &mut shared.channel);
         for (kind, _) in self.alarms.extract_if(.., |_, until| now >= *until) {
             cx.env.set_alarm(kind, AlarmSubject::Node(shared.id.destination), false);
         }
-        self.seed_if_asked(cx, shared);
     }
 
     fn serve_waiting(&mut self, env: &mut Env, common: &mut Common) {
@@ -220,12 +211,12 @@ impl Source {
         }
     }
 
-    fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &Shared) {
+    fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared) {
         while let Some(order) = self.waiting.pop_front_if(|order| env.reached(order.deadline)) {
             let refusal = if env.journal.is_stalled(env.now) {
                 Refusal::Overloaded
-            } else if shared.channel.last_sign() <= order.arrived() {
-                self.reach.suspect(env.now);
+            } else if shared.channel.liveness.last_sign() <= order.arrived() {
+                shared.channel.liveness.suspect(env.now);
                 Refusal::PeerUnreachable
             } else if !has_serials(common, shared) {
                 Refusal::CatchingUp
@@ -246,36 +237,40 @@ impl Source {
         common.refuse(order, refusal);
     }
 
-    fn nudge(&mut self, env: &mut Env, shared: &mut Shared) {
-        let due = match self.waiting.front() {
-            Some(order) => env.reached((order.arrived() + NUDGE).max(self.next_nudge)),
-            None => self.reach.is_suspect() && env.now >= self.next_nudge + NUDGE_SUSPECT,
-        };
-        if due {
-            self.next_nudge = env.now + NUDGE;
-            env.wake_at(self.next_nudge);
-            shared.channel.probe(env);
+    /// Asks again for whatever a waiting request lacks, and of a suspect whether it is back.
+    fn nudge(&self, env: &mut Env, channel: &mut Channel) {
+        match self.waiting.front() {
+            Some(order) if env.reached(order.arrived() + NUDGE) => {
+                let next = channel.probe_every(env, NUDGE);
+                env.wake_at(next);
+            }
+            None if channel.liveness.is_suspect(env.now) => _ = channel.probe_every(env, NUDGE_SUSPECT),
+            _ => {}
         }
     }
 
     /// A destination that has lost its secrets asks for one, so that it can get its keys back.
-    fn seed_if_asked(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let now = cx.env.now;
-        if !shared.is_asked_for_secret(now) {
-            self.asked_for_secret_since = None;
-            return;
+    fn owes_secret(&mut self, env: &mut Env, shared: &mut Shared) -> bool {
+        let since = self.asked_for_secret_since.take().unwrap_or(env.now);
+        if !shared.is_asked_for_secret(env.now) {
+            return false;
         }
-        let since = *self.asked_for_secret_since.get_or_insert(now);
-        match shared.channel.is_open() && now < since + SEED_DELAY {
-            true => shared.channel.probe(cx.env),
-            false => self.supply.seed(cx, shared),
+        self.asked_for_secret_since = Some(since);
+        let may_be_replay = shared.channel.is_open() && env.now < since + SEED_DELAY;
+        if may_be_replay {
+            shared.channel.probe(env);
         }
+        !may_be_replay
     }
 
     fn raise(&mut self, env: &mut Env, order: &Order, kind: AlarmKind) {
         self.alarms.insert(kind, env.now + ALARM_LASTS);
         env.set_alarm(kind, AlarmSubject::Node(order.request.slave_node), true);
     }
+}
+
+fn is_answering(channel: &Channel, now: Micros) -> bool {
+    channel.is_open() && channel.liveness.is_answering(now, TRUST_SILENCE)
 }
 
 fn has_serials(common: &Common, shared: &Shared) -> bool {

@@ -14,7 +14,6 @@ use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, Refusal, SECOND};
 
 /// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
 const MAX_DECLINES: u32 = 6;
-pub(super) const RETRY_AFTER: Micros = 200 * MILLISECOND;
 /// A large request is met by several shipments, so that it can use several paths.
 pub(super) const LARGEST_MINIMUM: u32 = 1024;
 /// How long a request waits for the reserve before key is shipped as well.
@@ -45,7 +44,6 @@ pub(super) struct Supply {
     pub declines: u32,
     pub next_top_up: Micros,
     pub next_stocking: Micros,
-    next_seed: Micros,
     grant_started: Micros,
     secret_born: Micros,
     shipped_under_secret: u64,
@@ -70,12 +68,12 @@ impl Supply {
         loop {
             let coming = self.coming(cx.env, shared);
             let short = need.bytes.saturating_sub(self.lots.bytes() + coming);
-            let lacks_secret = shared.channel.needs_seed(now) && !shared.shipping.has_secret();
-            let has_enough = short == 0 && !lacks_secret;
+            // Keys bound in a session that the destination has lost will never be confirmed.
+            let has_enough = short == 0 && !shared.lacks_secret(now);
             if has_enough && (coming > 0 || !can_bind || need.keys == 0) {
                 return Ok(());
             }
-            if self.draw_on_reserve(cx.env, shared, short) {
+            if need.keys > 0 && self.draw_on_reserve(cx.env, shared, short) {
                 continue;
             }
             if !shared.shipping.has_room(now) {
@@ -87,17 +85,6 @@ impl Supply {
             }
             cx.env.counters.urgent_shipments += 1;
             self.ship(cx, shared, route, Purpose::Working, need.keys);
-        }
-    }
-
-    /// Ships nothing but a secret, so that a session can open.
-    pub fn seed(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let now = cx.env.now;
-        if now >= self.next_seed && !shared.shipping.has_secret() && shared.shipping.has_room(now) {
-            self.next_seed = now + RETRY_AFTER;
-            if let Ok(route) = self.route(cx, shared, Size::exactly(0), Urgency::Awaited) {
-                self.ship(cx, shared, route, Purpose::Working, 0);
-            }
         }
     }
 
@@ -132,8 +119,9 @@ impl Supply {
         let least = lacking.min(LARGEST_MINIMUM.max(lot.most));
         let worthwhile =
             Size { least: least.max(lot.least), most: short.clamp(lot.most, MAX_LOT).max(least) };
+        let was_declined = self.declines > 0;
         let mut route = self.route(cx, shared, worthwhile, Urgency::Awaited);
-        if route.is_err() && least < lot.least && self.declines == 0 {
+        if route.is_err() && least < lot.least && !was_declined {
             route = self.route(cx, shared, Size::exactly(least), Urgency::Awaited);
         }
         route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
@@ -214,6 +202,6 @@ impl Supply {
     fn wants_secret(&self, shared: &Shared, now: Micros) -> bool {
         let worn =
             now >= self.secret_born + SECRET_LIFETIME && self.shipped_under_secret >= SECRET_BYTES_SHIPPED;
-        (worn || shared.channel.needs_seed(now)) && !shared.shipping.has_secret()
+        shared.lacks_secret(now) || (worn && !shared.shipping.has_secret())
     }
 }

@@ -1,6 +1,6 @@
 //! Ships key ahead of need, so that requests find it in stock.
 
-use super::supply::{LARGEST_MINIMUM, RETRY_AFTER, Supply, Urgency};
+use super::supply::{LARGEST_MINIMUM, Supply, Urgency};
 use crate::env::Env;
 use crate::policy::demand::{MAX_HINTED_BYTES, MAX_LOT, Size};
 use crate::stock::context::Context;
@@ -10,6 +10,7 @@ use crate::{MILLISECOND, Micros, SECOND};
 
 /// Large lots that left together would hold up requests at every node on their way.
 const AFTER_LARGE_LOT: Micros = 10 * MILLISECOND;
+const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const STOCKING_EVERY: Micros = 20 * SECOND;
 const SMALLEST_RESERVE_LOT: u32 = 64;
 /// Key is shipped on a mere hint, or for the reserve, only while every link on its path holds this
