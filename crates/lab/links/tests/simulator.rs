@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keybraid_core::{Input, NodeId, Secret};
-use keybraid_etsi::{Device, DeviceLimits, Endpoint, Request};
+use keybraid_device::{Device, DeviceLimits};
+use keybraid_etsi::{Endpoint, Request};
 use keybraid_links::record::{self, Event};
 use keybraid_links::{Config, Control, LinkConfig, Simulator};
 use keybraid_model::LinkFault;

@@ -1,19 +1,16 @@
 //! ETSI GS QKD 014 over mutual TLS, from both sides.
 //!
 //! A key manager reads each request with [`Call::parse`], and answers with a [`response`].
-//! A caller sends a [`Request`] over a [`Connection`] and reads the [`Reply`]. A node
-//! takes link key from a real or simulated device through a [`Device`].
+//! A caller sends a [`Request`] over a [`Connection`] and reads the [`Reply`].
 
 mod call;
 mod client;
-mod device;
 mod error;
 mod messages;
 pub mod response;
 
 pub use call::{Action, Call, KeyLimits, KeyRequest};
 pub use client::{ClientError, Connection, Endpoint, KeepAlive, Reply, Request};
-pub use device::{Device, DeviceHandle, DeviceLimits, Drawn};
 pub use error::ApiError;
 pub use http::{Method, StatusCode};
 pub use messages::{ContainerExtension, Key, KeyContainer, Status, extension};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keybraid_core::{Input, NodeId};
-use keybraid_etsi::{Device, DeviceHandle};
+use keybraid_device::{Device, DeviceHandle};
 use uuid::Uuid;
 
 use crate::config::{DeviceSettings, Loaded};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use keybraid_core::Limits;
-use keybraid_etsi::DeviceLimits;
+use keybraid_device::DeviceLimits;
 use keybraid_store::Retention;
 use serde::{Deserialize, Serialize};
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 use super::{Device, MAX_KEYS_PER_DRAW};
-use crate::Endpoint;
+use keybraid_etsi::{Endpoint, KeepAlive};
 
 /// A store that lasts longer than this is left to the core's own draws.
 const ROOMY_STORE: Duration = Duration::from_secs(10);
@@ -86,7 +86,7 @@ impl Device {
                         answer(Input::Drawn { peer, keys, eavesdropping: self.eavesdropping() });
                     }
                     Some(Order::Fetch(ids)) => answer(Input::Fetched { peer, bytes: self.fetch(&ids).await }),
-                    Some(Order::Redirect(endpoint)) => self.http = crate::KeepAlive::new(endpoint),
+                    Some(Order::Redirect(endpoint)) => self.http = KeepAlive::new(endpoint),
                     None => return,
                 }
             }

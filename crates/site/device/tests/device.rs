@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use common::Site;
 use keybraid_core::Secret;
+use keybraid_device::{Device, DeviceLimits};
 use keybraid_etsi::*;
 use keybraid_https::{HttpRequest, Response, ServeLimits};
 use uuid::Uuid;

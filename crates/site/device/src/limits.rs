@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Status, extension};
+use keybraid_etsi::{Status, extension};
 
 /// The most that one request asks for, whatever the device allows.
 const MAX_KEYS: u32 = 1024;

@@ -14,7 +14,7 @@ use keybraid_core::{DeviceKey, Secret};
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
-use crate::{ClientError, Endpoint, KeepAlive, Key, Reply, Request, Status, extension};
+use keybraid_etsi::{ClientError, Endpoint, KeepAlive, Key, Reply, Request, Status, extension};
 pub use limits::DeviceLimits;
 use limits::Profile;
 pub use task::DeviceHandle;
