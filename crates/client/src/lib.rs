@@ -24,8 +24,8 @@ use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request, StatusCod
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use keybraid_core::{Refusal, Secret};
 pub use keybraid_etsi::{ApiError, ContainerExtension, Key, KeyContainer, Status};
+pub use keybraid_types::{Refusal, Secret};
 pub use uuid::Uuid;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);

@@ -6,8 +6,8 @@
 use std::collections::HashSet;
 
 use http::{Method, StatusCode};
-use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
 use keybraid_https::HttpRequest;
+use keybraid_types::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
 use serde_json::{Map, Value};
 use uuid::Uuid;
 

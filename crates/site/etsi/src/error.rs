@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use http::StatusCode;
-use keybraid_core::Refusal;
+use keybraid_types::Refusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("status {}: {message}", status.as_u16())]

@@ -3,9 +3,9 @@
 use std::borrow::Borrow;
 
 use http::StatusCode;
-use keybraid_core::Secret;
 use keybraid_https::Response;
 use keybraid_https::response::{allowing, json, secret_json};
+use keybraid_types::Secret;
 use serde_json::json;
 use uuid::Uuid;
 

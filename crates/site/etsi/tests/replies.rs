@@ -4,9 +4,9 @@
 mod common;
 
 use common::Site;
-use keybraid_core::{Refusal, Secret};
 use keybraid_etsi::*;
 use keybraid_https::ServeLimits;
+use keybraid_types::{Refusal, Secret};
 use uuid::Uuid;
 
 #[tokio::test]

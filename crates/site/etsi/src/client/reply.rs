@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use http::StatusCode;
-use keybraid_core::Secret;
+use keybraid_types::Secret;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncReadExt};
