@@ -5,6 +5,7 @@ use std::fmt;
 use std::io::{Read, Write};
 
 use keybraid_core::{KeyId, Priority};
+use keybraid_model::{from_cell, to_cell};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest as _, Sha256};
@@ -197,7 +198,7 @@ pub fn read_history(
         let row: Row = record
             .deserialize(None)
             .map_err(|error| HistoryError { line, cause: bad_cell(&error, &record) })?;
-        let label = PairLabel { from: row.from, to: row.to, priority: row.priority };
+        let label = PairLabel { from: from_cell(row.from), to: from_cell(row.to), priority: row.priority };
         let accepted = row.to_rekey().map_err(String::from).and_then(|rekey| accept(rekey, label));
         accepted.map_err(|cause| HistoryError { line, cause })?;
     }
@@ -258,8 +259,8 @@ impl HistoryWriter {
         let row = Row {
             due_s: (rekey.due_s * 1e6).round() / 1e6,
             pair: rekey.pair,
-            from,
-            to,
+            from: &to_cell(from),
+            to: &to_cell(to),
             priority,
             outcome: rekey.outcome,
             wait_ms: (rekey.wait_ms * 1e3).round() / 1e3,

@@ -1,6 +1,6 @@
 //! The network file: nodes, their applications, and links.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use keybraid_core::{Grade, LinkEnds, LinkSpec, NodeId, Priority, Topology};
@@ -8,10 +8,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::builtin::Kind;
 use crate::device::Device;
+use crate::names::{check_name, normal_name};
 use crate::source::{FileError, Mistake, Source, each, exactly_two, in_range, require};
 use crate::write::{is_default, write_key, write_list};
 
-const MAX_NAME_BYTES: usize = 256;
 /// Keeps a link's bytes per second within 32 bits.
 const MAX_KBPS: f64 = 10_000_000.0;
 
@@ -253,7 +253,7 @@ impl NetworkFile {
         require((1..=most).contains(&self.node.len()), "node", || {
             format!("a network has 1 to {most} nodes, not {}", self.node.len())
         })?;
-        let (mut node_names, mut app_names) = (HashSet::new(), HashSet::new());
+        let (mut node_names, mut app_names) = (HashMap::new(), HashMap::new());
         each("node", &self.node, |node| {
             claim_name(&node.name, "node", &mut node_names)?;
             node.at_km.iter().try_for_each(|km| in_range("at_km", *km, -1e6..=1e6))?;
@@ -267,7 +267,11 @@ impl NetworkFile {
         })?;
         each("node", &self.node, |node| {
             each("apps", &node.apps, |app| {
-                let unknown = app.peers.iter().flatten().find(|peer| !app_names.contains(peer.as_str()));
+                let unknown = app
+                    .peers
+                    .iter()
+                    .flatten()
+                    .find(|peer| app_names.get(&normal_name(peer)) != Some(&peer.as_str()));
                 let mistake = |peer| Mistake::at("peers", format!("there is no application named {peer:?}"));
                 unknown.map(mistake).map_or(Ok(()), Err)
             })
@@ -294,17 +298,13 @@ impl NetworkFile {
     }
 }
 
-/// Checks the name of a node or an application. Any text will do, within limits.
-pub fn check_name(name: &str) -> Result<(), String> {
-    if (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control) {
-        return Ok(());
-    }
-    Err(format!("a name has 1 to {MAX_NAME_BYTES} bytes and no control characters"))
-}
-
-fn claim_name<'a>(name: &'a str, what: &str, taken: &mut HashSet<&'a str>) -> Result<(), Mistake> {
+/// `taken` has each name by its normal form.
+fn claim_name<'a>(name: &'a str, what: &str, taken: &mut HashMap<String, &'a str>) -> Result<(), Mistake> {
     check_name(name).map_err(|cause| Mistake::at("name", cause))?;
-    require(taken.insert(name), "name", || format!("another {what} is already named {name:?}"))
+    let other = taken.insert(normal_name(name), name);
+    require(other.is_none(), "name", || {
+        format!("another {what} is already named {:?}", other.unwrap_or(name))
+    })
 }
 
 fn is_host(host: &str) -> bool {

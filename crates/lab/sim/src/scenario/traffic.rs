@@ -89,7 +89,12 @@ impl Traffic {
         csv.write_record(["node", "packets_per_s", "bytes_per_s"].iter().chain(&KINDS))?;
         for node in &self.nodes {
             let by_kind = node.bytes_by_kind.map(|bytes| self.rate(bytes));
-            csv.serialize((&node.name, self.rate(node.packets), self.rate(node.bytes), by_kind))?;
+            csv.serialize((
+                keybraid_model::to_cell(&node.name),
+                self.rate(node.packets),
+                self.rate(node.bytes),
+                by_kind,
+            ))?;
         }
         Ok(csv.flush()?)
     }

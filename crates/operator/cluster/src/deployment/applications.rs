@@ -1,8 +1,8 @@
 //! Enrolling and revoking applications, and who may pair with whom.
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
-use keybraid_model::{App, check_name};
+use keybraid_model::{App, check_name, normal_name};
 use keybraid_node::config::Application;
 
 use super::Deployment;
@@ -38,6 +38,10 @@ impl Deployment {
         ensure!(!relay_only, "{node:?} is `relay_only`, so it cannot have applications");
         let next = self.applications.len();
         let place = *self.application_places.entry(name.clone()).or_insert(next);
+        let other = self.lookalike_places.insert(normal_name(&name), place).filter(|other| *other != place);
+        if let Some(other) = other.map(|other| &self.applications[other]).filter(|other| !other.revoked) {
+            bail!("{name:?} reads the same as {:?}, which is already enrolled", other.name);
+        }
         let entry =
             Application { name, node, priority, shielded, refuse_single_path, peers, ..Default::default() };
         match self.applications.get_mut(place) {

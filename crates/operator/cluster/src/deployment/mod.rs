@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keybraid_core::NodeId;
-use keybraid_model::{App, Network, Scenario};
+use keybraid_model::{App, Network, Scenario, normal_name};
 use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory, sha256_hex};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS};
 use zeroize::Zeroizing;
@@ -89,6 +89,8 @@ pub struct Deployment {
     pub(crate) claims: Vec<PortClaim>,
     node_ids: HashMap<String, NodeId>,
     application_places: HashMap<String, usize>,
+    /// The same by the normal form of the name.
+    lookalike_places: HashMap<String, usize>,
     /// `None` if the directory does not have the CA's key.
     authority: Option<Authority>,
     unsaved: Unsaved,
@@ -179,6 +181,12 @@ impl Deployment {
         Ok(Self {
             node_ids: map.ids()?,
             application_places: applications.iter().map(|app| app.name.clone()).zip(0..).collect(),
+            lookalike_places: applications
+                .iter()
+                .zip(0..)
+                .filter(|(app, _)| !app.revoked)
+                .map(|(app, place)| (normal_name(&app.name), place))
+                .collect(),
             authority: authority.map(|authority| authority.valid_for_days(inventory.valid_days)),
             layout,
             inventory,

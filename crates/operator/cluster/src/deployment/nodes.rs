@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
-use keybraid_model::{Link, Node, check_name};
+use keybraid_model::{Link, Node, check_name, normal_name};
 use keybraid_node::config::{MapNode, NodeSettings};
 
 use super::Deployment;
@@ -30,6 +30,11 @@ impl Deployment {
     /// A node comes with its first links, since its witnesses are found along them.
     pub fn add_node(&mut self, node: &Node, links: &[Link]) -> Result<()> {
         node.host.iter().try_for_each(|host| self.check_may_use(host))?;
+        let normal = normal_name(&node.name);
+        let reads_alike = |other: &&String| **other != node.name && normal_name(other) == normal;
+        if let Some(other) = self.node_ids.keys().find(reads_alike) {
+            bail!("{:?} reads the same as the node {other:?}", node.name);
+        }
         let id = self.place_node(node)?;
         for link in links {
             self.add_link(link)?;

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_tls::{ClientConfig, Identity, ServerName};
+use keybraid_tls::{ClientConfig, Identity, ServerName, now_unix_s};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, lookup_host};
@@ -165,20 +165,28 @@ impl Connection {
 pub struct KeepAlive {
     pub endpoint: Endpoint,
     connection: Option<Connection>,
+    /// When the server's certificate expires, so that it must be checked again.
+    expires_unix_s: Option<i64>,
 }
 
 impl KeepAlive {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, connection: None }
+        Self { endpoint, connection: None, expires_unix_s: None }
     }
 
     pub async fn send(&mut self, request: &Request) -> Result<Reply, ClientError> {
-        if let Some(connection) = &mut self.connection {
+        let in_date = self.expires_unix_s.is_none_or(|expiry| now_unix_s() <= expiry);
+        if let Some(connection) = self.connection.as_mut().filter(|_| in_date) {
             match connection.send(request).await {
                 Err(ClientError::Io(_)) => self.connection = None,
                 outcome => return outcome,
             }
         }
-        self.connection.insert(self.endpoint.connect().await?).send(request).await
+        self.connection = None;
+        let connection = self.connection.insert(self.endpoint.connect().await?);
+        // A device's pinned certificate is accepted whatever its dates.
+        let expiry = connection.peer().ok().map(|server| server.not_after_unix_s);
+        self.expires_unix_s = expiry.filter(|expiry| now_unix_s() <= *expiry);
+        connection.send(request).await
     }
 }
