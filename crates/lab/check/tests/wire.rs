@@ -41,8 +41,15 @@ fn id(number: u128) -> KeyId {
 }
 
 fn offer(block: BlockId, device_key: u128) -> Message {
-    let device_ids = vec![Uuid::from_u128(device_key)];
-    Message::Link(LinkMessage::Offer(Offer { block, device_ids, hidden_digest: [0; _], has_secret: false }))
+    let device_ids = vec![Uuid::from_u128(device_key).to_string().into()];
+    Message::Link(LinkMessage::Offer(Offer {
+        block,
+        device_ids,
+        hidden_digest: [0; _],
+        has_secret: false,
+        device: 0,
+        store_bytes: 0,
+    }))
 }
 
 impl Script {

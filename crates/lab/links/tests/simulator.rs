@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use keybraid_core::{Input, NodeId, Secret};
-use keybraid_device::{Device, DeviceLimits};
+use keybraid_device::{Device, DeviceLimits, Feed};
 use keybraid_etsi::{Endpoint, Request};
 use keybraid_links::record::{self, Event};
 use keybraid_links::{Config, Control, LinkConfig, Simulator};
@@ -63,15 +63,14 @@ impl Lab {
 
     fn ends(&self, a: &str, b: &str) -> [Device; 2] {
         [(a, b), (b, a)]
-            .map(|(own, peer)| Device::new(self.endpoint(Role::Node, own), peer, DeviceLimits::default()))
+            .map(|(own, peer)| Device::new(self.endpoint(Role::Node, own), peer, 0, DeviceLimits::default()))
     }
 }
 
 /// Waits for some key, and returns it as each end got it.
 async fn next_key([leader, follower]: &mut [Device; 2]) -> [Secret; 2] {
-    let keys =
-        eventually(async || Some(leader.draw(u32::MAX).await.keys).filter(|keys| !keys.is_empty())).await;
-    let ids: Vec<_> = keys.iter().map(|key| key.id).collect();
+    let keys = eventually(async || Some(leader.draw(u32::MAX).await).filter(|keys| !keys.is_empty())).await;
+    let ids: Vec<_> = keys.iter().map(|key| key.id.clone()).collect();
     let drawn = Secret::concat(&keys.iter().map(|key| key.bytes.expose()).collect::<Vec<_>>());
     [drawn, follower.fetch(&ids).await.unwrap()]
 }
@@ -100,7 +99,7 @@ async fn both_ends_get_every_byte_that_a_slow_or_fast_link_makes_and_the_record_
         let lab = Lab::start(kbps, config);
         let (control, mut ends) = (lab.control(Role::Operator), lab.ends("b", "a"));
         sleep(Duration::from_millis(200)).await;
-        assert!(ends[0].draw(1000).await.keys.is_empty());
+        assert!(ends[0].draw(1000).await.is_empty());
         control.start().await.unwrap();
         sleep(Duration::from_millis(200)).await;
         control.fault(["a", "b"], LinkFault::Cut, None).await.unwrap();
@@ -127,7 +126,7 @@ async fn both_ends_get_every_byte_that_a_slow_or_fast_link_makes_and_the_record_
 async fn key_is_for_a_links_own_ends_and_control_is_for_operators() {
     let lab = Lab::start(40.0, Config::default());
     let [mut leader, _] = lab.ends("a", "b");
-    let id = eventually(async || leader.draw(32).await.keys.pop()).await.id;
+    let id = eventually(async || leader.draw(32).await.pop()).await.id.parse::<uuid::Uuid>().unwrap();
     let status =
         async |role, name, request| lab.endpoint(role, name).send(&request).await.unwrap().status.as_u16();
 
@@ -157,10 +156,17 @@ async fn tampering_shows_at_the_ends_and_passes() {
     control.fault(["b", "a"], LinkFault::Diverge, None).await.unwrap();
     eventually(async || matches!(next_key(&mut ends).await, [a, b] if a != b).then_some(())).await;
     control.fault(["a", "b"], LinkFault::Eavesdrop, None).await.unwrap();
-    eventually(async || ends[0].draw(u32::MAX).await.eavesdropping.then_some(())).await;
+    let alarm_becomes = async |leader: &mut Device, wanted| {
+        eventually(async || {
+            leader.draw(u32::MAX).await;
+            (leader.state().eavesdropping == wanted).then_some(())
+        })
+        .await
+    };
+    alarm_becomes(&mut ends[0], true).await;
 
     control.heal(["a", "b"]).await.unwrap();
-    eventually(async || (!ends[0].draw(u32::MAX).await.eavesdropping).then_some(())).await;
+    alarm_becomes(&mut ends[0], false).await;
     assert!(matches!(next_key(&mut ends).await, [a, b] if a == b));
 }
 
@@ -169,17 +175,17 @@ async fn an_awkward_devices_tiny_store_is_drained_between_draws() {
     let lab = Lab::start(40.0, Config { awkward: true, ..Config::default() });
     let [leader, mut follower] = lab.ends("a", "b");
     let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
-    let (handle, task) = leader.into_task(NodeId(1), 5000, move |input| answer.send(input).unwrap());
-    tokio::spawn(task);
+    let mut feed = Feed::new(NodeId(1), move |input| answer.send(input).unwrap());
+    feed.insert(leader, 5000);
 
     let keys = eventually(async || {
         sleep(Duration::from_secs(1)).await;
-        handle.draw(1 << 20);
+        feed.draw(1 << 20);
         let Some(Input::Drawn { keys, .. }) = answers.recv().await else { panic!("a draw is answered") };
         (keys.len() > 120).then_some(keys)
     });
     let keys = keys.await;
-    let fetched = follower.fetch(&keys.iter().map(|key| key.id).collect::<Vec<_>>()).await.unwrap();
+    let fetched = follower.fetch(&keys.iter().map(|key| key.id.clone()).collect::<Vec<_>>()).await.unwrap();
     assert!(fetched.expose().chunks(32).eq(keys.iter().map(|key| key.bytes.expose())));
 }
 

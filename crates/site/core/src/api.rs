@@ -72,8 +72,9 @@ pub enum Input {
     Disconnected(NodeId),
     /// The last [`Output::Commit`] is durable.
     Synced,
-    /// Answers [`Output::Draw`]. No keys means that the device had none or did not answer.
-    Drawn { peer: NodeId, keys: Vec<DeviceKey>, eavesdropping: bool },
+    /// Answers [`Output::Draw`] for one of the link's devices. No keys means that it had none or did
+    /// not answer.
+    Drawn { peer: NodeId, device: DeviceState, keys: Vec<DeviceKey> },
     /// Answers [`Output::Fetch`] with the keys joined in the order asked, or `None` on any failure.
     Fetched { peer: NodeId, bytes: Option<Secret> },
     /// `enc_keys`.
@@ -99,25 +100,44 @@ pub enum Output {
     /// Write atomically and sync, then give [`Input::Synced`]. One is outstanding at a time.
     /// If it fails, stop the node.
     Commit(Batch),
-    /// Call `enc_keys` on the device of the link to `peer`, for what it has up to about
+    /// Call `enc_keys` on a device of the link to `peer`, for what it has up to about
     /// `max_bytes`. Only a link's leader draws, and one draw per link is outstanding at a time.
     Draw {
         peer: NodeId,
         max_bytes: u32,
     },
-    /// Call `dec_keys` on the device of the link to `peer`. One per link is outstanding at a time.
+    /// Call `dec_keys` on this device of the link to `peer`. One per link is outstanding at a time.
     Fetch {
         peer: NodeId,
-        ids: Vec<Uuid>,
+        device: u8,
+        ids: Vec<DeviceKeyId>,
     },
     Reply(RequestId, Result<Served, Denied>),
     /// An alarm was raised (`true`) or has cleared.
     Alarm(Alarm, bool),
 }
 
+/// A device's name for a key, exactly as the device spelt it.
+pub type DeviceKeyId = Arc<str>;
+
+/// The same for every spelling of one UUID. Other IDs are compared as text.
+pub fn canonical_id(id: &str) -> Vec<u8> {
+    // No text holds this byte.
+    Uuid::try_parse(id).map_or_else(|_| id.into(), |uuid| [&[0xff], &uuid.as_bytes()[..]].concat())
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DeviceState {
+    /// Tells apart the devices that feed one link. Both ends give a pair of devices the same.
+    pub number: u8,
+    /// The most key that it can hold, or 0 if it does not say.
+    pub store_bytes: u64,
+    pub eavesdropping: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct DeviceKey {
-    pub id: Uuid,
+    pub id: DeviceKeyId,
     pub bytes: Secret,
 }
 
@@ -185,7 +205,7 @@ pub enum AlarmSubject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AlarmKind {
-    /// A link's device has yielded nothing for unusually long.
+    /// A link, or one of its devices, has yielded nothing for unusually long.
     NoKey,
     /// A link's device reports eavesdropping.
     Eavesdropping,

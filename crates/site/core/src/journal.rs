@@ -24,6 +24,7 @@ pub(crate) enum Record {
     Key(StockId, KeyId),
     Watermark(StockId),
     Delivered(RetryToken),
+    Taken { peer: NodeId, device: u8, generation: u64, page: u32 },
 }
 
 impl Record {

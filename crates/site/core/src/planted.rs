@@ -17,6 +17,8 @@ pub enum Bug {
     WrongPair,
     /// Ship over one path and do not say so.
     UnmarkedSinglePath,
+    /// Remember only a few of the device keys in each block.
+    ForgetDeviceKeys,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -4,7 +4,6 @@
 //! Add fields and kinds only at the end: `encoding.rs` says why.
 
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
 
 use crate::encoding;
 pub use crate::encoding::Unreadable;
@@ -170,9 +169,12 @@ pub enum LinkMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub block: BlockId,
-    pub device_ids: Vec<Uuid>,
+    pub device_ids: Vec<crate::DeviceKeyId>,
     pub hidden_digest: [u8; DIGEST_BYTES as usize],
     pub has_secret: bool,
+    /// The number of the device that the keys came from, and how much it can hold.
+    pub device: u8,
+    pub store_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

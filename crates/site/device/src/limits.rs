@@ -1,8 +1,7 @@
 //! What a device can be asked for: its own account, doubted, and overridden by the operator's.
 
-use serde::{Deserialize, Serialize};
-
 use keybraid_etsi::{Status, extension};
+use serde::{Deserialize, Serialize};
 
 /// The most that one request asks for, whatever the device allows.
 const MAX_KEYS: u32 = 1024;
@@ -24,12 +23,15 @@ pub struct DeviceLimits {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Profile {
+pub(crate) struct Profile {
     /// Sizes that we ask for are multiples of this.
     pub unit_bytes: u32,
     pub max_key_bytes: u32,
     pub max_keys: u32,
+    /// What it can hold, or 0 if its status cannot be believed.
     pub store_bytes: u64,
+    /// The most that it could hold by any reading of its status.
+    pub largest_claim_bytes: u64,
     /// What it holds now, if its status can be believed.
     pub stored_bytes: Option<u64>,
     pub serves_partial: bool,
@@ -57,6 +59,13 @@ impl Profile {
                 None if consistent => bytes_of(status.max_key_count),
                 None => 0,
             },
+            largest_claim_bytes: match limits.store_keys {
+                Some(keys) => u64::from(keys) * u64::from(unit_bytes),
+                None => {
+                    let keys = status.max_key_count.max(status.stored_key_count);
+                    bytes_of(keys).max(u64::from(keys) * u64::from(unit_bytes))
+                }
+            },
             stored_bytes: consistent.then(|| bytes_of(status.stored_key_count)),
             serves_partial: any_size && status.flag(extension::PARTIAL),
             eavesdropping: status.flag(extension::EAVESDROPPING),
@@ -64,10 +73,10 @@ impl Profile {
     }
 
     /// The count and size of the fewest keys that come close to `bytes`, and at least one key.
-    pub fn batch(&self, bytes: u64) -> (u32, u32) {
+    pub fn batch(&self, bytes: u64, max_keys: u32) -> (u32, u32) {
         let units = (bytes / u64::from(self.unit_bytes)).max(1);
         let most_per_key = u64::from(self.max_key_bytes / self.unit_bytes);
-        let count = units.div_ceil(most_per_key).min(self.max_keys.into());
+        let count = units.div_ceil(most_per_key).min(max_keys.into());
         (count as u32, (units / count).min(most_per_key) as u32 * self.unit_bytes)
     }
 }

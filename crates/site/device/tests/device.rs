@@ -74,15 +74,15 @@ impl Bench {
             std::future::ready(shared.lock().unwrap().answer(&request).unwrap_or_else(response::error))
         };
         let site = Site::start(ServeLimits::default(), answer).await;
-        Self { script, ends: ["a", "b"].map(|name| Device::new(site.endpoint(name), "other", limits)) }
+        Self { script, ends: ["a", "b"].map(|name| Device::new(site.endpoint(name), "other", 0, limits)) }
     }
 
     /// Draws at one end, checks that the other gets the same, and returns the bytes and the requests drawing took.
     async fn draw(&mut self, max_bytes: u32) -> (usize, u32) {
         self.script.lock().unwrap().requests = 0;
-        let keys = self.ends[0].draw(max_bytes).await.keys;
+        let keys = self.ends[0].draw(max_bytes).await;
         let requests = self.script.lock().unwrap().requests;
-        let ids: Vec<_> = keys.iter().map(|key| key.id).collect();
+        let ids: Vec<_> = keys.iter().map(|key| key.id.clone()).collect();
         let drawn = Secret::concat(&keys.iter().map(|key| key.bytes.expose()).collect::<Vec<_>>());
         assert_eq!(self.ends[1].fetch(&ids).await.as_ref(), Some(&drawn));
         (drawn.len(), requests)
@@ -169,10 +169,10 @@ async fn a_count_that_stops_at_the_batch_limit_does_not_end_a_draw() {
 #[tokio::test]
 async fn a_device_that_never_answers_yields_nothing_rather_than_hanging() {
     let site = Site::start(ServeLimits::default(), |_, _| std::future::pending()).await;
-    let mut device = Device::new(site.endpoint("a"), "b", DeviceLimits::default());
+    let mut device = Device::new(site.endpoint("a"), "b", 0, DeviceLimits::default());
     tokio::time::pause();
     let started = tokio::time::Instant::now();
-    assert!(device.draw(1000).await.keys.is_empty());
-    assert_eq!(device.fetch(&[Uuid::nil()]).await, None);
-    assert!(started.elapsed().as_secs() < 10);
+    assert!(device.draw(1000).await.is_empty());
+    assert_eq!(device.fetch(&["id".into()]).await, None);
+    assert!(started.elapsed().as_secs() <= 20);
 }

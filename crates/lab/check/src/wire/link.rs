@@ -38,10 +38,11 @@ impl Link {
 
     pub fn offer(&mut self, offer: &Offer) -> Result<(), Breach> {
         let message = (offer.block, &offer.device_ids, offer.hidden_digest, offer.has_secret);
+        let ids: Vec<_> = offer.device_ids.iter().map(|id| Uuid::try_parse(id).unwrap_or_default()).collect();
         let (mut bytes, mut diverged) = (Vec::new(), false);
-        for id in &offer.device_ids {
+        for id in &ids {
             let Some((key, bad)) = self.device_keys.remove(id) else {
-                return if self.seen.has(message) || self.offers.get(&offer.block) == Some(&offer.device_ids) {
+                return if self.seen.has(message) || self.offers.get(&offer.block) == Some(&ids) {
                     Ok(())
                 } else if self.offers.values().flatten().any(|offered| offered == id) {
                     Err((Kind::PadReused, format!("put device key {id} into a second block")))
@@ -63,7 +64,7 @@ impl Link {
             return Err((Kind::BadPacket, format!("gave two blocks the name {:x}", offer.block)));
         };
         self.level_bytes += slot.insert(block).held_bytes();
-        self.offers.insert(offer.block, offer.device_ids.clone());
+        self.offers.insert(offer.block, ids);
         if diverged {
             self.diverged_blocks.insert(offer.block);
             self.release_block(offer.block);

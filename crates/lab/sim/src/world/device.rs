@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use keybraid_core::{DeviceKey, Input, LinkEnds, Micros, NodeId, SECOND, Secret};
+use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, Input, LinkEnds, Micros, NodeId, SECOND, Secret};
 use keybraid_model::{LinkFault, LinkYield, Scenario};
 use rand::{Rng, RngCore};
 use uuid::Uuid;
@@ -23,10 +23,16 @@ pub(super) struct Device {
     /// Oldest first. The bits themselves are drawn when the leader takes them.
     store: VecDeque<Stored>,
     /// The follower's copies of keys that the leader has taken.
-    unfetched: HashMap<Uuid, Secret>,
+    unfetched: HashMap<DeviceKeyId, Secret>,
     diverging: bool,
     eavesdropped_since: Option<Micros>,
     down: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct LinkKey {
+    pub id: Uuid,
+    pub bytes: Secret,
 }
 
 struct Stored {
@@ -110,22 +116,24 @@ impl World {
             (stored.bytes, wanted) = (stored.bytes - taken, wanted - taken);
             device.store.pop_front_if(|stored| stored.bytes == 0);
             let mut key =
-                DeviceKey { id: Uuid::from_u128(self.rng.random()), bytes: Secret::zeroed(taken as usize) };
+                LinkKey { id: Uuid::from_u128(self.rng.random()), bytes: Secret::zeroed(taken as usize) };
             self.rng.fill_bytes(key.bytes.expose_mut());
             let mut far_copy = key.bytes.clone();
             if diverged {
                 super::tamper::flip_a_bit(far_copy.expose_mut(), &mut self.rng);
             }
-            device.unfetched.insert(key.id, far_copy);
-            self.notices.push_back(Notice::Drawn { link: device.link, key: key.clone(), diverged });
-            keys.push(key);
+            let id = DeviceKeyId::from(key.id.to_string());
+            device.unfetched.insert(id.clone(), far_copy);
+            keys.push(DeviceKey { id, bytes: key.bytes.clone() });
+            self.notices.push_back(Notice::Drawn { link: device.link, key, diverged });
         }
         let alarmed = device.eavesdropped_since.is_some_and(|since| self.now >= since + ALARM_DELAY);
-        let eavesdropping = alarmed && !device.down;
-        self.give(2 * LOCAL_DELAY, process, Input::Drawn { peer, keys, eavesdropping });
+        let device =
+            DeviceState { number: 0, store_bytes: device.capacity, eavesdropping: alarmed && !device.down };
+        self.give(2 * LOCAL_DELAY, process, Input::Drawn { peer, device, keys });
     }
 
-    pub(super) fn fetch(&mut self, process: Process, peer: NodeId, ids: &[Uuid]) {
+    pub(super) fn fetch(&mut self, process: Process, peer: NodeId, ids: &[DeviceKeyId]) {
         let Some(index) = self.topology.link_index(process.node, peer).filter(|_| process.node > peer) else {
             return self.misbehaved(
                 process.node,

@@ -210,7 +210,7 @@ impl World {
             Output::Send { to, bytes } => self.send(process, to, bytes),
             Output::Commit(batch) => self.commit(process, batch),
             Output::Draw { peer, max_bytes } => self.draw(process, peer, max_bytes),
-            Output::Fetch { peer, ids } => self.fetch(process, peer, &ids),
+            Output::Fetch { peer, ids, .. } => self.fetch(process, peer, &ids),
             Output::Reply(id, reply) => self.reply(process, id, reply),
             Output::Alarm(alarm, raised) => self.notices.push_back(Notice::Alarm { node, alarm, raised }),
         }

@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use keybraid_core::{
-    Alarm, CollectRequest, Config, Denied, DeviceKey, Input, IssueRequest, Limits, LinkEnds, Micros, Node,
-    NodeId, Output, RequestId, Served, Topology,
+    Alarm, CollectRequest, Config, Denied, Input, IssueRequest, Limits, LinkEnds, Micros, Node, NodeId,
+    Output, RequestId, Served, Topology,
 };
 use keybraid_model::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::device::LinkKey;
 pub use self::faults::{Crash, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;
 pub use self::trace::Trace;
@@ -51,7 +52,7 @@ pub enum Notice {
     /// A device handed a key to the link's leader.
     Drawn {
         link: LinkEnds,
-        key: DeviceKey,
+        key: LinkKey,
         diverged: bool,
     },
     /// An application's call has ended.

@@ -21,8 +21,8 @@ impl Trace {
     pub(super) fn input(&self, now: Micros, node: NodeId, input: &Input) {
         self.line(now, node, || match input {
             Input::Message { from, bytes } => format!("<- {} {}", from.0, describe(bytes)),
-            Input::Drawn { peer, keys, eavesdropping } => {
-                format!("Drawn {{ peer: {}, keys: {}, eavesdropping: {eavesdropping} }}", peer.0, keys.len())
+            Input::Drawn { peer, device, keys } => {
+                format!("Drawn {{ peer: {}, keys: {}, {device:?} }}", peer.0, keys.len())
             }
             Input::Reconfigure(_) => "Reconfigure".into(),
             other => format!("{other:?}"),
@@ -32,7 +32,7 @@ impl Trace {
     pub(super) fn output(&self, now: Micros, node: NodeId, output: &Output) {
         self.line(now, node, || match output {
             Output::Send { to, bytes } => format!("-> {} {}", to.0, describe(bytes)),
-            Output::Fetch { peer, ids } => format!("Fetch {{ peer: {}, ids: {} }}", peer.0, ids.len()),
+            Output::Fetch { peer, ids, .. } => format!("Fetch {{ peer: {}, ids: {} }}", peer.0, ids.len()),
             Output::Commit(batch) => batch.writes.iter().fold("Commit".into(), |text, (key, value)| {
                 let key: String = key.iter().map(|byte| format!("{byte:02x}")).collect();
                 text + &value.as_ref().map_or(format!(" -{key}"), |value| format!(" +{key}({})", value.len()))

@@ -14,7 +14,8 @@ fn pad(net: &Net, span: Span) -> Vec<u8> {
         Message::Link(LinkMessage::Offer(offer)) if offer.block == span.block => Some(offer),
         _ => None,
     });
-    let block = offer.unwrap().device_ids.iter().flat_map(|id| net.device_keys[id].expose());
+    let block =
+        offer.unwrap().device_ids.iter().flat_map(|id| net.device_keys[&id.parse().unwrap()].expose());
     block.skip(span.offset as usize).take(span.len as usize).copied().collect()
 }
 

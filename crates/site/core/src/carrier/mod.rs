@@ -7,7 +7,7 @@ mod link;
 
 use std::collections::BTreeMap;
 
-use link::{Encrypted, Incoming, Link};
+use link::{Encrypted, Incoming, Link, SpentKeys};
 
 use crate::env::Env;
 use crate::levels::{Levels, News};
@@ -23,6 +23,8 @@ pub(crate) enum CarrierEvent {
 
 pub(crate) struct Carrier {
     links: BTreeMap<NodeId, Link>,
+    /// A retired link may come back with the same devices, so what was taken from them is kept.
+    spent_on_retired: BTreeMap<NodeId, SpentKeys>,
     levels: Levels,
     events: Vec<CarrierEvent>,
 }
@@ -30,7 +32,8 @@ pub(crate) struct Carrier {
 impl Carrier {
     pub fn new(env: &mut Env) -> Self {
         let levels = Levels::new(env.config.topology.clone());
-        let mut carrier = Self { links: BTreeMap::new(), levels, events: Vec::new() };
+        let mut carrier =
+            Self { links: BTreeMap::new(), spent_on_retired: BTreeMap::new(), levels, events: Vec::new() };
         carrier.reconfigure(env);
         carrier
     }
@@ -40,11 +43,14 @@ impl Carrier {
         let mut retired = std::mem::take(&mut self.links);
         for &(peer, index) in topology.neighbours(env.me()) {
             let spec = topology.links()[index];
-            let mut link = retired.remove(&peer).unwrap_or_else(|| Link::new(env, spec));
+            let mut link = retired.remove(&peer).unwrap_or_else(|| {
+                let spent = self.spent_on_retired.remove(&peer).unwrap_or_else(|| SpentKeys::new(peer));
+                Link::new(env, spec, spent)
+            });
             link.spec = spec;
             self.links.insert(peer, link);
         }
-        retired.into_values().for_each(|link| link.retire(env));
+        self.spent_on_retired.extend(retired.into_iter().map(|(peer, link)| (peer, link.retire(env))));
         self.levels.reconfigure(topology);
         // Reports about a new link may have come before this node knew of it.
         self.links.values_mut().for_each(Link::ask_for_gossip);
@@ -55,6 +61,13 @@ impl Carrier {
         let link = self.links.get_mut(&peer)?;
         link.is_active = true;
         Some(link)
+    }
+
+    pub fn spent_keys(&mut self, peer: NodeId) -> &mut SpentKeys {
+        match self.links.get_mut(&peer) {
+            Some(link) => link.spent_keys(),
+            None => self.spent_on_retired.entry(peer).or_insert_with(|| SpentKeys::new(peer)),
+        }
     }
 
     pub fn levels(&self) -> &Levels {

@@ -122,7 +122,7 @@ fn size_bound(message: &Message) -> usize {
     const PER_ITEM: usize = 24;
     1024 + match message {
         Message::Relay(RelayMessage::Frame(frame)) => frame.ciphertext.len() + PER_ITEM * frame.pad.len(),
-        Message::Link(LinkMessage::Offer(offer)) => PER_ITEM * offer.device_ids.len(),
+        Message::Link(LinkMessage::Offer(offer)) => offer.device_ids.iter().map(|id| 2 + id.len()).sum(),
         Message::Link(LinkMessage::Gossip(reports)) => PER_ITEM * reports.len(),
         Message::Link(LinkMessage::Give(spans))
         | Message::Pool(

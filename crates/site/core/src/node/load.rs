@@ -13,7 +13,9 @@ impl Node {
             Record::OwnNote => self.witnesses.load(self.stocks.serials(), journal::decode(value)?),
             Record::WitnessNote(node) => self.notes_for_others.load(node, journal::decode(value)?),
             Record::Delivered(token) => self.slaves.load(env.now, token, journal::decode(value)?),
-            Record::Intake { peer, .. } => self.load_into_link(peer, record, value)?,
+            Record::Intake { peer, .. } | Record::Taken { peer, .. } => {
+                self.carrier.spent_keys(peer).load(record, value)?
+            }
             Record::Secrets(ChannelId::Link(ends)) | Record::Reserve(ChannelId::Link(ends), _) => {
                 let peer = if ends.leader == env.me() { ends.follower } else { ends.leader };
                 self.load_into_link(peer, record, value)?;

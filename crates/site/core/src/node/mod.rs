@@ -74,9 +74,9 @@ impl Node {
                 env.journal.synced();
                 self.progress = true;
             }
-            Input::Drawn { peer, keys, eavesdropping } => {
+            Input::Drawn { peer, device, keys } => {
                 if let Some(link) = carrier.link(peer) {
-                    link.on_drawn(env, keys, eavesdropping);
+                    link.on_drawn(env, device, keys);
                 }
             }
             Input::Fetched { peer, bytes } => {

@@ -181,7 +181,7 @@ impl Engine {
                 self.disk.submit(Job::Commit(batch));
             }
             Output::Draw { peer, max_bytes } => self.devices.draw(peer, max_bytes),
-            Output::Fetch { peer, ids } => self.devices.fetch(peer, ids),
+            Output::Fetch { peer, device, ids } => self.devices.fetch(peer, device, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),
             Output::Alarm(alarm, raised) => {
                 if raised && alarm.kind == AlarmKind::RolledBack {

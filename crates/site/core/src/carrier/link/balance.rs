@@ -23,6 +23,8 @@ const MAX_DRAW: u32 = 1 << 20;
 /// Each draw costs a request to the device at both ends, and a sync.
 const MIN_DRAW_PAUSE: Micros = 100 * MILLISECOND;
 const MAX_DRAW_PAUSE: Micros = 2 * SECOND;
+/// A link that would overfill a draw in that time pauses less, down to this.
+const FASTEST_DRAW_PAUSE: Micros = 2 * MILLISECOND;
 /// Blocks of at least this size keep the digest's cost under 0.4%.
 const WORTHWHILE_DRAW: u32 = 1024;
 /// A link that is nearly dry cannot wait for that much.
@@ -56,16 +58,19 @@ impl Link {
         let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
         let room = (self.reserve_limit(env) + targets).saturating_sub(level.into());
         if room < WORTHWHILE_DRAW.into() {
-            return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE };
+            return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE, is_punctual: false };
         }
         let batch = match level < WORTHWHILE_DRAW / 2 {
             true => HURRIED_DRAW,
             false => (level / 4).clamp(WORTHWHILE_DRAW, MAX_DRAW),
         };
-        let time_to_make = u64::from(batch) * SECOND / u64::from(self.spec.bytes_per_s.max(1));
+        let time_to_make = |bytes: u32| u64::from(bytes) * SECOND / u64::from(self.spec.bytes_per_s.max(1));
+        // Half a draw, so that a backlog shrinks.
+        let keeps_up = time_to_make(MAX_DRAW / 2).max(FASTEST_DRAW_PAUSE);
         Appetite {
             max_bytes: room.min(MAX_DRAW.into()) as u32,
-            pause: time_to_make.clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE),
+            pause: time_to_make(batch).clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE).min(keeps_up),
+            is_punctual: keeps_up < 2 * MIN_DRAW_PAUSE,
         }
     }
 

@@ -2,10 +2,9 @@
 
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
-use uuid::Uuid;
 
-use crate::Secret;
 use crate::wire::{BlockId, DIGEST_BYTES, HMAC_SECRET_BYTES, Offer, Span};
+use crate::{DeviceKeyId, DeviceState, Secret};
 
 /// The smallest block: a digest's mask and a secret.
 pub(super) const HEADER_BYTES: u32 = DIGEST_BYTES + HMAC_SECRET_BYTES;
@@ -32,9 +31,16 @@ pub(super) struct Pad {
 
 impl Block {
     /// The leader's copy of a block, with an offer that describes it.
-    pub fn new(kind: Kind, id: BlockId, device_ids: Vec<Uuid>, bytes: Secret) -> Self {
+    pub fn new(
+        kind: Kind,
+        id: BlockId,
+        device: DeviceState,
+        device_ids: Vec<DeviceKeyId>,
+        bytes: Secret,
+    ) -> Self {
         let hidden_digest = hidden_digest(kind, id, &bytes);
-        let offer = Offer { block: id, device_ids, hidden_digest, has_secret: kind == Kind::Seed };
+        let (has_secret, DeviceState { number, store_bytes, .. }) = (kind == Kind::Seed, device);
+        let offer = Offer { block: id, device_ids, hidden_digest, has_secret, device: number, store_bytes };
         Self { kind, offer, bytes }
     }
 

@@ -21,6 +21,8 @@ const QUARANTINE: Micros = 5 * SECOND;
 pub(super) struct Health {
     last_beat_sent: Micros,
     quarantined_until: Micros,
+    /// Since when the link has been unusable with no alarm to say why.
+    unexplained_since: Option<Micros>,
 }
 
 impl Health {
@@ -82,13 +84,19 @@ impl Link {
     }
 
     pub(super) fn review_alarms(&mut self, env: &mut Env) {
-        if self.leads() {
-            match self.is_usable(env.now) {
-                true => self.intake.watch_device(env),
-                false => self.intake.cadence.excuse_silence(env.now),
-            }
+        let (now, is_usable) = (env.now, self.is_usable(env.now));
+        let silent = now >= self.channel.liveness.last_sign() + DOWN_ALARM_AFTER;
+        if is_usable || silent || self.health.is_quarantined(now) || self.peer_beat.quarantined {
+            self.health.unexplained_since = None;
         }
-        let silent = env.now >= self.channel.liveness.last_sign() + DOWN_ALARM_AFTER;
+        // A link that cannot come up, as when no seed gets through, is as dry as one with no device.
+        let is_excused =
+            !is_usable && now < *self.health.unexplained_since.get_or_insert(now) + DOWN_ALARM_AFTER;
+        match self.leads() {
+            true if is_excused => self.intake.excuse_silence(now),
+            true => self.intake.watch_devices(env),
+            false => {}
+        }
         env.set_alarm(AlarmKind::PeerDown, AlarmSubject::Node(self.channel.peer), silent);
         if !self.health.is_quarantined(env.now) {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Link(self.spec.ends), false);

@@ -5,19 +5,24 @@
 
 use super::block::{Block, HEADER_BYTES, Kind, Pad};
 use super::cadence::Cadence;
+use super::devices::Devices;
 use super::spent::SpentKeys;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::wire::{BlockId, Confirmation, HMAC_SECRET_BYTES, LinkMessage, Message, Offer, Packet};
+use crate::wire::{BlockId, Confirmation, HMAC_SECRET_BYTES, LinkMessage, Message, Offer, Packet, RunId};
 use crate::{
-    AlarmKind, AlarmSubject, DeviceKey, LinkEnds, MILLISECOND, Micros, NodeId, Output, SECOND, Secret,
+    AlarmKind, AlarmSubject, DeviceKey, DeviceState, LinkEnds, MILLISECOND, Micros, Output, SECOND, Secret,
 };
 
 const SECRET_LIFETIME: Micros = 600 * SECOND;
 const SEED_BYTES: u32 = 2 * HMAC_SECRET_BYTES;
 /// Anyone can forge the `Hello` that earns a seed, so seeds are this far apart.
 const SEED_RETRY: Micros = SECOND;
+/// A follower whose device is slow would have each seed replaced before it had fetched it. So after
+/// this many that go unanswered the gap doubles with each, up to the limit.
+const PROMPT_SEEDS: u32 = 3;
+const MAX_SEED_DOUBLINGS: u32 = 4;
 /// How often a device that has too little key for a seed is asked again.
 const SEED_POLL: Micros = 50 * MILLISECOND;
 /// Diverged key may have piled up in the device, so each diverged block makes the next draw this
@@ -29,6 +34,8 @@ const MAX_FLUSH: u32 = 1 << 20;
 pub(super) struct Appetite {
     pub max_bytes: u32,
     pub pause: Micros,
+    /// The link is too fast to wait for the next tick.
+    pub is_punctual: bool,
 }
 
 #[derive(Default)]
@@ -51,38 +58,43 @@ pub(super) struct Intake {
     ends: LinkEnds,
     step: Step,
     device_busy: bool,
-    /// Keys that are too few to make a block yet.
-    gathered: Vec<DeviceKey>,
+    devices: Devices,
     last_draw: Micros,
+    awaits_timer: bool,
     least_draw: u32,
     /// `None` until the peer has shown that it is alive, or a seed would be wasted.
     next_seed: Option<Micros>,
+    /// The run of the peer that seeds have gone to, and how many of them it has not answered.
+    unanswered_seeds: (RunId, u32),
     next_secret: Micros,
 }
 
 impl Intake {
-    pub fn new(ends: LinkEnds, peer: NodeId, now: Micros) -> Self {
+    pub fn new(ends: LinkEnds, spent: SpentKeys, now: Micros) -> Self {
         Self {
-            spent: SpentKeys::new(peer),
+            spent,
             cadence: Cadence::new(now),
             ends,
             step: Step::Idle,
             device_busy: false,
-            gathered: Vec::new(),
+            devices: Devices::default(),
             last_draw: 0,
+            awaits_timer: false,
             least_draw: HEADER_BYTES,
             next_seed: None,
+            unanswered_seeds: (0, 0),
             next_secret: now + SECRET_LIFETIME,
         }
     }
 
     pub fn is_waiting(&self) -> bool {
-        matches!(self.step, Step::Recording(..))
+        matches!(self.step, Step::Recording(..)) || self.awaits_timer
     }
 
     pub fn open_session(&mut self, now: Micros) {
         self.step = Step::Idle;
-        self.cadence.excuse_silence(now);
+        self.excuse_silence(now);
+        self.unanswered_seeds.1 = 0;
         self.least_draw = HEADER_BYTES;
     }
 
@@ -112,9 +124,15 @@ impl Intake {
             self.install_secret(env, channel, block);
         }
         self.least_draw = HEADER_BYTES;
-        self.alarm(env, AlarmKind::NoKey, false);
+        self.devices.on_block(env.now, block.offer.device);
+        self.alarm(env, AlarmKind::NoKey, self.devices.is_any_overdue(env.now));
         self.alarm(env, AlarmKind::Divergence, false);
         block.pad()
+    }
+
+    /// `None` if any of the block's keys has been taken before.
+    fn record(&mut self, env: &mut Env, block: Block) -> Option<Step> {
+        self.spent.record(&mut env.journal, &block).then(|| Step::Recording(env.journal.once_durable(block)))
     }
 
     fn install_secret(&mut self, env: &mut Env, channel: &mut Channel, block: &Block) {
@@ -129,9 +147,17 @@ impl Intake {
 
 /// The leader's part.
 impl Intake {
-    pub fn on_hello(&mut self, now: Micros) {
-        let earliest = if self.last_draw > 0 { self.last_draw + SEED_RETRY } else { now };
-        self.next_seed.get_or_insert(earliest.max(now));
+    pub fn on_hello(&mut self, now: Micros, run: RunId) {
+        if run != self.unanswered_seeds.0 {
+            self.unanswered_seeds = (run, 0);
+        }
+        let gap = SEED_RETRY << self.unanswered_seeds.1.saturating_sub(PROMPT_SEEDS).min(MAX_SEED_DOUBLINGS);
+        let due = if self.last_draw > 0 { self.last_draw + gap } else { now }.max(now);
+        self.next_seed = Some(self.next_seed.map_or(due, |planned| planned.min(due)));
+    }
+
+    pub fn on_seed_refused(&mut self) {
+        self.unanswered_seeds.1 = 0;
     }
 
     pub fn draw_seed(&mut self, env: &mut Env, channel: &Channel) {
@@ -140,13 +166,15 @@ impl Intake {
             self.step = Step::Idle;
         }
         if self.next_seed.is_some_and(|due| env.now >= due) {
-            self.draw(env, channel, Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL });
+            self.draw(env, channel, Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL, is_punctual: false });
         }
     }
 
     pub fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite) {
-        if matches!(self.step, Step::Idle) && !self.device_busy && env.now >= self.last_draw + appetite.pause
-        {
+        let (is_free, due) =
+            (matches!(self.step, Step::Idle) && !self.device_busy, self.last_draw + appetite.pause);
+        self.awaits_timer = is_free && appetite.is_punctual && !env.reached(due);
+        if is_free && env.now >= due {
             self.device_busy = true;
             self.last_draw = env.now;
             let max_bytes = appetite.max_bytes.max(self.least_draw);
@@ -154,22 +182,20 @@ impl Intake {
         }
     }
 
-    pub fn on_drawn(&mut self, env: &mut Env, channel: &Channel, keys: Vec<DeviceKey>, eavesdropping: bool) {
+    pub fn on_drawn(&mut self, env: &mut Env, channel: &Channel, device: DeviceState, keys: Vec<DeviceKey>) {
         self.device_busy = false;
-        self.alarm(env, AlarmKind::Eavesdropping, eavesdropping);
-        self.gathered.extend(keys);
-        let parts: Vec<_> = self.gathered.iter().map(|key| key.bytes.expose()).collect();
-        if parts.iter().map(|part| part.len()).sum::<usize>() < HEADER_BYTES as usize {
-            return;
-        }
-        let bytes = Secret::concat(&parts);
-        let device_ids: Vec<_> = self.gathered.drain(..).map(|key| key.id).collect();
-        if let Some(recorded) = self.spent.record(env, &device_ids) {
+        let gathered = self.devices.on_drawn(env.now, device, keys);
+        self.spent.drop_repeats(device.number, gathered);
+        let parts: Vec<_> = gathered.iter().map(|key| key.bytes.expose()).collect();
+        if parts.iter().map(|part| part.len()).sum::<usize>() >= HEADER_BYTES as usize {
+            let bytes = Secret::concat(&parts);
+            let ids = std::mem::take(gathered).into_iter().map(|key| key.id).collect();
             let kind = if channel.needs_seed(env.now) { Kind::Seed } else { Kind::Pad };
-            let mut block = Block::new(kind, env.random(), device_ids, bytes);
+            let mut block = Block::new(kind, env.random(), device, ids, bytes);
             block.offer.has_secret |= env.now >= self.next_secret;
-            self.step = Step::Recording(recorded.hold(block));
+            self.step = self.record(env, block).unwrap_or_default();
         }
+        self.alarm(env, AlarmKind::Eavesdropping, self.devices.is_any_eavesdropped());
     }
 
     fn offer(&mut self, env: &mut Env, channel: &mut Channel, block: Block) {
@@ -177,6 +203,7 @@ impl Intake {
             Kind::Seed => {
                 self.install_secret(env, channel, &block);
                 self.next_seed = None;
+                self.unanswered_seeds.1 = self.unanswered_seeds.1.saturating_add(1);
                 env.send(channel.peer, &Packet::Seed(block.offer));
             }
             Kind::Pad if channel.is_open() => {
@@ -210,9 +237,15 @@ impl Intake {
         None
     }
 
-    /// Raises `no-key` if the device has been silent for too long.
-    pub fn watch_device(&self, env: &mut Env) {
-        if self.cadence.is_overdue(env.now) {
+    /// Nothing could be drawn until now, so the silence was not the devices'.
+    pub fn excuse_silence(&mut self, now: Micros) {
+        self.cadence.excuse_silence(now);
+        self.devices.excuse_silence(now);
+    }
+
+    /// Raises `no-key` if the link, or any one of its devices, has yielded nothing for too long.
+    pub fn watch_devices(&self, env: &mut Env) {
+        if self.cadence.is_overdue(env.now) || self.devices.is_any_overdue(env.now) {
             self.alarm(env, AlarmKind::NoKey, true);
         }
     }
@@ -229,7 +262,11 @@ impl Intake {
 
     fn fetch(&mut self, env: &mut Env, channel: &Channel, offer: Offer, kind: Kind) {
         self.device_busy = true;
-        env.out.push(Output::Fetch { peer: channel.peer, ids: offer.device_ids.clone() });
+        env.out.push(Output::Fetch {
+            peer: channel.peer,
+            device: offer.device,
+            ids: offer.device_ids.clone(),
+        });
         self.step = Step::Fetching(offer, kind);
     }
 
@@ -260,8 +297,7 @@ impl Intake {
             self.on_diverged(env);
             return Err(Confirmation::Diverged);
         }
-        let recorded = self.spent.record(env, &block.offer.device_ids).ok_or(Confirmation::Unavailable)?;
-        Ok(Step::Recording(recorded.hold(block)))
+        self.record(env, block).ok_or(Confirmation::Unavailable)
     }
 
     fn confirm(&mut self, env: &mut Env, channel: &mut Channel, block: &Block) -> Option<Pad> {

@@ -8,6 +8,7 @@ mod block;
 mod briefing;
 mod cadence;
 mod carry;
+mod devices;
 mod health;
 mod intake;
 mod outbound;
@@ -19,6 +20,7 @@ pub(crate) use carry::Encrypted;
 use health::Health;
 use intake::Intake;
 use outbound::Outbound;
+pub(crate) use spent::SpentKeys;
 
 use crate::channel::{Channel, Received};
 use crate::decay::Fading;
@@ -26,7 +28,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Pool;
 use crate::wire::{Beat, ChannelId, Envelope, Hello, LinkMessage, LinkReport, Message, Offer, RelayMessage};
-use crate::{DeviceKey, LinkSpec, LinkStatus, Micros, Secret};
+use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, Micros, Secret};
 
 /// A direction's working pool follows what it has sent over about this long.
 const SENDING_MEMORY_SECONDS: u64 = 5;
@@ -56,12 +58,12 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(env: &mut Env, spec: LinkSpec) -> Self {
+    pub fn new(env: &mut Env, spec: LinkSpec, spent: SpentKeys) -> Self {
         let channel = Channel::new(env, ChannelId::Link(spec.ends));
         Self {
             spec,
             is_active: true,
-            intake: Intake::new(spec.ends, channel.peer, env.now),
+            intake: Intake::new(spec.ends, spent, env.now),
             channel,
             pool: Pool::new(),
             outbound: Outbound::default(),
@@ -80,18 +82,21 @@ impl Link {
         match record {
             Record::Secrets(_) => self.channel.load(journal::decode(value)?),
             Record::Reserve(_, span) => self.pool.load(span, journal::decode(value)?)?,
-            Record::Intake { slot, .. } => self.intake.spent.load(slot, journal::decode(value)?),
             _ => return None,
         }
         Some(())
     }
 
-    /// Erases everything stored for a link that has been retired.
-    pub fn retire(mut self, env: &mut Env) {
+    pub fn spent_keys(&mut self) -> &mut SpentKeys {
+        &mut self.intake.spent
+    }
+
+    /// Erases all the key of a link that has been retired.
+    pub fn retire(mut self, env: &mut Env) -> SpentKeys {
         self.pool.trim(env, &mut self.channel, 0);
-        self.intake.spent.erase(env);
         env.journal.delete(Record::Secrets(self.channel.id));
         self.clear_alarms(env);
+        self.intake.spent
     }
 
     pub fn discard_reserve(&mut self, env: &mut Env) {
@@ -114,7 +119,7 @@ impl Link {
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
         self.channel.on_hello(env, hello);
-        self.intake.on_hello(env.now);
+        self.intake.on_hello(env.now, hello.run);
     }
 
     pub fn on_seed(&mut self, offer: Offer) {
@@ -124,13 +129,14 @@ impl Link {
     }
 
     pub fn on_seed_refused(&mut self, env: &mut Env, diverged: bool) {
+        self.intake.on_seed_refused();
         if diverged && self.channel.needs_seed(env.now) {
             self.intake.on_diverged(env);
         }
     }
 
-    pub fn on_drawn(&mut self, env: &mut Env, keys: Vec<DeviceKey>, eavesdropping: bool) {
-        self.intake.on_drawn(env, &self.channel, keys, eavesdropping);
+    pub fn on_drawn(&mut self, env: &mut Env, device: DeviceState, keys: Vec<DeviceKey>) {
+        self.intake.on_drawn(env, &self.channel, device, keys);
     }
 
     pub fn on_fetched(&mut self, env: &mut Env, bytes: Option<Secret>) {

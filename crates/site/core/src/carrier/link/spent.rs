@@ -1,93 +1,186 @@
-//! Remembers which of a device's keys have been taken, since it may serve one again after a crash.
+//! Remembers the ID of every key taken from a link's devices, since a device may serve one again.
+//!
+//! Each device has a window of its own. An ID leaves it only once the keys taken since then number
+//! [`GENERATION_IDS`] and would also fill the device's store, or once the window is at its budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
-use crate::NodeId;
-use crate::env::Env;
-use crate::journal::{Pending, Record};
+use super::block::Block;
+use crate::journal::{self, Journal, Record};
+use crate::planted::{self, Bug};
+use crate::{DeviceKey, NodeId, canonical_id};
 
-/// This many recent blocks are remembered, each by up to this many of its keys.
-const REMEMBERED_BLOCKS: u8 = 64;
-const REMEMBERED_KEYS: usize = 64;
+/// IDs are forgotten this many at a time. Each takes 8 bytes, in memory and on disk.
+const GENERATION_IDS: usize = 1 << 14;
+/// The budget: about a million IDs, or 8 MiB, whatever a device claims to hold.
+const MAX_FULL_GENERATIONS: usize = 64;
+/// Small blocks share a record, which is written again until it holds this many IDs.
+const PAGE_IDS: usize = 32;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct SpentBlock {
-    /// Counts the link's blocks, so that the oldest slot is the next to be overwritten.
-    number: u64,
-    fingerprints: BTreeSet<u64>,
+#[derive(Default, Serialize, Deserialize)]
+struct Page {
+    fingerprints: Vec<u64>,
+    key_bytes: u64,
+    store_bytes: u64,
 }
 
-pub(super) struct SpentKeys {
+#[derive(Default)]
+struct Generation {
+    /// Sorted.
+    fingerprints: Vec<u64>,
+    key_bytes: u64,
+    pages: u32,
+}
+
+#[derive(Default)]
+struct Window {
+    generations: BTreeMap<u64, Generation>,
+    /// The newest generation's last page, unless that is full or from an earlier run.
+    open_page: Page,
+    /// The most that the device has ever said that it holds.
+    store_bytes: u64,
+}
+
+/// Release 0.1.0 kept 64 of these. They count until device 0 first forgets anything.
+#[derive(Deserialize)]
+struct OldBlock {
+    _number: u64,
+    folded_uuids: BTreeSet<u64>,
+}
+
+pub(crate) struct SpentKeys {
     peer: NodeId,
-    slots: BTreeMap<u8, SpentBlock>,
+    /// By the device's number.
+    windows: BTreeMap<u8, Window>,
+    old_slots: Vec<u8>,
+    old_folded_uuids: BTreeSet<u64>,
 }
 
 impl SpentKeys {
     pub fn new(peer: NodeId) -> Self {
-        Self { peer, slots: BTreeMap::new() }
+        Self { peer, windows: BTreeMap::new(), old_slots: Vec::new(), old_folded_uuids: BTreeSet::new() }
     }
 
-    pub fn load(&mut self, slot: u8, block: SpentBlock) {
-        self.slots.insert(slot, block);
-    }
-
-    pub fn erase(&self, env: &mut Env) {
-        for &slot in self.slots.keys() {
-            env.journal.delete(Record::Intake { peer: self.peer, slot });
+    pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
+        match record {
+            Record::Intake { slot, .. } => {
+                self.old_folded_uuids.extend(journal::decode::<OldBlock>(value)?.folded_uuids);
+                self.old_slots.push(slot);
+            }
+            Record::Taken { device, generation, page, .. } => {
+                let Page { fingerprints, key_bytes, store_bytes } = journal::decode(value)?;
+                let window = self.windows.entry(device).or_default();
+                window.store_bytes = window.store_bytes.max(store_bytes);
+                // No run writes such numbers, and they would leave no room to count on or to erase.
+                let is_sound = generation < u64::MAX / 2 && (page as usize) < GENERATION_IDS;
+                let generation = window.generations.entry(is_sound.then_some(generation)?).or_default();
+                generation.add(&fingerprints, key_bytes);
+                generation.pages = generation.pages.max(page + 1);
+            }
+            _ => return None,
         }
+        Some(())
     }
 
-    /// Records these keys as spent, unless one of them already is.
-    pub fn record(&mut self, env: &mut Env, ids: &[Uuid]) -> Option<Pending> {
-        if self.has_repeat(ids) {
-            return None;
+    /// Drops each key that has been taken before, or that comes twice.
+    pub(super) fn drop_repeats(&self, device: u8, keys: &mut Vec<DeviceKey>) {
+        let mut seen = BTreeSet::new();
+        keys.retain(|key| self.if_fresh(device, &key.id).is_some_and(|id| seen.insert(id)));
+    }
+
+    /// Writes the block's keys down as spent, unless one of them already is.
+    #[must_use]
+    pub(super) fn record(&mut self, journal: &mut Journal, block: &Block) -> bool {
+        let (peer, device, ids) = (self.peer, block.offer.device, &block.offer.device_ids);
+        let fresh = BTreeSet::from_iter(ids.iter().filter_map(|id| self.if_fresh(device, id)));
+        if fresh.len() < ids.len() {
+            return false;
         }
-        let number = self.slots.values().map(|block| block.number.wrapping_add(1)).max().unwrap_or(0);
-        let slot = (number % u64::from(REMEMBERED_BLOCKS)) as u8;
-        let fingerprints = ids.iter().take(REMEMBERED_KEYS).map(fingerprint).collect();
-        let block = SpentBlock { number, fingerprints };
-        env.journal.put(Record::Intake { peer: self.peer, slot }, &block);
-        self.slots.insert(slot, block);
-        Some(env.journal.once_durable(()))
+        let remembered = if planted::has(Bug::ForgetDeviceKeys) { 4 } else { usize::MAX };
+        let fresh: Vec<_> = fresh.into_iter().take(remembered).collect();
+        let window = self.windows.entry(device).or_default();
+        window.store_bytes = window.store_bytes.max(block.offer.store_bytes);
+        let (generation, page) = window.add(&fresh, block.bytes.len() as u64);
+        journal.put(Record::Taken { peer, device, generation, page }, &window.open_page);
+        if window.open_page.fingerprints.len() >= PAGE_IDS {
+            window.open_page = Page::default();
+        }
+        if let Some((generation, Generation { pages, .. })) = window.forget_oldest() {
+            (0..pages).for_each(|page| journal.delete(Record::Taken { peer, device, generation, page }));
+            if device == 0 {
+                self.old_slots.drain(..).for_each(|slot| journal.delete(Record::Intake { peer, slot }));
+                self.old_folded_uuids.clear();
+            }
+        }
+        true
     }
 
-    fn has_repeat(&self, ids: &[Uuid]) -> bool {
-        let distinct: BTreeSet<u64> = ids.iter().map(fingerprint).collect();
-        distinct.len() < ids.len()
-            || self.slots.values().any(|block| !block.fingerprints.is_disjoint(&distinct))
+    /// The ID's fingerprint, unless it has been taken. Two that collide cost a key, never safety.
+    fn if_fresh(&self, device: u8, id: &str) -> Option<u64> {
+        let digest = Sha256::digest(canonical_id(id));
+        let fingerprint = u64::from_le_bytes(std::array::from_fn(|index| digest[index]));
+        let mut generations = self.windows.get(&device).into_iter().flat_map(|all| all.generations.values());
+        let is_taken = generations.any(|one| one.fingerprints.binary_search(&fingerprint).is_ok());
+        let was_taken =
+            |(high, low): (u64, u64)| self.old_folded_uuids.contains(&(high.rotate_left(32) ^ low));
+        let is_old = device == 0 && Uuid::try_parse(id).is_ok_and(|uuid| was_taken(uuid.as_u64_pair()));
+        (!is_taken && !is_old).then_some(fingerprint)
     }
 }
 
-fn fingerprint(id: &Uuid) -> u64 {
-    let (high, low) = id.as_u64_pair();
-    high.rotate_left(32) ^ low
+impl Window {
+    /// Returns the generation and the number of the open page, which has them now.
+    fn add(&mut self, fingerprints: &[u64], key_bytes: u64) -> (u64, u32) {
+        let number = match self.generations.last_key_value() {
+            Some((&last, newest)) if !newest.is_full() => last,
+            full => {
+                self.open_page = Page::default();
+                full.map_or(0, |(last, _)| last + 1)
+            }
+        };
+        let generation = self.generations.entry(number).or_default();
+        generation.add(fingerprints, key_bytes);
+        generation.pages += u32::from(self.open_page.fingerprints.is_empty());
+        self.open_page.fingerprints.extend(fingerprints);
+        self.open_page.key_bytes += key_bytes;
+        self.open_page.store_bytes = self.store_bytes;
+        (number, generation.pages - 1)
+    }
+
+    /// Removes the oldest generation, if the later ones make a whole window without it.
+    fn forget_oldest(&mut self) -> Option<(u64, Generation)> {
+        let later = || self.generations.values().skip(1);
+        let full = later().filter(|one| one.is_full()).count();
+        let covers_store = later().map(|one| one.key_bytes).fold(0, u64::saturating_add) >= self.store_bytes;
+        let is_due = full >= if covers_store { 1 } else { MAX_FULL_GENERATIONS };
+        is_due.then(|| self.generations.pop_first())?
+    }
+}
+
+impl Generation {
+    fn is_full(&self) -> bool {
+        self.fingerprints.len() >= GENERATION_IDS
+    }
+
+    fn add(&mut self, fingerprints: &[u64], key_bytes: u64) {
+        self.key_bytes = self.key_bytes.saturating_add(key_bytes);
+        match fingerprints {
+            [one] => self.fingerprints.insert(self.fingerprints.partition_point(|other| other < one), *one),
+            many => {
+                self.fingerprints.extend(many);
+                // This sort finds the part that is in order already, and merges the rest into it.
+                self.fingerprints.sort();
+            }
+        }
+        if self.is_full() {
+            self.fingerprints.shrink_to_fit();
+        }
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-    use crate::{Config, Now};
-
-    #[test]
-    fn a_key_that_the_device_serves_again_is_not_taken_again() {
-        let (id, peer) = (NodeId(0), NodeId(1));
-        let config =
-            Config { id, topology: Default::default(), witnesses: vec![], limits: Default::default() };
-        let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0));
-        let mut env = Env::new(config, rng, Now { micros: 0, unix_ms: 0 });
-        let mut spent = SpentKeys::new(peer);
-        let mut takes = |ids: &[u128]| {
-            let ids: Vec<_> = ids.iter().copied().map(Uuid::from_u128).collect();
-            spent.record(&mut env, &ids).is_some()
-        };
-        assert!(takes(&[1, 2]));
-        assert!(!takes(&[3, 3]), "twice in one block");
-        assert!((1..REMEMBERED_BLOCKS).all(|block| takes(&[100 + u128::from(block)])));
-        assert!(!takes(&[4, 2]), "in the oldest block that is remembered");
-    }
-}
+mod tests;

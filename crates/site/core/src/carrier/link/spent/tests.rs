@@ -1,0 +1,113 @@
+use std::ops::Range;
+
+use super::super::block::Kind;
+use super::*;
+use crate::{DeviceState, RecordKey, Secret};
+
+const PEER: NodeId = NodeId(1);
+const KEY_BYTES: usize = 32;
+
+/// One end of a link, with its disk.
+struct End {
+    spent: SpentKeys,
+    disk: BTreeMap<RecordKey, Secret>,
+    device: DeviceState,
+}
+
+impl End {
+    fn new(store_keys: usize) -> Self {
+        let device = DeviceState { store_bytes: (store_keys * KEY_BYTES) as u64, ..DeviceState::default() };
+        Self { spent: SpentKeys::new(PEER), disk: BTreeMap::new(), device }
+    }
+
+    fn takes_named(&mut self, ids: impl IntoIterator<Item = String>) -> bool {
+        let ids: Vec<_> = ids.into_iter().map(Into::into).collect();
+        let (bytes, mut journal) = (Secret::zeroed(ids.len() * KEY_BYTES), Journal::default());
+        let taken = self.spent.record(&mut journal, &Block::new(Kind::Pad, 0, self.device, ids, bytes));
+        for (key, value) in journal.into_batch().writes {
+            _ = match value {
+                Some(value) => self.disk.insert(key, value),
+                None => self.disk.remove(&key),
+            };
+        }
+        taken
+    }
+
+    fn takes(&mut self, ids: impl IntoIterator<Item = usize>) -> bool {
+        self.takes_named(ids.into_iter().map(name))
+    }
+
+    fn takes_in_blocks(&mut self, ids: Range<usize>, block: usize) {
+        assert!(ids.clone().step_by(block).all(|first| self.takes(first..(first + block).min(ids.end))));
+    }
+
+    fn remembers(&self, mut ids: Range<usize>) -> bool {
+        ids.all(|id| self.spent.if_fresh(self.device.number, &name(id)).is_none())
+    }
+
+    fn restart(&mut self) {
+        self.spent = SpentKeys::new(PEER);
+        for (key, value) in self.disk.iter().rev() {
+            self.spent.load(postcard::from_bytes(key).unwrap(), value.expose()).unwrap();
+        }
+    }
+
+    fn bytes_on_disk(&self) -> usize {
+        self.disk.values().map(|value| value.len()).sum()
+    }
+}
+
+fn name(id: usize) -> String {
+    Uuid::from_u128(0xabc << 64 | id as u128).to_string()
+}
+
+#[test]
+fn no_key_of_a_large_block_is_taken_again_however_it_is_spelt() {
+    let mut end = End::new(100);
+    assert!(end.takes(0..100));
+    assert!(!end.takes((92..100).chain(200..208)));
+    assert!(!end.takes([300, 300]), "twice in one block");
+    assert!(!end.takes_named([name(99).to_uppercase()]) && !end.takes_named([name(99).replace('-', "")]));
+    assert!(end.takes(200..208), "a block that is refused spends nothing");
+    assert!(end.takes_named(["Key 1".into(), "key 1".into()]) && !end.takes_named(["Key 1".into()]));
+    end.device.number = 1;
+    assert!(end.takes(0..100), "another device's IDs are its own");
+}
+
+#[test]
+fn the_window_slides_over_restarts_and_always_covers_the_store() {
+    for (store_keys, block) in [(100, 1), (100, 7), (50_000, 1000)] {
+        let (mut end, window) = (End::new(store_keys), store_keys.max(GENERATION_IDS));
+        for round in 1..=8 {
+            let taken = round * 10_007;
+            end.takes_in_blocks(taken - 10_007..taken, block);
+            end.restart();
+            // Its status may be unreadable from now on.
+            end.device.store_bytes = 0;
+            assert!(end.remembers(taken.saturating_sub(window)..taken));
+            assert!(end.bytes_on_disk() < 11 * (window + GENERATION_IDS + block));
+        }
+        assert!(!end.remembers(0..1));
+    }
+}
+
+#[test]
+fn a_device_that_claims_a_boundless_store_gets_the_budget() {
+    let (mut end, budget) = (End::new(1 << 40), MAX_FULL_GENERATIONS * GENERATION_IDS);
+    end.takes_in_blocks(0..budget + GENERATION_IDS, GENERATION_IDS);
+    assert!(end.remembers(GENERATION_IDS..2 * GENERATION_IDS) && !end.remembers(0..1));
+}
+
+#[test]
+fn what_the_first_release_recorded_counts_for_a_whole_window() {
+    let mut end = End::new(100);
+    // `Intake { peer: 1, slot: 5 }`, holding block 69 with the one ID `name(7)`.
+    let value = [69, 1, 0x87, 0x80, 0x80, 0x80, 0xc0, 0xd7, 0x02];
+    end.disk.insert(vec![4, 1, 5], Secret::copy_of(&value));
+    end.restart();
+    end.takes_in_blocks(100..100 + GENERATION_IDS, 512);
+    end.restart();
+    assert!(!end.takes([7]));
+    end.takes_in_blocks(50_000..50_000 + GENERATION_IDS, 512);
+    assert!(!end.disk.contains_key(&vec![4, 1, 5]));
+}
