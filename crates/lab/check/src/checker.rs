@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use keybraid_core::wire::Packet;
-use keybraid_core::{Alarm, AlarmSubject, KeyId, Limits, LinkEnds, NodeId, NodeStatus};
+use keybraid_core::{Alarm, AlarmSubject, KeyId, LinkEnds, NodeId, NodeStatus};
 use keybraid_model::{FileError, Pair, Scenario};
 use uuid::Uuid;
 
@@ -14,7 +14,8 @@ use crate::report::{AlarmReport, FaultReport, Plots, Refusals, WrongPairProbes};
 use crate::service::Service;
 use crate::supply::Supply;
 use crate::{
-    Digest, Issued, KeyPaths, Outage, PairLabel, Rekey, RekeyCounts, Report, Safety, Violation, ViolationKind,
+    Digest, Issued, KeyPaths, Outages, PairLabel, Rekey, RekeyCounts, Report, Safety, Violation,
+    ViolationKind,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -42,11 +43,12 @@ pub struct Checker {
 impl Checker {
     pub fn new(scenario: &Scenario, options: Options) -> Self {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
-        let service = Service::new(scenario);
+        let (service, mut safety) = (Service::new(scenario), Safety::new(names, options.wire));
+        safety.outages = Outages::of(scenario);
         Self {
             scenario: scenario.clone(),
             options,
-            safety: Safety::new(names, options.wire),
+            safety,
             supply: Supply::new(scenario, service.step_s()),
             service,
             history: None,
@@ -116,7 +118,7 @@ impl Checker {
     /// # Panics
     /// If the scenario has no such pair.
     pub fn rekey(&mut self, rekey: Rekey) {
-        self.service.record(&rekey);
+        self.service.record(&rekey, &self.safety.outages);
         let pair = self.service.pair(rekey.pair).expect("just recorded");
         if let Some(history) = &mut self.history {
             history.push(rekey, label(&self.scenario, pair));
@@ -152,11 +154,7 @@ impl Checker {
 
     /// A call got no answer. That is a hang unless the node was dead or paused.
     pub fn unanswered(&mut self, node: NodeId, sent_s: f64, gave_up_s: f64) {
-        if !self.service.outages.was_down(node, sent_s, gave_up_s) {
-            let (node, waited_s) = (self.safety.log.node(node), gave_up_s - sent_s);
-            let detail = format!("{node} was running and left a call unanswered for {waited_s:.1} s");
-            self.violation(sent_s, ViolationKind::Hang, detail);
-        }
+        self.safety.unanswered(node, sent_s, gave_up_s);
     }
 
     /// Another pair's slave asked for a key that was waiting to be collected.
@@ -183,11 +181,6 @@ impl Checker {
         if !self.options.wire {
             self.supply.node_status(at_s, node, status);
         }
-    }
-
-    /// A fault that the scenario does not list. Give it before the rekeys that it excuses.
-    pub fn outage(&mut self, outage: Outage) {
-        self.service.outages.0.push(outage);
     }
 
     pub fn violation(&mut self, at_s: f64, kind: ViolationKind, detail: impl Into<String>) {
@@ -240,10 +233,8 @@ impl Checker {
         if let Some(history) = history {
             history.finish(|pair| label(&scenario, service.pair(pair).expect("its rekey was recorded")))?;
         }
-        let lifetime_s = Limits::default().key_lifetime_s as f64;
-        let violations = safety.finish(|key| {
-            key.at_s + lifetime_s <= end_s || service.outages.may_lose_key(key.ends, key.at_s, end_s)
-        })?;
+        safety.collection_ended(end_s);
+        let violations = safety.finish()?;
         alarms.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
         let wire = options.wire.then_some(&safety.wire);
         let (link_bits, generated) = (supply.account(wire), supply.generated_bits());
@@ -253,7 +244,8 @@ impl Checker {
                 "The links were not recorded, so their key is taken from the scenario and its seed.".into(),
             );
         }
-        let (margin, shortages) = service.settle(&scenario, options.solve.then_some(&supply));
+        let (margin, shortages) =
+            service.settle(&scenario, &safety.outages, options.solve.then_some(&supply));
         let faults =
             scenario.faults.iter().map(|fault| FaultReport::new(fault, &scenario, &service, &alarms, wire));
         Ok(Report {

@@ -1,7 +1,8 @@
 //! Checks a run against Keybraid's promises, and reports on it.
 //!
 //! [`Checker`] judges a scenario's run, whether on real processes or simulated. It is built on
-//! [`Safety`], which checks the promises that nothing excuses and needs no scenario. Both learn
+//! [`Safety`], which checks the promises that nothing excuses and needs no scenario, so
+//! that the fault search uses it too. Both learn
 //! what applications got from the history, and which pad and paths each key used from the wire and
 //! the link simulator's record. Neither takes a node's word for anything that decides a verdict.
 //!
@@ -23,8 +24,8 @@ pub use checker::{Checker, Options};
 pub use history::{
     Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, RETRY_MS, Rekey, read_history,
 };
-pub use outage::{Outage, OutageKind, Outages};
+pub use outage::{Crash, Outage, OutageKind, Outages};
 pub use report::{RekeyCounts, Report};
-pub use safety::{Issued, Safety};
+pub use safety::{Exchange, Excuse, Issued, Safety};
 pub use violation::{Violation, ViolationKind};
 pub use wire::KeyPaths;

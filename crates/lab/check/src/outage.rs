@@ -1,4 +1,6 @@
-//! What a dead, paused or cut-off node excuses.
+//! What was done to the nodes in a run, which decides what an application may expect of them.
+
+use std::ops::Range;
 
 use keybraid_core::NodeId;
 use keybraid_model::{Disk, FaultKind, Scenario};
@@ -6,43 +8,60 @@ use keybraid_model::{Disk, FaultKind, Scenario};
 const GRACE_S: f64 = 2.0;
 const LOST_DISK_GRACE_S: f64 = 10.0;
 
+#[derive(Clone, Debug, Default)]
+pub struct Outages {
+    /// In order of start.
+    pub spans: Vec<Outage>,
+    pub crashes: Vec<Crash>,
+    pub starts: Vec<(NodeId, f64)>,
+    /// By how many seconds, either way.
+    pub clock_jumps: Vec<(NodeId, f64)>,
+}
+
+/// A time in which messages may not pass between some nodes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Outage {
     pub kind: OutageKind,
     pub from_s: f64,
     /// Infinite if it lasts to the end.
     pub to_s: f64,
+    /// How long after that the nodes have to recover.
+    pub grace_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum OutageKind {
-    /// Dead or paused. `disk_lost` if it comes back with an old or empty disk.
-    Down { node: NodeId, disk_lost: bool },
+    /// Dead, paused or held up by its disk. Unless it is `silent`, calls to it fail at once.
+    Down { node: NodeId, silent: bool },
     /// These nodes cannot exchange messages with the others.
     CutOff(Vec<NodeId>),
+    /// Any packet may be lost.
+    Noise,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Outages(pub Vec<Outage>);
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Crash {
+    pub node: NodeId,
+    pub at_s: f64,
+    /// What it wrote from then on is lost. Infinite if it keeps its disk.
+    pub loses_from_s: f64,
+    /// Until then, other nodes may hand out keys that count on this one's copy.
+    pub unnoticed_until_s: f64,
+    /// From then on, its peers must send it the keys that it lost as soon as they can reach it.
+    pub restorable_s: f64,
+}
 
 impl Outage {
-    fn stops(&self, wanted: NodeId) -> bool {
-        matches!(self.kind, OutageKind::Down { node, .. } if node == wanted)
-    }
-
-    fn loses_disk(&self) -> bool {
-        matches!(self.kind, OutageKind::Down { disk_lost: true, .. })
-    }
-
     pub(crate) fn parts(&self, (a, b): (NodeId, NodeId)) -> bool {
         match &self.kind {
             OutageKind::Down { node, .. } => [a, b].contains(node),
             OutageKind::CutOff(nodes) => nodes.contains(&a) != nodes.contains(&b),
+            OutageKind::Noise => true,
         }
     }
 
     fn recovered_s(&self) -> f64 {
-        self.to_s + if self.loses_disk() { LOST_DISK_GRACE_S } else { GRACE_S }
+        self.to_s + self.grace_s
     }
 
     /// Whether it, or the grace after it, covers any of this time.
@@ -53,48 +72,91 @@ impl Outage {
 
 impl Outages {
     pub fn of(scenario: &Scenario) -> Self {
-        let outages = scenario.faults.iter().filter_map(|fault| {
-            let kind = match fault.kind {
-                FaultKind::Link { .. } => return None,
+        let mut all = Self::default();
+        for fault in &scenario.faults {
+            let (from_s, to_s) = (fault.at_s, fault.end_s());
+            let (kind, grace_s) = match fault.kind {
+                FaultKind::Link { .. } => continue,
                 FaultKind::NodeKill { node, disk } => {
-                    OutageKind::Down { node, disk_lost: disk != Disk::Kept }
+                    let (loses_from_s, grace_s) = match disk {
+                        Disk::Kept => (f64::INFINITY, GRACE_S),
+                        Disk::Old | Disk::Empty => (f64::NEG_INFINITY, LOST_DISK_GRACE_S),
+                    };
+                    let (unnoticed_until_s, restorable_s) = (to_s, to_s + grace_s);
+                    all.crashes.push(Crash {
+                        node,
+                        at_s: from_s,
+                        loses_from_s,
+                        unnoticed_until_s,
+                        restorable_s,
+                    });
+                    (OutageKind::Down { node, silent: true }, grace_s)
                 }
-                FaultKind::NodePause { node } => OutageKind::Down { node, disk_lost: false },
-                FaultKind::Partition { ref nodes } => OutageKind::CutOff(nodes.clone()),
+                FaultKind::NodePause { node } => (OutageKind::Down { node, silent: true }, GRACE_S),
+                FaultKind::Partition { ref nodes } => (OutageKind::CutOff(nodes.clone()), GRACE_S),
             };
-            Some(Outage { kind, from_s: fault.at_s, to_s: fault.end_s() })
-        });
-        Self(outages.collect())
+            all.spans.push(Outage { kind, from_s, to_s, grace_s });
+        }
+        all.spans.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
+        all
     }
 
     /// Whether a rekey between these nodes, in flight over this time, is excused.
     pub fn excuses(&self, ends: (NodeId, NodeId), due_s: f64, end_s: f64) -> bool {
-        self.0.iter().any(|outage| outage.touches(due_s, end_s) && outage.parts(ends))
+        self.spans.iter().any(|outage| outage.touches(due_s, end_s) && outage.parts(ends))
     }
 
-    /// Whether the node was dead, paused or just back at any of this time.
-    pub fn was_down(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
-        self.0.iter().any(|outage| outage.touches(from_s, to_s) && outage.stops(node))
+    /// Whether the node may have left calls unanswered at any of this time.
+    pub(crate) fn silences(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
+        let silent = OutageKind::Down { node, silent: true };
+        self.spans.iter().any(|outage| outage.kind == silent && outage.touches(from_s, to_s))
     }
 
-    /// Whether a key acknowledged at `at_s` may still be uncollected at `end_s`: because both
-    /// copies were lost together, or because the run ended before the slave's node could have it.
-    pub fn may_lose_key(&self, ends: (NodeId, NodeId), at_s: f64, end_s: f64) -> bool {
-        let losses = |node| {
-            self.0.iter().filter(move |loss| loss.stops(node) && loss.loses_disk() && at_s < loss.to_s)
-        };
-        // A lost copy is back once the two nodes have had time together.
-        let restored_s = |loss: &Outage| {
-            let mut at_s = loss.recovered_s();
-            while let Some(next) = self.0.iter().find(|next| next.touches(at_s, at_s) && next.parts(ends)) {
-                at_s = next.recovered_s();
-            }
-            at_s
-        };
-        let together = |a: &Outage, b: &Outage| a.from_s < restored_s(b) && b.from_s < restored_s(a);
-        self.was_down(ends.1, end_s, end_s)
-            || losses(ends.1).any(|slave| {
-                restored_s(slave) > end_s || losses(ends.0).any(|master| together(master, slave))
-            })
+    pub fn crashed(&self, node: NodeId, time_s: Range<f64>) -> bool {
+        self.crashes.iter().any(|crash| crash.node == node && time_s.contains(&crash.at_s))
+    }
+
+    pub(crate) fn last_start_s(&self, node: NodeId) -> f64 {
+        self.starts.iter().rfind(|(started, _)| *started == node).map_or(0.0, |(_, at_s)| *at_s)
+    }
+
+    /// Whether `node` may have lost something that it wrote between these times.
+    pub fn lost_write(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
+        self.losses(node, from_s, to_s).any(|crash| crash.at_s >= from_s)
+    }
+
+    /// The most that clock jumps can have added to an age that these nodes work out.
+    pub(crate) fn clock_error_s(&self, (a, b): (NodeId, NodeId)) -> f64 {
+        self.clock_jumps.iter().filter(|(node, _)| [a, b].contains(node)).map(|(_, by_s)| by_s).sum()
+    }
+
+    /// Whether each end lost its copy of a key, issued between these times, before the other had its own back.
+    pub(crate) fn lost_both_copies(&self, ends: (NodeId, NodeId), from_s: f64, to_s: f64) -> bool {
+        let together =
+            |a: &Crash, b: &Crash| a.at_s < self.restored_s(b, ends) && b.at_s < self.restored_s(a, ends);
+        self.losses(ends.0, from_s, to_s)
+            .any(|master| self.losses(ends.1, from_s, to_s).any(|slave| together(master, slave)))
+    }
+
+    /// Whether the slave's node could not yet have handed over, by `end_s`, a key issued at `at_s`.
+    pub(crate) fn holds_up_key(&self, ends: (NodeId, NodeId), at_s: f64, end_s: f64) -> bool {
+        self.silences(ends.1, end_s, end_s)
+            || self.losses(ends.1, at_s, at_s).any(|loss| self.restored_s(loss, ends) > end_s)
+    }
+
+    /// The crashes that may have cost `node` its copy of a key issued between these times.
+    fn losses(&self, node: NodeId, from_s: f64, to_s: f64) -> impl Iterator<Item = &Crash> {
+        self.crashes.iter().filter(move |crash| {
+            crash.node == node && crash.loses_from_s <= to_s && from_s <= crash.unnoticed_until_s
+        })
+    }
+
+    /// A lost copy is back once the two nodes have had time together.
+    fn restored_s(&self, loss: &Crash, ends: (NodeId, NodeId)) -> f64 {
+        let mut at_s = loss.restorable_s;
+        while let Some(next) = self.spans.iter().find(|next| next.touches(at_s, at_s) && next.parts(ends)) {
+            at_s = next.recovered_s();
+        }
+        at_s
     }
 }

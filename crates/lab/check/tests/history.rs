@@ -116,7 +116,7 @@ fn only_a_retry_may_get_an_id_again_and_only_its_pair_may_collect_it() {
         safety.issued(key);
         safety.issued(again);
         safety.collected(2.0, collector, id, digest);
-        safety.finish(|_| true).unwrap().iter().map(|violation| violation.kind).collect::<Vec<_>>()
+        safety.finish().unwrap().iter().map(|violation| violation.kind).collect::<Vec<_>>()
     };
     let retry = Issued { retry: true, ..key };
     assert_eq!(run(retry, 0), []);

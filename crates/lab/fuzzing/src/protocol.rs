@@ -18,7 +18,7 @@ pub const FORGED_PACKETS: Target = Target {
     name: "forged_packets",
     run: |input| {
         let mut run = Run::with_packets_edited(input, false);
-        assert_eq!(run.lab.safety.finish(|_| true).expect("nothing is spilled"), []);
+        assert_eq!(run.lab.safety.finish().expect("nothing is spilled"), []);
         run.collected > 0
     },
     examples: late_edits,

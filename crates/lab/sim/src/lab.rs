@@ -1,6 +1,6 @@
 //! A world whose wire and devices the safety checker watches. The search and scripted tests use it.
 
-use keybraid_check::{Digest, Issued, Safety, ViolationKind};
+use keybraid_check::{Digest, Safety, ViolationKind};
 use keybraid_core::wire::Packet;
 use keybraid_core::{IssueRequest, Limits, Micros, NodeId, Served};
 use keybraid_model::Scenario;
@@ -16,13 +16,19 @@ pub struct Lab {
 impl Lab {
     pub fn new(scenario: &Scenario, limits: Limits) -> Self {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
-        Self { world: World::new(scenario, limits), safety: Safety::new(names, true) }
+        let mut safety = Safety::new(names, true);
+        safety.limits = limits;
+        Self { world: World::new(scenario, limits), safety }
+    }
+
+    pub fn now_s(&self) -> f64 {
+        seconds(self.world.now())
     }
 
     /// As [`World::run_until`]. A [`Notice::Sent`] comes with its packet decoded.
     pub fn run_until(&mut self, until: Micros) -> Option<(Notice, Option<Packet>)> {
         let notice = self.world.run_until(until)?;
-        let at_s = seconds(self.world.now());
+        let at_s = self.now_s();
         match &notice {
             Notice::Sent { from, to, bytes } => {
                 if let Some((packet, _)) = Packet::decode(bytes) {
@@ -52,42 +58,17 @@ impl Lab {
         served: &Served,
         is_retry: bool,
     ) {
-        let sized = served.keys.iter().filter(|(_, key)| key.len() == request.key_bytes as usize);
-        if sized.count() != request.count as usize || served.keys.len() != request.count as usize {
-            self.fail(
-                ViolationKind::KeyMismatch,
-                format!("pair {pair} did not get the keys that it asked for"),
-            );
-        }
-        if served.single_path && request.refuse_single_path {
-            self.fail(
-                ViolationKind::UnmarkedSinglePath,
-                format!("pair {pair} got a single-path key that it refuses"),
-            );
-        }
-        for (id, key) in &served.keys {
-            self.safety.issued(Issued {
-                at_s: seconds(self.world.now()),
-                pair,
-                id: *id,
-                digest: Digest::of(key.expose()),
-                key_bytes: request.key_bytes,
-                ends: (node, request.slave_node),
-                single_path: served.single_path,
-                shielded: request.grade.shielded,
-                retry: is_retry,
-            });
-        }
+        self.safety.served(self.now_s(), (pair, node), request, served, is_retry);
     }
 
     /// Checks the keys that `pair`'s slave got.
     pub fn collected(&mut self, pair: u32, served: &Served) {
         for (id, key) in &served.keys {
-            self.safety.collected(seconds(self.world.now()), pair, *id, Digest::of(key.expose()));
+            self.safety.collected(self.now_s(), pair, *id, Digest::of(key.expose()));
         }
     }
 
     pub fn fail(&mut self, kind: ViolationKind, detail: String) {
-        self.safety.violation(seconds(self.world.now()), kind, detail);
+        self.safety.violation(self.now_s(), kind, detail);
     }
 }

@@ -1,15 +1,20 @@
-//! The promises that nothing excuses. They need no scenario, only what was sent and handed out.
+//! The promises that nothing excuses. They need no scenario, only what was sent and handed out, and
+//! what was done to the nodes.
 
+mod answers;
+mod quota;
 mod repeats;
 
 use keybraid_core::wire::Packet;
-use keybraid_core::{KeyId, LinkEnds, NodeId};
+use keybraid_core::{KeyId, Limits, LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 
 use crate::violation::Log;
 use crate::wire::Wire;
-use crate::{Digest, KeyPaths, Violation, ViolationKind as Kind};
+use crate::{Digest, KeyPaths, Outages, Violation, ViolationKind as Kind};
+pub use answers::{Exchange, Excuse};
+use quota::Account;
 use repeats::Repeats;
 
 /// Shorter keys repeat by chance.
@@ -35,12 +40,17 @@ pub struct Issued {
 
 /// Feed it a run in causal order. Times are in seconds.
 pub struct Safety {
+    /// Give each before the answers that it explains.
+    pub outages: Outages,
+    /// Those that the nodes were given.
+    pub limits: Limits,
     pub(crate) log: Log,
     pub(crate) wire: Wire,
     has_wire: bool,
     last_ids: FxHashMap<u32, KeyId>,
     /// Keys whose collection is reported apart, and whether it has been.
     followed: FxHashMap<KeyId, (Issued, bool)>,
+    accounts: FxHashMap<u32, Account>,
     ids: Repeats,
     /// A digest, labelled with its time and pair.
     keys: Repeats,
@@ -50,11 +60,14 @@ impl Safety {
     /// With `wire`, every device key and every packet of the run must be given.
     pub fn new(node_names: Vec<String>, wire: bool) -> Self {
         Self {
+            outages: Outages::default(),
+            limits: Limits::default(),
             log: Log::new(node_names),
             wire: Wire::default(),
             has_wire: wire,
             last_ids: FxHashMap::default(),
             followed: FxHashMap::default(),
+            accounts: FxHashMap::default(),
             ids: Repeats::new(0),
             keys: Repeats::new(64),
         }
@@ -128,16 +141,21 @@ impl Safety {
         self.wire.stocks.latest_key()
     }
 
-    /// Ends the run. `exempt` says whether a key may stay uncollected.
-    pub fn finish(&mut self, exempt: impl Fn(&Issued) -> bool) -> std::io::Result<Vec<Violation>> {
-        let log = &mut self.log;
-        let mut lost: Vec<_> = self.followed.values().filter(|(key, done)| !done && !exempt(key)).collect();
-        lost.sort_by(|a, b| a.0.at_s.total_cmp(&b.0.at_s));
-        for (Issued { at_s, pair, id, ends, .. }, _) in lost {
-            let (from, to) = (log.node(ends.0), log.node(ends.1));
+    /// Slaves have had until `end_s` to collect their keys. Each one that is left needs an excuse.
+    pub fn collection_ended(&mut self, end_s: f64) {
+        let left = self.followed.values().filter(|(key, done)| !done && !self.may_be_left(key, end_s));
+        let mut lost: Vec<_> = left.map(|(key, _)| *key).collect();
+        lost.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        for Issued { at_s, pair, id, ends, .. } in lost {
+            let (from, to) = (self.log.node(ends.0), self.log.node(ends.1));
             let detail = format!("pair {pair} ({from} to {to}) could never collect {id}");
-            log.add(*at_s, Kind::NeverCollected, detail);
+            self.log.add(at_s, Kind::NeverCollected, detail);
         }
+    }
+
+    /// Ends the run.
+    pub fn finish(&mut self) -> std::io::Result<Vec<Violation>> {
+        let log = &mut self.log;
         self.ids.finish(|id, _| {
             log.add(0.0, Kind::RepeatedId, format!("{} was issued twice in the run", Uuid::from_u128(id)));
         })?;

@@ -57,7 +57,7 @@ impl<'a> Books<'a> {
             }
             _ => None,
         });
-        let parted = outages.0.iter().flat_map(|outage| {
+        let parted = outages.spans.iter().flat_map(|outage| {
             let is_parted = |link: &usize| outage.parts(links[*link].ends.into());
             (0..links.len()).filter(is_parted).map(|link| (link, steps(outage.from_s, outage.to_s)))
         });

@@ -24,7 +24,7 @@ const MOST_STEPS: f64 = 10_000.0;
 pub(crate) struct Service {
     pairs: Vec<PairTally>,
     pub sites: SitePairs,
-    pub outages: Outages,
+
     pub counts: RekeyCounts,
     pub waits: WaitTally,
     pub first_waits: WaitTally,
@@ -81,7 +81,7 @@ impl Service {
         let step_s = series::step_s(length_s, columns).max((length_s / MOST_STEPS).ceil());
         Self {
             pairs: scenario.pairs().into_iter().map(tally).collect(),
-            outages: Outages::of(scenario),
+
             counts: RekeyCounts::default(),
             waits: WaitTally::default(),
             first_waits: WaitTally::default(),
@@ -102,7 +102,7 @@ impl Service {
         self.pairs.get(index as usize).map(|tally| &tally.pair)
     }
 
-    pub fn record(&mut self, rekey: &Rekey) {
+    pub fn record(&mut self, rekey: &Rekey, outages: &Outages) {
         let &Rekey { due_s, outcome, wait_ms, .. } = rekey;
         let PairTally { pair, sites, asked } = &mut self.pairs[rekey.pair as usize];
         let (counts, second) = (&mut self.counts, &mut self.seconds.at(due_s)[0]);
@@ -121,7 +121,7 @@ impl Service {
         if outcome == Outcome::Served {
             second.served += 1;
         } else {
-            let finding = if self.outages.excuses((pair.from, pair.to), due_s, rekey.end_s()) {
+            let finding = if outages.excuses((pair.from, pair.to), due_s, rekey.end_s()) {
                 counts.excused += 1;
                 second.excused += 1;
                 Finding::Excused
@@ -164,11 +164,12 @@ impl Service {
     pub fn settle(
         &mut self,
         scenario: &Scenario,
+        outages: &Outages,
         supply: Option<&Supply>,
     ) -> (Option<Margin>, Vec<ShortageReport>) {
         self.keyless.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
         let findings = supply.map(|supply| {
-            let books = Books::new(scenario, supply, &self.traffic, self.sites.len(), &self.outages);
+            let books = Books::new(scenario, supply, &self.traffic, self.sites.len(), outages);
             let mut solver = self.sites.solver(&scenario.network);
             let mut judge = Judge::new(&books, &mut solver, scenario.burst_s, &self.pairs, &mut self.keyless);
             let (margin, shortages) = (judge.margin(), judge.shed());

@@ -1,29 +1,33 @@
 //! The search's applications. They dawdle, lose replies, retry, repeat themselves and pry, and they
-//! show every answer to the [`Judge`].
+//! show every answer to the checker.
 
 use foldhash::HashMap;
-use keybraid_check::ViolationKind as Kind;
+use keybraid_check::{Exchange, Excuse};
 use keybraid_core::{
-    CollectRequest, Denied, IssueRequest, MILLISECOND, Micros, NodeId, RequestId, SECOND, Served,
+    CollectRequest, Denied, IssueRequest, MILLISECOND, Micros, NodeId, Refusal, RequestId, SECOND, Served,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::coverage::{Coverage, Reached};
 use super::draw::{Habits, Trial, pick};
-use super::judge::{ANSWER_LIMIT, Judge};
+
 use super::order::Order;
+use super::recovery::Progress;
 use crate::agenda::Agenda;
 use crate::lab::Lab;
+use crate::seconds;
 use crate::world::{Answer, Delivery, Request};
 
+/// A node that is neither paused nor on a slow disk answers every call within this long.
+const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
 const MAX_ISSUE_ATTEMPTS: u32 = 4;
 
 pub(super) struct Clients {
-    pub judge: Judge,
     pub orders: Vec<Order>,
     pub keys: u64,
-    pairs: Vec<Habits>,
+    pub pairs: Vec<Habits>,
+    pub progress: Vec<Progress>,
     timers: Agenda<Timer>,
     calls: HashMap<RequestId, Call>,
     healed_at: Micros,
@@ -64,7 +68,7 @@ impl Clients {
             .enumerate()
             .for_each(|(pair, habits)| timers.add(habits.starts_at, Timer::NewOrder { pair }));
         Self {
-            judge: Judge::new(trial),
+            progress: vec![Progress::default(); trial.pairs.len()],
             orders: Vec::new(),
             keys: 0,
             pairs: trial.pairs.clone(),
@@ -84,7 +88,7 @@ impl Clients {
     pub fn act(&mut self, lab: &mut Lab) {
         let Some((now, timer)) = self.timers.take_due(lab.world.now()) else { return };
         match timer {
-            Timer::NewOrder { pair } if now < self.healed_at || self.judge.needs_proof(pair) => {
+            Timer::NewOrder { pair } if now < self.healed_at || self.needs_proof(pair) => {
                 let next = self.some_time(now, 2 * self.pairs[pair].gap);
                 self.timers.add(next, Timer::NewOrder { pair });
                 let habits = &self.pairs[pair];
@@ -100,14 +104,8 @@ impl Clients {
             Timer::Take(step, order) => self.take(step, order, lab),
             Timer::Overdue(id) => {
                 let Some(call) = self.calls.get(&id) else { return };
-                if self.judge.may_be_slow(call.node, now) {
+                if lab.safety.unanswered(call.node, seconds(now - ANSWER_LIMIT), seconds(now)) {
                     self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
-                } else {
-                    let pair = self.orders[call.order].pair;
-                    lab.fail(
-                        Kind::Hang,
-                        format!("node {} has not answered pair {pair}'s {:?}", call.node.0, call.step),
-                    );
                 }
             }
         }
@@ -115,8 +113,11 @@ impl Clients {
 
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
-        if let Some(&Call { step: Step::Issue, order, .. }) = self.calls.get(&id) {
-            self.judge.replied(order, &self.orders[order], reply, lab);
+        let Some(&Call { step: Step::Issue, order: index, .. }) = self.calls.get(&id) else { return };
+        let order @ &Order { pair, .. } = &self.orders[index];
+        lab.safety.replied(lab.now_s(), (pair as u32, index), order.request(&self.pairs[pair]).count, reply);
+        if !order.is_unusual {
+            self.progress[pair].at_quota = matches!(reply, Err(Denied::Refused(Refusal::Quota)));
         }
     }
 
@@ -126,7 +127,7 @@ impl Clients {
         coverage.answer(&answer);
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
         if call.step == Step::Issue && answer.is_none() {
-            self.judge.quotas.left_in_doubt(now, (order.pair, call.order));
+            lab.safety.left_in_doubt(seconds(now), (order.pair as u32, call.order));
         }
         match (call.step, answer) {
             (Step::Issue, Some(Ok(served))) => self.acknowledged(call.order, &served, lab, coverage),
@@ -137,11 +138,24 @@ impl Clients {
             }
             (Step::Collect, Some(Ok(served))) => self.collected(call, &served, lab, coverage),
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
-                self.judge.turned_away(order, denied, lab, coverage);
+                match lab.safety.turned_away(seconds(now), &order.exchange(&self.pairs), denied) {
+                    Some(Excuse::LostWithBothDisks) => coverage.add(Reached::KeyLostWithBothDisks),
+                    Some(Excuse::HandedOver) => coverage.add(Reached::RepeatTurnedAway),
+                    Some(Excuse::Expired) => coverage.add(Reached::KeyExpired),
+                    None => {}
+                }
+                lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
                 self.orders[call.order].closed = true;
             }
             (Step::Collect, _) => self.later(now, 300 * MILLISECOND, Step::Collect, call.order),
-            (Step::Repeat, Some(Ok(served))) => self.judge.collected_again(order, &served, lab),
+            (Step::Repeat, Some(Ok(served))) => {
+                lab.safety.handed_over(seconds(now), order.pair as u32, &order.ids, &served);
+                lab.safety.handed_over_again(
+                    seconds(now),
+                    &order.exchange(&self.pairs),
+                    served.possible_repeat,
+                );
+            }
             (Step::Repeat, Some(Err(Denied::NotFound))) => coverage.add(Reached::RepeatTurnedAway),
             (Step::Pry, Some(Ok(served))) => lab.collected(u32::MAX, &served),
             (Step::Pry, Some(Err(Denied::WrongPair))) => coverage.add(Reached::WrongSlaveTurnedAway),
@@ -166,7 +180,7 @@ impl Clients {
             order.attempts += 1;
             let request = IssueRequest { retry: order.token, ..request.clone() };
             if lab.world.node(node).is_some() {
-                self.judge.quotas.asked((order.pair, index), &request);
+                lab.safety.asked((order.pair as u32, index), node, &request);
             }
             (node, Request::Issue(request))
         } else {
@@ -196,7 +210,7 @@ impl Clients {
             if ids.contains(first) {
                 return coverage.add(Reached::RetryGotSameKeys);
             }
-            self.judge.retry_got_new_keys(order, lab);
+            lab.safety.retry_got_new_keys(seconds(now), &order.exchange(&self.pairs));
             self.orders.push(Order { pair: order.pair, asked_at: order.asked_at, ..Order::default() });
             index = self.orders.len() - 1;
         }
@@ -221,7 +235,21 @@ impl Clients {
 
     fn collected(&mut self, call: Call, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
         let (now, order) = (lab.world.now(), &mut self.orders[call.order]);
-        self.judge.collected(order, served, lab, coverage);
+        let Exchange { pair, ends: (master_node, slave_node), asked_s, acknowledged_s, .. } =
+            order.exchange(&self.pairs);
+        lab.safety.handed_over(seconds(now), pair, &order.ids, served);
+        lab.safety.finished(seconds(now), pair, &order.ids);
+        let outages = &lab.safety.outages;
+        coverage.add_if(lab.world.node(master_node).is_none(), Reached::CollectedWhileMasterNodeDown);
+        coverage.add_if(
+            outages.crashed(slave_node, acknowledged_s..f64::INFINITY),
+            Reached::CollectedAfterSlaveNodeRestarted,
+        );
+        coverage.add_if(
+            outages.lost_write(slave_node, acknowledged_s, asked_s),
+            Reached::CollectedAfterSlaveNodeLostIt,
+        );
+        self.progress[order.pair].rekeys_since_healed += u32::from(order.asked_at >= self.healed_at);
         (order.closed, order.collected_at) = (true, Some(call.made_at));
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());
         if self.rng.random_ratio(1, 4) {

@@ -4,11 +4,10 @@
 mod clients;
 mod coverage;
 mod draw;
-mod judge;
 mod mishaps;
 mod order;
-mod quota;
 mod record;
+mod recovery;
 mod trial;
 
 use std::cell::Cell;

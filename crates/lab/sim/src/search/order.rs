@@ -1,8 +1,10 @@
 //! One `enc_keys` and all that follows from it, as its pair saw it.
 
+use keybraid_check::Exchange;
 use keybraid_core::{IssueRequest, KeyId, Micros, RetryToken};
 
 use super::draw::Habits;
+use crate::seconds;
 
 #[derive(Clone, Default)]
 pub(super) struct Order {
@@ -27,5 +29,18 @@ pub(super) struct Order {
 impl Order {
     pub fn request<'a>(&self, habits: &'a Habits) -> &'a IssueRequest {
         if self.is_unusual { &habits.other_request } else { &habits.request }
+    }
+
+    /// What the checker needs to know of an order that has keys.
+    pub fn exchange(&self, pairs: &[Habits]) -> Exchange {
+        Exchange {
+            pair: self.pair as u32,
+            id: self.ids[0],
+            ends: (pairs[self.pair].node, pairs[self.pair].request.slave_node),
+            asked_s: seconds(self.asked_at),
+            acknowledged_s: seconds(self.acknowledged_at),
+            unread_s: self.unread_at.map(seconds),
+            collected_s: self.collected_at.map(seconds),
+        }
     }
 }

@@ -1,59 +1,57 @@
-//! What has been done to each node so far, which decides what an application may expect of it.
+//! Tells the checker what is done to the nodes.
 
-use std::ops::Range;
+use keybraid_check::{Crash, Outage, OutageKind, Outages};
+use keybraid_core::Micros;
 
-use foldhash::HashMap;
-use keybraid_core::{MILLISECOND, Micros, NodeId};
+use super::mishaps::Planned;
+use crate::seconds;
+use crate::world::{DiskFate, Fault, Notice};
 
-use crate::world::{DiskFate, Fault};
+/// A master's node may hand out keys for this long after the slave's node has silently failed.
+const UNNOTICED_FAILURE_S: f64 = 3.0;
 
-#[derive(Default)]
-pub(super) struct FaultRecord {
-    kills: Vec<(Micros, NodeId, DiskFate)>,
-    clock_jumps: Vec<(NodeId, Micros)>,
-    last_starts: HashMap<NodeId, Micros>,
+/// The time in which a planned fault may keep nodes apart, if it can.
+pub(super) fn outage(planned: &Planned) -> Option<Outage> {
+    let (kind, grace) = match planned.fault {
+        Fault::Kill(node, _) | Fault::KillAtWrite { node, .. } | Fault::DiskFull(node) => {
+            (OutageKind::Down { node, silent: false }, 0)
+        }
+        Fault::Pause(node) => (OutageKind::Down { node, silent: true }, 0),
+        Fault::SlowDisk { node, sync_time } => (OutageKind::Down { node, silent: true }, sync_time),
+        Fault::Partition(ref partition) => (OutageKind::CutOff(partition.nodes.clone()), 0),
+        Fault::Noise(_) => (OutageKind::Noise, 0),
+        Fault::Link { .. } | Fault::DevicesDown | Fault::ClockJump { .. } | Fault::Retire { .. } => {
+            return None;
+        }
+    };
+    Some(Outage {
+        kind,
+        from_s: seconds(planned.at),
+        to_s: seconds(planned.over_by()),
+        grace_s: seconds(grace),
+    })
 }
 
-impl FaultRecord {
-    pub fn add(&mut self, now: Micros, fault: &Fault) {
-        match *fault {
-            Fault::Kill(node, crash) => self.kills.push((now, node, crash.disk)),
-            Fault::ClockJump { node, by_ms } => {
-                self.clock_jumps.push((node, by_ms.unsigned_abs() * MILLISECOND))
-            }
-            _ => {}
+/// Crashes are noted as they happen, since some strike at a chosen write.
+pub(super) fn note(now: Micros, notice: &Notice, outages: &mut Outages) {
+    let at_s = seconds(now);
+    match *notice {
+        Notice::Began(Fault::Kill(node, crash)) => outages.crashes.push(Crash {
+            node,
+            at_s,
+            loses_from_s: match crash.disk {
+                DiskFate::Kept => f64::INFINITY,
+                DiskFate::CopyFrom(copied_at) => seconds(copied_at),
+                DiskFate::Empty => f64::NEG_INFINITY,
+            },
+            unnoticed_until_s: at_s + UNNOTICED_FAILURE_S,
+            // Faults here can leave no link key to restore with, for as long as they last.
+            restorable_s: f64::INFINITY,
+        }),
+        Notice::Began(Fault::ClockJump { node, by_ms }) => {
+            outages.clock_jumps.push((node, by_ms.abs() as f64 / 1e3))
         }
-    }
-
-    pub fn started(&mut self, now: Micros, node: NodeId) {
-        self.last_starts.insert(node, now);
-    }
-
-    pub fn last_start(&self, node: NodeId) -> Micros {
-        self.last_starts.get(&node).copied().unwrap_or(0)
-    }
-
-    pub fn killed_since(&self, node: NodeId, since: Micros) -> bool {
-        self.killed_within(node, since..Micros::MAX)
-    }
-
-    pub fn killed_within(&self, node: NodeId, times: Range<Micros>) -> bool {
-        self.kills.iter().any(|(at, killed, _)| *killed == node && times.contains(at))
-    }
-
-    /// Whether `node` may have lost something that it wrote between `from` and `to`.
-    pub fn lost_write(&self, node: NodeId, from: Micros, to: Micros) -> bool {
-        self.kills.iter().filter(|&&(at, killed, _)| killed == node && at >= from).any(|(_, _, disk)| {
-            match *disk {
-                DiskFate::Kept => false,
-                DiskFate::CopyFrom(copied_at) => copied_at <= to,
-                DiskFate::Empty => true,
-            }
-        })
-    }
-
-    /// The most that clock jumps can have added to an age that these nodes work out.
-    pub fn clock_error(&self, nodes: [NodeId; 2]) -> Micros {
-        self.clock_jumps.iter().filter(|(node, _)| nodes.contains(node)).map(|(_, by)| by).sum()
+        Notice::Started(node) => outages.starts.push((node, at_s)),
+        _ => {}
     }
 }

@@ -8,6 +8,7 @@ use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND};
 use super::clients::Clients;
 use super::coverage::{Coverage, ReachedSet};
 use super::draw::Trial;
+use super::record;
 use crate::lab::Lab;
 use crate::world::{Notice, Trace};
 
@@ -37,7 +38,8 @@ impl Trial {
     }
 
     fn run_in(self, mut lab: Lab) -> Verdict {
-        lab.world.sync_time = self.sync_time;
+        (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
+        lab.safety.outages.spans = self.faults.iter().filter_map(record::outage).collect();
         self.faults
             .iter()
             .for_each(|planned| lab.world.plan(planned.at, planned.lasts, planned.fault.clone()));
@@ -52,8 +54,8 @@ impl Trial {
 
         let Run { mut lab, clients, coverage, .. } = run;
         let ran_for = lab.world.now();
-        // The judge has already seen to each key that they could not collect.
-        let violations = lab.safety.finish(|_| true).expect("a seed's keys fit in memory");
+
+        let violations = lab.safety.finish().expect("a seed's keys fit in memory");
         Verdict { violations, reached: coverage.reached, keys: clients.keys, ran_for, recovered_in }
     }
 }
@@ -82,14 +84,12 @@ impl Run {
             }
             let restored_at = self.coverage.last_restore.clamp(from, from + RESTORING_LIMIT);
             let put_off = match may_put_off && until >= restored_at + RECOVERY_LIMIT {
-                true => self.clients.judge.held_by_quota(until),
+                true => self.clients.held_by_quota(&self.lab),
                 false => BTreeMap::new(),
             };
             let (missing, since) = match self.unusable_link() {
                 Some(link) => (Some(link), from),
-                None => {
-                    (self.clients.judge.unmet_need(&self.clients.orders, &put_off, &self.lab), restored_at)
-                }
+                None => (self.clients.unmet_need(&put_off, &self.lab), restored_at),
             };
             let Some(missing) = missing else { return put_off.into_values().max() };
             if until >= since + RECOVERY_LIMIT {
@@ -120,7 +120,7 @@ impl Run {
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
                 Some((notice, _)) => {
-                    clients.judge.note(lab.world.now(), &notice);
+                    record::note(lab.world.now(), &notice, &mut lab.safety.outages);
                     coverage.notice(lab.world.now(), &notice);
                 }
                 None if clients.next_at() <= until => clients.act(lab),

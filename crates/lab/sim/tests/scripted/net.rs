@@ -336,7 +336,7 @@ impl Net {
 impl Drop for Net {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            assert_eq!(self.lab.safety.finish(|_| true).unwrap(), []);
+            assert_eq!(self.lab.safety.finish().unwrap(), []);
         }
     }
 }

@@ -1,0 +1,149 @@
+//! Holds each answer that an application got, or failed to get, to what was promised, given the outages.
+
+use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Served};
+
+use super::{Issued, Safety};
+use crate::{Digest, ViolationKind as Kind};
+
+/// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
+/// the master's node restarts or the slave's node loses its disk.
+const RETRY_WINDOW_S: f64 = 2.0;
+
+/// Keys that a master got in one reply, and what their pair has seen of them since.
+#[derive(Clone, Copy, Debug)]
+pub struct Exchange {
+    pub pair: u32,
+    /// That of the first key.
+    pub id: KeyId,
+    /// The master's node and the slave's.
+    pub ends: (NodeId, NodeId),
+    pub asked_s: f64,
+    pub acknowledged_s: f64,
+    /// When the slave first made a call whose reply it then failed to read.
+    pub unread_s: Option<f64>,
+    /// When the slave made the call that got it the keys.
+    pub collected_s: Option<f64>,
+}
+
+/// Why an acknowledged key may never be collected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excuse {
+    LostWithBothDisks,
+    /// A reply that the node wrote whole was a collection, and only a prompt retry gets it again.
+    HandedOver,
+    Expired,
+}
+
+impl Safety {
+    /// A call got no answer over this time. That is a hang unless the node may be silent, which is returned.
+    pub fn unanswered(&mut self, node: NodeId, from_s: f64, to_s: f64) -> bool {
+        let is_excused = self.outages.silences(node, from_s, to_s);
+        if !is_excused {
+            let (node, waited_s) = (self.log.node(node), to_s - from_s);
+            let detail = format!("{node} was running and left a call unanswered for {waited_s:.1} s");
+            self.log.add(from_s, Kind::Hang, detail);
+        }
+        is_excused
+    }
+
+    /// `pair`'s master got these keys from `node`. `retry` if it has sent this `Idempotency-Key` before.
+    pub fn served(
+        &mut self,
+        at_s: f64,
+        (pair, node): (u32, NodeId),
+        request: &IssueRequest,
+        served: &Served,
+        retry: bool,
+    ) {
+        let &IssueRequest { count, key_bytes, slave_node, grade, refuse_single_path, .. } = request;
+        let (single_path, shielded) = (served.single_path, grade.shielded);
+        if served.keys.len() != count as usize
+            || served.keys.iter().any(|(_, key)| key.len() != key_bytes as usize)
+        {
+            self.log.add(
+                at_s,
+                Kind::KeyMismatch,
+                format!("pair {pair} did not get the keys that it asked for"),
+            );
+        }
+        if single_path && refuse_single_path {
+            self.log.add(
+                at_s,
+                Kind::UnmarkedSinglePath,
+                format!("pair {pair} got a single-path key that it refuses"),
+            );
+        }
+        for (id, key) in &served.keys {
+            let (id, digest, ends) = (*id, Digest::of(key.expose()), (node, slave_node));
+            self.issued(Issued { at_s, pair, id, digest, key_bytes, ends, single_path, shielded, retry });
+        }
+    }
+
+    /// A retry under the exchange's `Idempotency-Key` got other keys.
+    pub fn retry_got_new_keys(&mut self, at_s: f64, &Exchange { pair, id, ends, asked_s, .. }: &Exchange) {
+        let may_forget = self.outages.crashed(ends.0, asked_s..f64::INFINITY)
+            || at_s - asked_s + self.outages.clock_error_s(ends) >= RETRY_WINDOW_S;
+        if !may_forget {
+            self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair}'s retry did not get {id} again"));
+        }
+    }
+
+    /// The slave named these IDs, and got this.
+    pub fn handed_over(&mut self, at_s: f64, pair: u32, named: &[KeyId], served: &Served) {
+        served.keys.iter().for_each(|(id, key)| self.collected(at_s, pair, *id, Digest::of(key.expose())));
+        if !served.keys.iter().map(|(id, _)| id).eq(named) {
+            self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair} did not get the keys that it named"));
+        }
+    }
+
+    /// The slave got keys that it had already collected.
+    pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
+        if !(self.may_be_undone(exchange) && possible_repeat) {
+            let marked = if possible_repeat { "" } else { ", unmarked" };
+            let detail = format!("pair {} got {} a second time{marked}", exchange.pair, exchange.id);
+            self.log.add(at_s, Kind::RepeatedKey, detail);
+        }
+    }
+
+    /// Whether the slave's node has crashed since it handed the keys over.
+    pub fn may_be_undone(&self, exchange: &Exchange) -> bool {
+        exchange.collected_s.is_some_and(|at_s| self.outages.crashed(exchange.ends.1, at_s..f64::INFINITY))
+    }
+
+    /// The slave was told that the keys are not there for it. That needs an excuse, which is returned.
+    pub fn turned_away(&mut self, at_s: f64, exchange: &Exchange, denied: Denied) -> Option<Excuse> {
+        let excuse = self.excuse(at_s, exchange);
+        if excuse.is_none() {
+            let detail = format!("pair {} got {denied:?} for {}", exchange.pair, exchange.id);
+            self.log.add(at_s, Kind::NeverCollected, detail);
+        }
+        excuse
+    }
+
+    pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
+        let &Exchange { ends, asked_s, acknowledged_s, unread_s, .. } = exchange;
+        let age_s = |since_s: f64| now_s - since_s + self.outages.clock_error_s(ends);
+        let is_final = |at_s| age_s(at_s) >= RETRY_WINDOW_S || self.outages.lost_write(ends.1, at_s, now_s);
+        if self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
+            Some(Excuse::LostWithBothDisks)
+        } else if unread_s.is_some_and(is_final) {
+            Some(Excuse::HandedOver)
+        } else {
+            (age_s(asked_s) >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
+        }
+    }
+
+    /// Whether a key may be uncollected when a run ends at `end_s`.
+    pub(super) fn may_be_left(&self, &Issued { at_s, pair, id, ends, .. }: &Issued, end_s: f64) -> bool {
+        let exchange = Exchange {
+            pair,
+            id,
+            ends,
+            asked_s: at_s,
+            acknowledged_s: at_s,
+            unread_s: None,
+            collected_s: None,
+        };
+        self.excuse(end_s, &exchange).is_some() || self.outages.holds_up_key(ends, at_s, end_s)
+    }
+}

@@ -1,0 +1,135 @@
+//! Counts each master's uncollected keys from its calls and their replies, without asking a node.
+//! A `quota` refusal is right only if this count leaves no room for the request.
+//!
+//! It needs every reply as the node wrote it, whether or not the master read it.
+
+use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Refusal, Served};
+use rustc_hash::FxHashMap;
+
+use super::Safety;
+use crate::{Outages, ViolationKind};
+
+/// A node looks for expired keys once a second, on a tick of 200 ms.
+const EXPIRY_LAG_S: f64 = 1.2;
+/// Collected keys are reported after 1.4 s, on such a tick.
+const REPORT_LAG_S: f64 = 1.7;
+/// A report that a fault has swallowed is sent again after 5 s.
+const RESEND_LAG_S: f64 = 5.0;
+
+/// A pair, and a number that one `enc_keys` shares with its retries.
+type Call = (u32, usize);
+
+/// One master's keys. Each pair has a master of its own.
+#[derive(Default)]
+pub(super) struct Account {
+    keys: FxHashMap<KeyId, Keys>,
+    /// By number, calls that may have been given keys although no reply has named them.
+    in_doubt: FxHashMap<usize, Keys>,
+    /// The master's node and the slave's, from its latest call.
+    ends: Option<(NodeId, NodeId)>,
+}
+
+#[derive(Clone, Copy)]
+struct Keys {
+    count: u32,
+    /// Infinite while the call waits, since a paused node may yet serve it.
+    issued_by_s: f64,
+    /// The call had an `Idempotency-Key`, so the node's disk says whose keys they are.
+    outlive_restarts: bool,
+    /// When the slave got them, or was told that they are gone.
+    finished_s: Option<f64>,
+}
+
+impl Safety {
+    /// An `enc_keys` is on its way to a running node.
+    pub fn asked(&mut self, (pair, number): Call, node: NodeId, request: &IssueRequest) {
+        let (account, outlive_restarts) = (self.accounts.entry(pair).or_default(), request.retry.is_some());
+        let keys =
+            Keys { count: request.count, issued_by_s: f64::INFINITY, outlive_restarts, finished_s: None };
+        account.in_doubt.insert(number, keys);
+        account.ends = Some((node, request.slave_node));
+    }
+
+    /// The node has written its reply to an `enc_keys` for `wanted` keys.
+    pub fn replied(&mut self, at_s: f64, (pair, number): Call, wanted: u32, reply: &Result<Served, Denied>) {
+        let account = self.accounts.entry(pair).or_default();
+        // Only a retry, which has an `Idempotency-Key`, can find its call already settled.
+        let outlive_restarts = account.in_doubt.get(&number).is_none_or(|keys| keys.outlive_restarts);
+        // Keys whose write was too slow are kept for a retry.
+        if outlive_restarts && matches!(reply, Err(Denied::Refused(Refusal::Overloaded))) {
+            return self.left_in_doubt(at_s, (pair, number));
+        }
+        account.in_doubt.remove(&number);
+        for (id, _) in reply.iter().flat_map(|served| &served.keys) {
+            let key = Keys { count: 1, issued_by_s: at_s, outlive_restarts, finished_s: None };
+            account.keys.entry(*id).or_insert(key);
+        }
+        if matches!(reply, Err(Denied::Refused(Refusal::Quota))) {
+            let held: u32 = self.counted(at_s, pair).map(|(_, count)| count).sum();
+            if held + wanted <= self.limits.quota_keys {
+                let detail = format!("pair {pair} was refused {wanted} keys with at most {held} uncollected");
+                self.log.add(at_s, ViolationKind::FalseQuota, detail);
+            }
+        }
+    }
+
+    /// An `enc_keys` has ended. If no reply settled it, it may have been given keys until now.
+    pub fn left_in_doubt(&mut self, at_s: f64, (pair, number): Call) {
+        let call = self.accounts.entry(pair).or_default().in_doubt.entry(number);
+        call.and_modify(|keys| keys.issued_by_s = keys.issued_by_s.min(at_s));
+    }
+
+    /// The slave has these keys, or has been told that they are gone.
+    pub fn finished(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
+        let account = self.accounts.entry(pair).or_default();
+        ids.iter().for_each(|id| _ = account.keys.entry(*id).and_modify(|key| key.finished_s = Some(at_s)));
+    }
+
+    /// When enough keys will have expired or been reported to leave room for `wanted` more, if not yet.
+    pub fn quota_full_until_s(&self, now_s: f64, pair: u32, wanted: u32) -> Option<f64> {
+        let mut counted: Vec<_> =
+            self.counted(now_s, pair).filter(|(until_s, _)| until_s.is_finite()).collect();
+        counted.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut left = 0;
+        let last_in_the_way = counted.into_iter().rfind(|(_, count)| {
+            left += count;
+            left + wanted > self.limits.quota_keys
+        });
+        last_in_the_way.map(|(until_s, _)| until_s)
+    }
+
+    /// The keys that may count now, each with the time by which it must have stopped counting.
+    fn counted(&self, now_s: f64, pair: u32) -> impl Iterator<Item = (f64, u32)> {
+        let (account, lifetime_s) = (self.accounts.get(&pair), self.limits.key_lifetime_s as f64);
+        let ends = account.and_then(|account| account.ends);
+        let all =
+            account.into_iter().flat_map(|account| account.keys.values().chain(account.in_doubt.values()));
+        all.filter_map(move |keys| Some((keys.count_until_s(ends?, lifetime_s, &self.outages), keys.count)))
+            .filter(move |(until_s, _)| now_s < *until_s)
+    }
+}
+
+impl Keys {
+    fn count_until_s(&self, ends: (NodeId, NodeId), lifetime_s: f64, outages: &Outages) -> f64 {
+        // A restart forgets the count, but for keys on the disk, which get a whole lifetime again.
+        let restarted_s = outages.last_start_s(ends.0);
+        if restarted_s > self.issued_by_s && !self.outlive_restarts {
+            return 0.0;
+        }
+        let expired_by_s = self.issued_by_s.max(restarted_s) + lifetime_s + EXPIRY_LAG_S;
+        let Some(finished_s) = self.finished_s else { return expired_by_s };
+        let since_s = finished_s.max(restarted_s);
+        let interruptions = outages.spans.iter().filter(|outage| outage.parts(ends));
+        let reported_by_s = interruptions.fold(since_s + REPORT_LAG_S, |due_s, outage| {
+            let resent_s = outage.to_s + RESEND_LAG_S;
+            if outage.from_s < due_s && since_s < resent_s {
+                due_s.max(resent_s + REPORT_LAG_S)
+            } else {
+                due_s
+            }
+        });
+        // A crash before the report can undo a collection, and the key then waits to expire.
+        let is_undone = outages.crashed(ends.1, finished_s..reported_by_s);
+        if is_undone { expired_by_s } else { reported_by_s.min(expired_by_s) }
+    }
+}

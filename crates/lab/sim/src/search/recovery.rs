@@ -1,0 +1,71 @@
+//! What applications must see once the faults have ended, before a seed passes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use keybraid_core::Micros;
+
+use super::clients::Clients;
+use crate::lab::Lab;
+use crate::micros;
+
+/// Longer records are reserves, which would take too long to look through.
+const MAX_KEY_RECORD_BYTES: usize = 1200;
+/// Each pair must finish this many rekeys that it began after the last fault.
+const REKEYS_AS_PROOF: u32 = 2;
+
+/// How one pair's recovery stands.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub rekeys_since_healed: u32,
+    /// Its usual request was last answered with `quota`.
+    pub at_quota: bool,
+}
+
+impl Clients {
+    pub fn needs_proof(&self, pair: usize) -> bool {
+        self.pairs[pair].servable && self.progress[pair].rekeys_since_healed < REKEYS_AS_PROOF
+    }
+
+    /// The pairs that have yet to get keys again and are held back by a quota that is rightly full,
+    /// each with the time by which it will have room.
+    pub fn held_by_quota(&self, lab: &Lab) -> BTreeMap<usize, Micros> {
+        let refused =
+            (0..self.pairs.len()).filter(|pair| self.needs_proof(*pair) && self.progress[*pair].at_quota);
+        let room_s = |pair: usize| {
+            lab.safety.quota_full_until_s(lab.now_s(), pair as u32, self.pairs[pair].request.count)
+        };
+        refused.filter_map(|pair| Some((pair, micros(room_s(pair)?)))).collect()
+    }
+
+    /// What stands between the applications and a full recovery, if anything. Pairs that are
+    /// `put_off` need not get new keys yet.
+    pub fn unmet_need(&self, put_off: &BTreeMap<usize, Micros>, lab: &Lab) -> Option<String> {
+        let mut waiting = self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty());
+        let owed =
+            waiting.find(|order| lab.safety.excuse(lab.now_s(), &order.exchange(&self.pairs)).is_none());
+        let starved =
+            (0..self.pairs.len()).find(|pair| self.needs_proof(*pair) && !put_off.contains_key(pair));
+        owed.map(|order| format!("pair {} cannot collect {}", order.pair, order.ids[0]))
+            .or_else(|| starved.map(|pair| format!("pair {pair} gets no keys")))
+            .or_else(|| self.unerased_key(lab))
+    }
+
+    /// A collected key that is still on a disk, if any. One whose collection a crash may have
+    /// undone rightly waits to expire.
+    fn unerased_key(&self, lab: &Lab) -> Option<String> {
+        let samples: HashMap<_, _> = (self.orders.iter())
+            .filter_map(|order| Some((order.sample?, order.exchange(&self.pairs))))
+            .filter(|(_, exchange)| !lab.safety.may_be_undone(exchange))
+            .map(|(sample, exchange)| (sample, exchange.id))
+            .collect();
+        let ends: BTreeSet<_> =
+            self.pairs.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect();
+        ends.into_iter().find_map(|node| {
+            let small = lab.world.disk(node).values().filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
+            let held =
+                small.flat_map(|record| record.expose().array_windows()).filter_map(|run| samples.get(run));
+            Some(format!("node {} still stores {}, which was collected", node.0, held.min()?))
+        })
+    }
+}
