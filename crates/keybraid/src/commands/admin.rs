@@ -2,16 +2,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Deployment, Operator, backup};
+use keybraid_cluster::{Deployment, Operator, Unfinished, backup};
 use keybraid_core::Priority;
 use keybraid_model::{App, Device, Link, Node};
 
-use super::certificates;
+use super::{certificates, pull};
 
 /// Change a network while it runs
 ///
-/// Each change is saved in the directory, and then sent to every node and link simulator. The exit
-/// code is 1 if any of them did not take it; `sync` sends it again.
+/// Each change is signed and saved in the directory, and then sent to every node and link simulator.
+/// The exit code is 1 if any of them did not take it; `sync` sends it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's directory, from `up` or `bundle`
@@ -30,6 +30,8 @@ pub struct Args {
 enum Action {
     #[command(flatten)]
     Change(Change),
+    /// Bring the directory up to date from the nodes, and settle a race with another operator
+    Pull,
     /// List the directory's certificates. Exits with 1 if one expires soon, is invalid or is awaited
     Certs {
         /// Print one JSON array
@@ -134,6 +136,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let dir = dir.context("name the network's directory with --dir or KEYBRAID_DIR")?;
     match action {
         Action::Change(change) => return make(change, &dir, offline).await,
+        Action::Pull => {
+            ensure!(!offline, "`pull` takes the configuration from running nodes");
+            let deployment = pull::run(&dir).await?;
+            return Ok(ExitCode::from(u8::from(!send(&deployment, &[]).await?)));
+        }
         Action::Certs { json } => return certificates::list(&dir, json),
         Action::Backup { file } => {
             let count = backup::back_up(&Deployment::open(&dir)?, &file)?;
@@ -149,13 +156,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     let mut deployment = Deployment::open(dir)?;
-    // A node that missed a step in a change of CA would stop accepting the operator after the next.
-    if !offline
-        && deployment.is_changing_authority()
-        && matches!(&change, Change::Certificates(change) if change.needs_every_node())
-    {
+    pull::check_is_current(&deployment, offline).await?;
+    if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
         ensure!(
-            send(&deployment, None).await?,
+            send(&deployment, &[]).await?,
             "nothing was changed, since a change of CA must reach every node"
         );
     }
@@ -171,7 +175,13 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
 
     let simulators = deployment.simulator_folders();
     let notes = edit(&mut deployment, change)?;
-    deployment.save()?;
+    match deployment.save() {
+        Err(error) if error.is::<Unfinished>() => {
+            eprintln!("not updated: {error:#}");
+            return Ok(ExitCode::FAILURE);
+        }
+        saved => saved?,
+    }
     notes.iter().for_each(|note| println!("{note}"));
     certificates::mention_requests(&deployment);
     if let Some(files) = enrolled.filter(|files| files.cert.exists()) {
@@ -183,7 +193,7 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     for folder in deployment.simulator_folders().difference(&simulators) {
         println!("Bundle of a new link simulator: {}", folder.display());
     }
-    let everywhere = offline || send(&deployment, newcomer.as_deref()).await?;
+    let everywhere = offline || send(&deployment, newcomer.as_slice()).await?;
     Ok(if everywhere { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -228,9 +238,9 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
     Ok(Vec::new())
 }
 
-/// Whether every process now agrees with the directory. A `newcomer` is not running yet.
-async fn send(deployment: &Deployment, newcomer: Option<&str>) -> Result<bool> {
-    let outcomes = Operator::open(deployment.layout().root())?.sync(newcomer).await?;
+/// Whether every process now agrees with the directory. `newcomers` are not running yet.
+async fn send(deployment: &Deployment, newcomers: &[String]) -> Result<bool> {
+    let outcomes = Operator::open(deployment.layout().root())?.sync(newcomers).await?;
     let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     for failure in &failures {
         eprintln!("not updated: {failure:#}");

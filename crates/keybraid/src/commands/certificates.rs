@@ -63,9 +63,12 @@ pub enum Change {
 }
 
 impl Change {
-    /// Whether, during a change of CA, it could shut the operator out of a node that missed a step.
-    pub fn needs_every_node(&self) -> bool {
-        matches!(self, Self::Renew { .. } | Self::InstallCert { .. } | Self::DropOldCas)
+    /// Whether it could shut the operator out of a node that has missed a step in a change of CA.
+    pub fn needs_every_node(&self, deployment: &Deployment) -> bool {
+        match self {
+            Self::Renew { .. } | Self::InstallCert { .. } => deployment.is_changing_authority(),
+            _ => matches!(self, Self::DropOldCas),
+        }
     }
 
     /// Returns what to tell the operator once the change is saved.

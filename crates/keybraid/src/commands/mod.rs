@@ -19,6 +19,7 @@ pub mod links;
 pub mod load;
 pub mod manual;
 pub mod plan;
+mod pull;
 pub mod request;
 mod scenario;
 pub mod search;

@@ -10,6 +10,7 @@ mod command_line;
 mod daemon;
 mod devices;
 mod drills;
+mod editions;
 mod erasure;
 mod harness;
 mod hosts;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
 use keybraid_core::{LinkEnds, NodeId};
-use keybraid_node::framing::{agree_version, push_frame, read_frame};
+use keybraid_node::framing::{CATCH_UP_PROTOCOL, agree_version, push_frame, read_frame};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -86,7 +86,9 @@ impl Proxy {
         let shared = Arc::new(Shared { peers, ids, trust, interference, journal });
         for ((listener, node), workers) in ports.0.into_iter().zip(0..).zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
-            let tls = keybraid_tls::peer_server(&shared.peers[usize::from(node)].credentials, &shared.trust)?;
+            let mut tls =
+                keybraid_tls::peer_server(&shared.peers[usize::from(node)].credentials, &shared.trust)?;
+            Arc::make_mut(&mut tls).alpn_protocols.push(CATCH_UP_PROTOCOL.into());
             let accepting = shared.clone().accept(listener, tls.into(), NodeId(node));
             workers.spawn(async {
                 accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))
@@ -124,9 +126,14 @@ impl Shared {
         self.joined(dialler, callee).await?;
 
         let posing = &self.peers[dialler.index()].credentials;
-        let tls =
-            TlsConnector::from(keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?);
-        let mut far = Box::pin(tls.connect(ServerName::from(listen.ip()), far)).await?;
+        let mut tls = keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?;
+        let protocol = near.get_ref().1.alpn_protocol().map(Vec::from);
+        Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.clone());
+        let mut far = Box::pin(TlsConnector::from(tls).connect(ServerName::from(listen.ip()), far)).await?;
+        if protocol.is_some() {
+            // Nodes comparing configurations, which carries no key.
+            return Ok(tokio::io::copy_bidirectional(&mut near, &mut far).await.map(drop)?);
+        }
         agree_version(&mut far).await?;
         agree_version(&mut near).await?;
 

@@ -1,9 +1,11 @@
-//! The body of an operator's change to a node. Queries of the audit trail are in `storage`.
+//! The body of an operator's change to a node, which is also the form that news from another node
+//! takes. Queries of the audit trail are in `storage`.
 
 use std::path::{Component, PathBuf};
 
+use keybraid_cluster::Deployment;
 use keybraid_node::admin_api::Update;
-use keybraid_node::config::{Loaded, NodeSettings, replace_files};
+use keybraid_node::config::{Edition, Editions, Loaded, NodeSettings, change};
 
 use crate::Target;
 use crate::cluster::{copy_of, file};
@@ -20,15 +22,16 @@ fn reconfigure(input: &[u8]) -> bool {
     }
     let bundle = copy_of("nodes/a");
     let path = bundle.path().join("node.toml");
-    let start = || Loaded::read(&path, &Update::default()).expect("the node would start").0;
-    let Ok((new, replacements)) = Loaded::read(&path, &update) else { return false };
-    if new.check_follows(&start()).is_err() || replace_files(&path, &replacements).is_err() {
-        return false;
-    }
-    let restarted = start();
-    assert_eq!((restarted.settings, restarted.revision), (new.settings, new.revision));
+    let start = || Loaded::read(&path).expect("the node would start");
+    let old = start();
+    let (new, answer) = change(&path, &old, update);
+    let (new, restarted) = (new.unwrap_or_else(|| old.clone()), start());
+    assert_eq!((restarted.settings, &restarted.revision), (new.settings, &new.revision));
+    restarted.editions.all().for_each(|held| assert!(held.is_signed_under(&old.trust)));
+    assert!(answer.is_ok() || new.revision.edition == old.revision.edition);
+    assert_eq!(start().check_whole().ok(), Some(()), "it took a file that no operator signed");
     assert_eq!(std::fs::read(bundle.path().join("storage.key")).ok(), Some(file("nodes/a/storage.key")));
-    true
+    answer.is_ok()
 }
 
 /// The node would read and write whatever path the fuzzer made up.
@@ -49,7 +52,14 @@ fn examples() -> Vec<Vec<u8>> {
         device_files: ca.iter().map(|ca| ("device.pem".into(), ca.clone())).collect(),
         ..Update::default()
     };
+    let dir = copy_of("");
+    let mut deployment = Deployment::open(dir.path()).expect("the network");
+    deployment.revoke("alice").and_then(|()| deployment.save()).expect("a change");
+    let editions: Vec<Edition> =
+        Editions::read(&dir.path().join("nodes/a")).expect("signed").all().cloned().collect();
+    let revoked = std::fs::read_to_string(deployment.layout().applications()).ok();
     let updates = [
+        Update { editions, directory: revoked, ..Update::default() },
         Update { settings: settings.clone(), map, directory, ..Update::default() },
         Update { settings, ca, cert, key, ..Update::default() },
         with_device,

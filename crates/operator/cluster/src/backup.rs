@@ -3,83 +3,125 @@
 //! It has identities, so it is as secret as the CA's key. It never has key material, nor the storage
 //! keys that would open a node's disk: only the files named here go in.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Read;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_node::config::NodeSettings;
+use keybraid_node::config::{ASIDE_FILE, EDITION_FILE, SharedFile};
 use zeroize::Zeroizing;
 
 use crate::files::{self, Durability};
 use crate::layout::PAIRS;
+use crate::transaction::{self, LOCK, Transaction};
 use crate::{Deployment, IdentityFiles, Layout};
+
+/// Lists the certificates and keys that the directory did not have, so that a restore can tell them
+/// from those that the archive has lost.
+const HELD_ELSEWHERE: &str = "held-elsewhere.json";
+/// Where a backup is unpacked and checked, inside the directory that it is to become.
+const RESTORING: &str = "restoring.tmp";
 
 /// Returns how many files it holds.
 pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
-    let (paths, mut archive) = (configuration_files(deployment)?, tar::Builder::new(Vec::new()));
+    let (root, mut archive) = (deployment.layout.root(), tar::Builder::new(Vec::new()));
+    let (mut paths, identities) = configuration_files(deployment)?;
+    let (present, elsewhere): (Vec<_>, Vec<_>) = identities.into_iter().partition(|path| path.exists());
+    paths.extend(present);
+    let applications = deployment.applications.iter().map(|app| deployment.layout.application(&app.name));
+    // An application's files may have been moved to its own machine.
+    let optional = applications.flat_map(|IdentityFiles { cert, key }| [cert, key]);
+    let optional = optional.chain([deployment.layout.edition_folder().join(ASIDE_FILE)]);
+    let auditors =
+        deployment.inventory.auditors.iter().map(|name| deployment.layout.of_auditor(name).auditor());
+    let waiting = [deployment.layout.requests(), root.join("pending")].map(fs::read_dir);
+    let waiting = waiting.into_iter().flatten().flatten().flatten().map(|entry| entry.path());
+    let optional =
+        optional.chain(auditors.flat_map(|IdentityFiles { cert, key }| [cert, key])).chain(waiting);
+    paths.extend(optional.filter(|path| path.exists()));
+    if !elsewhere.is_empty() {
+        let names: Vec<_> = elsewhere.iter().map(|path| path.strip_prefix(root)).collect::<Result<_, _>>()?;
+        let (list, mut header) = (serde_json::to_vec(&names)?, tar::Header::new_gnu());
+        header.set_size(list.len() as u64);
+        header.set_mode(0o600);
+        archive.append_data(&mut header, HELD_ELSEWHERE, &list[..])?;
+    }
+    // Last, so that an archive that is cut short is not taken for a whole one.
+    paths.sort_by_key(|path| *path == deployment.layout.inventory());
     for path in &paths {
-        let name = path.strip_prefix(deployment.layout.root())?;
         archive
-            .append_path_with_name(path, name)
+            .append_path_with_name(path, path.strip_prefix(root)?)
             .with_context(|| format!("cannot read {}", path.display()))?;
     }
     files::replace(&std::path::absolute(to)?, archive.into_inner()?, Durability::Synced)?;
     Ok(paths.len())
 }
 
-fn configuration_files(deployment: &Deployment) -> Result<Vec<PathBuf>> {
-    let layout = &deployment.layout;
+/// The files that every directory has, and the certificates and keys that it may have.
+fn configuration_files(deployment: &Deployment) -> Result<(Vec<PathBuf>, Vec<PathBuf>)> {
+    let (layout, listing) = (&deployment.layout, deployment.listing(&Transaction::default())?);
     let mut paths = vec![layout.ca(), layout.map(), layout.applications(), layout.load_kit().join(PAIRS)];
-    let mut identities = vec![layout.authority(), layout.operator()];
-    for node in deployment.map.nodes.iter().filter(|node| !node.retired) {
-        let bundle = layout.node(&node.name);
-        let settings = files::parse(&bundle.config(), NodeSettings::parse)?;
-        paths.extend(crate::sync::device_files(&settings).map(|path| bundle.folder.join(path)));
-        paths.push(bundle.config());
-        identities.push(bundle.identity());
+    if deployment.edition().is_some() {
+        let signed = SharedFile::ALL.map(SharedFile::name).into_iter().chain([EDITION_FILE]);
+        paths.extend(signed.map(|name| layout.edition_folder().join(name)));
     }
-    for bundle in deployment.inventory.simulators.keys().map(|host| layout.simulator(host)) {
-        paths.push(bundle.config());
-        identities.push(bundle.identity());
-    }
-    let applications = deployment.applications.iter().map(|app| layout.application(&app.name));
-    // An application's files may have been moved to its own machine.
-    let applications =
-        applications.flat_map(|IdentityFiles { cert, key }| [cert, key]).filter(|path| path.exists());
-    paths.extend(
-        identities.into_iter().flat_map(|IdentityFiles { cert, key }| [cert, key]).chain(applications),
-    );
-    paths.push(layout.inventory());
-    Ok(paths)
+    paths.extend(listing.settings);
+    let IdentityFiles { cert, key } = layout.operator();
+    Ok((paths, [listing.certificates, listing.keys, vec![cert, key]].concat()))
 }
 
 /// Recreates a network's directory. Its bundles get new storage keys, so they suit empty disks.
 pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let layout = Layout::new(dir)?;
-    let is_empty = std::fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_empty, "{} is not empty", dir.display());
+    let (root, restoring) = (layout.root(), layout.root().join(RESTORING));
+    let is_left_over =
+        |entry: fs::DirEntry| [RESTORING, transaction::SCRATCH].iter().any(|name| entry.file_name() == *name);
+    ensure!(
+        fs::read_dir(dir).into_iter().flatten().flatten().all(is_left_over),
+        "{} is not empty",
+        dir.display()
+    );
     let backup = File::open(from).with_context(|| format!("cannot read {}", from.display()))?;
-    files::create_folder(layout.root())?;
-    let restored = unpack(backup, layout.root()).and_then(|()| open_whole(dir));
+    files::create_folder(root)?;
+    let _ = fs::remove_dir_all(&restoring);
+    transaction::finish(root)?;
+
+    let restored = unpack(backup, &restoring).and_then(|()| open_whole(&restoring));
     let restored = restored.with_context(|| format!("{} is not a whole backup", from.display()));
-    let saved = restored.and_then(|mut deployment| deployment.save().map(|()| deployment));
-    // Half a network would be in the way of the next attempt, and may hold the CA's key.
-    saved.inspect_err(|_| empty(dir))
+    let moved = restored.and_then(|mut deployment| {
+        deployment.save()?;
+        let mut change = Transaction::default();
+        link_all(&restoring, root, &mut change)?;
+        change.remove(restoring.clone());
+        change.commit(root)
+    });
+    // Half a network may hold the CA's key.
+    let _ = fs::remove_dir_all(&restoring);
+    moved.and_then(|()| Deployment::open(dir))
 }
 
 fn open_whole(dir: &Path) -> Result<Deployment> {
+    let list = dir.join(HELD_ELSEWHERE);
+    let elsewhere: Vec<PathBuf> = if list.exists() { files::read_json(&list)? } else { Vec::new() };
     let deployment = Deployment::open(dir)?;
-    for path in configuration_files(&deployment)? {
-        ensure!(path.is_file(), "it lacks {}", path.strip_prefix(deployment.layout.root())?.display());
+    let (paths, identities) = configuration_files(&deployment)?;
+    for path in paths.iter().chain(&identities) {
+        let name = path.strip_prefix(dir)?;
+        ensure!(path.is_file() || elsewhere.iter().any(|held| held == name), "it lacks {}", name.display());
     }
     Ok(deployment)
 }
 
-fn empty(dir: &Path) {
-    for path in std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
-        let _ = std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path));
+fn link_all(from: &Path, to: &Path, change: &mut Transaction) -> Result<()> {
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            link_all(&entry.path(), &to.join(entry.file_name()), change)?;
+        } else if ![LOCK, HELD_ELSEWHERE].iter().any(|name| entry.file_name() == *name) {
+            change.link(&entry.path(), to.join(entry.file_name()));
+        }
     }
+    Ok(())
 }
 
 /// Takes only files and folders. A link could send later writes, of private keys, out of the directory.
@@ -87,13 +129,14 @@ fn unpack(backup: File, root: &Path) -> Result<()> {
     for member in tar::Archive::new(backup).entries()? {
         let mut member = member?;
         let (name, kind) = (member.path()?.into_owned(), member.header().entry_type());
-        let descends = name.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
+        // What an interrupted change leaves behind would be acted on.
+        let descends = files::descends(&name) && !name.iter().any(|part| part == transaction::COMMITTED);
         ensure!(descends && (kind.is_file() || kind.is_dir()), "{name:?} is not a plain file of a network");
         if kind.is_file() {
             let mut contents = Zeroizing::new(Vec::new());
             member.read_to_end(&mut contents)?;
             ensure!(contents.len() as u64 == member.size(), "it ends in the middle of {name:?}");
-            files::replace(&root.join(name), &contents, Durability::Cached)?;
+            files::replace(&root.join(name), &contents, Durability::Synced)?;
         }
     }
     Ok(())

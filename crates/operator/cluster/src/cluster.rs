@@ -185,7 +185,7 @@ impl Cluster {
             start: process.bundle.start_command(&self.program),
             log: process.bundle.log(),
         });
-        let apps = app_entries(&self.layout, &deployment.applications);
+        let apps = app_entries(&self.layout, &deployment.applications, Path::exists);
         let file = ClusterFile { ca: self.layout.ca(), nodes, apps, links };
         file.write(&self.layout)?;
         Ok(file)

@@ -53,14 +53,22 @@ impl ClusterFile {
     }
 
     pub(crate) fn write(&self, layout: &Layout) -> Result<()> {
-        files::replace(&layout.cluster_file(), serde_json::to_string_pretty(self)? + "\n", Durability::Cached)
+        files::replace(&layout.cluster_file(), self.to_text()?, Durability::Cached)
+    }
+
+    pub(crate) fn to_text(&self) -> Result<String> {
+        Ok(serde_json::to_string_pretty(self)? + "\n")
     }
 }
 
-pub(crate) fn app_entries(layout: &Layout, applications: &[Application]) -> BTreeMap<String, AppEntry> {
+pub(crate) fn app_entries(
+    layout: &Layout,
+    applications: &[Application],
+    exists: impl Fn(&Path) -> bool,
+) -> BTreeMap<String, AppEntry> {
     let entry = |app: &Application| {
         let files = layout.application(&app.name);
-        let listed = !app.revoked && files.cert.exists();
+        let listed = !app.revoked && exists(&files.cert);
         listed.then(|| {
             (app.name.clone(), AppEntry { node: app.node.clone(), cert: files.cert, key: files.key })
         })

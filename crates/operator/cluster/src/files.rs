@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Component, Path};
 
 use anyhow::{Context, Result, ensure};
 use pem::{EncodeConfig, LineEnding};
@@ -23,10 +23,23 @@ pub(crate) fn read(path: &Path) -> Result<String> {
 
 /// Only the certificates in a user's PEM file. It may hold their private key too, which must not travel.
 pub(crate) fn read_certificates(path: &Path) -> Result<String> {
-    let mut blocks = pem::parse_many(read(path)?).with_context(|| path.display().to_string())?;
+    parse(path, only_certificates)
+}
+
+pub(crate) fn only_certificates(text: &str) -> Result<String> {
+    let mut blocks = pem::parse_many(text)?;
     blocks.retain(|block| block.tag() == "CERTIFICATE");
-    ensure!(!blocks.is_empty(), "{}: no PEM certificate found", path.display());
+    ensure!(!blocks.is_empty(), "no PEM certificate found");
     Ok(pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF)))
+}
+
+pub(crate) fn has_private_key(text: &str) -> bool {
+    text.contains("PRIVATE KEY-----")
+}
+
+/// Whether a path stays inside the folder that it starts from.
+pub(crate) fn descends(path: &Path) -> bool {
+    path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
 }
 
 pub(crate) fn parse<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
@@ -55,17 +68,6 @@ pub(crate) fn replace(path: &Path, contents: impl AsRef<[u8]>, durability: Durab
         if durability == Durability::Synced { File::open(folder)?.sync_all() } else { Ok(()) }
     };
     write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Makes `path` another name of `original`, so that a thousand bundles hold one copy of a big file.
-pub(crate) fn share(original: &Path, path: &Path) -> Result<()> {
-    let folder = folder_of(path)?;
-    let link = || -> std::io::Result<()> {
-        let link = tempfile::Builder::new().make_in(folder, |name| fs::hard_link(original, name))?;
-        // Renaming onto another name of the same file does nothing; dropping `link` then tidies up.
-        fs::rename(link.path(), path)
-    };
-    link().with_context(|| format!("cannot link {} to {}", path.display(), original.display()))
 }
 
 fn folder_of(path: &Path) -> Result<&Path> {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_node::config::sha256_hex;
+use keybraid_node::config::{Edition, SharedFile, sha256_hex};
 use keybraid_tls::Pem;
 
 pub(crate) const CA: &str = "ca.pem";
@@ -59,6 +59,19 @@ impl Layout {
         self.root.join(APPLICATIONS)
     }
 
+    /// The last edition and its files, as they were signed. Bundles have links to these, so an edit by
+    /// hand to the copies beside this folder reaches no node until it has been checked.
+    pub(crate) fn edition_folder(&self) -> PathBuf {
+        self.root.join("edition")
+    }
+
+    /// A shared file as it was last saved, from whichever copy is sound.
+    pub(crate) fn saved_file(&self, edition: Option<&Edition>, file: SharedFile) -> Option<String> {
+        let copies = [self.edition_folder(), self.root.clone()].map(|folder| folder.join(file.name()));
+        let mut texts = copies.iter().filter_map(|path| std::fs::read_to_string(path).ok());
+        texts.find(|text| edition.is_none_or(|edition| edition.has(file, text)))
+    }
+
     pub fn cluster_file(&self) -> PathBuf {
         self.root.join("cluster.json")
     }
@@ -108,8 +121,12 @@ impl Layout {
         IdentityFiles { cert: self.requests().join(format!("{name}.csr")), key }
     }
 
+    pub(crate) fn applications_folder(&self) -> PathBuf {
+        self.root.join("apps")
+    }
+
     pub fn application(&self, name: &str) -> IdentityFiles {
-        IdentityFiles::new(&self.root.join("apps"), &stem(name))
+        IdentityFiles::new(&self.applications_folder(), &stem(name))
     }
 
     pub fn node(&self, name: &str) -> Bundle {
@@ -121,7 +138,7 @@ impl Layout {
     }
 
     pub fn is_provisioned(&self) -> bool {
-        self.inventory().exists()
+        self.inventory().exists() || self.root.join(crate::transaction::COMMITTED).exists()
     }
 
     /// When a [`Deployment`](crate::Deployment) was last saved.

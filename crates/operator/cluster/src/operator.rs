@@ -14,7 +14,7 @@ use keybraid_tls::{Credentials, Role, Trust, api_client};
 use tokio::sync::Mutex;
 
 use crate::inventory::Inventory;
-use crate::{Layout, Placement, files};
+use crate::{Layout, Placement, files, transaction};
 
 /// A paused node accepts a connection and then says nothing.
 const CALL_LIMIT: Duration = Duration::from_secs(5);
@@ -37,6 +37,7 @@ impl Operator {
     /// `dir` was made by `up` or `bundle`, or is an auditor's folder.
     pub fn open(dir: &Path) -> Result<Self> {
         let layout = Layout::new(dir)?;
+        transaction::settle(layout.root())?;
         let (own, simulators, is_local) = if layout.auditor().cert.exists() {
             (layout.auditor(), Default::default(), false)
         } else {

@@ -1,52 +1,65 @@
 //! Bringing running processes into line with their bundles. Doing it twice does no harm.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use keybraid_core::NodeId;
-use keybraid_etsi::Request;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, StatusReport, Update};
-use keybraid_node::config::{NodeSettings, sha256_hex};
+use keybraid_etsi::{Request, StatusCode};
+use keybraid_node::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
+use keybraid_node::config::{Edition, Editions, NodeSettings, SharedFile, sha256_hex};
 use keybraid_tls::{Identity, Role};
 
 use crate::operator::RemoteSimulator;
-use crate::{Operator, files};
+use crate::{Layout, Operator, files};
 
 /// Bounds the memory that copies of a large application directory take.
 const NODES_AT_ONCE: usize = 16;
 const UPDATE_LIMIT: Duration = Duration::from_secs(30);
 
-/// A file that every node has, sent only to those that have other contents.
+/// What every node is to have.
 struct Shared {
-    text: String,
-    sha256: String,
+    edition: Option<Edition>,
+    /// With their digests.
+    files: BTreeMap<SharedFile, (String, String)>,
 }
 
 impl Shared {
-    fn read(path: PathBuf) -> Result<Self> {
-        files::read(&path).map(|text| Self { sha256: sha256_hex(&text), text })
+    fn read(layout: &Layout) -> Result<Self> {
+        let (edition, mut files) = (Editions::read(&layout.edition_folder())?.in_force, BTreeMap::new());
+        for file in
+            SharedFile::ALL.into_iter().filter(|file| edition.is_some() || *file != SharedFile::Records)
+        {
+            let text = layout.saved_file(edition.as_ref(), file);
+            let text = text.with_context(|| format!("the directory has no sound copy of {}", file.name()))?;
+            files.insert(file, (sha256_hex(&text), text));
+        }
+        Ok(Self { edition, files })
     }
 
-    fn unless(&self, sha256_in_force: &str) -> Option<String> {
-        (self.sha256 != sha256_in_force).then(|| self.text.clone())
+    /// Leaves out the files that the node has in force.
+    fn add_to(&self, update: &mut Update, in_force: &Revision) {
+        update.editions = self.edition.iter().cloned().collect();
+        for (file, (digest, text)) in &self.files {
+            *update.file_mut(*file) = (digest != in_force.digest(*file)).then(|| text.clone());
+        }
     }
 }
 
 impl Operator {
-    /// Gives one outcome for each process, leaving out the node named `except`.
-    pub async fn sync(&self, except: Option<&str>) -> Result<Vec<Result<()>>> {
-        let (map, directory) = (Shared::read(self.layout.map())?, Shared::read(self.layout.applications())?);
-        let ca = files::read(&self.layout.ca())?;
+    /// Gives one outcome for each process, leaving out the nodes named in `except`.
+    pub async fn sync(&self, except: &[String]) -> Result<Vec<Result<()>>> {
+        let shared = Shared::read(&self.layout)?;
+        let (_, ca) = &shared.files[&SharedFile::Ca];
         // Simulators first, so that a new link is there when its nodes ask for key.
-        let simulators =
-            stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, &ca));
+        let simulators = stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca));
         let mut outcomes: Vec<_> = simulators.buffered(NODES_AT_ONCE).collect().await;
 
-        let nodes = self.node_ids().filter(|id| Some(self.map.nodes[id.index()].name.as_str()) != except);
+        let nodes = self.node_ids().filter(|id| !except.contains(&self.map.nodes[id.index()].name));
         let updates = stream::iter(nodes).map(async |node| {
-            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_node(node, &map, &directory, &ca));
+            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_node(node, &shared));
             update.await.ok().context("no answer").flatten().with_context(|| self.describe(node))
         });
         outcomes.extend(updates.buffer_unordered(NODES_AT_ONCE).collect::<Vec<_>>().await);
@@ -56,42 +69,56 @@ impl Operator {
     async fn update_simulator(&self, simulator: &RemoteSimulator, ca: &str) -> Result<()> {
         let bundle = self.layout.simulator(&simulator.host);
         simulator.control.set_links(keybraid_links::Config::load(&bundle.config())?.links).await?;
-        simulator.control.set_tls(bundle.identity().read()?, ca).await
+        match bundle.identity() {
+            own if own.key.exists() && own.cert.exists() => simulator.control.set_tls(own.read()?, ca).await,
+            _ => Ok(()),
+        }
     }
 
-    async fn update_node(&self, node: NodeId, map: &Shared, directory: &Shared, ca: &str) -> Result<()> {
+    async fn update_node(&self, node: NodeId, shared: &Shared) -> Result<()> {
         let name = &self.map.nodes[node.index()].name;
         let endpoint = self.nodes[node.index()].lock().await.endpoint.clone();
         let mut connection = endpoint.connect().await?;
         // The update may hold a private key, and a machine that was replaced may still be answering.
         let peer = connection.peer()?;
         ensure!(peer.role == Role::Node && *peer.name == **name, "{peer} answered in its place");
-        ensure!(!self.map.revoked_certs.contains(&peer.fingerprint), "its certificate is revoked");
+        ensure!(!peer.is_revoked(&self.map.revoked_certs), "its certificate is revoked");
         let in_force = connection.send(&Request::get(STATUS_PATH)).await?.json::<StatusReport>()?.revision;
 
-        let bundle = self.layout.node(name);
-        let settings = files::read(&bundle.config())?;
-        let mut update = Update {
-            map: map.unless(&in_force.map),
-            directory: directory.unless(&in_force.directory),
-            ca: Some(ca.into()),
-            ..Update::default()
-        };
-        for path in device_files(&NodeSettings::parse(&settings)?) {
-            update.device_files.insert(path.display().to_string(), files::read(&bundle.folder.join(path))?);
+        let mut update = self.own_files(name, &in_force)?;
+        shared.add_to(&mut update, &in_force);
+        let post =
+            |update: &Update| serde_json::to_vec(update).map(|body| Request::post(CONFIGURATION_PATH, body));
+        let mut reply = connection.send(&post(&update)?).await?;
+        // A file that is in force has been damaged on the node's disk.
+        if reply.status == StatusCode::PRECONDITION_FAILED {
+            shared.add_to(&mut update, &Revision::default());
+            reply = connection.send(&post(&update)?).await?;
         }
-        update.settings = Some(settings);
-        let own = bundle.identity().read()?;
-        if Identity::from_pem(&own.cert)?.fingerprint != in_force.certificate {
-            (update.cert, update.key) = (Some(own.cert), Some(own.key.to_string()));
-        }
-        connection.send(&Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update)?)).await?.success()?;
+        reply.success()?;
         Ok(())
     }
-}
 
-/// The devices' certificates and keys that are part of the node's bundle.
-pub(crate) fn device_files(settings: &NodeSettings) -> impl Iterator<Item = &PathBuf> {
-    let paths = settings.devices.iter().flat_map(|device| [&device.ca, &device.cert, &device.key]);
-    paths.flatten().filter(|path| path.is_relative())
+    /// A certificate or key that the bundle lacks is held by the node, or by another operator.
+    fn own_files(&self, name: &str, in_force: &Revision) -> Result<Update> {
+        let (bundle, mut update) = (self.layout.node(name), Update::default());
+        let if_there = |path: &Path| path.exists().then(|| files::read(path)).transpose();
+        let settings = files::read(&bundle.config())?;
+        for device in NodeSettings::parse(&settings)?.devices {
+            for path in
+                [device.ca, device.cert, device.key].into_iter().flatten().filter(|path| path.is_relative())
+            {
+                let text = if_there(&bundle.folder.join(&path))?;
+                update.device_files.extend(text.map(|text| (path.display().to_string(), text)));
+            }
+        }
+        update.settings = Some(settings);
+        if let Some(cert) = if_there(&bundle.identity().cert)? {
+            let identity = Identity::from_pem(&cert)?;
+            if identity.fingerprint != in_force.certificate && !identity.is_revoked(&self.map.revoked_certs) {
+                (update.cert, update.key) = (Some(cert), if_there(&bundle.identity().key)?);
+            }
+        }
+        Ok(update)
+    }
 }

@@ -223,6 +223,10 @@ pub enum AlarmKind {
     RolledBack,
     /// Too few of this node's witnesses answer, so it cannot spend its reserves.
     NoWitnesses,
+    /// Two changes of configuration raced. Like the next, the daemon raises it, not the core.
+    ConfigConflict,
+    /// This node knows of signed files that it does not have in force.
+    ConfigBehind,
 }
 
 /// A record's name in the store. It holds no secret.

@@ -6,10 +6,16 @@ use std::collections::BTreeMap;
 use keybraid_core::{NodeId, NodeStatus};
 use serde::{Deserialize, Serialize};
 
+pub use crate::config::{Revision, Update};
+
 /// `GET`: a [`StatusReport`].
 pub const STATUS_PATH: &str = "/admin/v1/status";
-/// `POST` an [`Update`]: [`Revision`] once it is durable and in force, or 400 and no change.
+/// `POST` an [`Update`]: [`Revision`] once it is durable and in force. Otherwise 400 for a mistake, 409
+/// if the writer has missed a change, or 412 if the node needs all the shared files.
+/// `GET`: an [`Update`] with the node's editions, and the shared files of the one in force.
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
+/// `GET`: the node's [`Edition`](crate::config::Edition)s, the one in force first.
+pub const EDITIONS_PATH: &str = "/admin/v1/editions";
 /// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditPage`](keybraid_store::AuditPage).
 pub const AUDIT_PATH: &str = "/admin/v1/audit";
 /// `POST` an [`ExportQuery`](keybraid_store::ExportQuery): an [`ExportPage`](keybraid_store::ExportPage).
@@ -56,29 +62,4 @@ impl WaitHistogram {
         self.counts[WAIT_BOUNDS_MS.partition_point(|bound| *bound < wait_ms)] += 1;
         self.sum_ms += wait_ms;
     }
-}
-
-/// The SHA-256, in hex, of what is in force. Nodes that agree have the same map and directory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revision {
-    pub map: String,
-    pub directory: String,
-    /// The node's own certificate's fingerprint.
-    pub certificate: String,
-}
-
-/// New contents for some of a node's files. The rest are read again from its disk, so an empty
-/// update is a reload. It may hold a private key, and so has no `Debug`.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Update {
-    /// `node.toml`. The name, listening addresses, data folder and storage key cannot change.
-    pub settings: Option<String>,
-    pub map: Option<String>,
-    pub directory: Option<String>,
-    pub ca: Option<String>,
-    pub cert: Option<String>,
-    pub key: Option<String>,
-    /// Devices' certificates and keys, by the path that `node.toml` gives: relative, without `..`.
-    pub device_files: BTreeMap<String, String>,
 }

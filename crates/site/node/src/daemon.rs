@@ -14,6 +14,8 @@ use zeroize::Zeroizing;
 
 use crate::admin_api::Update;
 use crate::api::Api;
+use crate::catch_up::CatchUp;
+use crate::change_trail::ChangeTrail;
 use crate::config::{Loaded, finish_replacing};
 use crate::engine::Engine;
 use crate::peers::{accept_peers, connect_ahead};
@@ -23,6 +25,8 @@ use crate::peers::{accept_peers, connect_ahead};
 const ONE_THREAD_BYTES_PER_S: u64 = 256 << 10;
 /// The core runs on one thread at a time, so more than this gain nothing.
 const MAX_THREADS: usize = 4;
+/// Nodes that have called to compare configurations. Any more must call again.
+const WAITING_CALLERS: usize = 32;
 
 /// A running node stopped because it could not make a write durable.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +35,8 @@ pub struct DiskFailure(pub(crate) StoreError);
 
 /// Reads and checks a node's configuration without starting it.
 pub fn check(settings_path: &Path) -> Result<()> {
-    let (config, _) = Loaded::read(&absolute(settings_path)?, &Update::default())?;
+    let config = Loaded::read(&absolute(settings_path)?)?;
+    config.check_whole()?;
     config.check_follows(&config)
 }
 
@@ -52,19 +57,20 @@ pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
 
     let settings_path = absolute(settings_path)?;
     finish_replacing(&settings_path)?;
-    let (config, _) = Loaded::read(&settings_path, &Update::default())?;
+    let config = Loaded::read(&settings_path)?;
     let beside = |path: &Path| settings_path.with_file_name("").join(path);
     let key_path = beside(&config.settings.storage_key);
     let key = Zeroizing::new(std::fs::read(&key_path).with_context(|| key_path.display().to_string())?);
     let data = data.map_or_else(|| beside(&config.settings.data), Path::to_path_buf);
     let (store, records) = Store::open(&data, key.trim_ascii(), config.settings.audit)?;
     drop(key);
+    let trail = ChangeTrail::open(store.audit(), &data, &config);
 
     let runtime = match thread_count(&config) {
         0 | 1 => Builder::new_current_thread().enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
-    let outcome = runtime.block_on(serve(config, settings_path, store, records, &hung_up));
+    let outcome = runtime.block_on(serve(config, settings_path, store, records, trail, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
@@ -83,6 +89,7 @@ async fn serve(
     settings_path: PathBuf,
     store: Store,
     records: Records,
+    trail: ChangeTrail,
     hung_up: &AtomicBool,
 ) -> Result<()> {
     let [terminate, interrupt, hangup] =
@@ -102,13 +109,16 @@ async fn serve(
     let (engine, inlets) = Engine::start(config, store, records)?;
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.peer_events.clone()));
-    tokio::spawn(accept_peers(peer_listener, inlets.config.clone(), inlets.peer_events));
-    let api = Api::new(inlets.engine.clone(), inlets.config, audit, settings_path);
+    let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
+    tokio::spawn(accept_peers(peer_listener, inlets.config.clone(), inlets.peer_events, callers));
+    let api = Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail);
+    // Before the first application is served, since it may have been revoked while the node was down.
+    CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }.start(catch_up_callers).await;
     let accepting = tokio::spawn(api.clone().serve(api_listener));
     if let Some(listener) = monitor_listener {
         tokio::spawn(api.clone().serve_monitor(listener));
     }
-    let reload = || drop(tokio::spawn(api.clone().reconfigure(Update::default(), "SIGHUP".into())));
+    let reload = || drop(api.reconfigurer.apply(Update::default(), "SIGHUP"));
     // The files may have changed since this start read them.
     if hung_up.load(Ordering::SeqCst) {
         reload();

@@ -10,6 +10,9 @@ use keybraid_core::MAX_MESSAGE_BYTES;
 use keybraid_core::wire::PROTOCOL_VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+/// A dialler asks for this TLS application protocol to compare configurations, in place of all of the above.
+pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/1";
+
 const MAGIC: [u8; 4] = *b"KBRD";
 
 /// Exchanges greetings, and fails unless the other end speaks this protocol.

@@ -5,6 +5,8 @@
 
 pub mod admin_api;
 mod api;
+mod catch_up;
+mod change_trail;
 pub mod command;
 pub mod config;
 mod daemon;
@@ -17,6 +19,7 @@ mod listener;
 mod logging;
 mod metrics;
 mod peers;
+mod reconfigure;
 pub mod skip;
 
 pub use daemon::{DiskFailure, check, run};

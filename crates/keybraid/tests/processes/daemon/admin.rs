@@ -1,7 +1,7 @@
 use keybraid_core::{AuditEvent, KeyId};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::*;
-use keybraid_node::config::NodeSettings;
+use keybraid_node::config::{Edition, Editions, NodeSettings, SharedFile};
 use keybraid_store::AuditPage;
 use keybraid_tls::{Authority, Pem, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -89,6 +89,15 @@ async fn a_bad_change_is_refused_whole() {
     for (mut update, cause) in changes {
         // A change that is valid in itself must not get through with the bad one.
         update.directory.get_or_insert_default();
+        update.settings.get_or_insert(net.cluster.settings("west").unwrap().to_text().unwrap());
+        let folder = net.dir().join("edition");
+        let files = SharedFile::ALL.map(|file| {
+            let saved = std::fs::read_to_string(folder.join(file.name())).unwrap();
+            (file, update.file_mut(file).get_or_insert(saved).clone())
+        });
+        let (signer, last) = (load(net.layout().operator()), Editions::read(&folder).unwrap().in_force);
+        let edition = Edition::sign(&signer, last.as_slice(), vec![], &files.into(), Default::default());
+        update.editions.push(edition.unwrap());
         let error = push(&net, "west", update).await.success().err().unwrap();
         assert!(error.status == 400 && error.message.contains(cause), "{error}");
     }

@@ -71,10 +71,8 @@ async fn amend_application(net: &Net, name: &str, change: impl FnOnce(&mut Appli
     let text = std::fs::read_to_string(net.layout().applications()).unwrap();
     let mut all: Vec<_> = parse_directory(&text).map(|line| line.unwrap().1).collect();
     change(all.iter_mut().find(|application| application.name == name).unwrap());
-    for node in map(net).nodes {
-        let update = Update { directory: Some(directory_text(&all)), ..Update::default() };
-        push(net, &node.name, update).await.success().unwrap();
-    }
+    std::fs::write(net.layout().applications(), directory_text(&all)).unwrap();
+    net.run("admin sync").succeeds();
 }
 
 async fn wait_for_log(net: &Net, node: &str, words: &str) -> String {

@@ -1,5 +1,4 @@
 use keybraid_core::NodeId;
-use keybraid_node::admin_api::Update;
 use keybraid_node::framing::{agree_version, read_frame};
 use keybraid_tls::{Authority, Credentials, Role, ServerName, peer_client};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -67,9 +66,9 @@ async fn revoking_a_nodes_certificate_ends_its_connection() {
     let mut stream = dial_west(&net, &stolen).await;
     agree_version(&mut stream).await.unwrap();
 
-    let mut map = map(&net);
-    map.revoked_certs.insert(stolen.identity.fingerprint.clone());
-    push(&net, "west", Update { map: Some(map.to_text()), ..Update::default() }).await.success().unwrap();
+    let file = net.dir().join("stolen.pem");
+    std::fs::write(&file, stolen.identity.to_pem()).unwrap();
+    net.run(&format!("admin revoke-cert {}", file.display())).succeeds();
     wait_until_closed(&mut stream).await;
     assert!(agree_version(&mut dial_west(&net, &stolen).await).await.is_err());
 }

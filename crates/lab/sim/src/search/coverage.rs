@@ -140,6 +140,7 @@ impl Coverage {
                 AlarmKind::Shortage => Reached::AlarmShortage,
                 AlarmKind::RolledBack => Reached::AlarmRolledBack,
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
+                AlarmKind::ConfigConflict | AlarmKind::ConfigBehind => return,
             }),
             _ => {}
         }

@@ -48,7 +48,11 @@ impl Deployment {
             None => self.applications.push(entry),
             Some(old) => {
                 ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);
-                *old = Application { only_certs: Some(Vec::new()), ..entry };
+                *old = Application {
+                    only_certs: Some(Vec::new()),
+                    revoked_before: old.times_revoked(),
+                    ..entry
+                };
             }
         }
         Ok(place)

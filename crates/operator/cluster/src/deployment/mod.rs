@@ -1,14 +1,16 @@
 //! A network's directory, opened for editing.
 //!
-//! Edits are checked and kept in memory, and [`Deployment::save`] writes them, so a refused edit
-//! changes nothing. A new network is an empty one to which every node, link and application is added.
+//! Edits are checked and kept in memory, and [`Deployment::save`] writes all of them or none.
+//! A new network is an empty one to which every node, link and application is added.
 
 mod applications;
 mod authorities;
 mod certificates;
+mod history;
 mod holder;
 mod links;
 mod nodes;
+mod records;
 mod requests;
 mod save;
 
@@ -20,16 +22,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use keybraid_core::NodeId;
 use keybraid_model::{App, Network, Scenario, normal_name};
-use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory, sha256_hex};
+use keybraid_node::config::{Application, Editions, NetworkMap, NodeSettings, parse_directory, sha256_hex};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS};
 use zeroize::Zeroizing;
 
 use crate::inventory::Inventory;
 use crate::ports::PortClaim;
-use crate::{Layout, Placement, files};
+use crate::{Layout, Placement, files, transaction};
 pub use authorities::Issuer;
 pub use certificates::{Renewal, Standing};
 use holder::Holder;
+pub(crate) use records::Records;
 
 /// How to set up a network, beyond what its file says.
 #[derive(Clone, Debug)]
@@ -85,6 +88,8 @@ pub struct Deployment {
     pub(crate) inventory: Inventory,
     pub(crate) map: NetworkMap,
     pub(crate) applications: Vec<Application>,
+    /// The last one saved, and any that a pull has left for the next save to merge.
+    pub(crate) editions: Editions,
     /// Loopback ports given out since the directory was opened.
     pub(crate) claims: Vec<PortClaim>,
     node_ids: HashMap<String, NodeId>,
@@ -114,7 +119,7 @@ impl Deployment {
     pub fn create(dir: &Path, network: &Network, options: Options) -> Result<Self> {
         let layout = Layout::new(dir)?;
         let (authority, trust) = options.issuer.load(&network.name)?;
-        let lock = lock(&layout)?;
+        let lock = transaction::lock(layout.root())?;
         anyhow::ensure!(!layout.is_provisioned(), "{} already holds a network", dir.display());
         let inventory = Inventory {
             network_sha256: sha256_hex(&network.to_toml()),
@@ -157,17 +162,29 @@ impl Deployment {
     pub fn open(dir: &Path) -> Result<Self> {
         let layout = Layout::new(dir)?;
         layout.require_provisioned()?;
-        let lock = lock(&layout)?;
+        let lock = transaction::lock(layout.root())?;
+        Self::read(layout, lock)
+    }
+
+    /// Reads the directory again, without letting go of it.
+    pub(crate) fn reopen(self) -> Result<Self> {
+        Self::read(self.layout, self._lock)
+    }
+
+    fn read(layout: Layout, lock: File) -> Result<Self> {
         let inventory = Inventory::read(&layout)?;
-        let map = files::parse(&layout.map(), NetworkMap::parse)?;
+        let map = files::parse(&layout.map(), NetworkMap::parse_known)?;
         let (known, listed) = (inventory.nodes.len(), map.nodes.len());
         anyhow::ensure!(known == listed, "inventory.json has {known} nodes but map.json has {listed}");
-        let applications = files::parse(&layout.applications(), |text| {
-            parse_directory(text).map(|line| Ok(line?.1)).collect()
-        })?;
+        let directory = files::read(&layout.applications())?;
+        let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();
+        let applications = applications.with_context(|| layout.applications().display().to_string())?;
+        let editions = Editions::read(&layout.edition_folder())?;
         let ca = layout.authority();
         let authority = ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?;
-        Self::assemble(layout, inventory, map, applications, authority, lock)
+        let deployment =
+            Self { editions, ..Self::assemble(layout, inventory, map, applications, authority, lock)? };
+        deployment.check_nothing_is_lost(&directory).map(|()| deployment)
     }
 
     fn assemble(
@@ -192,6 +209,7 @@ impl Deployment {
             inventory,
             map,
             applications,
+            editions: Editions::default(),
             claims: Vec::new(),
             unsaved: Unsaved::default(),
             _lock: lock,
@@ -250,10 +268,4 @@ impl Deployment {
         taken.push(port);
         Ok(port)
     }
-}
-
-fn lock(layout: &Layout) -> Result<File> {
-    let file = files::lock_file(&layout.root().join("edit.lock"))?;
-    file.lock().with_context(|| format!("cannot lock {}", layout.root().display()))?;
-    Ok(file)
 }

@@ -1,91 +1,192 @@
-//! Writing a [`Deployment`]'s edits to its directory.
+//! Writing a [`Deployment`]'s edits to its directory, as one transaction and one signed edition.
 
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use anyhow::{Context, Result};
-use keybraid_node::config::directory_text;
-use rayon::prelude::*;
-use zeroize::Zeroizing;
+use keybraid_core::NodeId;
+use keybraid_node::config::{
+    ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, NetworkMap, Revocations, SharedFile, directory_text,
+};
+use keybraid_tls::{Credentials, Pem};
 
 use super::Deployment;
+use super::records::Records;
 use crate::cluster_file::app_entries;
-use crate::files::{self, Durability::*};
-use crate::layout::{APPLICATIONS, CA, MAP};
-use crate::{Bundle, ClusterFile};
+use crate::differences::{self, Difference};
+use crate::files::Durability::*;
+use crate::transaction::Transaction;
+use crate::{ClusterFile, files};
 
 impl Deployment {
     /// Brings every bundle up to date. Running processes hear of it from an [`Operator`](crate::Operator).
     pub fn save(&mut self) -> Result<()> {
-        self.map.topology()?;
-        // Read before any write: stopping half way would leave the map and the inventory at odds.
-        let running = self.layout.cluster_file().exists().then(|| ClusterFile::read(self.layout.root()));
-        let running = running.transpose()?;
-        let unsaved = std::mem::take(&mut self.unsaved);
-        // A file staged twice is written once, as it was staged last.
-        let mut staged = BTreeMap::new();
-        staged.extend(unsaved.files.into_iter().map(|(path, text, durability)| (path, (text, durability))));
-        let mut stage = |path, text: String| staged.insert(path, (text.into(), Synced));
+        self.merge_revocations()?;
+        let mut change = self.stage_edits()?;
+        let (shared, records) = self.shared_files(&change)?;
+        let edition = self.sign(&change, &shared, &records)?;
+        let signed = self.layout.edition_folder();
+        for (file, text) in &shared {
+            change.update(signed.join(file.name()), text);
+        }
+        if let Some(edition) = &edition {
+            change.update(signed.join(EDITION_FILE), &edition.to_text());
+            change.remove(signed.join(ASIDE_FILE));
+        }
+        self.complete_bundles(&mut change)?;
+        change.commit(self.layout.root())?;
+
+        self.unsaved = Default::default();
+        if edition.is_some() {
+            (self.editions.in_force, self.editions.aside) = (edition, Vec::new());
+        }
+        Ok(())
+    }
+
+    /// What the edits so far change in the map and the applications.
+    pub fn differences(&self) -> Result<Vec<Difference>> {
+        let map = self.last_saved(SharedFile::Map).map(|text| NetworkMap::parse(&text)).transpose()?;
+        let mut found = differences::of_maps(&map.unwrap_or_default(), &self.map);
+        found.extend(differences::of_applications(&self.last_saved_applications()?, &self.applications));
+        Ok(found)
+    }
+
+    fn stage_edits(&self) -> Result<Transaction> {
+        let (layout, unsaved, mut change) = (&self.layout, &self.unsaved, Transaction::default());
+        for bundle in &unsaved.shut_out {
+            change.remove(bundle.data());
+            change.remove(bundle.storage_key());
+        }
+        unsaved.removals.iter().for_each(|path| change.remove(path.clone()));
+        for (path, text, durability) in &unsaved.files {
+            change.write(path.clone(), text.clone(), *durability);
+        }
         for (node, settings) in &unsaved.settings {
-            stage(self.layout.node(self.name(*node)).config(), settings.to_text()?);
+            change.update(layout.node(self.name(*node)).config(), &settings.to_text()?);
         }
         for (host, settings) in &unsaved.simulators {
-            stage(self.layout.simulator(host).config(), settings.to_toml()?);
+            change.update(layout.simulator(host).config(), &settings.to_toml()?);
         }
-        stage(self.layout.map(), self.map.to_text());
-        stage(self.layout.applications(), directory_text(&self.applications));
-        staged
-            .par_iter()
-            .try_for_each(|(path, (text, durability))| files::replace(path, text, *durability))?;
+        change.update(layout.map(), &self.map.to_text());
+        change.update(layout.applications(), &directory_text(&self.applications));
+        // Written even if it is the same, since `up` watches its time.
+        change.write(layout.inventory(), serde_json::to_string_pretty(&self.inventory)? + "\n", Synced);
+        if layout.cluster_file().exists() {
+            let apps = app_entries(layout, &self.applications, |cert| change.will_exist(cert));
+            let running = ClusterFile { apps, ..ClusterFile::read(layout.root())? };
+            change.write(layout.cluster_file(), running.to_text()?, Cached);
+        }
+        Ok(change)
+    }
 
-        unsaved.shut_out.iter().try_for_each(forget_disk)?;
-        self.complete_bundles()?;
-        if let Some(running) = running {
-            let apps = app_entries(&self.layout, &self.applications);
-            ClusterFile { apps, ..running }.write(&self.layout)?;
+    /// Checked as a node will check them, since they may have been edited by hand.
+    fn shared_files(&self, change: &Transaction) -> Result<(BTreeMap<SharedFile, String>, Records)> {
+        self.map.topology()?;
+        let directory = directory_text(&self.applications);
+        DirectoryIndex::build(&directory, &self.node_ids, NodeId(0))
+            .with_context(|| self.layout.applications().display().to_string())?;
+        let ca = self.layout.ca();
+        let trusted = change.read(&ca).with_context(|| format!("cannot read {}", ca.display()))?;
+        keybraid_tls::Trust::from_pem(&trusted).with_context(|| ca.display().to_string())?;
+        anyhow::ensure!(!files::has_private_key(&trusted), "{} holds a private key", ca.display());
+        let records = self.records(change)?;
+        let shared = [
+            (SharedFile::Map, self.map.to_text()),
+            (SharedFile::Directory, directory),
+            (SharedFile::Ca, trusted.to_string()),
+            (SharedFile::Records, serde_json::to_string(&records)? + "\n"),
+        ];
+        Ok((shared.into(), records))
+    }
+
+    /// The next edition. `None` if nothing has changed, or if no operator has a certificate yet.
+    fn sign(
+        &self,
+        change: &Transaction,
+        shared: &BTreeMap<SharedFile, String>,
+        records: &Records,
+    ) -> Result<Option<Edition>> {
+        let last = self.editions.in_force.as_ref();
+        let is_same = last.is_some_and(|last| shared.iter().all(|(file, text)| last.has(*file, text)));
+        if is_same && self.editions.aside.is_empty() && self.unsaved.files.is_empty() {
+            return Ok(None);
         }
-        // Last, since it marks the directory as complete.
-        files::replace(
-            &self.layout.inventory(),
-            serde_json::to_string_pretty(&self.inventory)? + "\n",
-            Synced,
-        )
+        if last.is_none() && !change.will_exist(&self.layout.operator().cert) {
+            return Ok(None);
+        }
+        let mut what: Vec<String> = Vec::new();
+        if self.layout.is_provisioned() {
+            what.extend(self.editions.aside.iter().map(|raced| format!("merge the revocations of {raced}")));
+            what.extend(self.differences()?.into_iter().map(|difference| difference.text));
+            what.extend(self.rewritten(shared, records)?.iter().map(|path| format!("write {path}")));
+        }
+        if last.is_none() {
+            what.insert(0, "sign the first edition".into());
+        }
+        let parents: Vec<Edition> = self.editions.all().cloned().collect();
+        let revocations = Revocations::of(&self.map, &self.applications);
+        Ok(Some(Edition::sign(&self.operator_credentials(change)?, &parents, what, shared, revocations)?))
+    }
+
+    pub(crate) fn operator_credentials(&self, change: &Transaction) -> Result<Credentials> {
+        let own = self.layout.operator();
+        let read = |path: &Path| change.read(path).with_context(|| format!("cannot read {}", path.display()));
+        let pem = Pem { cert: read(&own.cert)?.to_string(), key: read(&own.key)? };
+        pem.credentials().with_context(|| format!("{} with {}", own.cert.display(), own.key.display()))
+    }
+
+    /// The certificates and settings that this edit, or somebody's hand, has changed.
+    fn rewritten(
+        &self,
+        shared: &BTreeMap<SharedFile, String>,
+        records: &Records,
+    ) -> Result<BTreeSet<String>> {
+        let mut paths = BTreeSet::new();
+        for (path, ..) in self.unsaved.files.iter().filter(|(_, text, _)| !text.is_empty()) {
+            if path.extension().is_none_or(|extension| extension != "key") {
+                paths.insert(path.strip_prefix(self.layout.root())?.display().to_string());
+            }
+        }
+        if self.last_saved(SharedFile::Ca).as_ref() != Some(&shared[&SharedFile::Ca]) {
+            paths.insert(SharedFile::Ca.name().into());
+        }
+        if let Some(old) = self.last_saved(SharedFile::Records) {
+            let old: Records = serde_json::from_str(&old)?;
+            let changed = records.iter().filter(|(path, text)| old.get(*path) != Some(text));
+            paths.extend(changed.map(|(path, _)| path.display().to_string()));
+        }
+        Ok(paths)
     }
 
     /// Gives each bundle the files that they all share, and each node a storage key if it has none.
-    fn complete_bundles(&self) -> Result<()> {
-        let (root, nodes) = (self.layout.root(), self.nodes_in_service());
-        let share = |names: &[&str], folder: &std::path::Path| {
-            names.iter().try_for_each(|name| files::share(&root.join(name), &folder.join(name)))
+    fn complete_bundles(&self, change: &mut Transaction) -> Result<()> {
+        let (signed, nodes) = (self.layout.edition_folder(), self.nodes_in_service());
+        let share = |change: &mut Transaction, names: &[&str], folder: &Path| {
+            names.iter().for_each(|name| change.link(&signed.join(name), folder.join(name)));
         };
-        nodes.par_iter().try_for_each(|node| {
-            let bundle = self.layout.node(self.name(*node));
-            share(&[CA, MAP, APPLICATIONS], &bundle.folder)?;
-            if bundle.storage_key().exists() {
-                return Ok(());
+        let mut of_nodes = SharedFile::ALL.map(SharedFile::name).to_vec();
+        of_nodes.extend(change.will_exist(&signed.join(EDITION_FILE)).then_some(EDITION_FILE));
+        let nodes = nodes.iter().map(|node| (self.host(*node), self.layout.node(self.name(*node))));
+        for (_, bundle) in nodes.clone() {
+            share(change, &of_nodes, &bundle.folder);
+            if !change.will_exist(&bundle.storage_key()) {
+                change.write(bundle.storage_key(), hex::encode(rand::random::<[u8; 32]>()), Synced);
             }
-            let key = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()));
-            files::replace(&bundle.storage_key(), &key, Synced)
-        })?;
-        share(&[CA, MAP], &self.layout.load_kit())?;
+        }
+        let auditors = self.inventory.auditors.iter().map(|name| self.layout.of_auditor(name).root().into());
+        for folder in auditors.chain([self.layout.load_kit()]) {
+            share(change, &[SharedFile::Ca.name(), SharedFile::Map.name()], &folder);
+        }
 
         let simulators =
             self.inventory.simulators.keys().map(|host| (host.as_str(), self.layout.simulator(host)));
-        simulators.clone().try_for_each(|(_, bundle)| share(&[CA], &bundle.folder))?;
-        let nodes = nodes.iter().map(|node| (self.host(*node), self.layout.node(self.name(*node))));
+        simulators.clone().for_each(|(_, bundle)| share(change, &[SharedFile::Ca.name()], &bundle.folder));
         let mut list = String::new();
         for (host, bundle) in simulators.chain(nodes) {
-            list += &format!("{host}\t{}\t{}\n", bundle.command, bundle.folder.strip_prefix(root)?.display());
+            let folder = bundle.folder.strip_prefix(self.layout.root())?;
+            list += &format!("{host}\t{}\t{}\n", bundle.command, folder.display());
         }
-        files::replace(&self.layout.bundle_list(), list, Cached)
+        change.update(self.layout.bundle_list(), &list);
+        Ok(())
     }
-}
-
-fn forget_disk(bundle: &Bundle) -> Result<()> {
-    for removal in [std::fs::remove_dir_all(bundle.data()), std::fs::remove_file(bundle.storage_key())] {
-        let removal =
-            removal.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) });
-        removal.with_context(|| format!("cannot clear {}", bundle.folder.display()))?;
-    }
-    Ok(())
 }

@@ -11,10 +11,10 @@ use tokio::task::spawn_blocking;
 
 use super::Api;
 use crate::admin_api::{
-    AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, Revision,
+    AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, EDITIONS_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH,
     STATUS_PATH, Update,
 };
-use crate::config::{Loaded, finish_replacing, replace_files};
+use crate::config::{Refused, SharedFile};
 
 impl Api {
     pub(super) async fn serve_operator(
@@ -39,10 +39,14 @@ impl Api {
             (&Method::POST, AUDIT_EXPORT_PATH) => self.read_audit(request, AuditReader::export).await,
             (&Method::POST, CONFIGURATION_PATH) => {
                 let update = blocking(move || json_body(&request)).await?;
-                // A task of its own, so that a caller who hangs up cannot leave it half done.
-                let revision =
-                    tokio::spawn(self.reconfigure(update, caller.to_string())).await.map_err(failed)?;
-                Ok(response::json(StatusCode::OK, &revision?))
+                let revision = self.reconfigurer.apply(update, &caller.to_string()).await;
+                Ok(response::json(StatusCode::OK, &revision.map_err(refusal)?))
+            }
+            (&Method::GET, CONFIGURATION_PATH) => {
+                Ok(response::json(StatusCode::OK, &self.shared_configuration().await))
+            }
+            (&Method::GET, EDITIONS_PATH) => {
+                Ok(response::json(StatusCode::OK, &Vec::from_iter(self.config().editions.all())))
             }
             (&Method::GET, path) => {
                 let (status, text) = self.monitor(path).await?;
@@ -64,40 +68,14 @@ impl Api {
         .await
     }
 
-    /// Checks the new configuration, makes it durable, and only then puts it in force.
-    pub async fn reconfigure(self: Arc<Self>, update: Update, by: String) -> Result<Revision, HttpError> {
-        let settings_path = self.settings_path.lock().await;
-        let (path, old) = (settings_path.clone(), self.config());
-        let old_trust = old.trust_digest.clone();
-        let new = blocking(move || {
-            // An earlier change may have failed half way, as on a full disk.
-            finish_replacing(&path).map_err(failed)?;
-            let checked =
-                Loaded::read(&path, &update).and_then(|read| read.0.check_follows(&old).map(|()| read));
-            let (new, files) = checked.map_err(|cause| HttpError::bad_request(format!("{cause:#}")))?;
-            replace_files(&path, &files).map_err(failed)?;
-            Ok(Arc::new(new))
-        });
-        let new =
-            new.await.inspect_err(|error| tracing::warn!("refused a change by {by}: {}", error.message))?;
-
-        self.server.set_tls(new.api_tls.clone());
-        self.engine.reconfigure(new.clone()).await;
-        let revision = new.revision.clone();
-        tracing::info!(
-            "{by} changed the configuration: map {:.12}, directory {:.12}",
-            revision.map,
-            revision.directory
-        );
-        let server = self.server.clone();
-        blocking(move || {
-            server.close_where(|caller| {
-                let admitted = new.admit_application(caller).is_ok() || new.admit_reader(caller).is_ok();
-                !admitted || (new.trust_digest != old_trust && !new.trust.accepts(caller))
-            });
-            Ok(revision)
-        })
-        .await
+    async fn shared_configuration(&self) -> Update {
+        let editions = self.config().editions.clone();
+        let digests = editions
+            .in_force
+            .iter()
+            .flat_map(|edition| SharedFile::ALL.map(|file| (file, edition.digest(file).to_owned())));
+        let files = self.reconfigurer.signed_files(digests.collect()).await;
+        Update::shared(editions.all().cloned().collect(), files)
     }
 }
 
@@ -110,6 +88,16 @@ async fn blocking<T: Send + 'static>(
 fn json_body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, HttpError> {
     serde_json::from_slice(request.body())
         .map_err(|cause| HttpError::bad_request(format!("the body: {cause}")))
+}
+
+fn refusal(refused: Refused) -> HttpError {
+    let status = match refused {
+        Refused::Invalid(_) => StatusCode::BAD_REQUEST,
+        Refused::Stale(_) => StatusCode::CONFLICT,
+        Refused::Lacks(_) => StatusCode::PRECONDITION_FAILED,
+        Refused::Disk(_) => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    HttpError::new(status, refused.to_string())
 }
 
 fn failed(cause: impl std::fmt::Display) -> HttpError {

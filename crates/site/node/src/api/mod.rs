@@ -13,11 +13,12 @@ use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, Stat
 use keybraid_store::AuditReader;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
 
+use crate::change_trail::ChangeTrail;
 use crate::config::{Current, Loaded};
 use crate::engine::EngineHandle;
 use crate::key_service::KeyService;
+use crate::reconfigure::Reconfigurer;
 
 pub struct Api {
     engine: EngineHandle,
@@ -25,8 +26,7 @@ pub struct Api {
     keys: KeyService,
     server: Server,
     audit: AuditReader,
-    /// Locked for the length of a change, so that two cannot interleave.
-    settings_path: Mutex<PathBuf>,
+    pub reconfigurer: Arc<Reconfigurer>,
 }
 
 impl Api {
@@ -35,6 +35,7 @@ impl Api {
         config: Current,
         audit: AuditReader,
         settings_path: PathBuf,
+        trail: ChangeTrail,
     ) -> Arc<Self> {
         let loaded = config.borrow().clone();
         let limits = ServeLimits {
@@ -44,7 +45,9 @@ impl Api {
         };
         let server = Server::new(loaded.api_tls.clone(), limits);
         let keys = KeyService::new(engine.clone(), config.clone());
-        Arc::new(Self { engine, config, keys, server, audit, settings_path: settings_path.into() })
+        let reconfigurer =
+            Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
+        Arc::new(Self { engine, config, keys, server, audit, reconfigurer })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {

@@ -9,6 +9,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use keybraid_core::{Alarm, AlarmSubject};
 use keybraid_https::{HttpError, StatusCode};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -26,7 +27,9 @@ const MAX_HEAD_BYTES: usize = 8 << 10;
 impl Api {
     pub(super) async fn status(&self) -> Result<StatusReport, HttpError> {
         let stopping = || HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping");
-        let report = self.engine.status().await.ok_or_else(stopping)?;
+        let mut report = self.engine.status().await.ok_or_else(stopping)?;
+        let about = AlarmSubject::Node(report.id);
+        report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
         Ok(StatusReport { api_connections: self.server.connections(), ..report })
     }
 

@@ -4,10 +4,9 @@ use anyhow::{Context, Result};
 use keybraid_core::Priority;
 use serde::{Deserialize, Serialize};
 
-use super::{Fingerprint, is_default, without_bom};
+use super::text::{Fingerprint, is_default, parse_known, without_bom};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Application {
     /// Its SAE ID.
     pub name: String,
@@ -30,14 +29,33 @@ pub struct Application {
     /// that every earlier certificate stays dead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub only_certs: Option<Vec<Fingerprint>>,
+    /// How often the name was revoked before it was last enrolled.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revoked_before: u32,
 }
 
-/// Each application with its line number. Blank lines are skipped.
+impl Application {
+    pub fn times_revoked(&self) -> u32 {
+        self.revoked_before.max(self.only_certs.is_some().into()).saturating_add(self.revoked.into())
+    }
+}
+
+/// Each application with its line number. Blank lines are skipped, and an unknown member is refused.
 pub fn parse_directory(text: &str) -> impl Iterator<Item = Result<(usize, Application)>> {
+    parse_lines(text, parse_known)
+}
+
+/// The same, but it skips members that a later release has added.
+pub(super) fn read_directory(text: &str) -> impl Iterator<Item = Result<(usize, Application)>> {
+    parse_lines(text, |line| Ok(serde_json::from_str(line)?))
+}
+
+fn parse_lines(
+    text: &str,
+    parse: fn(&str) -> Result<Application>,
+) -> impl Iterator<Item = Result<(usize, Application)>> {
     let lines = (1..).zip(without_bom(text).lines()).filter(|(_, line)| !line.trim().is_empty());
-    lines.map(|(number, line)| {
-        Ok((number, serde_json::from_str(line).with_context(|| format!("line {number}"))?))
-    })
+    lines.map(move |(number, line)| Ok((number, parse(line).with_context(|| format!("line {number}"))?)))
 }
 
 pub fn directory_text<'a>(applications: impl IntoIterator<Item = &'a Application>) -> String {

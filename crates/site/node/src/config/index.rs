@@ -1,7 +1,7 @@
 //! The directory as one node holds it: some 20 bytes and the name for each application, and
 //! restrictions only where they touch this node.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use keybraid_core::{NodeId, Priority};
 
-use super::{Fingerprint, parse_directory};
+use super::directory::read_directory;
+use super::text::Fingerprint;
 
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -31,7 +32,7 @@ impl Enrolment {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct DirectoryIndex {
     names: String,
     /// By name, and without revoked applications.
@@ -40,6 +41,8 @@ pub struct DirectoryIndex {
     /// A restricted application and a peer that it allows.
     allowed: HashSet<(u32, u32)>,
     only_certs: HashMap<u32, Vec<Fingerprint>>,
+    /// Of each name that ever was.
+    pub(super) times_revoked: BTreeMap<String, u32>,
 }
 
 impl DirectoryIndex {
@@ -47,7 +50,7 @@ impl DirectoryIndex {
         ensure!(u32::try_from(text.len()).is_ok(), "the directory is over 4 GiB");
         let mut index = Self::default();
         let mut revoked = HashSet::new();
-        for line in parse_directory(text) {
+        for line in read_directory(text) {
             let (line, application) = line?;
             let name_bytes = application.name.len();
             ensure!(
@@ -65,6 +68,9 @@ impl DirectoryIndex {
                 refuse_single_path: application.refuse_single_path,
                 restricted: application.peers.is_some(),
             };
+            if application.times_revoked() > 0 {
+                index.times_revoked.insert(application.name.clone(), application.times_revoked());
+            }
             if application.revoked {
                 revoked.insert(enrolment.name_at);
             }
@@ -90,7 +96,7 @@ impl DirectoryIndex {
 
     /// A second pass, since a line may name applications that come after it.
     fn read_restrictions(&mut self, text: &str, here: NodeId) -> Result<()> {
-        for line in parse_directory(text) {
+        for line in read_directory(text) {
             let (_, application) = line?;
             let (Some(peers), Some(owner)) = (application.peers, self.find(&application.name)) else {
                 continue;
@@ -102,6 +108,19 @@ impl DirectoryIndex {
             }
         }
         Ok(())
+    }
+
+    /// Drops each application that has been revoked more often than its line says.
+    pub(super) fn revoke(&mut self, times_revoked: &BTreeMap<String, u32>) {
+        self.enrolments.retain(|enrolment| {
+            let name = &self.names[enrolment.name_range()];
+            times_revoked.get(name) <= self.times_revoked.get(name)
+        });
+    }
+
+    /// Whether it lists nothing, not even a revoked name.
+    pub(super) fn is_blank(&self) -> bool {
+        self.names.is_empty()
     }
 
     /// `None` if the name is unknown or revoked.
@@ -158,7 +177,8 @@ mod tests {
     fn mistakes_name_their_place_and_cause() {
         let error = |text| format!("{:#}", build(text).unwrap_err());
         assert!(error("\n{\"name\":\"x\",\"node\":\"c\"}").starts_with("line 2: no node is called \"c\""));
-        assert!(error(r#"{"name":"x","node":"a","revokd":true}"#).starts_with("line 1: unknown field"));
+        let slip = crate::config::parse_directory(r#"{"name":"x","node":"a","revokd":true}"#).next().unwrap();
+        assert_eq!(format!("{:#}", slip.unwrap_err()), "line 1: unknown field `revokd`");
         // A revocation appended to the file must not be silently outvoted by the earlier line.
         let twice = "{\"name\":\"x\",\"node\":\"a\"}\n{\"name\":\"x\",\"node\":\"a\",\"revoked\":true}";
         assert!(error(twice).contains("listed twice"));

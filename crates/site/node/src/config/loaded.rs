@@ -1,24 +1,30 @@
 //! A whole configuration, read, checked and ready for use.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{AppName, NodeId};
-use keybraid_etsi::Endpoint;
-use keybraid_tls::{Credentials, Identity, Pem, Role, ServerConfig, Trust, key_id, next_key_path, pem_text};
+use keybraid_core::{AlarmKind, AppName, NodeId};
+use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 use tokio::sync::watch;
-use zeroize::Zeroizing;
 
+use super::directory::parse_directory;
+use super::edition::{Edition, SharedFile};
+use super::editions::{ASIDE_FILE, EDITION_FILE, Editions};
+use super::files::{Device, Files};
 use super::index::DirectoryIndex;
+use super::map::{MapNode, NetworkMap};
 use super::replace::Replacement;
-use super::{DeviceSettings, Fingerprint, MapNode, NetworkMap, NodeSettings, sha256_hex, without_bom};
-use crate::admin_api::{Revision, Update};
+use super::revocations::Revocations;
+use super::settings::{DeviceSettings, NodeSettings};
+use super::text::sha256_hex;
+use super::update::{Revision, Update};
 
 /// The configuration in force, which an operator may replace at any time.
 pub type Current = watch::Receiver<Arc<Loaded>>;
 
+#[derive(Clone)]
 pub struct Loaded {
     pub settings: NodeSettings,
     pub core: keybraid_core::Config,
@@ -33,27 +39,36 @@ pub struct Loaded {
     pub devices: BTreeMap<(NodeId, u8), Device>,
     nodes: Vec<MapNode>,
     ids: HashMap<String, NodeId>,
-    revoked_certs: BTreeSet<Fingerprint>,
-}
-
-pub struct Device {
-    pub settings: DeviceSettings,
-    pub endpoint: Endpoint,
-    /// Changes whenever the endpoint's certificate or CA does.
-    pub tls_digest: String,
+    pub editions: Editions,
+    /// By the files themselves.
+    pub(super) listed: Revocations,
+    /// By the files, or by any of the editions.
+    revoked: Revocations,
 }
 
 impl Loaded {
+    /// Shared files that are not as they were signed are used for now, and mended from other nodes.
+    pub fn read(settings_path: &Path) -> Result<Self> {
+        let editions = Editions::read(&settings_path.with_file_name(""))?;
+        Ok(Self::read_under(settings_path, &Update::default(), editions)?.0)
+    }
+
     /// Reads the files, taking what `update` gives in place of what is on disk. Also returns the
     /// writes that would bring the disk into line.
-    pub fn read(settings_path: &Path, update: &Update) -> Result<(Self, Vec<Replacement>)> {
+    pub(super) fn read_under(
+        settings_path: &Path,
+        update: &Update,
+        editions: Editions,
+    ) -> Result<(Self, Vec<Replacement>)> {
         let folder = settings_path.parent().context("the configuration must be a file")?;
-        let mut files = Files { folder, update, replacements: Vec::new(), digests: HashMap::new() };
+        let mut files = Files::new(folder, update);
+        // An unknown member of a signed file is a later release's. In any other it may be a slip.
+        let is_signed = editions.in_force.is_some();
         let settings = files.parse(settings_path, update.settings.as_deref(), NodeSettings::parse)?;
-        let (map, ids, topology, map_digest) = files.parse(&settings.map, update.map.as_deref(), |text| {
-            let map = NetworkMap::parse(text)?;
+        let (map, ids, topology) = files.parse(&settings.map, update.map.as_deref(), |text| {
+            let map = if is_signed { NetworkMap::parse(text) } else { NetworkMap::parse_known(text) }?;
             let (ids, topology) = (map.ids()?, map.topology()?);
-            Ok((map, ids, Arc::new(topology), sha256_hex(text)))
+            Ok((map, ids, Arc::new(topology)))
         })?;
         let id_of = |name: &String| {
             let id = ids.get(name).copied();
@@ -66,10 +81,17 @@ impl Loaded {
         ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());
         witnesses.retain(|witness| !map.nodes[witness.index()].retired);
 
-        let (directory, directory_digest) =
-            files.parse(&settings.directory, update.directory.as_deref(), |text| {
-                Ok((DirectoryIndex::build(text, &ids, id)?, sha256_hex(text)))
-            })?;
+        let directory = files.parse(&settings.directory, update.directory.as_deref(), |text| {
+            if !is_signed {
+                parse_directory(text).try_for_each(|line| line.map(drop))?;
+            }
+            DirectoryIndex::build(text, &ids, id)
+        })?;
+        let records = Path::new(SharedFile::Records.name());
+        if is_signed {
+            // The node itself has no use for it, so it can start without.
+            let _ = files.parse(records, update.records.as_deref(), |_| Ok(()));
+        }
         let (trust, trust_digest) = files.trust(&settings.ca, update.ca.as_deref())?;
         let trust = trust.without(&map.revoked_certs)?;
         let trust_digest = sha256_hex(&format!("{trust_digest}{:?}", map.revoked_certs));
@@ -105,17 +127,31 @@ impl Loaded {
         let storage_key = folder.join(&settings.storage_key);
         let is_spared = files.replacements.iter().all(|file| file.path != storage_key);
         ensure!(is_spared, "{}: the change would overwrite the storage key", storage_key.display());
+        let uses = [&settings.map, &settings.directory, &settings.ca, &settings.cert, &settings.key];
+        for name in [EDITION_FILE, ASIDE_FILE, SharedFile::Records.name()] {
+            let is_used = uses.iter().any(|path| folder.join(path) == folder.join(name))
+                || update.device_files.contains_key(name);
+            ensure!(!is_used, "{}: the node keeps {name} for its own use", settings_path.display());
+        }
+        let applications = directory.times_revoked.clone();
+        let listed = Revocations { applications, ..Revocations::of(&map, &[]) };
         let loaded = Self {
             core: keybraid_core::Config { id, topology, witnesses, limits: settings.limits },
             revision: Revision {
-                map: map_digest,
-                directory: directory_digest,
+                map: files.digest(&settings.map),
+                directory: files.digest(&settings.directory),
+                ca: files.digest(&settings.ca),
+                records: files.digest(records),
+                settings: files.digest(settings_path),
                 certificate: fingerprint.clone(),
+                ..Revision::default()
             },
             api_tls: keybraid_tls::api_server(&credentials, &trust)?,
             peer_tls: keybraid_tls::peer_server(&credentials, &trust)?,
             nodes: map.nodes,
-            revoked_certs: map.revoked_certs,
+            editions: Editions::default(),
+            revoked: listed.clone(),
+            listed,
             settings,
             directory,
             credentials,
@@ -124,7 +160,72 @@ impl Loaded {
             devices,
             ids,
         };
-        Ok((loaded, files.replacements))
+        Ok((loaded.under(editions)?, files.replacements))
+    }
+
+    /// The same files, with the revocations of all these editions in force too.
+    pub(super) fn under(mut self, editions: Editions) -> Result<Self> {
+        let certs_before = self.revoked.certs.len();
+        editions.all().for_each(|edition| self.revoked.add(&edition.revocations));
+        if self.revoked.applications != self.listed.applications {
+            self.directory.revoke(&self.revoked.applications);
+        }
+        if self.revoked.certs.len() != certs_before {
+            self.trust = self.trust.without(&self.revoked.certs)?;
+            self.trust_digest = sha256_hex(&format!("{}{:?}", self.trust_digest, self.revoked.certs));
+            self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
+            self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
+        }
+        self.revision.edition = editions.in_force.as_ref().map_or(0, Edition::number);
+        self.revision.editions = editions.ids();
+        Ok(Self { editions, ..self })
+    }
+
+    /// Whether the signer is an operator in good standing.
+    pub(super) fn believes(&self, edition: &Edition) -> bool {
+        edition.is_signed_under(&self.trust) && !edition.has_signer_in(&self.revoked)
+    }
+
+    /// Fails if a shared file is not as it was signed.
+    pub fn check_whole(&self) -> Result<()> {
+        let Some(edition) = &self.editions.in_force else { return Ok(()) };
+        SharedFile::ALL.into_iter().try_for_each(|file| {
+            let is_signed = edition.digest(file) == self.revision.digest(file);
+            ensure!(is_signed, "{} is not as it was signed in {edition}", file.name());
+            Ok(())
+        })
+    }
+
+    /// Whether it knows of signed files that it does not have in force.
+    pub fn is_behind(&self) -> bool {
+        self.editions.later().next().is_some() || self.check_whole().is_err()
+    }
+
+    pub fn alarms(&self) -> impl Iterator<Item = AlarmKind> + use<> {
+        let conflict = self.editions.rivals().next().map(|_| AlarmKind::ConfigConflict);
+        conflict.into_iter().chain(self.is_behind().then_some(AlarmKind::ConfigBehind))
+    }
+
+    /// The file's text, if what is on disk has this digest.
+    pub fn shared_file(&self, settings_path: &Path, file: SharedFile, digest: &str) -> Option<String> {
+        let path = match file {
+            SharedFile::Map => &self.settings.map,
+            SharedFile::Directory => &self.settings.directory,
+            SharedFile::Ca => &self.settings.ca,
+            SharedFile::Records => Path::new(file.name()),
+        };
+        let text = std::fs::read_to_string(settings_path.with_file_name("").join(path));
+        text.ok().filter(|text| sha256_hex(text) == digest)
+    }
+
+    /// The nodes that it compares configurations with: those at the far ends of its links, and the two
+    /// beside it in the map, so that news gets round whatever the links are.
+    pub fn contacts(&self) -> BTreeSet<NodeId> {
+        let (me, count) = (self.core.id, self.nodes.len());
+        let ring = (1..count).map(|step| NodeId(((me.index() + step) % count) as u16));
+        let mut ring = ring.filter(|node| !self.nodes[node.index()].retired);
+        let linked = self.core.topology.neighbours(me).iter().map(|(node, _)| *node);
+        linked.chain(ring.next()).chain(ring.next_back()).collect()
     }
 
     /// Checks that a running node can go from `old` to this.
@@ -137,9 +238,13 @@ impl Loaded {
             fixed(&self.settings) == fixed(&old.settings),
             "the name, listening addresses, data folder and storage key cannot change while the node runs"
         );
-        let kept = |(node, id): (&MapNode, u16)| self.ids.get(&node.name) == Some(&NodeId(id));
+        // After a race, a retired node may hold the number that another had here.
+        let kept = |(old, new): (&MapNode, &MapNode)| {
+            old.name == new.name
+                || new.retired && self.ids.get(&old.name).is_none_or(|id| self.nodes[id.index()].retired)
+        };
         ensure!(
-            old.nodes.iter().zip(0..).all(kept),
+            old.nodes.len() <= self.nodes.len() && old.nodes.iter().zip(&self.nodes).all(kept),
             "the map may append or retire nodes, but not remove or move them"
         );
         let checked = self.trust.check(&self.credentials.identity);
@@ -157,14 +262,14 @@ impl Loaded {
 
     pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
         ensure!(identity.role == role, "{identity} is not allowed here: this needs the {role} role");
-        ensure!(!identity.is_revoked(&self.revoked_certs), "the certificate of {identity} is revoked");
+        ensure!(!identity.is_revoked(&self.revoked.certs), "the certificate of {identity} is revoked");
         Ok(())
     }
 
     pub fn admit_node(&self, identity: &Identity) -> Result<NodeId> {
         self.admit(identity, Role::Node)?;
         let id = self.ids.get(&*identity.name).copied();
-        id.filter(|id| *id != self.core.id && !self.nodes[id.index()].retired)
+        id.filter(|id| *id != self.core.id && !self.revoked.nodes.contains(&*identity.name))
             .with_context(|| format!("{identity} is retired, or is not another node in the map"))
     }
 
@@ -191,108 +296,4 @@ impl Loaded {
         ensure!(accepted, "the certificate of {identity} is revoked");
         Ok(name)
     }
-}
-
-struct Files<'a> {
-    folder: &'a Path,
-    update: &'a Update,
-    replacements: Vec<Replacement>,
-    /// Of the text that each path has been taken to hold.
-    digests: HashMap<PathBuf, String>,
-}
-
-impl Files<'_> {
-    fn parse<T>(
-        &mut self,
-        path: &Path,
-        new: Option<&str>,
-        parse: impl FnOnce(&str) -> Result<T>,
-    ) -> Result<T> {
-        self.read(path, new, |path| Ok(std::fs::read_to_string(path)?.into()), parse)
-    }
-
-    fn pem(&mut self, path: &Path, new: Option<&str>) -> Result<Zeroizing<String>> {
-        self.read(path, new, read_pem, |text| Ok(without_bom(text).to_owned().into()))
-    }
-
-    fn read<T>(
-        &mut self,
-        path: &Path,
-        new: Option<&str>,
-        read: fn(&Path) -> Result<Zeroizing<String>>,
-        parse: impl FnOnce(&str) -> Result<T>,
-    ) -> Result<T> {
-        let path = self.folder.join(path);
-        self.replacements.extend(new.and_then(|text| Replacement::new(path.clone(), text)));
-        // One file may serve twice, but a change to it for one use must not spoil it for the other.
-        let parse = |text: &str| {
-            let digest = sha256_hex(text);
-            let agrees = *self.digests.entry(path.clone()).or_insert_with(|| digest.clone()) == digest;
-            ensure!(
-                agrees,
-                "this file is named for two uses, and the change gives it different contents for each"
-            );
-            parse(text)
-        };
-        let parsed = match new {
-            Some(text) => parse(text),
-            None => read(&path).and_then(|text| parse(&text)),
-        };
-        parsed.with_context(|| path.display().to_string())
-    }
-
-    fn trust(&mut self, path: &Path, new: Option<&str>) -> Result<(Trust, String)> {
-        self.read(path, new, read_pem, |text| Ok((Trust::from_pem(without_bom(text))?, sha256_hex(text))))
-    }
-
-    /// The key that `keybraid request` made on this machine, once its certificate has come.
-    fn next_key(&self, settings: &NodeSettings) -> Option<Zeroizing<String>> {
-        let key = read_pem(&next_key_path(&self.folder.join(&settings.key))).ok()?;
-        let sent = self.update.cert.clone().map(Zeroizing::new);
-        let cert = sent.or_else(|| read_pem(&self.folder.join(&settings.cert)).ok())?;
-        (Identity::from_pem(without_bom(&cert)).ok()?.key_id == key_id(&key).ok()?).then_some(key)
-    }
-
-    fn credentials(&mut self, [cert, key]: [(&PathBuf, Option<&str>); 2]) -> Result<Credentials> {
-        let pem = Pem { cert: self.pem(cert.0, cert.1)?.to_string(), key: self.pem(key.0, key.1)? };
-        pem.credentials().with_context(|| format!("{} with {}", cert.0.display(), key.0.display()))
-    }
-
-    fn device(
-        &mut self,
-        settings: &DeviceSettings,
-        own: &Credentials,
-        trust: (&Trust, &str),
-    ) -> Result<Device> {
-        let update = self.update;
-        let descends =
-            |path: &String| Path::new(path).components().all(|part| matches!(part, Component::Normal(_)));
-        ensure!(update.device_files.keys().all(descends), "a device's file must be inside the node's folder");
-        let new =
-            |path: &Path| path.to_str().and_then(|path| update.device_files.get(path)).map(String::as_str);
-
-        let (trust, trust_digest) = match &settings.ca {
-            Some(path) => self.trust(path, new(path))?,
-            None => (trust.0.clone(), trust.1.to_owned()),
-        };
-        let credentials = match (&settings.cert, &settings.key) {
-            (Some(cert), Some(key)) => self.credentials([(cert, new(cert)), (key, new(key))])?,
-            (None, None) => own.clone(),
-            _ => anyhow::bail!("`cert` and `key` go together"),
-        };
-        let mut endpoint =
-            Endpoint::new(&settings.url, keybraid_tls::api_client(&credentials, &trust, Role::Device)?)?;
-        if let Some(name) = &settings.server_name {
-            endpoint = endpoint.with_server_name(name)?;
-        }
-        Ok(Device {
-            settings: settings.clone(),
-            endpoint,
-            tls_digest: trust_digest + &credentials.identity.fingerprint,
-        })
-    }
-}
-
-fn read_pem(path: &Path) -> Result<Zeroizing<String>> {
-    Ok(pem_text(&Zeroizing::new(std::fs::read(path)?))?)
 }

@@ -6,10 +6,9 @@ use anyhow::{Context, Result, ensure};
 use keybraid_core::{LinkEnds, LinkSpec, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use super::{Fingerprint, is_default, without_bom};
+use super::text::{Fingerprint, is_default, parse_known, without_bom};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct NetworkMap {
     pub name: String,
     /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
@@ -21,7 +20,6 @@ pub struct NetworkMap {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct MapNode {
     pub name: String,
     /// The `host:port` that other nodes dial.
@@ -40,15 +38,20 @@ pub struct MapNode {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct MapLink {
     pub ends: [String; 2],
     pub kbps: f64,
 }
 
 impl NetworkMap {
+    /// Skips members that a later release has added, so that nodes can be upgraded one by one.
     pub fn parse(text: &str) -> Result<Self> {
         Ok(serde_json::from_str(without_bom(text))?)
+    }
+
+    /// Skips nothing: for a map that may have been typed, or that is to be written again.
+    pub fn parse_known(text: &str) -> Result<Self> {
+        parse_known(without_bom(text))
     }
 
     pub fn to_text(&self) -> String {

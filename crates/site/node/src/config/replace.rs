@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::sha256_hex;
+use super::text::sha256_hex;
 
 #[derive(Serialize, Deserialize)]
 pub struct Replacement {

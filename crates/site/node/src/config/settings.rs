@@ -9,7 +9,7 @@ use keybraid_device::DeviceLimits;
 use keybraid_store::Retention;
 use serde::{Deserialize, Serialize};
 
-use super::{is_default, without_bom};
+use super::text::{is_default, without_bom};
 
 /// Relative paths start from the file's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

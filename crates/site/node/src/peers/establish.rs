@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_core::NodeId;
 use keybraid_tls::{Identity, ServerName, peer_client};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -14,7 +15,7 @@ use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::config::{Current, Loaded};
-use crate::framing::agree_version;
+use crate::framing::{CATCH_UP_PROTOCOL, agree_version};
 use crate::listener::{Strangers, accept, within};
 use crate::logging::{Throttle, explain};
 
@@ -32,6 +33,10 @@ const MAX_HANDSHAKES: usize = 1024;
 const RETRY_UNREACHABLE: Duration = Duration::from_millis(50);
 const RETRY_REJECTED: Duration = Duration::from_millis(500);
 
+pub type Stream = TlsStream<TcpStream>;
+/// Takes the connections that are for comparing configurations, not for the core's messages.
+pub type CatchUpCallers = mpsc::Sender<(NodeId, Stream)>;
+
 pub async fn dial(
     peer: NodeId,
     not_before: Option<Instant>,
@@ -47,24 +52,43 @@ pub async fn dial(
     // Boxed, so that an open connection's task does not keep room for a handshake.
     let (error, retry_after) = match connect(&config, &names, peer).await {
         Err(error) => (error, RETRY_UNREACHABLE),
-        Ok(socket) => match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer))).await {
-            Ok((stream, _, identity)) => {
-                return connection::run(stream, peer, identity, Some(drain), events).await;
+        Ok(socket) => {
+            match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None))).await {
+                Ok((stream, _, identity)) => {
+                    return connection::run(stream, peer, identity, Some(drain), events).await;
+                }
+                Err(error) => (error, RETRY_REJECTED),
             }
-            Err(error) => (error, RETRY_REJECTED),
-        },
+        }
     };
     let _ = events.send(PeerEvent::DialFailed { peer, cause: explain(&error), retry_after }).await;
 }
 
-pub async fn accept_peers(listener: TcpListener, config: Current, events: PeerEvents) {
+pub async fn dial_to_catch_up(config: Arc<Loaded>, peer: NodeId) -> Result<Stream> {
+    let socket = connect(&config, &Names::default(), peer).await?;
+    let handshake = handshake_out(socket, config, peer, Some(CATCH_UP_PROTOCOL));
+    let (stream, ..) = within(HANDSHAKE_LIMIT, handshake).await?;
+    ensure!(is_for_catching_up(&stream), "it does not compare configurations");
+    Ok(stream)
+}
+
+pub async fn accept_peers(
+    listener: TcpListener,
+    config: Current,
+    events: PeerEvents,
+    catch_up: CatchUpCallers,
+) {
     let (log, handshakes) = (Arc::new(Throttle::default()), Strangers::new(MAX_HANDSHAKES, HANDSHAKE_LIMIT));
     loop {
         let (socket, address) = accept(&listener, &log).await;
         let (config, events, log) = (config.borrow().clone(), events.clone(), log.clone());
         let handshake = Box::pin(handshakes.admit(handshake_in(socket, config)));
+        let catch_up = catch_up.clone();
         tokio::spawn(async move {
             match handshake.await {
+                Ok((stream, peer, _)) if is_for_catching_up(&stream) => {
+                    drop(catch_up.try_send((peer, stream)))
+                }
                 Ok((stream, peer, identity)) => connection::run(stream, peer, identity, None, events).await,
                 Err(error) => log.warn(format!("refused a peer at {}: {}", address.ip(), explain(&error))),
             }
@@ -72,7 +96,7 @@ pub async fn accept_peers(listener: TcpListener, config: Current, events: PeerEv
     }
 }
 
-type Established = (TlsStream<TcpStream>, NodeId, Identity);
+type Established = (Stream, NodeId, Identity);
 
 /// Each of the peer's addresses gets the whole time limit, and DNS takes none of it.
 async fn connect(config: &Loaded, names: &Names, peer: NodeId) -> Result<TcpStream> {
@@ -88,9 +112,16 @@ async fn connect(config: &Loaded, names: &Names, peer: NodeId) -> Result<TcpStre
     Err(anyhow!(failures.join("; ")))
 }
 
-async fn handshake_out(socket: TcpStream, config: Arc<Loaded>, peer: NodeId) -> Result<Established> {
+async fn handshake_out(
+    socket: TcpStream,
+    config: Arc<Loaded>,
+    peer: NodeId,
+    protocol: Option<&[u8]>,
+) -> Result<Established> {
     tune(&socket)?;
-    let connector = TlsConnector::from(peer_client(&config.credentials, &config.trust, config.name(peer))?);
+    let mut tls = peer_client(&config.credentials, &config.trust, config.name(peer))?;
+    Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.map(Vec::from));
+    let connector = TlsConnector::from(tls);
     // The certificate is checked against the node's name, so the host's does not matter.
     let host = ServerName::from(socket.peer_addr()?.ip());
     greet(connector.connect(host, socket).await?.into(), &config).await
@@ -98,14 +129,22 @@ async fn handshake_out(socket: TcpStream, config: Arc<Loaded>, peer: NodeId) -> 
 
 async fn handshake_in(socket: TcpStream, config: Arc<Loaded>) -> Result<Established> {
     tune(&socket)?;
-    greet(TlsAcceptor::from(config.peer_tls.clone()).accept(socket).await?.into(), &config).await
+    let mut tls = config.peer_tls.clone();
+    Arc::make_mut(&mut tls).alpn_protocols.push(CATCH_UP_PROTOCOL.into());
+    greet(TlsAcceptor::from(tls).accept(socket).await?.into(), &config).await
 }
 
-async fn greet(mut stream: TlsStream<TcpStream>, config: &Loaded) -> Result<Established> {
+async fn greet(mut stream: Stream, config: &Loaded) -> Result<Established> {
     let identity = Identity::of_peer(stream.get_ref().1)?;
     let peer = config.admit_node(&identity)?;
-    agree_version(&mut stream).await?;
+    if !is_for_catching_up(&stream) {
+        agree_version(&mut stream).await?;
+    }
     Ok((stream, peer, identity))
+}
+
+fn is_for_catching_up(stream: &Stream) -> bool {
+    stream.get_ref().1.alpn_protocol() == Some(CATCH_UP_PROTOCOL)
 }
 
 fn tune(socket: &TcpStream) -> std::io::Result<()> {

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Outbox, outbox};
-pub use establish::accept_peers;
+pub use establish::{Stream, accept_peers, dial_to_catch_up};
 use names::Names;
 
 use crate::config::{Current, Loaded};

@@ -1,0 +1,57 @@
+//! Keeps a directory that has missed changes from making any, and brings it up to date.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use keybraid_cluster::{Deployment, Operator, changes_beyond, pull};
+use keybraid_dashboard::printable;
+use keybraid_node::config::Change;
+
+const LINES_SHOWN: usize = 20;
+
+pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<()> {
+    // With an outside CA, nothing is signed and nothing runs until the operator has a certificate.
+    if !deployment.layout().operator().cert.exists() {
+        return Ok(());
+    }
+    let root = deployment.layout().root();
+    let missed = Operator::open(root)?.survey(offline).await?.missed;
+    ensure!(
+        missed.is_empty(),
+        "nothing was changed, since this directory has missed changes that the nodes have:\n{}\
+         Run `keybraid admin --dir {} pull`, and then make your change again.",
+        list(&changes_beyond(&missed, deployment.edition())),
+        root.display()
+    );
+    Ok(())
+}
+
+pub async fn run(dir: &Path) -> Result<Deployment> {
+    let (deployment, pulled) = pull(Deployment::open(dir)?).await?;
+    for (heading, changes) in [
+        ("Took these changes from the nodes", &pulled.taken),
+        ("These lost a race. Their revocations hold; make the rest again", &pulled.lost),
+        ("These were signed by an operator who is revoked, and count for nothing", &pulled.overruled),
+    ] {
+        if !changes.is_empty() {
+            print!("{heading}:\n{}", list(changes));
+        }
+    }
+    for key in &pulled.superseded_keys {
+        println!("Another directory has a newer key in place of the one now at {}.", key.display());
+    }
+    deployment.edition().into_iter().for_each(|edition| println!("The directory has {edition}."));
+    Ok(deployment)
+}
+
+fn list(changes: &[Change]) -> String {
+    let mut text = String::new();
+    for Change { number, by, what, .. } in changes {
+        text += &format!("  edition {number}, by {}\n", printable(by));
+        text.extend(what.iter().take(LINES_SHOWN).map(|line| format!("    {}\n", printable(line))));
+        if what.len() > LINES_SHOWN {
+            text += &format!("    and {} more\n", what.len() - LINES_SHOWN);
+        }
+    }
+    text
+}

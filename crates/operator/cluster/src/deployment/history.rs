@@ -1,0 +1,122 @@
+//! Keeps an edit from losing what earlier editions hold, and merges editions that raced.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_node::config::{
+    Application, Edition, MapNode, NetworkMap, Revocations, SharedFile, parse_directory,
+};
+
+use super::Deployment;
+use crate::inventory::{LOCALHOST, NodeRecord};
+use crate::layout::PAIRS;
+
+impl Deployment {
+    /// The last edition that this directory signed or took from the nodes.
+    pub fn edition(&self) -> Option<&Edition> {
+        self.editions.in_force.as_ref()
+    }
+
+    pub(super) fn last_saved(&self, file: SharedFile) -> Option<String> {
+        self.layout.saved_file(self.edition(), file)
+    }
+
+    pub(super) fn last_saved_applications(&self) -> Result<Vec<Application>> {
+        let text = self.last_saved(SharedFile::Directory).unwrap_or_default();
+        parse_directory(&text).map(|line| Ok(line?.1)).collect()
+    }
+
+    /// The files may be edited by hand, but a slip must not lock anyone out or let anyone back in.
+    pub(super) fn check_nothing_is_lost(&self, directory_text: &str) -> Result<()> {
+        let path = self.layout.applications();
+        let Some(edition) = self.edition() else {
+            let has_identities = std::fs::read_dir(self.layout.applications_folder())
+                .is_ok_and(|mut files| files.next().is_some())
+                || self.layout.load_kit().join(PAIRS).metadata().is_ok_and(|pairs| pairs.len() > 0);
+            let is_emptied = self.applications.is_empty() && has_identities;
+            ensure!(!is_emptied, "{} is empty, but applications were enrolled; copy it back", path.display());
+            return Ok(());
+        };
+        let signed = self.layout.edition_folder();
+        let remedy =
+            || format!("a file was edited by hand; the last signed copies are in {}", signed.display());
+        if !edition.has(SharedFile::Directory, directory_text) {
+            let listed: HashSet<&str> = self.applications.iter().map(|app| app.name.as_str()).collect();
+            ensure!(
+                self.last_saved(SharedFile::Directory).is_some(),
+                "{} and its signed copy have both changed; copy it from a node or a backup",
+                path.display()
+            );
+            let mut lost = self.last_saved_applications()?;
+            lost.retain(|app| !listed.contains(app.name.as_str()));
+            if let Some(first) = lost.first() {
+                let (path, count) = (path.display(), lost.len());
+                let cause = anyhow::anyhow!("{path} has lost {count} applications, such as {:?}", first.name);
+                return Err(cause.context(remedy()));
+            }
+        }
+        edition
+            .revocations
+            .check_kept_by(&Revocations::of(&self.map, &self.applications))
+            .with_context(remedy)
+    }
+
+    /// Revokes all that the editions set aside did, unless their signer is revoked.
+    pub(super) fn merge_revocations(&mut self) -> Result<()> {
+        let mut all = Revocations::default();
+        self.editions.all().for_each(|edition| all.add(&edition.revocations));
+        let believed = self.editions.aside.iter().filter(|edition| !edition.has_signer_in(&all));
+        for edition in believed.cloned().collect::<Vec<_>>() {
+            let Revocations { certs, nodes, applications } = &edition.revocations;
+            self.map.revoked_certs.extend(certs.iter().cloned());
+            for name in nodes {
+                match self.node_ids.get(name) {
+                    Some(node) => self.retire_with_applications(*node)?,
+                    None => self.list_as_retired(name),
+                }
+            }
+            for (name, &times) in applications {
+                let next = self.applications.len();
+                let place = *self.application_places.entry(name.clone()).or_insert(next);
+                if place == next {
+                    let node = self.name(NodeId(0)).to_owned();
+                    self.applications.push(Application { name: name.clone(), node, ..Default::default() });
+                }
+                let app = &mut self.applications[place];
+                if app.times_revoked() < times {
+                    (app.revoked, app.revoked_before) = (true, times - 1);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A node's number is in the ID of every key that it issues. So a number that some nodes have given
+    /// to a node of their own is never used again, even by the node that has it here.
+    pub(crate) fn give_up_numbers_of(&mut self, other: &NetworkMap) -> Result<()> {
+        for (theirs, place) in other.nodes.iter().zip(0..) {
+            match self.map.nodes.get(usize::from(place)) {
+                Some(ours) if ours.name == theirs.name => {}
+                Some(_) => self.retire_with_applications(NodeId(place))?,
+                None => self.list_as_retired(&format!("{} (lost as number {place})", theirs.name)),
+            }
+        }
+        Ok(())
+    }
+
+    fn retire_with_applications(&mut self, node: NodeId) -> Result<()> {
+        let MapNode { name, retired: false, .. } = self.map.nodes[node.index()].clone() else {
+            return Ok(());
+        };
+        self.applications.iter_mut().filter(|app| app.node == name).for_each(|app| app.revoked = true);
+        self.retire_node(node)
+    }
+
+    fn list_as_retired(&mut self, name: &str) {
+        self.node_ids.insert(name.into(), self.next_node_id());
+        let url = format!("https://{LOCALHOST}");
+        self.map.nodes.push(MapNode { name: name.into(), url, retired: true, ..MapNode::default() });
+        self.inventory.nodes.push(NodeRecord { host: LOCALHOST.into(), ..NodeRecord::default() });
+    }
+}

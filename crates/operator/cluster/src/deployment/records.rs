@@ -1,0 +1,70 @@
+//! The files of the directory that are particular to one process. An edition carries all of them but
+//! the private keys, so that another operator can take over from what the nodes hold.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use keybraid_node::config::NodeSettings;
+
+use super::Deployment;
+use crate::files;
+use crate::transaction::Transaction;
+
+/// Each file's text, by its path within the directory.
+pub(crate) type Records = BTreeMap<PathBuf, String>;
+
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub settings: Vec<PathBuf>,
+    pub certificates: Vec<PathBuf>,
+    pub keys: Vec<PathBuf>,
+}
+
+impl Deployment {
+    /// As they will be after `change`. A certificate or key may be missing, if it is held elsewhere.
+    pub(crate) fn listing(&self, change: &Transaction) -> Result<Listing> {
+        let (layout, mut listing) = (&self.layout, Listing::default());
+        let mut identities = vec![layout.authority()];
+        for node in self.nodes_in_service() {
+            let bundle = layout.node(self.name(node));
+            let path = bundle.config();
+            let text = change.read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            for device in NodeSettings::parse(&text).with_context(|| path.display().to_string())?.devices {
+                let in_bundle = |path: Option<PathBuf>| {
+                    path.filter(|path| files::descends(path)).map(|path| bundle.folder.join(path))
+                };
+                listing.certificates.extend([device.ca, device.cert].into_iter().filter_map(in_bundle));
+                listing.keys.extend(in_bundle(device.key));
+            }
+            listing.settings.push(path);
+            identities.push(bundle.identity());
+        }
+        for bundle in self.inventory.simulators.keys().map(|host| layout.simulator(host)) {
+            listing.settings.push(bundle.config());
+            identities.push(bundle.identity());
+        }
+        listing.settings.push(layout.inventory());
+        for identity in identities {
+            listing.certificates.push(identity.cert);
+            listing.keys.push(identity.key);
+        }
+        Ok(listing)
+    }
+
+    pub(super) fn records(&self, change: &Transaction) -> Result<Records> {
+        let (listing, mut records) = (self.listing(change)?, Records::new());
+        let within = |path: &PathBuf| path.strip_prefix(self.layout.root()).map(PathBuf::from);
+        for path in &listing.settings {
+            let text = change.read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            records.insert(within(path)?, text.to_string());
+        }
+        for path in &listing.certificates {
+            if let Some(text) = change.read(path) {
+                let text = files::only_certificates(&text).with_context(|| path.display().to_string())?;
+                records.insert(within(path)?, text);
+            }
+        }
+        Ok(records)
+    }
+}

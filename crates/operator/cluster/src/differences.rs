@@ -1,0 +1,107 @@
+//! Puts what an edit changes into words, for the operator and for each node's audit trail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keybraid_node::config::{Application, MapLink, NetworkMap};
+use serde::Serialize;
+use serde_json::Value;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Difference {
+    pub text: String,
+    /// It takes something away, and cannot simply be undone.
+    pub is_removal: bool,
+}
+
+impl Difference {
+    pub(crate) fn new(text: String) -> Self {
+        Self { text, is_removal: false }
+    }
+
+    pub(crate) fn removal(text: String) -> Self {
+        Self { text, is_removal: true }
+    }
+}
+
+pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
+    let mut found = Vec::new();
+    if old.name != new.name {
+        found.push(Difference::new(format!("rename the network {:?}", new.name)));
+    }
+    for (place, node) in new.nodes.iter().enumerate() {
+        let subject = format!("node {:?}", node.name);
+        found.extend(match old.nodes.get(place) {
+            was if node.retired && !was.is_some_and(|was| was.retired) => {
+                Some(Difference::removal(format!("retire {subject}")))
+            }
+            Some(was) => of_members(&subject, was, node),
+            None => Some(Difference::new(format!("add {subject} at {}", node.address))),
+        });
+    }
+    let (old_links, new_links) = (by_subject(&old.links), by_subject(&new.links));
+    let retired = old_links.keys().filter(|link| !new_links.contains_key(*link));
+    found.extend(retired.map(|link| Difference::removal(format!("retire {link}"))));
+    for (subject, link) in &new_links {
+        found.extend(match old_links.get(subject) {
+            Some(was) => of_members(subject, &MapLink { ends: link.ends.clone(), ..(*was).clone() }, link),
+            None => Some(Difference::new(format!("add {subject} at {} kbit/s", link.kbps))),
+        });
+    }
+    let revoked = new.revoked_certs.difference(&old.revoked_certs);
+    found.extend(revoked.map(|cert| Difference::removal(format!("revoke certificate {cert}"))));
+    found
+}
+
+fn by_subject(links: &[MapLink]) -> BTreeMap<String, &MapLink> {
+    let subject = |[a, b]: &[String; 2]| format!("link {:?} to {:?}", a.min(b), a.max(b));
+    links.iter().map(|link| (subject(&link.ends), link)).collect()
+}
+
+pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<Difference> {
+    let old: BTreeMap<&str, &Application> = old.iter().map(|app| (app.name.as_str(), app)).collect();
+    let mut found = Vec::new();
+    for app in new {
+        let (was, subject) = (old.get(app.name.as_str()).copied(), format!("application {:?}", app.name));
+        let is_revoked_anew = app.times_revoked() > was.map_or(0, Application::times_revoked);
+        if is_revoked_anew {
+            found.push(Difference::removal(format!("revoke {subject}")));
+        }
+        match was.filter(|was| !was.revoked && !is_revoked_anew) {
+            _ if app.revoked => {}
+            Some(was) => found.extend(of_members(&subject, was, app)),
+            None => {
+                let plain =
+                    Application { name: app.name.clone(), node: app.node.clone(), ..Default::default() };
+                let plain = Application {
+                    only_certs: app.only_certs.clone(),
+                    revoked_before: app.revoked_before,
+                    ..plain
+                };
+                let terms: String =
+                    members(&plain, app).map(|(key, _, is)| format!(", {key} {is}")).collect();
+                found.push(Difference::new(format!("enrol {subject} at {:?}{terms}", app.node)));
+            }
+        }
+    }
+    found
+}
+
+/// Goes by the JSON, so that a member added later is described too.
+fn of_members<T: Serialize + PartialEq>(subject: &str, old: &T, new: &T) -> Option<Difference> {
+    (old != new).then(|| {
+        let changes: Vec<_> =
+            members(old, new).map(|(key, was, is)| format!("{key} {was} -> {is}")).collect();
+        Difference::new(format!("change {subject}: {}", changes.join(", ")))
+    })
+}
+
+/// Each member that differs, with its old and its new value.
+fn members<T: Serialize>(old: &T, new: &T) -> impl Iterator<Item = (String, String, String)> + use<T> {
+    let [old, new] = [old, new].map(|value| serde_json::to_value(value).expect("plain data"));
+    let keys: BTreeSet<String> =
+        [&old, &new].into_iter().filter_map(Value::as_object).flat_map(|all| all.keys().cloned()).collect();
+    keys.into_iter().filter_map(move |key| {
+        let [was, is] = [&old, &new].map(|all| all.get(&key).map_or("default".into(), Value::to_string));
+        (was != is).then_some((key, was, is))
+    })
+}

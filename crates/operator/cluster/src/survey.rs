@@ -1,0 +1,78 @@
+//! Finds the editions that a directory has missed. A node's word counts for nothing: only signatures do.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use keybraid_core::NodeId;
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::EDITIONS_PATH;
+use keybraid_node::config::{EDITION_FILE, Edition, Editions, Revocations};
+use keybraid_tls::Trust;
+
+use crate::Operator;
+use crate::transaction::is_same_file;
+
+const NODES_AT_ONCE: usize = 128;
+
+#[derive(Default)]
+pub struct Survey {
+    /// The directory's own edition does not follow these, and none of them follows another.
+    pub missed: Vec<Edition>,
+    /// Likewise, but their signers are revoked.
+    pub overruled: Vec<Edition>,
+    /// By an edition's ID, the nodes that have it in force.
+    pub(crate) holders: BTreeMap<String, Vec<NodeId>>,
+    /// Why each node that did not answer did not.
+    pub silent: Vec<anyhow::Error>,
+}
+
+impl Operator {
+    /// Looks in the bundles, which nodes under `up` write to, and unless `offline` asks every node.
+    pub async fn survey(&self, offline: bool) -> Result<Survey> {
+        let (own, mut survey) = (Editions::read(&self.layout.edition_folder())?, Survey::default());
+        let mut found = Vec::new();
+        for node in self.node_ids() {
+            let path = self.layout.node(&self.map.nodes[node.index()].name).folder.join(EDITION_FILE);
+            if !is_same_file(&path, &self.layout.edition_folder().join(EDITION_FILE)) {
+                found.extend(std::fs::read_to_string(path).ok().and_then(|text| Edition::parse(&text).ok()));
+            }
+        }
+        let asked = stream::iter(self.node_ids().filter(|_| !offline));
+        let reports = asked.map(async |node| (node, self.status(node).await)).buffered(NODES_AT_ONCE);
+        let mut known: HashSet<String> =
+            own.in_force.iter().flat_map(Edition::changes).map(|(id, _)| id.into()).collect();
+        for (node, report) in reports.collect::<Vec<_>>().await {
+            let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
+            let ids = report.revision.editions;
+            if let Some(in_force) = ids.first().filter(|_| report.revision.edition > 0) {
+                survey.holders.entry(in_force.clone()).or_default().push(node);
+            }
+            if !ids.iter().all(|id| known.contains(id)) {
+                let reply = self.call(node, &Request::get(EDITIONS_PATH)).await;
+                let held: Vec<Edition> = reply.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
+                known.extend(held.iter().map(|edition| edition.id().into()));
+                found.extend(held);
+            }
+        }
+
+        let trust = Trust::load([self.layout.ca()])?.without(&self.map.revoked_certs)?;
+        let mut revoked = Revocations { certs: self.map.revoked_certs.clone(), ..Default::default() };
+        found.retain(|edition| edition.has_signer_in(&revoked) || edition.is_signed_under(&trust));
+        let believed: Vec<_> = found.iter().filter(|edition| !edition.has_signer_in(&revoked)).collect();
+        believed.iter().for_each(|edition| revoked.add(&edition.revocations));
+        let (overruled, believed): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|edition| edition.has_signer_in(&revoked));
+
+        let mut news = Editions { in_force: own.in_force, aside: Vec::new() };
+        believed.into_iter().for_each(|edition| news.set_aside(edition));
+        for edition in overruled {
+            if news.is_news(&edition) && !survey.overruled.iter().any(|seen| seen.id() == edition.id()) {
+                survey.overruled.push(edition);
+            }
+        }
+        // A pull that was interrupted has already taken these.
+        news.aside.retain(|edition| !own.aside.iter().any(|taken| taken.id() == edition.id()));
+        Ok(Survey { missed: news.aside, ..survey })
+    }
+}

@@ -1,0 +1,167 @@
+//! Nodes bring one another's configuration up to date. Two compare editions on a short connection of
+//! their own, and each takes what it lacks. Only [`SharedFile`]s travel, and only as an operator signed them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use keybraid_core::NodeId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::config::{Current, Edition, Loaded, Refused, SharedFile, Update};
+use crate::listener::within;
+use crate::logging::explain;
+use crate::peers::{Stream, dial_to_catch_up};
+use crate::reconfigure::Reconfigurer;
+
+/// A starting node serves nobody until its contacts have answered or failed, or this long has passed.
+const START_LIMIT: Duration = Duration::from_secs(1);
+/// Once one has answered, it waits only this much longer for the rest.
+const START_GRACE: Duration = Duration::from_millis(100);
+/// News is passed on after this long, by when the operator has usually told everyone.
+const PASS_ON_AFTER: Duration = Duration::from_secs(1);
+const RETRY_EVERY: Duration = Duration::from_secs(2);
+/// With nothing to tell, a node still compares with one of its contacts this often.
+const COMPARE_EVERY: Duration = Duration::from_secs(60);
+const EXCHANGE_LIMIT: Duration = Duration::from_secs(60);
+const MAX_EXCHANGES: usize = 32;
+const MAX_MESSAGE_BYTES: u32 = 64 << 20;
+
+#[derive(Clone)]
+pub struct CatchUp {
+    pub config: Current,
+    pub reconfigurer: Arc<Reconfigurer>,
+}
+
+impl CatchUp {
+    /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
+    pub async fn start(self, callers: mpsc::Receiver<(NodeId, Stream)>) {
+        let (heard, has_heard) = oneshot::channel();
+        tokio::spawn(self.clone().answer(callers));
+        tokio::spawn(self.call(heard));
+        let _ = has_heard.await;
+    }
+
+    async fn answer(self, mut callers: mpsc::Receiver<(NodeId, Stream)>) {
+        // One exchange for each caller, so that none can crowd out the rest.
+        let mut exchanges = BTreeMap::<NodeId, tokio::task::JoinHandle<_>>::new();
+        while let Some((peer, mut stream)) = callers.recv().await {
+            exchanges.retain(|_, exchange| !exchange.is_finished());
+            if exchanges.len() < MAX_EXCHANGES {
+                let this = self.clone();
+                let exchange = tokio::spawn(within(EXCHANGE_LIMIT, async move {
+                    this.give(&mut stream).await?;
+                    this.take(peer, &mut stream).await
+                }));
+                exchanges.insert(peer, exchange).inspect(|earlier| earlier.abort());
+            }
+        }
+    }
+
+    /// Keeps calling each contact until the two have compared since this node's editions last changed.
+    async fn call(mut self, heard: oneshot::Sender<()>) {
+        let (mut heard, mut deadline) = (Some(heard), Instant::now() + START_LIMIT);
+        let (mut told, mut told_of, mut turn) = (BTreeSet::new(), Vec::new(), 0);
+        loop {
+            let config = self.config.borrow_and_update().clone();
+            if told_of != config.revision.editions {
+                (told, told_of) = (BTreeSet::new(), config.revision.editions.clone());
+            }
+            let contacts = config.contacts();
+            drop(config);
+            let mut calls: JoinSet<_> =
+                contacts.difference(&told).map(|peer| self.clone().exchange_with(*peer)).collect();
+            while heard.is_some() {
+                match timeout_at(deadline, calls.join_next()).await {
+                    Ok(Some(Ok(Some(peer)))) => {
+                        told.insert(peer);
+                        deadline = deadline.min(Instant::now() + START_GRACE);
+                    }
+                    Ok(Some(_)) => {}
+                    Ok(None) | Err(_) => heard = None,
+                }
+            }
+            told.extend(calls.join_all().await.into_iter().flatten());
+
+            let is_done = contacts.is_subset(&told);
+            tokio::select! {
+                Ok(()) = self.config.changed() => sleep(PASS_ON_AFTER).await,
+                () = sleep(if is_done { COMPARE_EVERY } else { RETRY_EVERY }) => if is_done {
+                    turn += 1;
+                    contacts.iter().cycle().nth(turn % contacts.len().max(1)).map(|peer| told.remove(peer));
+                },
+            }
+        }
+    }
+
+    /// Returns the peer unless it should be called again.
+    async fn exchange_with(self, peer: NodeId) -> Option<NodeId> {
+        let exchange = async {
+            let mut stream = dial_to_catch_up(self.current(), peer).await?;
+            self.take(peer, &mut stream).await?;
+            self.give(&mut stream).await
+        };
+        let failed = |error: &_| tracing::debug!("cannot compare with node {}: {}", peer.0, explain(error));
+        within(EXCHANGE_LIMIT, exchange).await.inspect_err(failed).ok().map(|()| peer)
+    }
+
+    async fn take(&self, peer: NodeId, stream: &mut Stream) -> Result<()> {
+        let config = self.current();
+        let by = format!("node {:?}", config.name(peer));
+        // A node that lacks files claims to have nothing, so that it is offered everything.
+        let is_behind = config.is_behind();
+        send(stream, if is_behind { &[][..] } else { &config.revision.editions }).await?;
+        let mut editions: Vec<Edition> = receive(stream).await?;
+        editions.retain(|edition| config.editions.is_news(edition));
+        drop(config);
+
+        let mut wanted = BTreeMap::new();
+        if is_behind || !editions.is_empty() {
+            match self.reconfigurer.apply(Update::shared(editions, []), &by).await {
+                Err(Refused::Lacks(files)) => wanted = files,
+                Err(Refused::Disk(cause)) => return Err(cause),
+                _ => {}
+            }
+        }
+        send(stream, &wanted).await?;
+        let files: BTreeMap<SharedFile, String> = receive(stream).await?;
+        if !files.is_empty() {
+            self.reconfigurer.apply(Update::shared(Vec::new(), files), &by).await?;
+        }
+        Ok(())
+    }
+
+    async fn give(&self, stream: &mut Stream) -> Result<()> {
+        let held: BTreeSet<String> = receive(stream).await?;
+        let mut editions: Vec<Edition> = self.current().editions.all().cloned().collect();
+        editions.retain(|edition| !held.contains(edition.id()));
+        send(stream, &editions).await?;
+        let wanted = receive(stream).await?;
+        send(stream, &self.reconfigurer.signed_files(wanted).await).await
+    }
+
+    fn current(&self) -> Arc<Loaded> {
+        self.config.borrow().clone()
+    }
+}
+
+async fn send(stream: &mut Stream, message: &(impl Serialize + ?Sized)) -> Result<()> {
+    let json = serde_json::to_vec(message)?;
+    stream.write_all(&[&u32::try_from(json.len())?.to_le_bytes()[..], &json].concat()).await?;
+    Ok(stream.flush().await?)
+}
+
+async fn receive<T: DeserializeOwned + Send + 'static>(stream: &mut Stream) -> Result<T> {
+    let (length, mut json) = (stream.read_u32_le().await?, Vec::new());
+    ensure!(length <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too long");
+    stream.take(length.into()).read_to_end(&mut json).await?;
+    // Reading an edition checks its signature, which is too slow for the thread that serves keys.
+    let parse = move || Ok(serde_json::from_slice(&json)?);
+    if length < 256 { parse() } else { tokio::task::spawn_blocking(parse).await? }
+}

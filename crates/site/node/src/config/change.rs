@@ -1,0 +1,150 @@
+//! Decides what a running node makes of an [`Update`], and writes it. An operator's call, another
+//! node's news and SIGHUP all come this way.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+
+use super::edition::{Edition, FORMAT, SharedFile};
+use super::editions::Editions;
+use super::loaded::Loaded;
+use super::replace::{Replacement, finish_replacing, replace_files};
+use super::update::Update;
+
+const CATCH_UP: &str = "run `keybraid admin pull`, and then make the change again";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Refused {
+    #[error("{0:#}")]
+    Invalid(anyhow::Error),
+    /// The writer has missed a change.
+    #[error("{0:#}; {CATCH_UP}")]
+    Stale(anyhow::Error),
+    /// The update would be taken with these files, given by their digests.
+    #[error("the node has no signed copy of {}; run `keybraid admin sync`", names(.0))]
+    Lacks(BTreeMap<SharedFile, String>),
+    #[error("{0:#}")]
+    Disk(anyhow::Error),
+}
+
+fn names(files: &BTreeMap<SharedFile, String>) -> String {
+    files.keys().map(|file| file.name()).collect::<Vec<_>>().join(" or ")
+}
+
+/// Returns the configuration to put in force, which is already on disk, and the answer for the sender.
+/// A refusal can come with a new configuration, since a signed edition's revocations hold regardless.
+pub fn change(settings_path: &Path, old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refused>) {
+    let folder = settings_path.with_file_name("");
+    // An earlier change may have failed half way, as on a full disk.
+    let finished = finish_replacing(settings_path).map_err(Refused::Disk);
+    let editions = match finished.and_then(|()| gather(&folder, old, &update.editions)) {
+        Ok(editions) => editions,
+        Err(refused) => return (None, Err(refused)),
+    };
+    let has_own_files = update.has_own_files();
+    let written = advance(settings_path, old, editions.clone(), update).and_then(|(new, files)| {
+        replace_files(settings_path, &files).map_err(Refused::Disk)?;
+        Ok(new)
+    });
+    match written {
+        Ok(new) => (Some(new), Ok(())),
+        // The operator sees the mistake, and the edition still arrives from other nodes.
+        Err(refused @ Refused::Invalid(_)) if has_own_files => (None, Err(refused)),
+        Err(refused) if editions.ids() == old.revision.editions => (None, Err(refused)),
+        Err(refused) => {
+            // Even a full disk does not keep a revocation from holding while the node runs.
+            let written = replace_files(settings_path, &editions.replacements(&folder));
+            let refused = written.map_or_else(Refused::Disk, |()| refused);
+            match old.clone().under(editions) {
+                Ok(new) => (Some(new), Err(refused)),
+                Err(cause) => (None, Err(Refused::Invalid(cause))),
+            }
+        }
+    }
+}
+
+/// The editions that the node holds, with any news on its disk or on offer set aside.
+fn gather(folder: &Path, old: &Loaded, offered: &[Edition]) -> Result<Editions, Refused> {
+    // A damaged copy is written again from memory.
+    let on_disk = Editions::read(folder).unwrap_or_default();
+    let news = on_disk.all().chain(offered).filter(|edition| old.editions.is_news(edition));
+    let news: Vec<&Edition> = news.filter(|edition| old.believes(edition)).collect();
+    let mut editions = old.editions.clone();
+    for edition in &news {
+        if !news.iter().any(|other| edition.has_signer_in(&other.revocations)) {
+            editions.set_aside((*edition).clone());
+        }
+    }
+    match offered.first().filter(|first| editions.is_news(first)) {
+        Some(first) if editions.ids() == old.revision.editions => Err(Refused::Invalid(anyhow!(
+            "the certificate that signed {first} is revoked, out of date or not from a trusted CA"
+        ))),
+        _ => Ok(editions),
+    }
+}
+
+/// Moves forward along the history of the edition in force. A node never changes sides in a race.
+fn advance(
+    settings_path: &Path,
+    old: &Loaded,
+    mut editions: Editions,
+    mut update: Update,
+) -> Result<(Loaded, Vec<Replacement>), Refused> {
+    let offered = update.editions.first().cloned();
+    let is_offered = |edition: &Edition| offered.as_ref().is_some_and(|offered| offered.id() == edition.id());
+    let next = editions.later().max_by_key(|edition| (is_offered(edition), edition.number())).cloned();
+    next.into_iter().for_each(|next| editions.put_in_force(next));
+
+    match &editions.in_force {
+        Some(edition) => check_against(edition, settings_path, old, &mut update)?,
+        None if offered.is_some() => return Err(Refused::Invalid(anyhow!("its signer is not believed"))),
+        None => {}
+    }
+    let is_reload = editions.in_force.is_none() && update.map.is_none() && update.directory.is_none();
+    let (new, mut files) = Loaded::read_under(settings_path, &update, editions).map_err(Refused::Invalid)?;
+    check_follows(&new, old).map_err(Refused::Invalid)?;
+    // Unsigned files have no order, so what they revoke is the only sign of which are newer.
+    if old.editions.in_force.is_none() && !is_reload {
+        old.listed.check_kept_by(&new.listed).map_err(Refused::Stale)?;
+    }
+    files.extend(new.editions.replacements(&settings_path.with_file_name("")));
+    Ok((new, files))
+}
+
+/// Checks that the update is for this edition, and that between it and the disk the node has the files.
+fn check_against(
+    edition: &Edition,
+    settings_path: &Path,
+    old: &Loaded,
+    update: &mut Update,
+) -> Result<(), Refused> {
+    if edition.format > FORMAT {
+        return Err(Refused::Invalid(anyhow!("{edition} needs a later release of Keybraid on this node")));
+    }
+    if let Some(offered) = update.editions.first().filter(|offered| offered.id() != edition.id()) {
+        return Err(Refused::Stale(anyhow!("the node has {edition}, which {offered} does not follow")));
+    }
+    let mut lacking = BTreeMap::new();
+    for file in SharedFile::ALL {
+        match update.file_mut(file) {
+            Some(text) if edition.has(file, text) => {}
+            Some(_) => return Err(Refused::Stale(anyhow!("this is not the {} of {edition}", file.name()))),
+            None if old.shared_file(settings_path, file, edition.digest(file)).is_some() => {}
+            None => drop(lacking.insert(file, edition.digest(file).to_owned())),
+        }
+    }
+    if lacking.is_empty() { Ok(()) } else { Err(Refused::Lacks(lacking)) }
+}
+
+fn check_follows(new: &Loaded, old: &Loaded) -> Result<()> {
+    new.check_follows(old)?;
+    new.check_whole().context("the files changed while they were read, or `node.toml` names others")?;
+    let is_emptied = new.directory.is_blank() && !old.directory.is_blank();
+    ensure!(
+        !is_emptied || new.editions.in_force.is_some(),
+        "{} is empty, which would remove every application",
+        new.settings.directory.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! An edition: one state of the files that all nodes share, with its place in their history, signed by
+//! an operator. It holds no secret, and can be checked whoever passes it on.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+use super::revocations::Revocations;
+use super::text::{is_default, sha256_hex};
+
+/// Nodes skip members that they do not know. A release raises this only for one that must not be skipped.
+pub const FORMAT: u32 = 1;
+/// Keeps an operator's signature on anything else from passing for one on an edition.
+const PURPOSE: &str = "edition";
+const MAX_HISTORY: usize = 1000;
+/// Earlier changes keep their descriptions, newest first, up to this much.
+const MAX_DESCRIPTION_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SharedFile {
+    Map,
+    Directory,
+    Ca,
+    /// The rest of the operator's directory, less its keys. Nodes only keep it for other operators.
+    Records,
+}
+
+impl SharedFile {
+    pub const ALL: [Self; 4] = [Self::Map, Self::Directory, Self::Ca, Self::Records];
+
+    /// Its name in a bundle.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Map => "map.json",
+            Self::Directory => "applications.jsonl",
+            Self::Ca => "ca.pem",
+            Self::Records => "records.json",
+        }
+    }
+}
+
+/// Who made an edition, and what it changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// One more than that of any edition that it follows.
+    pub number: u64,
+    pub by: String,
+    pub unix_ms: u64,
+    pub what: Vec<String>,
+    /// Another change raced with it and won, so only its revocations hold.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lost: bool,
+}
+
+/// What the signature covers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Contents {
+    pub format: u32,
+    pub change: Change,
+    /// Each [`SharedFile`]'s SHA-256, by its name.
+    files: BTreeMap<String, String>,
+    /// Also in the files. Here they hold even at a node that cannot take the files.
+    pub revocations: Revocations,
+    /// The editions that it follows, with their IDs, newest first.
+    pub history: Vec<(String, Change)>,
+    /// It follows every edition up to this number, though they have left `history`.
+    forgotten: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Signed {
+    edition: Box<RawValue>,
+    signature: Signature,
+}
+
+#[derive(Debug)]
+struct Parsed {
+    id: String,
+    contents: Contents,
+    signer: Identity,
+    signed: Signed,
+}
+
+/// Its signature is sound. Whether to believe the signer is for [`is_signed_under`](Self::is_signed_under).
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "Signed")]
+pub struct Edition(Arc<Parsed>);
+
+impl Edition {
+    /// Makes the edition that follows all of `parents`. It builds on the first, and the rest have lost to that.
+    pub fn sign(
+        operator: &Credentials,
+        parents: &[Edition],
+        what: Vec<String>,
+        files: &BTreeMap<SharedFile, String>,
+        revocations: Revocations,
+    ) -> Result<Self> {
+        let mut history: Vec<(String, Change)> = Vec::new();
+        for (parent, place) in parents.iter().zip(0..) {
+            let marked = |change: &Change| Change { lost: change.lost || place > 0, ..change.clone() };
+            history.extend(parent.changes().map(|(id, change)| (id.into(), marked(change))));
+        }
+        // Both keep the first parent's copy of a change.
+        history.sort_by(|a, b| (b.1.number, &b.0).cmp(&(a.1.number, &a.0)));
+        history.dedup_by(|a, b| a.0 == b.0);
+        let dropped = history.get(MAX_HISTORY).map(|(_, change)| change.number);
+        let forgotten = parents.iter().map(|parent| parent.forgotten).chain(dropped).max().unwrap_or(0);
+        history.truncate(MAX_HISTORY);
+        let mut bytes = 0;
+        for (_, change) in &mut history {
+            bytes += change.what.iter().map(String::len).sum::<usize>();
+            if bytes > MAX_DESCRIPTION_BYTES {
+                change.what.clear();
+            }
+        }
+        let change = Change {
+            number: history.first().map_or(1, |(_, newest)| newest.number.saturating_add(1)),
+            by: signer_name(&operator.identity),
+            unix_ms: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            what,
+            lost: false,
+        };
+        let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
+        let contents = Contents { format: FORMAT, change, files, revocations, history, forgotten };
+        let edition = serde_json::value::to_raw_value(&contents)?;
+        let signature = operator.sign(PURPOSE, edition.get().as_bytes())?;
+        Signed { edition, signature }.try_into()
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        Ok(serde_json::from_str(text)?)
+    }
+
+    pub fn to_text(&self) -> String {
+        serde_json::to_string(self).expect("an edition is plain data") + "\n"
+    }
+
+    /// A digest of the contents alone, since one message has many valid signatures.
+    pub fn id(&self) -> &str {
+        &self.0.id
+    }
+
+    pub fn number(&self) -> u64 {
+        self.change.number
+    }
+
+    /// Its own change and those before it, newest first, each with its edition's ID.
+    pub fn changes(&self) -> impl Iterator<Item = (&str, &Change)> {
+        let earlier = self.history.iter().map(|(id, change)| (id.as_str(), change));
+        [(self.id(), &self.change)].into_iter().chain(earlier)
+    }
+
+    pub fn digest(&self, file: SharedFile) -> &str {
+        self.files.get(file.name()).map_or("", String::as_str)
+    }
+
+    pub fn has(&self, file: SharedFile, text: &str) -> bool {
+        self.digest(file) == sha256_hex(text)
+    }
+
+    /// Whether the signer's certificate is in date and from one of these CAs.
+    pub fn is_signed_under(&self, trust: &Trust) -> bool {
+        trust.accepts(&self.0.signer)
+    }
+
+    pub fn has_signer_in(&self, revoked: &Revocations) -> bool {
+        self.0.signer.is_revoked(&revoked.certs)
+    }
+
+    /// Whether it is `other`, or comes after it.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.changes().any(|(id, _)| id == other.id()) || other.number() <= self.forgotten
+    }
+
+    /// Whether `other` can be forgotten for it. Only a revoked operator's revocations may be dropped.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.follows(other)
+            && (other.revocations.check_kept_by(&self.revocations).is_ok()
+                || other.has_signer_in(&self.revocations))
+    }
+}
+
+fn signer_name(signer: &Identity) -> String {
+    format!("{signer} ({:.16})", signer.key_id)
+}
+
+impl TryFrom<Signed> for Edition {
+    type Error = anyhow::Error;
+
+    fn try_from(signed: Signed) -> Result<Self> {
+        let text = signed.edition.get();
+        let signer = signed.signature.verify(PURPOSE, text.as_bytes())?;
+        ensure!(signer.role == Role::Operator, "{signer} signed it, but only an operator may");
+        let contents: Contents = serde_json::from_str(text)?;
+        ensure!(contents.change.by == signer_name(&signer), "{signer} signed it in another's name");
+        ensure!(!signer.is_revoked(&contents.revocations.certs), "the certificate of {signer} is revoked");
+        let earlier = contents.history.iter().map(|(_, change)| change.number).chain([contents.forgotten]);
+        ensure!(earlier.max() < Some(contents.change.number), "it is numbered below an edition before it");
+        let id = sha256_hex(text)[..32].to_owned();
+        Ok(Self(Arc::new(Parsed { id, contents, signer, signed })))
+    }
+}
+
+impl Serialize for Edition {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.signed.serialize(serializer)
+    }
+}
+
+impl Deref for Edition {
+    type Target = Contents;
+
+    fn deref(&self) -> &Contents {
+        &self.0.contents
+    }
+}
+
+impl std::fmt::Display for Edition {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "edition {} ({:.8}) by {}", self.number(), self.id(), self.change.by)
+    }
+}

@@ -1,0 +1,83 @@
+//! The editions that one node holds. They are kept beside `node.toml`, so an old data folder undoes none.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+
+use super::edition::Edition;
+use super::replace::Replacement;
+
+pub const EDITION_FILE: &str = "edition.json";
+/// A file of its own, so that installing a bundle's `edition.json` loses none of their revocations.
+pub const ASIDE_FILE: &str = "aside.json";
+
+#[derive(Clone, Debug, Default)]
+pub struct Editions {
+    /// `None` until an operator first signs the node's files.
+    pub in_force: Option<Edition>,
+    /// Those that raced with it, or that cannot be put in force here. Only their revocations hold.
+    pub aside: Vec<Edition>,
+}
+
+impl Editions {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let mut editions = Self { in_force: read_if_there(&folder.join(EDITION_FILE))?, aside: Vec::new() };
+        let aside: Option<Vec<Edition>> = read_if_there(&folder.join(ASIDE_FILE))?;
+        aside.into_iter().flatten().for_each(|edition| editions.set_aside(edition));
+        Ok(editions)
+    }
+
+    /// The writes that would bring the folder into line.
+    pub(super) fn replacements(&self, folder: &Path) -> Vec<Replacement> {
+        let in_force = self.in_force.as_ref().map(|edition| (folder.join(EDITION_FILE), edition.to_text()));
+        let aside = Some(folder.join(ASIDE_FILE)).filter(|path| !self.aside.is_empty() || path.exists());
+        let aside = aside.map(|path| (path, serde_json::to_string(&self.aside).expect("plain data") + "\n"));
+        aside.into_iter().chain(in_force).filter_map(|(path, text)| Replacement::new(path, &text)).collect()
+    }
+
+    /// The one in force comes first.
+    pub fn all(&self) -> impl Iterator<Item = &Edition> {
+        self.in_force.iter().chain(&self.aside)
+    }
+
+    pub fn ids(&self) -> Vec<String> {
+        self.all().map(|edition| edition.id().into()).collect()
+    }
+
+    pub fn is_news(&self, edition: &Edition) -> bool {
+        !self.all().any(|held| held.supersedes(edition))
+    }
+
+    pub fn set_aside(&mut self, edition: Edition) {
+        if self.is_news(&edition) {
+            self.aside.retain(|held| !edition.supersedes(held));
+            self.aside.push(edition);
+        }
+    }
+
+    pub(super) fn put_in_force(&mut self, edition: Edition) {
+        self.aside.retain(|held| !edition.supersedes(held));
+        self.in_force = Some(edition);
+    }
+
+    /// Those set aside that come after the one in force.
+    pub fn later(&self) -> impl Iterator<Item = &Edition> {
+        self.aside.iter().filter(|aside| self.in_force.as_ref().is_none_or(|old| aside.supersedes(old)))
+    }
+
+    /// Those that raced with the one in force, or with each other to follow it.
+    pub fn rivals(&self) -> impl Iterator<Item = &Edition> {
+        let next = self.later().next().map(Edition::id);
+        self.aside.iter().filter(move |aside| Some(aside.id()) != next)
+    }
+}
+
+fn read_if_there<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let read = || match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
+        text => Ok(Some(serde_json::from_str(&text?)?)),
+    };
+    read().with_context(|| path.display().to_string())
+}

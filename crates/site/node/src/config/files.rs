@@ -1,0 +1,135 @@
+//! Reads a node's files, each from an [`Update`] if it is there, and otherwise from the disk.
+
+use std::collections::HashMap;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keybraid_etsi::Endpoint;
+use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, key_id, next_key_path, pem_text};
+use zeroize::Zeroizing;
+
+use super::replace::Replacement;
+use super::settings::{DeviceSettings, NodeSettings};
+use super::text::{sha256_hex, without_bom};
+use super::update::Update;
+
+#[derive(Clone)]
+pub struct Device {
+    pub settings: DeviceSettings,
+    pub endpoint: Endpoint,
+    /// Changes whenever the endpoint's certificate or CA does.
+    pub tls_digest: String,
+}
+
+pub(super) struct Files<'a> {
+    folder: &'a Path,
+    update: &'a Update,
+    pub replacements: Vec<Replacement>,
+    /// Of the text that each path has been taken to hold.
+    digests: HashMap<PathBuf, String>,
+}
+
+impl<'a> Files<'a> {
+    pub fn new(folder: &'a Path, update: &'a Update) -> Self {
+        Self { folder, update, replacements: Vec::new(), digests: HashMap::new() }
+    }
+
+    /// Of a file that has been read. Empty for any other.
+    pub fn digest(&self, path: &Path) -> String {
+        self.digests.get(&self.folder.join(path)).cloned().unwrap_or_default()
+    }
+
+    pub fn parse<T>(
+        &mut self,
+        path: &Path,
+        new: Option<&str>,
+        parse: impl FnOnce(&str) -> Result<T>,
+    ) -> Result<T> {
+        self.read(path, new, |path| Ok(std::fs::read_to_string(path)?.into()), parse)
+    }
+
+    fn pem(&mut self, path: &Path, new: Option<&str>) -> Result<Zeroizing<String>> {
+        self.read(path, new, read_pem, |text| Ok(without_bom(text).to_owned().into()))
+    }
+
+    fn read<T>(
+        &mut self,
+        path: &Path,
+        new: Option<&str>,
+        read: fn(&Path) -> Result<Zeroizing<String>>,
+        parse: impl FnOnce(&str) -> Result<T>,
+    ) -> Result<T> {
+        let path = self.folder.join(path);
+        self.replacements.extend(new.and_then(|text| Replacement::new(path.clone(), text)));
+        // One file may serve twice, but a change to it for one use must not spoil it for the other.
+        let parse = |text: &str| {
+            let digest = sha256_hex(text);
+            let agrees = *self.digests.entry(path.clone()).or_insert_with(|| digest.clone()) == digest;
+            ensure!(
+                agrees,
+                "this file is named for two uses, and the change gives it different contents for each"
+            );
+            parse(text)
+        };
+        let parsed = match new {
+            Some(text) => parse(text),
+            None => read(&path).and_then(|text| parse(&text)),
+        };
+        parsed.with_context(|| path.display().to_string())
+    }
+
+    pub fn trust(&mut self, path: &Path, new: Option<&str>) -> Result<(Trust, String)> {
+        self.read(path, new, read_pem, |text| Ok((Trust::from_pem(without_bom(text))?, sha256_hex(text))))
+    }
+
+    /// The key that `keybraid request` made on this machine, once its certificate has come.
+    pub fn next_key(&self, settings: &NodeSettings) -> Option<Zeroizing<String>> {
+        let key = read_pem(&next_key_path(&self.folder.join(&settings.key))).ok()?;
+        let sent = self.update.cert.clone().map(Zeroizing::new);
+        let cert = sent.or_else(|| read_pem(&self.folder.join(&settings.cert)).ok())?;
+        (Identity::from_pem(without_bom(&cert)).ok()?.key_id == key_id(&key).ok()?).then_some(key)
+    }
+
+    pub fn credentials(&mut self, [cert, key]: [(&PathBuf, Option<&str>); 2]) -> Result<Credentials> {
+        let pem = Pem { cert: self.pem(cert.0, cert.1)?.to_string(), key: self.pem(key.0, key.1)? };
+        pem.credentials().with_context(|| format!("{} with {}", cert.0.display(), key.0.display()))
+    }
+
+    pub fn device(
+        &mut self,
+        settings: &DeviceSettings,
+        own: &Credentials,
+        trust: (&Trust, &str),
+    ) -> Result<Device> {
+        let update = self.update;
+        let descends =
+            |path: &String| Path::new(path).components().all(|part| matches!(part, Component::Normal(_)));
+        ensure!(update.device_files.keys().all(descends), "a device's file must be inside the node's folder");
+        let new =
+            |path: &Path| path.to_str().and_then(|path| update.device_files.get(path)).map(String::as_str);
+
+        let (trust, trust_digest) = match &settings.ca {
+            Some(path) => self.trust(path, new(path))?,
+            None => (trust.0.clone(), trust.1.to_owned()),
+        };
+        let credentials = match (&settings.cert, &settings.key) {
+            (Some(cert), Some(key)) => self.credentials([(cert, new(cert)), (key, new(key))])?,
+            (None, None) => own.clone(),
+            _ => anyhow::bail!("`cert` and `key` go together"),
+        };
+        let mut endpoint =
+            Endpoint::new(&settings.url, keybraid_tls::api_client(&credentials, &trust, Role::Device)?)?;
+        if let Some(name) = &settings.server_name {
+            endpoint = endpoint.with_server_name(name)?;
+        }
+        Ok(Device {
+            settings: settings.clone(),
+            endpoint,
+            tls_digest: trust_digest + &credentials.identity.fingerprint,
+        })
+    }
+}
+
+fn read_pem(path: &Path) -> Result<Zeroizing<String>> {
+    Ok(pem_text(&Zeroizing::new(std::fs::read(path)?))?)
+}

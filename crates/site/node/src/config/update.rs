@@ -1,0 +1,79 @@
+//! A change to a node's files as it travels, and what a node says of those that it has.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::edition::{Edition, SharedFile};
+
+/// What is in force. Files are named by their SHA-256, in hex.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Revision {
+    /// The number of the edition in force, or 0 if the files were never signed.
+    pub edition: u64,
+    /// The ID of that edition, and then of any that are set aside.
+    pub editions: Vec<String>,
+    pub map: String,
+    pub directory: String,
+    pub ca: String,
+    pub records: String,
+    /// Of `node.toml`.
+    pub settings: String,
+    /// The node's own certificate's fingerprint.
+    pub certificate: String,
+}
+
+impl Revision {
+    pub fn digest(&self, file: SharedFile) -> &str {
+        match file {
+            SharedFile::Map => &self.map,
+            SharedFile::Directory => &self.directory,
+            SharedFile::Ca => &self.ca,
+            SharedFile::Records => &self.records,
+        }
+    }
+}
+
+/// New contents for some of a node's files. The rest are read again from its disk, so an empty
+/// update is a reload. It may hold a private key, and so has no `Debug`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Update {
+    /// The first is the one to put in force. It vouches for the next four members.
+    pub editions: Vec<Edition>,
+    pub map: Option<String>,
+    pub directory: Option<String>,
+    pub ca: Option<String>,
+    pub records: Option<String>,
+    /// `node.toml`. The name, listening addresses, data folder and storage key cannot change.
+    pub settings: Option<String>,
+    pub cert: Option<String>,
+    pub key: Option<String>,
+    /// Devices' certificates and keys, by the path that `node.toml` gives: relative, without `..`.
+    pub device_files: BTreeMap<String, String>,
+}
+
+impl Update {
+    /// With none of a node's own files.
+    pub fn shared(editions: Vec<Edition>, files: impl IntoIterator<Item = (SharedFile, String)>) -> Self {
+        let mut update = Self { editions, ..Self::default() };
+        for (file, text) in files {
+            *update.file_mut(file) = Some(text);
+        }
+        update
+    }
+
+    pub fn file_mut(&mut self, file: SharedFile) -> &mut Option<String> {
+        match file {
+            SharedFile::Map => &mut self.map,
+            SharedFile::Directory => &mut self.directory,
+            SharedFile::Ca => &mut self.ca,
+            SharedFile::Records => &mut self.records,
+        }
+    }
+
+    pub(super) fn has_own_files(&self) -> bool {
+        self.settings.is_some() || self.cert.is_some() || self.key.is_some() || !self.device_files.is_empty()
+    }
+}
