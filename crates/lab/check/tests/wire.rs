@@ -79,7 +79,8 @@ impl Script {
             Segment { count: 0, received: 0, probe: false, beat: None, position: 0, messages: vec![message] };
         let body = Body::Stream(segment);
         let envelope = Envelope { channel, from_leader: from < to, secret: 0, from_run: 1, to_run: 1, body };
-        self.checker.packet(self.at_s, NodeId(from), NodeId(to), &Packet::Sealed(envelope).encode());
+        let sealed = [Packet::Sealed(envelope).encode(), vec![0; TAG_BYTES]].concat();
+        self.checker.packet(self.at_s, NodeId(from), NodeId(to), &sealed);
     }
 
     fn on_link(&mut self, from: u16, to: u16, message: Message) {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use futures_executor::block_on;
 use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
-use keybraid_etsi::{Action, Call, KeyLimits, Method, Reply, Status};
+use keybraid_etsi::{Action, Call, KeyContainer, KeyLimits, Method, Reply, Status};
 use keybraid_node::framing::{agree_version, push_frame, read_frame};
 use keybraid_node::skip;
 use keybraid_tls::{Authority, Identity, Role};
@@ -87,7 +87,12 @@ pub const DEVICE_REPLY: Target = Target {
         if let Ok(split) = block_on(Reply::read(tokio::io::AsyncReadExt::chain(first, rest))) {
             assert_eq!((reply.status, reply.body()), (split.status, split.body()));
         }
-        reply.keys().is_ok() | reply.json::<Status>().is_ok() | reply.success().is_err()
+        let words = reply.words();
+        assert!(words.chars().count() <= 200 && !words.contains(char::is_control));
+        reply.keys().is_ok()
+            | reply.json::<KeyContainer<String>>().is_ok()
+            | reply.json::<Status>().is_ok()
+            | reply.success().is_err()
     },
     examples: || {
         texts(&[
@@ -98,6 +103,8 @@ pub const DEVICE_REPLY: Target = Target {
             ),
             "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n\
              b\r\n{\"key_size\"\r\n5;x\r\n:256}\r\n0\r\nTrailer: 1\r\n\r\n",
+            "HTTP/1.0 403 No\r\n\r\n<html><style>p {}</style><p>No key 0A1B2C3D-0000-8000-8000-00000000000F</p>",
+            concat!("HTTP/1.0 200 OK\r\n\r\n", r#"{"Keys": [{"key_ID": "Key 7", "key": "-_-_\r\nAA"}]}"#),
             "HTTP/1.1 503 Busy\r\nRetry-After: 1\r\nContent-Length: 58\r\n\r\n\
              {\"message\":\"x\",\"details\":[{\"keybraid_reason\":\"shortage\"}]}",
         ])

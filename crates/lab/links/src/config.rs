@@ -26,6 +26,9 @@ pub struct Config {
     pub store_s: f64,
     /// Behave like the least helpful real devices.
     pub awkward: bool,
+    /// How long every answer to a node takes.
+    #[serde(deserialize_with = "not_negative", skip_serializing_if = "is_default")]
+    pub delay_s: f64,
     /// Yield nothing until [`Control::start`](crate::Control::start).
     pub wait_for_start: bool,
     /// Append how much key each link makes to this file.
@@ -47,6 +50,7 @@ impl Default for Config {
             burst_s: DEFAULT_BURST_S,
             store_s: 300.0,
             awkward: false,
+            delay_s: 0.0,
             wait_for_start: false,
             record: None,
             record_keys: false,
@@ -69,7 +73,7 @@ pub struct LinkConfig {
     /// By default, its place in this file.
     pub index: Option<u64>,
     /// Tells apart several links with the same ends.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub number: u8,
 }
 
@@ -82,7 +86,8 @@ impl Config {
 
     /// What follows the simulator's address in the URL of the devices with this number.
     pub fn path_of(&self, number: u8) -> String {
-        if number > 0 { format!("/{number}") } else { String::new() }
+        let device = if number > 0 { format!("/{number}") } else { String::new() };
+        device + if self.awkward { "/api/v1" } else { "" }
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -102,8 +107,8 @@ pub(crate) fn check_links(links: &[LinkConfig]) -> Result<()> {
     Ok(())
 }
 
-fn is_zero(number: &u8) -> bool {
-    *number == 0
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn not_negative<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {

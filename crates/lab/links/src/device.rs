@@ -1,12 +1,14 @@
 //! The ETSI 014 face of one end of a link.
 
+use keybraid_core::Secret;
 use keybraid_etsi::{
     Action, ApiError, ContainerExtension, KeyLimits, KeyRequest, Status, extension, response,
 };
-use keybraid_https::response::{bytes, json};
+use keybraid_https::response::json;
 use keybraid_https::{Response, StatusCode};
 use uuid::Uuid;
 
+use crate::awkward;
 use crate::link::{AWKWARD_KEY_BYTES, DrawnKey, Link};
 
 /// Small units and large keys, so that one request can take all that a link of any speed has made.
@@ -35,6 +37,8 @@ pub struct Device<'a> {
     pub end: usize,
     pub now_s: f64,
     pub awkward: bool,
+    /// The request's query, as it was sent.
+    pub query: &'a str,
 }
 
 impl Device<'_> {
@@ -45,13 +49,7 @@ impl Device<'_> {
             Action::DecKeys(ids) => (self.collect(&ids), Vec::new()),
             Action::EncKeys(request) => match self.draw(&request) {
                 keys if keys.is_empty() => (self.shortage(), keys),
-                keys => (
-                    response::keys(
-                        keys.iter().map(|key| (key.id, &key.bytes)),
-                        ContainerExtension::default(),
-                    ),
-                    keys,
-                ),
+                keys => (self.container(keys.iter().map(|key| (key.id, &key.bytes))), keys),
             },
         }
     }
@@ -97,36 +95,37 @@ impl Device<'_> {
     }
 
     fn collect(&mut self, ids: &[Uuid]) -> Response {
-        match ids.iter().map(|id| self.link.collector(id)).find(|&end| end != Some(self.end)) {
-            None => response::keys(
-                ids.iter().filter_map(|id| Some((*id, self.link.collect(id)?))),
-                ContainerExtension::default(),
-            ),
+        let is_known = |id: &Uuid| {
+            self.query.contains(&awkward::id_text(id)) && self.link.age_s(id) >= Some(awkward::LATE_S)
+        };
+        let collector = |id| self.link.collector(id).filter(|_| !self.awkward || is_known(id));
+        match ids.iter().map(collector).find(|&end| end != Some(self.end)) {
+            None => {
+                let keys: Vec<_> = ids.iter().filter_map(|id| Some((*id, self.link.collect(id)?))).collect();
+                self.container(keys.iter().map(|(id, bytes)| (*id, bytes)))
+            }
             Some(_) if self.awkward => {
-                self.odd_error([StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND])
+                let codes = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND];
+                awkward::refusal(self.now_s, &codes, "No such key")
             }
             Some(None) => response::error(ApiError::KEYS_NOT_FOUND),
             Some(Some(_)) => response::error(ApiError::unauthorized("a key is for the other end to collect")),
         }
     }
 
-    fn shortage(&self) -> Response {
+    fn container<'k>(&self, keys: impl Iterator<Item = (Uuid, &'k Secret)>) -> Response {
         match self.awkward {
-            true => self.odd_error([
-                StatusCode::BAD_REQUEST,
-                StatusCode::NOT_FOUND,
-                StatusCode::GATEWAY_TIMEOUT,
-                StatusCode::OK,
-            ]),
-            false => response::error(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not enough key")),
+            true => awkward::keys(keys),
+            false => response::keys(keys, ContainerExtension::default()),
         }
     }
 
-    /// One of the codes that real devices use, with no body, or for 200 with no keys.
-    fn odd_error<const N: usize>(&self, codes: [StatusCode; N]) -> Response {
-        match codes[(self.now_s * 1e6) as usize % N] {
-            StatusCode::OK => json(StatusCode::OK, &serde_json::json!({ "keys": [] })),
-            code => bytes(code, "text/plain", Vec::new()),
+    fn shortage(&self) -> Response {
+        let codes =
+            [StatusCode::BAD_REQUEST, StatusCode::NOT_FOUND, StatusCode::GATEWAY_TIMEOUT, StatusCode::OK];
+        match self.awkward {
+            true => awkward::refusal(self.now_s, &codes, "Not enough key material"),
+            false => response::error(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not enough key")),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! end. The bits come from the operating system; the seed sets only how many there are, and when.
 //! An operator injects faults through [`Control`], and a checker reads the [`record`].
 
+mod awkward;
 mod config;
 mod control;
 mod device;

@@ -51,10 +51,13 @@ pub struct Link {
     faults: Vec<ActiveFault>,
     /// Oldest first.
     store: VecDeque<Run>,
-    /// Each key's collector and bytes. IDs begin with a count, so the oldest is first.
-    waiting: BTreeMap<Uuid, (usize, Secret)>,
+    /// Each key's collector, when it was drawn, and its bytes. IDs begin with a count, so the oldest is first.
+    waiting: BTreeMap<Uuid, (usize, f64, Secret)>,
     waiting_bytes: usize,
     keys_drawn: u64,
+    now_s: f64,
+    /// When an awkward device next takes long to answer.
+    pub next_stall_s: f64,
 }
 
 impl Link {
@@ -79,6 +82,8 @@ impl Link {
             waiting: BTreeMap::new(),
             waiting_bytes: 0,
             keys_drawn: 0,
+            now_s,
+            next_stall_s: now_s,
         }
     }
 
@@ -90,6 +95,7 @@ impl Link {
             self.change_faults(end_s, |faults| faults.retain(|active| active.until_s > end_s));
         }
         self.fill(now_s);
+        self.now_s = now_s;
     }
 
     pub fn start_fault(&mut self, now_s: f64, fault: LinkFault, for_s: Option<f64>) {
@@ -136,20 +142,25 @@ impl Link {
 
         let key = DrawnKey { id, bytes, far_bytes: diverged.then(|| far_bytes.clone()) };
         while self.waiting.len() >= MAX_WAITING_KEYS || self.waiting_bytes > MAX_WAITING_BYTES {
-            self.waiting_bytes -= self.waiting.pop_first().map_or(0, |(_, (_, bytes))| bytes.len());
+            self.waiting_bytes -= self.waiting.pop_first().map_or(0, |(_, (.., bytes))| bytes.len());
         }
         self.waiting_bytes += len;
-        self.waiting.insert(id, (1 - end, far_bytes));
+        self.waiting.insert(id, (1 - end, self.now_s, far_bytes));
         key
     }
 
     /// Which end may collect this key.
     pub fn collector(&self, id: &Uuid) -> Option<usize> {
-        self.waiting.get(id).map(|(end, _)| *end)
+        self.waiting.get(id).map(|(end, ..)| *end)
+    }
+
+    /// How long ago this key was drawn, if it is still to be collected.
+    pub fn age_s(&self, id: &Uuid) -> Option<f64> {
+        self.waiting.get(id).map(|(_, drawn_s, _)| self.now_s - drawn_s)
     }
 
     pub fn collect(&mut self, id: &Uuid) -> Option<Secret> {
-        let (_, bytes) = self.waiting.remove(id)?;
+        let (.., bytes) = self.waiting.remove(id)?;
         self.waiting_bytes -= bytes.len();
         Some(bytes)
     }

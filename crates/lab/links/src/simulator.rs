@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keybraid_etsi::{ApiError, Call, response};
@@ -15,6 +15,7 @@ use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, replace_
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
+use crate::awkward;
 use crate::control::{self, Command};
 use crate::device::{self, Device};
 use crate::link::Link;
@@ -66,7 +67,13 @@ impl Simulator {
         let shared = state.clone();
         let serving = server.serve(self.listener, move |caller, request| {
             let outcome = shared.lock().expect("a panic ends the process").answer(&caller, &request);
-            std::future::ready(outcome.unwrap_or_else(response::error))
+            let (response, delay_s) = outcome.unwrap_or_else(|error| (response::error(error), 0.0));
+            async move {
+                if delay_s > 0.0 {
+                    tokio::time::sleep(Duration::from_secs_f64(delay_s)).await;
+                }
+                response
+            }
         });
         let keep_record = async {
             loop {
@@ -119,20 +126,25 @@ impl State {
         self.started.map_or(0.0, |started| started.elapsed().as_secs_f64())
     }
 
-    fn answer(&mut self, caller: &Identity, request: &HttpRequest) -> Result<Response, ApiError> {
+    /// Also returns how many seconds to hold the answer back.
+    fn answer(&mut self, caller: &Identity, request: &HttpRequest) -> Result<(Response, f64), ApiError> {
         let is_control = request.uri().path() == control::PATH && request.method() == Method::POST;
         match (caller.role, is_control) {
             (Role::Node, false) => self.serve_node(&caller.name, request),
             (Role::Operator, true) => serde_json::from_slice(request.body())
                 .map_err(anyhow::Error::from)
                 .and_then(|command| self.obey(command))
-                .map(|outcome| json(StatusCode::OK, &outcome))
+                .map(|outcome| (json(StatusCode::OK, &outcome), 0.0))
                 .map_err(|cause| ApiError::bad_request(format!("{cause:#}"))),
             _ => Err(ApiError::unauthorized("only nodes draw key, and only operators POST to /control")),
         }
     }
 
-    fn serve_node(&mut self, node: &str, request: &HttpRequest) -> Result<Response, ApiError> {
+    fn serve_node(&mut self, node: &str, request: &HttpRequest) -> Result<(Response, f64), ApiError> {
+        let mut delay_s = self.config.delay_s;
+        if self.config.awkward && request.method() != Method::GET {
+            return Ok((awkward::only_get(), delay_s));
+        }
         let (number, path) = split_number(request.uri().path());
         let (query, limits) = (request.uri().query().unwrap_or(""), device::limits(self.config.awkward));
         let call = Call::parse(request.method(), path, query, request.body(), limits)?;
@@ -141,7 +153,10 @@ impl State {
         let link = links.into_iter().find(|link| link.config.number == number);
         let link = link.ok_or_else(|| ApiError::unauthorized(format!("the link has no device {number}")))?;
         let end = usize::from(link.config.ends[1] == node);
-        let (response, keys) = Device { link, end, now_s, awkward }.answer(call.action);
+        if awkward && now_s >= link.next_stall_s {
+            (delay_s, link.next_stall_s) = (delay_s.max(awkward::STALL_S), now_s + awkward::STALL_PERIOD_S);
+        }
+        let (response, keys) = Device { link, end, now_s, awkward, query }.answer(call.action);
 
         if let Some(record) = self.record.as_mut().filter(|_| self.config.record_keys) {
             let events = keys.into_iter().map(|key| {
@@ -151,7 +166,7 @@ impl State {
             let unrecorded = |cause| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("{cause:#}"));
             record.write(events).map_err(unrecorded)?;
         }
-        Ok(response)
+        Ok((response, delay_s))
     }
 
     fn obey(&mut self, command: Command) -> Result<Value> {

@@ -106,8 +106,9 @@ impl Placement {
         match (self, host.parse::<IpAddr>()) {
             (Self::Loopback, _) => Ipv4Addr::LOCALHOST.into(),
             (_, Ok(ip)) if ip.is_loopback() => ip,
-            (_, Ok(IpAddr::V6(_))) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            (_, Ok(IpAddr::V4(_))) => Ipv4Addr::UNSPECIFIED.into(),
+            // A name may stand for addresses of either family, and this listens on both.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         }
     }
 

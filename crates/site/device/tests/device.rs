@@ -6,8 +6,8 @@ mod common;
 use std::sync::{Arc, Mutex};
 
 use common::Site;
-use keybraid_core::Secret;
-use keybraid_device::{Device, DeviceLimits};
+use keybraid_core::{Input, NodeId, Secret};
+use keybraid_device::{Device, DeviceLimits, Feed};
 use keybraid_etsi::*;
 use keybraid_https::{HttpRequest, Response, ServeLimits};
 use uuid::Uuid;
@@ -21,6 +21,9 @@ struct Script {
     /// Serve keys of this size, whatever is asked.
     only_key_bytes: Option<u32>,
     gives_fewer_when_short: bool,
+    only_get: bool,
+    /// The far end refuses this many requests before it has the keys.
+    late_by_requests: u32,
     served: u32,
     requests: u32,
 }
@@ -34,6 +37,9 @@ fn key(id: Uuid) -> (Uuid, Secret) {
 impl Script {
     fn answer(&mut self, request: &HttpRequest) -> Result<Response, ApiError> {
         self.requests += 1;
+        if self.only_get && request.method() != Method::GET {
+            return Err(ApiError::new(StatusCode::NOT_IMPLEMENTED, "no"));
+        }
         let limits = KeyLimits {
             max_bytes: 1 << 20,
             max_per_request: self.max_per_request,
@@ -42,6 +48,10 @@ impl Script {
         };
         let ids = match Call::of(request, &limits)?.action {
             Action::Status => return Ok(keybraid_https::response::json(StatusCode::OK, &self.status)),
+            Action::DecKeys(_) if self.late_by_requests > 0 => {
+                self.late_by_requests -= 1;
+                return Err(ApiError::KEYS_NOT_FOUND);
+            }
             Action::DecKeys(ids) => ids.into_iter().rev().collect(),
             Action::EncKeys(asked) => {
                 let len = self.only_key_bytes.unwrap_or(asked.key_bytes);
@@ -175,4 +185,63 @@ async fn a_device_that_never_answers_yields_nothing_rather_than_hanging() {
     assert!(device.draw(1000).await.is_empty());
     assert_eq!(device.fetch(&["id".into()]).await, None);
     assert!(started.elapsed().as_secs() <= 20);
+}
+
+#[tokio::test]
+async fn a_device_that_answers_only_get_takes_one_request_for_each_key_once_that_is_known() {
+    let status = status(256, [256, 256], 37, 100, 10);
+    let script =
+        Script { status, stored_bytes: 3200, max_per_request: 10, only_get: true, ..Script::default() };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    assert!(bench.draw(320).await.0 > 0 && bench.draw(320).await.0 > 0);
+    assert_eq!(bench.draw(32).await, (32, 2), "one for the status");
+}
+
+#[tokio::test]
+async fn a_far_end_that_is_late_is_asked_again_and_then_in_whole_batches() {
+    let status = status(256, [256, 256], 512, 1000, 512);
+    let script = Script { status, stored_bytes: 1 << 20, max_per_request: 512, ..Script::default() };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    for (late_by_requests, most_requests) in [(8, 24), (0, 3), (14, 27), (0, 3)] {
+        bench.script.lock().unwrap().late_by_requests = late_by_requests;
+        assert_eq!(bench.draw(512 * 32).await.0, 512 * 32);
+        let requests = bench.script.lock().unwrap().requests;
+        assert!(requests <= most_requests, "{requests} requests");
+    }
+}
+
+#[tokio::test]
+async fn an_id_of_any_form_goes_back_exactly_as_it_came() {
+    let id = r#"{Key "7"/a&b}"#;
+    let site = Site::start(ServeLimits::default(), move |_, request: HttpRequest| {
+        let asked = serde_json::from_slice::<serde_json::Value>(request.body()).unwrap_or_default();
+        let is_known = !request.uri().path().ends_with("dec_keys") || asked["key_IDs"][0]["key_ID"] == id;
+        let keys = serde_json::json!({ "keys": [{ "key_ID": id, "key": "A".repeat(43) }] });
+        let status = if is_known { StatusCode::OK } else { StatusCode::NOT_FOUND };
+        std::future::ready(keybraid_https::response::json(status, &keys))
+    });
+    let mut device = Device::new(site.await.endpoint("a"), "b", 0, DeviceLimits::default());
+    let key = device.draw(32).await.remove(0);
+    assert_eq!(&*key.id, id);
+    assert_eq!(device.fetch(&[key.id]).await, Some(key.bytes));
+}
+
+#[tokio::test]
+async fn a_device_that_hangs_does_not_hold_up_another_on_its_link() {
+    let hung = Site::start(ServeLimits::default(), |_, _| std::future::pending()).await;
+    let status = status(256, [256, 256], 50, 1 << 20, 10);
+    let script = Script { status, stored_bytes: 3200, max_per_request: 10, ..Script::default() };
+    let [working, _] = Bench::new(script, DeviceLimits::default()).await.ends;
+    let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    let mut feed = Feed::new(NodeId(1), move |input| answer.send(input).unwrap());
+    feed.insert(working, 1000);
+    feed.insert(Device::new(hung.endpoint("a"), "b", 1, DeviceLimits::default()), 1000);
+    for _ in 0..5 {
+        feed.draw(64);
+        let Some(Input::Drawn { device, keys, .. }) = answers.recv().await else { panic!("no answer") };
+        assert_eq!((device.number, keys.len()), (0, 2));
+    }
+    feed.fetch(2, vec!["id".into()]);
+    assert!(matches!(answers.recv().await, Some(Input::Fetched { bytes: None, .. })), "there is no device 2");
+    assert!(answers.is_empty());
 }
