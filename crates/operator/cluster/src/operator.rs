@@ -115,7 +115,8 @@ impl Operator {
             let peers: Vec<_> = devices.iter().map(|device| &device.peer).collect();
             format!("{a:?} and {b:?} have no link; {a:?} has links to {peers:?}")
         })?;
-        let simulator = self.simulators.iter().find(|simulator| simulator.url == device.url);
+        let serves = |url: &str| format!("{}/", device.url).starts_with(&format!("{url}/"));
+        let simulator = self.simulators.iter().find(|simulator| serves(&simulator.url));
         Ok(&simulator.with_context(|| format!("the link between {a:?} and {b:?} has real devices"))?.control)
     }
 }
