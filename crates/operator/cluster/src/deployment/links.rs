@@ -123,7 +123,11 @@ impl Deployment {
             Placement::Hosts { simulator_hosts: hosts, .. } if !hosts.is_empty() => {
                 hosts[index % hosts.len()].clone()
             }
-            _ => self.host(link.ends[0]).to_owned(),
+            // One simulator has all of a link's devices, in whichever order their ends are named.
+            _ => {
+                let first = &self.map.links.get(index).map_or(&ends, |known| &known.ends)[0];
+                self.host(self.node_id(first)?).to_owned()
+            }
         };
         if !self.inventory.simulators.contains_key(&host) {
             self.add_simulator(&host)?;
