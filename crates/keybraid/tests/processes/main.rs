@@ -3,6 +3,7 @@
 //! They wait generously for what must happen, and leave exact deadlines to the simulator.
 
 mod applications;
+mod audit;
 mod bundles;
 mod certificates;
 mod clients;

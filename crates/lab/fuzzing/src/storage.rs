@@ -5,8 +5,9 @@ use std::fs;
 use std::sync::LazyLock;
 
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId, Secret};
-use keybraid_store::audit::{Block, Verifier};
-use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
+use keybraid_store::audit::{Block, Signatures, Verifier};
+use keybraid_store::{AuditPage, AuditQuery, ExportPage, ExportQuery, Retention, Store};
+use keybraid_tls::{Authority, Role, Trust};
 
 use crate::edit::{Edit, harmless};
 use crate::{Target, texts};
@@ -15,7 +16,7 @@ use crate::{Target, texts};
 pub const STORE_FILES: Target =
     Target { name: "store_files", run: open_edited_files, examples: harmless, test_inputs: 200 };
 
-/// An export that passes must hold only blocks that the node wrote.
+/// A signed export that passes must be exactly what the node wrote.
 pub const AUDIT_EXPORT: Target = Target {
     name: "audit_export",
     run: |input| {
@@ -23,11 +24,22 @@ pub const AUDIT_EXPORT: Target = Target {
             FOLDER.export.iter().map(|block| serde_json::to_vec(block).expect("plain data")).collect();
         Edit::list(input).for_each(|edit| edit.apply(&mut lines[edit.subject() % FOLDER.export.len()]));
         let blocks: Vec<Block> = lines.iter().filter_map(|line| serde_json::from_slice(line).ok()).collect();
-        let mut verifier = Verifier::default();
-        let findings: Vec<_> =
-            blocks.iter().flat_map(|block| verifier.check(block)).map(|f| f.to_string()).collect();
-        assert!(!findings.is_empty() || blocks.iter().all(|block| FOLDER.export.contains(block)));
-        findings.is_empty() && blocks.len() == lines.len()
+        let (mut verifier, mut signatures) =
+            (Verifier::default(), Signatures::new(Some(&FOLDER.trust), false));
+        let mut findings: Vec<_> = blocks
+            .iter()
+            .flat_map(|block| verifier.check(block).into_iter().chain(signatures.check(block)))
+            .collect();
+        findings.extend(signatures.finish());
+        let passes =
+            !blocks.is_empty() && findings.iter().map(ToString::to_string).collect::<String>().is_empty();
+        // The signature's own text can be written in more than one way.
+        let content = |block: &Block| Block { attestation: None, ..block.clone() };
+        assert!(!passes || blocks.iter().map(content).eq(FOLDER.export.iter().map(content)));
+        blocks
+            .into_iter()
+            .for_each(|block| AuditQuery::default().search(block, 0, &mut AuditPage::default()));
+        passes
     },
     examples: harmless,
     test_inputs: 5000,
@@ -40,6 +52,7 @@ pub const AUDIT_QUERY: Target = Target {
     examples: || {
         texts(&[
             r#"{"from": 3}"#,
+            r#"{"events": ["refused"]}"#,
             r#"{"master": "m1", "slave": "s", "since_ms": 4611686018427387906, "until_ms": 4611686018427387912}"#,
             r#"{"id": "00000000-0000-0000-0000-000000000000", "from": 0, "slave": null}"#,
         ])
@@ -53,6 +66,7 @@ const RECORDS: u8 = 12;
 struct Folder {
     files: Vec<(OsString, Vec<u8>)>,
     export: Vec<Block>,
+    trust: Trust,
 }
 
 fn value_of(key: u8) -> Secret {
@@ -75,20 +89,23 @@ fn entry_of(key: u8) -> AuditEntry {
 static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("a temporary folder");
     let (store, _) = Store::open(dir.path(), &IDENTITY, Retention::default()).expect("a new store");
-    let mut export = Vec::new();
+    let mut export = ExportPage::default();
     for key in 1..=RECORDS {
         store
             .commit(&Batch { writes: vec![(vec![key], Some(value_of(key)))], audit: vec![entry_of(key)] })
             .expect("a commit");
         if key <= RECORDS / 2 {
-            export = store.audit().export(&ExportQuery::default()).expect("an export").blocks;
+            export = store.audit().export(&ExportQuery::default()).expect("an export");
         }
     }
     let entries = fs::read_dir(dir.path()).expect("the folder").flatten();
     let mut files: Vec<_> =
         entries.map(|file| (file.file_name(), fs::read(file.path()).expect("a file"))).collect();
     files.sort();
-    Folder { files, export }
+    let authority = Authority::create("fuzz").expect("a CA");
+    let node = authority.issue(Role::Node, "west", &[]).and_then(|pem| pem.credentials()).expect("a node");
+    export.attest(None, vec!["west".into(), "east".into()], &node).expect("a signature");
+    Folder { files, export: export.blocks, trust: authority.trust().expect("a CA") }
 });
 
 fn edited_folder(edits: &[u8]) -> tempfile::TempDir {
@@ -108,6 +125,7 @@ fn query_trail(input: &[u8]) -> bool {
     assert_eq!(all.len(), usize::from(RECORDS));
     let is_wanted = |(number, entry): &&(u64, AuditEntry)| {
         *number >= query.from
+            && query.events.is_none()
             && query.id.unwrap_or(entry.id) == entry.id
             && *query.master.as_ref().unwrap_or(&entry.master) == entry.master
             && *query.slave.as_ref().unwrap_or(&entry.slave) == entry.slave

@@ -1,7 +1,8 @@
 //! Accepts connections and serves their requests, within fixed limits.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use http::StatusCode;
@@ -56,13 +57,27 @@ struct Shared {
     tls: Mutex<Arc<ServerConfig>>,
     roster: Roster,
     last_warning: Mutex<Option<Instant>>,
+    on_refusal: OnceLock<Box<RefusalHandler>>,
 }
+
+type RefusalHandler = dyn Fn(IpAddr, &std::io::Error) + Send + Sync;
 
 impl Server {
     pub fn new(tls: Arc<ServerConfig>, limits: ServeLimits) -> Self {
         let ServeLimits { handshakes, connections_per_identity, connections, .. } = limits;
         let roster = Roster::new(SeatLimits { handshakes, connections_per_identity, connections });
-        Self(Arc::new(Shared { limits, tls: Mutex::new(tls), roster, last_warning: Mutex::default() }))
+        Self(Arc::new(Shared {
+            limits,
+            tls: Mutex::new(tls),
+            roster,
+            last_warning: Mutex::default(),
+            on_refusal: OnceLock::new(),
+        }))
+    }
+
+    /// Has `handler` told of each caller whose handshake fails. There can be only one.
+    pub fn on_refusal(&self, handler: impl Fn(IpAddr, &std::io::Error) + Send + Sync + 'static) {
+        self.0.on_refusal.get_or_init(|| Box::new(handler));
     }
 
     /// Applies to new connections. Open ones carry on.
@@ -114,7 +129,10 @@ impl Server {
         let (stream, caller) = match Box::pin(self.handshake(stream)).await {
             Ok(accepted) => accepted,
             Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => return,
-            Err(cause) => return self.warn(format_args!("no TLS session with {address}: {cause}")),
+            Err(cause) => {
+                self.0.on_refusal.get().inspect(|handler| handler(address.ip(), &cause));
+                return self.warn(format_args!("no TLS session with {address}: {cause}"));
+            }
         };
         let mut seat = self.0.roster.seat(Some(caller.clone()));
 

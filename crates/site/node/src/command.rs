@@ -21,22 +21,41 @@ pub struct Process {
     /// How much to log on standard error: off, error, warn, info, debug or trace
     #[arg(long, global = true, env = "KEYBRAID_LOG", default_value = "info", value_name = "LEVEL")]
     log: LevelFilter,
+    /// How to write each line of the log
+    #[arg(long, global = true, env = "KEYBRAID_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object to a line, for a log collector
+    Json,
 }
 
 impl Process {
     /// Sets up the process, runs the command, and reports its error.
     pub fn run(self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
-        tracing_subscriber::fmt()
+        let log = tracing_subscriber::fmt()
             .with_max_level(self.log)
             .with_target(false)
             .log_internal_errors(false)
-            .with_writer(std::io::stderr)
-            .init();
+            .with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => log.init(),
+            LogFormat::Json => {
+                log.json().flatten_event(true).init();
+                std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+            }
+        }
         // Every application holds a connection, and the usual soft limit is only 1,024 files.
         let raised = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files");
         raised.and_then(|_| command()).unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
-            ExitCode::from(COULD_NOT_RUN)
+            match self.log_format {
+                LogFormat::Json if self.log != LevelFilter::OFF => tracing::error!("{error:#}"),
+                _ => eprintln!("error: {error:#}"),
+            }
+            if error.is::<DiskFailure>() { ExitCode::FAILURE } else { ExitCode::from(COULD_NOT_RUN) }
         })
     }
 }
@@ -63,11 +82,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
     }
-    match crate::run(&args.config, args.data.as_deref()) {
-        Err(error) if error.is::<DiskFailure>() => {
-            eprintln!("error: {error:#}");
-            Ok(ExitCode::FAILURE)
-        }
-        outcome => outcome.map(|()| ExitCode::SUCCESS),
-    }
+    crate::run(&args.config, args.data.as_deref()).map(|()| ExitCode::SUCCESS)
 }

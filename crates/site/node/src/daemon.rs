@@ -110,7 +110,13 @@ async fn serve(
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
-    tokio::spawn(accept_peers(peer_listener, inlets.config.clone(), inlets.peer_events, callers));
+    tokio::spawn(accept_peers(
+        peer_listener,
+        inlets.config.clone(),
+        inlets.peer_events,
+        callers,
+        audit.clone(),
+    ));
     let api = Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail);
     // Before the first application is served, since it may have been revoked while the node was down.
     CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }.start(catch_up_callers).await;

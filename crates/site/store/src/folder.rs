@@ -11,13 +11,13 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keybraid_core::{AuditEntry, RecordKey, Secret};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde_bytes::Bytes;
 
-use crate::audit::{Entry, Event, Retention};
+use crate::audit::{Entry, Event, Refusals, Retention};
 use crate::database::Database;
 use crate::journal::{Commit, Journal};
 use crate::migrate::{Step, latest_format};
@@ -43,6 +43,7 @@ pub struct Folder {
     due: Condvar,
     /// Taken before `front` by whoever needs both.
     pub(crate) back: Mutex<Back>,
+    pub(crate) refusals: Mutex<Refusals>,
     /// After a failed sync the kernel may drop the data and report success next time, so never retry.
     failure: OnceLock<StoreError>,
     _lock: File,
@@ -107,6 +108,7 @@ impl Folder {
             front: Mutex::new(Front { journal, committed, closing: false }),
             due: Condvar::new(),
             back: Mutex::new(Back { database, spare }),
+            refusals: Mutex::default(),
             failure: OnceLock::new(),
             _lock: lock,
         };
@@ -136,6 +138,11 @@ impl Folder {
         if used > MAX_JOURNAL_BYTES { self.fold().map(drop) } else { Ok(()) }
     }
 
+    pub fn record(&self, events: impl IntoIterator<Item = Event>) -> Result<(), StoreError> {
+        let entries: Vec<_> = events.into_iter().map(Entry::Event).collect();
+        if entries.is_empty() { Ok(()) } else { self.commit(&[], entries) }
+    }
+
     /// Folds whenever that is due, until [`close`](Self::close) or a failure.
     pub fn keep_folding(&self) -> Result<(), StoreError> {
         loop {
@@ -144,6 +151,8 @@ impl Folder {
             self.due.wait_while_for(&mut front, can_wait, FOLD_INTERVAL);
             let is_last = front.closing;
             drop(front);
+            let refused = self.refusals.lock().take_due(Instant::now());
+            self.record(refused)?;
             drop(self.fold()?);
             if is_last {
                 return Ok(());

@@ -22,8 +22,8 @@ use std::time::SystemTime;
 
 use keybraid_core::{Batch, RecordKey, Secret};
 
-use audit::Entry;
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
+use audit::{Entry, Event};
 pub use error::StoreError;
 use folder::Folder;
 
@@ -59,6 +59,12 @@ impl Store {
     /// Marks in the audit trail that this disk turned out to be an old copy, so entries are missing.
     pub fn note_rollback(&self) -> Result<(), StoreError> {
         self.folder.commit(&[], vec![Entry::RolledBack { unix_ms: unix_ms() }])
+    }
+
+    /// After a run's last commit. The next start then counts as no gap in the trail.
+    pub fn note_stop(&self) -> Result<(), StoreError> {
+        let refused = self.folder.refusals.lock().take();
+        self.folder.record(refused.into_iter().chain([Event::by_the_node(Event::STOPPED)]))
     }
 
     /// A reader holds the folder's lock until it is dropped.

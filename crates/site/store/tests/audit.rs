@@ -5,8 +5,9 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, NodeId};
-use keybraid_store::audit::{Block, Entry, Finding, Verifier};
+use keybraid_store::audit::{Block, Entry, Event, Finding, GapCause, Signatures, Verifier};
 use keybraid_store::{AuditQuery, ExportQuery, Retention, Store};
+use keybraid_tls::{Authority, Role, Trust};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
@@ -52,7 +53,7 @@ fn search(store: &Store, mut query: AuditQuery) -> Vec<AuditEntry> {
 fn export(store: &Store) -> Vec<Block> {
     let (mut blocks, mut next) = (Vec::new(), Some(0));
     while let Some(from) = next {
-        let page = store.audit().export(&ExportQuery { from }).unwrap();
+        let page = store.audit().export(&ExportQuery { from, start: None }).unwrap();
         blocks.extend(page.blocks);
         next = page.next;
     }
@@ -90,7 +91,7 @@ fn the_size_limit_drops_the_oldest_and_leaves_no_gap() {
     let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
     for round in 0..160 {
         record(&store, round * 2500..(round + 1) * 2500, now_ms());
-        store.audit().export(&ExportQuery { from: u64::MAX }).unwrap();
+        store.audit().export(&ExportQuery { from: u64::MAX, start: None }).unwrap();
     }
     let blocks = export(&store);
     // About 13 bytes an entry. Uncompressed, each would take over 50.
@@ -151,4 +152,124 @@ fn exports_show_an_old_or_empty_disk() {
 
     let after = export(&open(empty.path(), Retention::default()));
     assert_eq!(findings(&[&before, &after]), [Finding::NewTrail { trail: after[0].trail }]);
+}
+
+fn gaps(store: &Store, query: AuditQuery) -> Vec<GapCause> {
+    store.audit().query(&query).unwrap().gaps.iter().map(|gap| gap.cause).collect()
+}
+
+#[test]
+fn a_search_names_every_gap_that_could_hide_a_match() {
+    use GapCause::*;
+    let (dir, any, last_week) = (tempdir().unwrap(), AuditQuery::default, now_ms() - 7 * 86_400_000);
+    open(dir.path(), Retention::default()).note_stop().unwrap();
+    let store = open(dir.path(), Retention::default());
+    assert_eq!(gaps(&store, any()), [Beginning], "a stop in good order loses nothing");
+    record(&store, 0..10, last_week);
+    drop(store);
+
+    let store = open(dir.path(), Retention::default());
+    let lost = || AuditQuery { id: Some(entry(10, 0).id), ..any() };
+    assert_eq!(gaps(&store, lost()), [Beginning, Crash]);
+    // The node was down for a week, and the crash is recorded at its end.
+    assert_eq!(gaps(&store, AuditQuery { until_ms: Some(last_week + 100), ..lost() }), [Beginning, Crash]);
+    assert_eq!(gaps(&store, AuditQuery { until_ms: Some(last_week), ..lost() }), [Beginning]);
+    store.note_rollback().unwrap();
+    assert_eq!(gaps(&store, AuditQuery { until_ms: Some(last_week), ..lost() }), [Beginning, OldDisk]);
+    assert_eq!(gaps(&store, AuditQuery { since_ms: Some(now_ms() + 1), ..lost() }), []);
+    drop(store);
+
+    let store = open(dir.path(), Retention { megabytes: 0, ..Retention::default() });
+    assert_eq!(gaps(&store, lost()), [Beginning], "retention has dropped everything");
+}
+
+#[test]
+fn events_are_found_by_kind_and_apart_from_keys() {
+    let dir = tempdir().unwrap();
+    let store = open(dir.path(), Retention::default());
+    let events = [Event::new("enrolled", "ann").with("name", "é".repeat(9000)), Event::new("revoked", "ann")];
+    store.audit().record(events.clone()).unwrap();
+    record(&store, 0..3, now_ms());
+    let find = |kinds: &[&str]| {
+        let events = Some(kinds.iter().map(ToString::to_string).collect());
+        let page = store.audit().query(&AuditQuery { events, ..AuditQuery::default() }).unwrap();
+        assert_eq!(page.entries, []);
+        page.events.into_iter().map(|(_, event)| event).collect::<Vec<_>>()
+    };
+    assert_eq!((find(&[]), find(&["revoked"])), (events.to_vec(), events[1..].to_vec()));
+    assert!(events[0].details["name"].len() < 1100);
+    assert_eq!(store.audit().query(&AuditQuery::default()).unwrap().events, []);
+}
+
+fn signed_export(store: &Store, authority: &Authority, role: Role) -> Vec<Block> {
+    let node = authority.issue(role, "west", &[]).unwrap().credentials().unwrap();
+    let (mut blocks, mut next) = (Vec::<Block>::new(), Some(0));
+    while let Some(from) = next {
+        let start = blocks.first().map(|block| block.first);
+        let mut page = store.audit().export(&ExportQuery { from, start }).unwrap();
+        page.attest(start, vec!["west".into()], &node).unwrap();
+        blocks.extend(page.blocks);
+        next = page.next;
+    }
+    blocks
+}
+
+fn forgeries(blocks: &[Block], trust: &Trust) -> Vec<Finding> {
+    let mut signatures = Signatures::new(Some(trust), false);
+    let found: Vec<_> = blocks.iter().filter_map(|block| signatures.check(block)).collect();
+    let all = found.into_iter().chain(signatures.finish()).chain(findings(&[blocks]));
+    all.filter(Finding::is_forgery).collect()
+}
+
+/// Makes every hash right again, as the manual says that they are made.
+fn rehash(blocks: &mut [Block]) {
+    let mut previous = blocks[0].previous;
+    for block in blocks {
+        let body = postcard::to_stdvec(&block.entries).unwrap();
+        let parts = [block.trail.as_bytes(), &block.first.to_be_bytes()[..], &previous.0, &body].concat();
+        let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts);
+        (block.previous, block.hash.0) = (previous, digest.as_ref().try_into().unwrap());
+        previous = block.hash;
+    }
+}
+
+#[test]
+fn a_signed_export_cannot_be_rewritten_or_shortened() {
+    let (dir, authority) = (tempdir().unwrap(), Authority::create("test").unwrap());
+    let (store, trust) = (open(dir.path(), Retention::default()), authority.trust().unwrap());
+    record(&store, 0..12_000, now_ms());
+    let blocks = signed_export(&store, &authority, Role::Node);
+    let after = |change: &dyn Fn(&mut Vec<Block>)| {
+        let mut changed = blocks.clone();
+        change(&mut changed);
+        forgeries(&changed, &trust)
+    };
+    let is_badly_signed = |found: Vec<Finding>| matches!(found[..], [Finding::BadSignature { .. }]);
+    assert_eq!(after(&|blocks| rehash(blocks)), []);
+    assert_eq!(after(&|blocks| blocks.extend(blocks.clone())), [], "two exports may share a file");
+
+    assert_eq!(after(&|blocks| drop(blocks.pop())), [Finding::CutShort]);
+    assert_eq!(after(&|blocks| drop(blocks.remove(0))), [Finding::NotAsSigned]);
+    assert_eq!(after(&|blocks| drop(blocks.remove(5))), [Finding::NotAsSigned]);
+    let rewrite = |blocks: &mut Vec<Block>, end| {
+        blocks[3].entries[5] = Entry::Key(entry(0, 0));
+        rehash(&mut blocks[..end]);
+    };
+    assert_eq!(after(&|blocks| rewrite(blocks, 4)), [Finding::NotAsSigned]);
+    assert!(is_badly_signed(after(&|changed| rewrite(changed, blocks.len()))));
+    assert!(is_badly_signed(after(&|blocks| {
+        let attestation = blocks.pop().unwrap().attestation;
+        blocks.last_mut().unwrap().attestation = attestation;
+    })));
+    assert!(is_badly_signed(after(&|blocks| {
+        blocks.last_mut().unwrap().attestation.as_mut().unwrap().names[0] = "east".into();
+    })));
+    let strip =
+        |blocks: &mut Vec<Block>| blocks.iter_mut().for_each(|b| (b.node, b.attestation) = (None, None));
+    assert_eq!(after(&strip), [Finding::Unsigned { was_signed: false }]);
+
+    let stranger = Authority::create("other").unwrap();
+    for (authority, role) in [(&stranger, Role::Node), (&authority, Role::Operator)] {
+        assert!(is_badly_signed(forgeries(&signed_export(&store, authority, role), &trust)));
+    }
 }

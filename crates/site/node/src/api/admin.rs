@@ -1,9 +1,11 @@
 //! What only an operator may do, and an auditor may read. The paths and JSON are in [`crate::admin_api`].
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
-use keybraid_store::{AuditReader, StoreError};
+use keybraid_store::audit::Caller;
+use keybraid_store::{AuditReader, ExportQuery};
 use keybraid_tls::{Identity, Role};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,14 +34,29 @@ impl Api {
         let config = self.config();
         let admitted =
             if only_reads { config.admit_reader(caller) } else { config.admit(caller, Role::Operator) };
+        let note_refusal = |why: &dyn Display| self.audit.refused(Caller::Known(caller.to_string()), why);
+        let admitted = admitted.inspect_err(|cause| note_refusal(cause));
         admitted.map_err(|cause| HttpError::unauthorized(cause.to_string()))?;
         match (method, path) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
-            (&Method::POST, AUDIT_PATH) => self.read_audit(request, AuditReader::query).await,
-            (&Method::POST, AUDIT_EXPORT_PATH) => self.read_audit(request, AuditReader::export).await,
+            (&Method::POST, AUDIT_PATH) => {
+                self.read_audit(request, |audit, query| Ok(audit.query(query)?)).await
+            }
+            (&Method::POST, AUDIT_EXPORT_PATH) => {
+                let export = move |audit: &AuditReader, query: &ExportQuery| {
+                    let mut page = audit.export(query)?;
+                    page.attest(query.start, config.names(), &config.credentials)?;
+                    Ok(page)
+                };
+                self.read_audit(request, export).await
+            }
             (&Method::POST, CONFIGURATION_PATH) => {
                 let update = blocking(move || json_body(&request)).await?;
                 let revision = self.reconfigurer.apply(update, &caller.to_string()).await;
+                // Being asked for the files is a step of every change.
+                if let Err(refused @ (Refused::Invalid(_) | Refused::Stale(_))) = &revision {
+                    note_refusal(refused);
+                }
                 Ok(response::json(StatusCode::OK, &revision.map_err(refusal)?))
             }
             (&Method::GET, CONFIGURATION_PATH) => {
@@ -59,7 +76,7 @@ impl Api {
     async fn read_audit<Query: DeserializeOwned + 'static, Page: Serialize + 'static>(
         &self,
         request: HttpRequest,
-        read: fn(&AuditReader, &Query) -> Result<Page, StoreError>,
+        read: impl FnOnce(&AuditReader, &Query) -> anyhow::Result<Page> + Send + 'static,
     ) -> Result<Response, HttpError> {
         let audit = self.audit.clone();
         blocking(move || {
@@ -100,6 +117,6 @@ fn refusal(refused: Refused) -> HttpError {
     HttpError::new(status, refused.to_string())
 }
 
-fn failed(cause: impl std::fmt::Display) -> HttpError {
+fn failed(cause: impl Display) -> HttpError {
     HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{cause:#}"))
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use keybraid_https::{HttpError, HttpRequest, Response, ServeLimits, Server, StatusCode};
 use keybraid_store::AuditReader;
+use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
 
@@ -44,7 +45,9 @@ impl Api {
             ..ServeLimits::default()
         };
         let server = Server::new(loaded.api_tls.clone(), limits);
-        let keys = KeyService::new(engine.clone(), config.clone());
+        let trail_of_refusals = audit.clone();
+        server.on_refusal(move |address, cause| trail_of_refusals.refused(Caller::Stranger(address), cause));
+        let keys = KeyService::new(engine.clone(), config.clone(), audit.clone());
         let reconfigurer =
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         Arc::new(Self { engine, config, keys, server, audit, reconfigurer })

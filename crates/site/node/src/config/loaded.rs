@@ -255,6 +255,11 @@ impl Loaded {
         self.nodes.get(node.index()).map_or("unknown", |node| &node.name)
     }
 
+    /// Every node's, by number.
+    pub fn names(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.name.clone()).collect()
+    }
+
     pub fn dial_address(&self, node: NodeId) -> Option<&str> {
         let node = self.nodes.get(node.index()).filter(|node| !node.retired)?;
         Some(self.settings.dial.get(&node.name).unwrap_or(&node.address))

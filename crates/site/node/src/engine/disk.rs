@@ -12,6 +12,7 @@ use crate::DiskFailure;
 pub enum Job {
     Commit(Batch),
     NoteRollback,
+    NoteStop,
 }
 
 pub struct Disk {
@@ -26,6 +27,7 @@ impl Disk {
             let outcome = queue.into_iter().try_for_each(|job| match job {
                 Job::Commit(batch) => store.commit(&batch).map(|()| engine.input(Input::Synced)),
                 Job::NoteRollback => store.note_rollback(),
+                Job::NoteStop => store.note_stop(),
             });
             outcome.inspect_err(|error| engine.send(Event::DiskFailed(DiskFailure(error.clone()))))
         })?;
@@ -39,6 +41,7 @@ impl Disk {
 
     /// Waits for the last write, and for the store to erase what is due.
     pub fn close(self) -> Result<(), DiskFailure> {
+        self.submit(Job::NoteStop);
         drop(self.jobs);
         self.thread.join().expect("the disk's thread does not panic").map_err(DiskFailure)
     }

@@ -6,6 +6,8 @@ mod call;
 use std::sync::Arc;
 
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES};
+use keybraid_store::AuditReader;
+use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 
 use crate::config::{Current, Loaded};
@@ -16,21 +18,33 @@ pub use call::{Answer, Ask, Call, Rejection, Supply};
 pub struct KeyService {
     engine: EngineHandle,
     config: Current,
+    audit: AuditReader,
 }
 
 impl KeyService {
-    pub fn new(engine: EngineHandle, config: Current) -> Self {
-        Self { engine, config }
+    pub fn new(engine: EngineHandle, config: Current, audit: AuditReader) -> Self {
+        Self { engine, config, audit }
     }
 
     /// The application that a certificate stands for, if it may call this node.
     pub fn admit(&self, identity: &Identity) -> Result<AppName, Rejection> {
         let admitted = self.config.borrow().admit_application(identity);
-        admitted.map(|_| identity.name.clone()).map_err(|cause| Rejection::Forbidden(cause.to_string()))
+        let admitted =
+            admitted.inspect_err(|cause| self.audit.refused(Caller::Known(identity.to_string()), cause));
+        admitted.map_err(|cause| Rejection::Forbidden(cause.to_string()))
     }
 
     /// Collected keys come with a receipt, which the adapter must tell how far its reply gets.
     pub async fn answer(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
+        let caller = call.caller.clone();
+        self.decide(call).await.inspect_err(|rejection| {
+            if let Rejection::Forbidden(why) = rejection {
+                self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
+            }
+        })
+    }
+
+    async fn decide(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         let retry = call.retry_token();
         let Call { caller, peer, ask, shows_marks, .. } = call;

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_core::NodeId;
+use keybraid_store::AuditReader;
+use keybraid_store::audit::Caller;
 use keybraid_tls::{Identity, ServerName, peer_client};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -77,20 +79,25 @@ pub async fn accept_peers(
     config: Current,
     events: PeerEvents,
     catch_up: CatchUpCallers,
+    audit: AuditReader,
 ) {
     let (log, handshakes) = (Arc::new(Throttle::default()), Strangers::new(MAX_HANDSHAKES, HANDSHAKE_LIMIT));
     loop {
         let (socket, address) = accept(&listener, &log).await;
         let (config, events, log) = (config.borrow().clone(), events.clone(), log.clone());
         let handshake = Box::pin(handshakes.admit(handshake_in(socket, config)));
-        let catch_up = catch_up.clone();
+        let (catch_up, audit) = (catch_up.clone(), audit.clone());
         tokio::spawn(async move {
             match handshake.await {
                 Ok((stream, peer, _)) if is_for_catching_up(&stream) => {
                     drop(catch_up.try_send((peer, stream)))
                 }
                 Ok((stream, peer, identity)) => connection::run(stream, peer, identity, None, events).await,
-                Err(error) => log.warn(format!("refused a peer at {}: {}", address.ip(), explain(&error))),
+                Err(error) => {
+                    let why = explain(&error);
+                    audit.refused(Caller::Stranger(address.ip()), format!("as a node: {why}"));
+                    log.warn(format!("refused a peer at {}: {why}", address.ip()));
+                }
             }
         });
     }

@@ -32,11 +32,6 @@ impl Event {
         Self::new(kind, "the node")
     }
 
-    /// Says that every entry of this run is in the trail, so that the next start is no gap.
-    pub fn stopped() -> Self {
-        Self::by_the_node(Self::STOPPED)
-    }
-
     pub fn with(mut self, name: &str, value: impl Display) -> Self {
         self.details.insert(name.into(), clip(value));
         self

@@ -1,9 +1,13 @@
-//! The audit trail: which pair got which ID, when and over which paths. It holds no key.
+//! The audit trail: which pair got which ID, when and over which paths, and who changed what. It
+//! holds no key.
 //!
 //! Entries are numbered from 0 and kept in blocks. Each block's hash covers the one before it.
 
+mod attest;
 mod event;
 mod reader;
+mod refusals;
+mod search;
 pub(crate) mod table;
 mod verify;
 
@@ -12,8 +16,12 @@ use keybraid_core::AuditEntry;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use attest::{Attestation, Signatures, Signed};
 pub use event::Event;
-pub use reader::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery};
+pub use reader::{AuditReader, ExportPage, ExportQuery};
+pub use refusals::Caller;
+pub(crate) use refusals::Refusals;
+pub use search::{AuditPage, AuditQuery, Gap, GapCause};
 pub use verify::{Finding, Verifier};
 
 /// The oldest entries are dropped as soon as either limit is passed.
@@ -100,12 +108,22 @@ pub struct Block {
     pub previous: Hash,
     pub hash: Hash,
     pub entries: Vec<Entry>,
+    /// The node that made the export. Release 0.1.0 wrote neither this nor the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
+    /// On an export's last line.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attestation: Option<Attestation>,
 }
 
 impl Block {
     /// The number of the entry after the last.
     pub fn end(&self) -> u64 {
         self.first.saturating_add(self.entries.len() as u64)
+    }
+
+    pub fn latest_ms(&self) -> u64 {
+        self.entries.iter().map(Entry::unix_ms).max().unwrap_or(0)
     }
 
     fn is_intact(&self) -> bool {

@@ -1,13 +1,12 @@
-//! Reads the trail a bounded page at a time. It never touches what a commit needs.
+//! Adds events to the trail, and reads it a bounded page at a time. Reading holds up no commit.
 
 use std::sync::Arc;
 
-use keybraid_core::{AppName, AuditEntry, KeyId};
-use rusqlite::Row;
+use rusqlite::{OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 
 use super::table::{clamp, decode, decompress};
-use super::{Block, Entry, Event, Hash};
+use super::{AuditPage, AuditQuery, Block, Caller, Event, GapCause, Hash};
 use crate::StoreError;
 use crate::folder::Folder;
 
@@ -16,40 +15,23 @@ const PAGE_ENTRIES: usize = 5000;
 /// A page also ends after looking through this many entries, so a search cannot hold up erasure.
 const SCAN_ENTRIES: u64 = 200_000;
 
-/// Blocks from the one that holds entry ?1 up to entry ?2, in a time range.
+/// Blocks from the one that holds entry ?1 up to entry ?2, in a time range. One with a gap comes
+/// with the latest time in the block before it.
 const SELECT: &str = "
-    SELECT first, previous, hash, body FROM audit
+    SELECT first, previous, hash, body, iif(min_ms = 0,
+        coalesce((SELECT max_ms FROM audit WHERE first < this.first ORDER BY first DESC LIMIT 1), 0), NULL)
+    FROM audit AS this
     WHERE first >= coalesce((SELECT max(first) FROM audit WHERE first <= ?1), 0) AND first < ?2
         AND max_ms >= ?3 AND min_ms < ?4
     ORDER BY first";
-
-/// Entries about keys that match every field given.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct AuditQuery {
-    pub id: Option<KeyId>,
-    pub master: Option<AppName>,
-    pub slave: Option<AppName>,
-    pub since_ms: Option<u64>,
-    /// Exclusive.
-    pub until_ms: Option<u64>,
-    /// The first entry number to consider.
-    pub from: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct AuditPage {
-    /// Oldest first, with their numbers. A page may be empty and still have a next one.
-    pub entries: Vec<(u64, AuditEntry)>,
-    /// The `from` of the next page, if there is one.
-    pub next: Option<u64>,
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExportQuery {
     /// Start with the block that holds this entry, or else the oldest.
     pub from: u64,
+    /// For each page but the first: where the first began, which the signature covers.
+    pub start: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,24 +47,35 @@ pub struct AuditReader(pub(crate) Arc<Folder>);
 impl AuditReader {
     /// Adds these to the trail, all or none, and returns once they are durable.
     pub fn record(&self, events: impl IntoIterator<Item = Event>) -> Result<(), StoreError> {
-        self.0.commit(&[], events.into_iter().map(Entry::Event).collect())
+        self.0.record(events)
+    }
+
+    /// Counts a caller that was refused access, for the trail. It does not wait for the disk.
+    pub fn refused(&self, caller: Caller, reason: impl ToString) {
+        self.0.refusals.lock().add(caller, reason.to_string());
     }
 
     pub fn query(&self, query: &AuditQuery) -> Result<AuditPage, StoreError> {
-        let mut entries = Vec::new();
-        let next = self.scan(query, |block| {
-            entries.extend((block.first..).zip(block.entries).filter_map(|(number, entry)| match entry {
-                Entry::Key(key) if number >= query.from && query.matches(&key) => Some((number, key)),
-                _ => None,
-            }));
-            entries.len()
+        let mut page = AuditPage::default();
+        page.next = self.scan(query, |block, previous_ms| {
+            query.search(block, previous_ms, &mut page);
+            page.len()
         })?;
-        Ok(AuditPage { entries, next })
+        // After the scan, so that it also covers what retention dropped meanwhile.
+        let back = self.0.back.lock();
+        let oldest = "SELECT first, max_ms FROM audit ORDER BY first LIMIT 1";
+        let oldest = back.database.connection.query_row(oldest, [], |row| <(i64, i64)>::try_from(row));
+        let oldest = oldest.optional().map_err(StoreError::sqlite(&back.database.path))?;
+        let (first, unix_ms) = oldest
+            .map_or((back.database.trail().end, crate::unix_ms()), |(first, ms)| (first as u64, ms as u64));
+        page.gaps.splice(..0, query.gap(GapCause::Beginning, unix_ms).filter(|_| query.from < first));
+        Ok(page)
     }
 
+    /// The page has yet to be [attested](ExportPage::attest).
     pub fn export(&self, query: &ExportQuery) -> Result<ExportPage, StoreError> {
         let (mut blocks, mut entries) = (Vec::new(), 0);
-        let next = self.scan(&AuditQuery { from: query.from, ..AuditQuery::default() }, |block| {
+        let next = self.scan(&AuditQuery { from: query.from, ..AuditQuery::default() }, |block, _| {
             entries += block.entries.len();
             blocks.push(block);
             entries
@@ -90,27 +83,32 @@ impl AuditReader {
         Ok(ExportPage { blocks, next })
     }
 
-    /// Gives `take` each block that may match; it returns how many entries the page now has.
-    /// Returns where the next page starts.
+    /// Gives `take` each block that may match, as [`AuditQuery::search`] wants it. That returns how
+    /// many entries the page now has. Returns where the next page starts.
     fn scan(
         &self,
         query: &AuditQuery,
-        mut take: impl FnMut(Block) -> usize,
+        mut take: impl FnMut(Block, u64) -> usize,
     ) -> Result<Option<u64>, StoreError> {
         let back = self.0.fold()?;
         let (connection, trail) = (&back.database.connection, back.database.trail());
         let read = |row: &Row| {
             let body = decompress(row.get_ref(3)?.as_blob()?);
-            if query.needle().is_some_and(|needle| memchr::memmem::find(&body, needle).is_none()) {
+            let before_gap_ms: Option<i64> = row.get(4)?;
+            let lacks = |needle| memchr::memmem::find(&body, needle).is_none();
+            if before_gap_ms.is_none() && query.needle().is_some_and(lacks) {
                 return Ok(None);
             }
-            Ok(Some(Block {
+            let block = Block {
                 trail: trail.id,
                 first: row.get::<_, i64>(0)? as u64,
                 previous: Hash(row.get(1)?),
                 hash: Hash(row.get(2)?),
                 entries: decode(&body),
-            }))
+                node: None,
+                attestation: None,
+            };
+            Ok(Some((block, before_gap_ms.unwrap_or(0) as u64)))
         };
         let mut scan_page = || {
             let first_from = "SELECT coalesce(min(first), ?2) FROM audit WHERE first >= ?1";
@@ -121,9 +119,9 @@ impl AuditReader {
             let times = (query.since_ms.map_or(0, clamp), query.until_ms.map_or(i64::MAX, clamp));
             let mut select = connection.prepare_cached(SELECT)?;
             for block in select.query_map((from, stop, times.0, times.1), read)? {
-                let Some(block) = block? else { continue };
+                let Some((block, previous_ms)) = block? else { continue };
                 let after = clamp(block.first).saturating_add(1);
-                if take(block) >= PAGE_ENTRIES {
+                if take(block, previous_ms) >= PAGE_ENTRIES {
                     return block_from(after);
                 }
             }
@@ -134,21 +132,5 @@ impl AuditReader {
         }
         let next = scan_page().map_err(StoreError::sqlite(&back.database.path))? as u64;
         Ok((next < trail.end).then_some(next))
-    }
-}
-
-impl AuditQuery {
-    fn matches(&self, entry: &AuditEntry) -> bool {
-        self.id.is_none_or(|id| id == entry.id)
-            && self.master.as_ref().is_none_or(|master| *master == entry.master)
-            && self.slave.as_ref().is_none_or(|slave| *slave == entry.slave)
-            && self.since_ms.is_none_or(|since| entry.unix_ms >= since)
-            && self.until_ms.is_none_or(|until| entry.unix_ms < until)
-    }
-
-    /// Bytes that a matching block must contain, which saves decoding the others.
-    fn needle(&self) -> Option<&[u8]> {
-        let name = self.master.as_ref().or(self.slave.as_ref()).map(|name| name.as_bytes());
-        self.id.as_ref().map(|id| &id.0.as_bytes()[..]).or(name)
     }
 }

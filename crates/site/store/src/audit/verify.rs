@@ -10,23 +10,53 @@ use super::{Block, Entry, Hash};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
     /// The block that starts at this entry does not match its hash.
-    Altered { first: u64 },
+    Altered {
+        first: u64,
+    },
     /// These entries are in no export. `end` is exclusive.
-    Missing { first: u64, end: u64 },
+    Missing {
+        first: u64,
+        end: u64,
+    },
     /// Two histories have used this entry number.
-    Forked { first: u64 },
+    Forked {
+        first: u64,
+    },
     /// The node started again. Entries that it had not yet synced, and so not numbered, are lost.
-    Restarted { number: u64 },
+    Restarted {
+        number: u64,
+    },
     /// The node noticed that it had started from an old disk.
-    RolledBack { number: u64 },
+    RolledBack {
+        number: u64,
+    },
     /// The node lost its disk, or the exports come from different nodes.
-    NewTrail { trail: Uuid },
+    NewTrail {
+        trail: Uuid,
+    },
+    /// Unless it `was_signed`, it may be from release 0.1.0.
+    Unsigned {
+        was_signed: bool,
+    },
+    BadSignature {
+        cause: String,
+    },
+    /// The signature holds, but for other lines than these.
+    NotAsSigned,
+    /// The line with the signature is missing.
+    CutShort,
 }
 
 impl Finding {
     /// Whether something that was once on the disk is gone or changed.
     pub fn is_break(&self) -> bool {
         !matches!(self, Self::Restarted { .. })
+    }
+
+    /// Whether the lines may say something that the node did not. Other breaks only leave gaps.
+    pub fn is_forgery(&self) -> bool {
+        use Finding::*;
+        matches!(self, Altered { .. } | Unsigned { .. } | BadSignature { .. } | NotAsSigned | CutShort)
     }
 }
 
@@ -50,6 +80,13 @@ impl fmt::Display for Finding {
                     "entry {number} records a start from an old disk: entries before that start were lost"
                 )
             }
+            Self::Unsigned { was_signed: true } => f.write_str("the signature has been removed"),
+            Self::Unsigned { was_signed: false } => {
+                f.write_str("it is not signed; if release 0.1.0 made it, give --allow-unsigned")
+            }
+            Self::BadSignature { cause } => write!(f, "the signature is not good: {cause}"),
+            Self::NotAsSigned => f.write_str("lines were removed, added or rewritten after the node signed"),
+            Self::CutShort => f.write_str("the export was cut short: it ends before its signature"),
             Self::NewTrail { trail } => {
                 write!(
                     f,

@@ -1,0 +1,99 @@
+//! Prints what a search finds, and then where it may have missed something.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use anyhow::Result;
+use keybraid_core::{AuditEntry, NodeId};
+use keybraid_dashboard::{printable, word};
+use keybraid_store::AuditPage;
+use keybraid_store::audit::{Event, Gap, GapCause};
+use serde_json::json;
+
+use super::time_of;
+
+pub struct Answer<Out> {
+    out: Out,
+    json: bool,
+    /// How many there were of each cause at each node, and the time of the last.
+    gaps: BTreeMap<(GapCause, String), (usize, u64)>,
+}
+
+impl<Out: Write> Answer<Out> {
+    pub fn new(out: Out, json: bool) -> Self {
+        Self { out, json, gaps: BTreeMap::new() }
+    }
+
+    /// `names` has every node's, by number.
+    pub fn add(&mut self, node: &str, names: &[String], page: AuditPage) -> Result<()> {
+        for (number, entry) in page.entries {
+            self.print_key(node, names, number, entry)?;
+        }
+        for (number, event) in page.events {
+            self.print_event(node, number, event)?;
+        }
+        for Gap { cause, before_ms } in page.gaps {
+            let (count, last_ms) = self.gaps.entry((cause, node.into())).or_default();
+            (*count, *last_ms) = (*count + 1, before_ms.max(*last_ms));
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.out.flush()?;
+        // Every trail has a beginning, and the latest bounds them all.
+        let beginnings = self.gaps.iter().filter(|((cause, _), _)| *cause == GapCause::Beginning);
+        let latest = beginnings.max_by_key(|(_, (_, last_ms))| last_ms).map(|(key, _)| key);
+        for (key @ (cause, node), (count, last_ms)) in &self.gaps {
+            let time = time_of(*last_ms);
+            let when =
+                if *count == 1 { format!("at {time}") } else { format!("{count} times, last at {time}") };
+            match cause {
+                GapCause::Beginning if Some(key) != latest => {}
+                GapCause::Beginning => eprintln!(
+                    "note: entries before {time} may be missing: of the trails searched, that of {node:?} \
+                     begins last, at that time"
+                ),
+                GapCause::Crash => eprintln!(
+                    "warning: {node:?} came back from a crash {when}: its last half second may be missing"
+                ),
+                GapCause::OldDisk => eprintln!(
+                    "warning: {node:?} found its disk old or empty {when}: earlier entries are missing"
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    fn print_key(&mut self, node: &str, names: &[String], number: u64, entry: AuditEntry) -> Result<()> {
+        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths } = entry;
+        let name = |id: &NodeId| names.get(id.index()).cloned().unwrap_or_else(|| format!("#{}", id.0));
+        let paths: Vec<Vec<_>> = paths.iter().map(|path| path.iter().map(name).collect()).collect();
+        let time = time_of(unix_ms);
+        let line = if self.json {
+            let entry = json!({ "time": time, "node": node, "number": number, "event": event, "id": id,
+                "master": master, "slave": slave, "key_bits": key_bits, "paths": paths });
+            entry.to_string()
+        } else {
+            let via: String = paths.iter().map(|path| format!("  via {}", path.join(" > "))).collect();
+            printable(&format!(
+                "{time}  {node}  {:9}  {id}  {master} -> {slave}  {key_bits} bits{via}",
+                word(event)
+            ))
+        };
+        Ok(writeln!(self.out, "{line}")?)
+    }
+
+    fn print_event(&mut self, node: &str, number: u64, event: Event) -> Result<()> {
+        let Event { unix_ms, kind, by, details } = event;
+        let time = time_of(unix_ms);
+        let line = if self.json {
+            json!({ "time": time, "node": node, "number": number, "event": kind, "by": by, "details": details })
+                .to_string()
+        } else {
+            let details: String = details.iter().map(|(name, value)| format!("  {name}={value:?}")).collect();
+            printable(&format!("{time}  {node}  {kind:9}  by {by}{details}"))
+        };
+        Ok(writeln!(self.out, "{line}")?)
+    }
+}

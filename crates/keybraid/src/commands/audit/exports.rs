@@ -1,0 +1,134 @@
+//! Reads and checks the files that `audit export` writes.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keybraid_dashboard::printable;
+use keybraid_store::audit::{Block, Finding, Signatures, Signed, Verifier};
+use keybraid_tls::Trust;
+
+use super::time_of;
+
+/// Far above any block that a node writes.
+const MAX_LINE_BYTES: u64 = 16 << 20;
+
+#[derive(clap::Args)]
+pub struct Signers {
+    /// The network's ca.pem. Each export must then be signed by a node that it vouches for
+    #[arg(long, value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+    /// With a CA, also take exports from release 0.1.0, which signed nothing
+    #[arg(long)]
+    pub allow_unsigned: bool,
+}
+
+/// Who may have signed.
+pub struct Policy {
+    trust: Option<Trust>,
+    allow_unsigned: bool,
+}
+
+impl Signers {
+    pub fn policy(&self, default_ca: Option<PathBuf>) -> Result<Policy> {
+        let trust = self.ca.clone().or(default_ca).map(|ca| Trust::load([ca])).transpose()?;
+        Ok(Policy { allow_unsigned: self.allow_unsigned || trust.is_none(), trust })
+    }
+}
+
+pub struct Export<'a> {
+    pub path: &'a Path,
+    file: File,
+}
+
+/// What a file's signatures show.
+pub struct Vouched {
+    pub signed: Vec<Signed>,
+    /// What they leave unproved.
+    pub doubt: Option<String>,
+}
+
+impl<'a> Export<'a> {
+    pub fn open(path: &'a Path) -> Result<Self> {
+        Ok(Self { path, file: File::open(path).with_context(|| format!("cannot read {}", path.display()))? })
+    }
+
+    pub fn rewind(&mut self) -> Result<()> {
+        self.file
+            .rewind()
+            .with_context(|| format!("cannot read {} twice: save it first", self.path.display()))
+    }
+
+    /// `visit` also gets the block's place in the file.
+    pub fn for_each(&self, mut visit: impl FnMut(Block, &str) -> Result<()>) -> Result<()> {
+        let mut file = BufReader::new(&self.file);
+        for number in 1.. {
+            let (place, mut line) = (format!("{}, line {number}", self.path.display()), String::new());
+            match file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).context(place.clone())? {
+                0 => break,
+                length => ensure!((length as u64) < MAX_LINE_BYTES, "{place} is over 16 MiB"),
+            }
+            let line = line.trim_start_matches('\u{feff}').trim();
+            if !line.is_empty() {
+                visit(serde_json::from_str(line).context(place.clone())?, &place)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports what `check_chain` finds in each block, and whatever is wrong with the signatures.
+    pub fn check(
+        &self,
+        policy: &Policy,
+        mut check_chain: impl FnMut(&Block) -> Vec<Finding>,
+        mut report: impl FnMut(Finding, &str) -> Result<()>,
+    ) -> Result<Vouched> {
+        let (mut signatures, mut is_empty) =
+            (Signatures::new(policy.trust.as_ref(), policy.allow_unsigned), true);
+        self.for_each(|block, place| {
+            is_empty = false;
+            let findings = check_chain(&block).into_iter().chain(signatures.check(&block));
+            findings.into_iter().try_for_each(|finding| report(finding, place))
+        })?;
+        let name = self.path.display().to_string();
+        ensure!(!is_empty, "{name} is empty");
+        signatures.finish().map(|finding| report(finding, &name)).transpose()?;
+        let doubt = if signatures.has_unsigned {
+            Some(format!("{name} is not signed, so it may have been rewritten whole or cut short"))
+        } else {
+            let is_unchecked = policy.trust.is_none() && !signatures.signed.is_empty();
+            is_unchecked
+                .then(|| format!("anyone could have made the certificate that signed {name}: give --ca"))
+        };
+        Ok(Vouched { signed: signatures.signed, doubt })
+    }
+}
+
+/// Returns whether the trail is unbroken.
+pub fn verify(exports: &[PathBuf], signers: &Signers, out: &mut impl Write) -> Result<bool> {
+    let (policy, mut verifier, mut breaks) = (signers.policy(None)?, Verifier::default(), 0);
+    for path in exports {
+        let report = |finding: Finding, place: &str| {
+            breaks += usize::from(finding.is_break());
+            Ok(writeln!(out, "{}", printable(&format!("{place}: {finding}")))?)
+        };
+        let vouched = Export::open(path)?.check(&policy, |block| verifier.check(block), report)?;
+        for Signed { by, unix_ms, .. } in vouched.signed {
+            writeln!(out, "{}: signed by {by} at {}", path.display(), time_of(unix_ms))?;
+        }
+        vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
+    }
+    let (span, hash) = verifier.span().context("the exports are empty")?;
+    let verdict = if breaks == 0 { "Unbroken" } else { "Broken" };
+    writeln!(
+        out,
+        "{verdict}: entries {} to {}, ending in hash {hash}",
+        span.start,
+        span.end.saturating_sub(1)
+    )?;
+    if span.start > 0 {
+        writeln!(out, "The {} entries before these were past retention or not exported.", span.start)?;
+    }
+    Ok(breaks == 0)
+}

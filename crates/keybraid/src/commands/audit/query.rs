@@ -1,0 +1,167 @@
+//! Searches the trails of running nodes, or their exports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_cluster::Operator;
+use keybraid_core::{KeyId, NodeId};
+use keybraid_dashboard::printable;
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::AUDIT_PATH;
+use keybraid_store::audit::{Block, Finding, GapCause, Verifier};
+use keybraid_store::{AuditPage, AuditQuery};
+
+use super::answer::Answer;
+use super::exports::{Export, Signers};
+
+#[derive(clap::Args)]
+pub struct Query {
+    /// The network's directory, from `up` or `bundle`
+    #[arg(long, required_unless_present = "export")]
+    dir: Option<PathBuf>,
+    /// Search these exports, oldest first, and ask no node
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "node")]
+    export: Vec<PathBuf>,
+    #[command(flatten)]
+    signers: Signers,
+    /// Ask only this node; may be repeated [default: every node]
+    #[arg(long)]
+    node: Vec<String>,
+    /// List changes, refused callers, starts and stops in place of keys: all, or these kinds
+    #[arg(long, value_name = "KIND", num_args = 0.., conflicts_with_all = ["id", "master", "slave"])]
+    events: Option<Vec<String>>,
+    /// A key's ID
+    #[arg(long)]
+    id: Option<uuid::Uuid>,
+    /// The application that called enc_keys
+    #[arg(long)]
+    master: Option<String>,
+    /// The application that the key was for
+    #[arg(long)]
+    slave: Option<String>,
+    /// A UTC time such as 2027-01-05T09:30:00Z, or an age such as 10m
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u64>,
+    /// Like --since; entries at this very time are left out
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
+    /// Print one JSON object to a line
+    #[arg(long)]
+    json: bool,
+}
+
+impl Query {
+    /// Returns whether every node answered, or every export was unbroken.
+    pub async fn run(&self, out: &mut impl Write) -> Result<bool> {
+        let operator = self.dir.as_deref().map(Operator::open).transpose()?;
+        let mut answer = Answer::new(out, self.json);
+        let is_whole = match &operator {
+            Some(operator) if self.export.is_empty() => self.ask_nodes(operator, &mut answer).await?,
+            _ => self.read_exports(operator.as_ref(), &mut answer)?,
+        };
+        answer.finish().map(|()| is_whole)
+    }
+
+    fn filters(&self, from: u64) -> AuditQuery {
+        AuditQuery {
+            id: self.id.map(KeyId),
+            master: self.master.as_deref().map(Into::into),
+            slave: self.slave.as_deref().map(Into::into),
+            events: self.events.clone(),
+            since_ms: self.since,
+            until_ms: self.until,
+            from,
+        }
+    }
+
+    async fn ask_nodes(&self, operator: &Operator, answer: &mut Answer<impl Write>) -> Result<bool> {
+        let named = self.node.iter().map(|name| operator.node_id(name)).collect::<Result<Vec<_>>>()?;
+        let (names, mut all_answered) = (names_in(operator), true);
+        for node in if named.is_empty() { operator.node_ids().collect() } else { named.clone() } {
+            let mut next = Some(0);
+            while let Some(from) = next.take() {
+                match self.page(operator, node, from).await {
+                    Ok(page) => {
+                        next = page.next;
+                        answer.add(&names[node.index()], &names, page)?;
+                    }
+                    Err(error) => {
+                        eprintln!("warning: entries may be missing: {error:#}");
+                        all_answered = false;
+                    }
+                }
+            }
+        }
+        for retired in operator.map.nodes.iter().filter(|node| node.retired && named.is_empty()) {
+            eprintln!("note: {:?} is retired, so only its exports have its entries", retired.name);
+        }
+        Ok(all_answered)
+    }
+
+    async fn page(&self, operator: &Operator, node: NodeId, from: u64) -> Result<AuditPage> {
+        let request = Request::post(AUDIT_PATH, serde_json::to_vec(&self.filters(from))?);
+        Ok(operator.call(node, &request).await?.json()?)
+    }
+
+    /// Checks every file before it prints anything from one.
+    fn read_exports(&self, operator: Option<&Operator>, answer: &mut Answer<impl Write>) -> Result<bool> {
+        let policy = self.signers.policy(operator.map(|operator| operator.layout.ca()))?;
+        let mut exports = self.export.iter().map(|path| Export::open(path)).collect::<Result<Vec<_>>>()?;
+        let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), true);
+        let mut names = operator.map(names_in).unwrap_or_default();
+        for export in &mut exports {
+            let check_chain = |block: &Block| trails.entry(block.trail).or_default().check(block);
+            let vouched = export.check(&policy, check_chain, |finding, place| {
+                let text = printable(&format!("{place}: {finding}"));
+                ensure!(!finding.is_forgery(), "{text}");
+                // The search itself reports the gaps that a trail records.
+                if matches!(finding, Finding::Missing { .. } | Finding::Forked { .. }) {
+                    eprintln!("warning: {text}");
+                    is_whole = false;
+                }
+                Ok(())
+            })?;
+            vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
+            // A node keeps its number and name for good, so the longest list is the latest.
+            let lists = vouched.signed.into_iter().map(|signed| signed.names);
+            names = lists.chain([names]).max_by_key(Vec::len).unwrap_or_default();
+            export.rewind()?;
+        }
+
+        let (filters, mut seen) = (self.filters(0), BTreeSet::new());
+        for export in &exports {
+            let mut previous_ms = 0;
+            export.for_each(|block, _| {
+                let (mut page, latest_ms) = (AuditPage::default(), block.latest_ms());
+                let node = block.node.clone().unwrap_or_else(|| export.path.display().to_string());
+                let start = trails.get(&block.trail).and_then(Verifier::span).map(|(span, _)| span.start);
+                if block.first > 0 && Some(block.first) == start {
+                    page.gaps.extend(filters.gap(GapCause::Beginning, latest_ms));
+                }
+                // Exports may overlap.
+                if seen.insert(block.hash.0) {
+                    filters.search(block, previous_ms, &mut page);
+                }
+                previous_ms = latest_ms;
+                answer.add(&node, &names, page)
+            })?;
+        }
+        Ok(is_whole)
+    }
+}
+
+fn names_in(operator: &Operator) -> Vec<String> {
+    operator.map.nodes.iter().map(|node| node.name.clone()).collect()
+}
+
+/// Unix milliseconds.
+fn parse_time(text: &str) -> Result<u64> {
+    let age = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
+    let time = age.or_else(|| humantime::parse_rfc3339_weak(text).ok());
+    let time =
+        time.context("it is neither a UTC time such as 2027-01-05T09:30:00Z nor an age such as 10m")?;
+    Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}

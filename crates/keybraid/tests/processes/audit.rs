@@ -1,0 +1,135 @@
+//! An audit that stands up: signed exports, refused callers, gaps, and logs for a collector.
+
+use std::fs;
+use std::path::Path;
+
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::STATUS_PATH;
+use keybraid_tls::{Authority, Role};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn audit(words: &str) -> Outcome {
+    keybraid(&["audit"].into_iter().chain(words.split(' ')).collect::<Vec<_>>())
+}
+
+fn query(net: &Net, filters: &str) -> Outcome {
+    audit(&format!("query --json --dir {} {filters}", net.dir().display()))
+}
+
+fn lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap_or_else(|_| panic!("{line}"))).collect()
+}
+
+/// Returns the file's name.
+fn export(net: &Net, node: &str, to: &Path) -> String {
+    let text = audit(&format!("export --dir {} --node {node}", net.dir().display())).succeeds().stdout;
+    save(to, &format!("{node}.jsonl"), &text)
+}
+
+fn save(folder: &Path, name: &str, text: &str) -> String {
+    fs::write(folder.join(name), text).unwrap();
+    folder.join(name).display().to_string()
+}
+
+#[tokio::test]
+async fn a_key_is_traced_from_signed_exports_alone_and_a_changed_one_fails() {
+    let (net, saved) = (Net::start(SMALL).await, Scratch::new());
+    let mut pair = net.pair();
+    // Each query ends a block, so that the exports have several lines.
+    let mut id = String::new();
+    for _ in 0..3 {
+        let (key, _) = pair.issue().await;
+        pair.collect(&key).await;
+        id = format!("--id {}", key.id);
+        until("both ends have recorded the key", async || lines(&query(&net, &id).stdout).len() == 2).await;
+    }
+    let (live, [west, east]) =
+        (query(&net, &id).stdout, ["west", "east"].map(|n| export(&net, n, saved.path())));
+    let ca = save(saved.path(), "ca.pem", &fs::read_to_string(net.layout().ca()).unwrap());
+    drop(net);
+
+    let traced = audit(&format!("query --json --ca {ca} {id} --export {west} {west} {east}")).succeeds();
+    assert_eq!(traced.stdout, live);
+    assert!(audit(&format!("verify --ca {ca} {west}")).succeeds().stdout.contains("signed by node \"west\""));
+    assert!(audit(&format!("verify {west}")).succeeds().stderr.contains("give --ca"));
+
+    let is_refused = |text: &str, ca: &str, finding: &str| {
+        let file = save(saved.path(), "changed.jsonl", text);
+        let verdict = audit(&format!("verify{ca} {file}"));
+        assert!(verdict.code == Some(1) && verdict.stdout.contains(finding), "{verdict:?}");
+        let answer = audit(&format!("query{ca} --export {file}"));
+        assert_eq!(answer.stdout, "");
+        answer.fails(2, finding);
+    };
+    let (text, with_ca) = (fs::read_to_string(&west).unwrap(), format!(" --ca {ca}"));
+    is_refused(text.trim_end().rsplit_once('\n').unwrap().0, "", "cut short");
+    is_refused(text.split_once('\n').unwrap().1, "", "lines were removed");
+    is_refused(&text.replace("north", "other"), "", "signature is not good");
+    let other_ca = save(saved.path(), "other.pem", &Authority::create("other").unwrap().pem().cert);
+    is_refused(&text, &format!(" --ca {other_ca}"), "signature is not good");
+    let mut stripped = lines(&text).pop().unwrap();
+    stripped.as_object_mut().unwrap().retain(|field, _| field != "node" && field != "attestation");
+    is_refused(&stripped.to_string(), &with_ca, "not signed");
+}
+
+#[tokio::test]
+async fn refused_callers_are_recorded_with_who_and_why_and_a_flood_is_only_counted() {
+    let net = Net::start(SMALL).await;
+    let (alice, bob) = (net.app("alice"), net.app("bob"));
+    net.run("admin enrol carol --node east").succeeds();
+    net.run("admin restrict alice bob").succeeds();
+    let mut connection = alice.endpoint.connect().await.unwrap();
+    for _ in 0..500 {
+        assert_eq!(connection.send(&Request::enc_keys("carol", 1, 256)).await.unwrap().status, 401);
+    }
+    assert_eq!(alice.send(&Request::get(STATUS_PATH)).await.unwrap().status, 401);
+    net.run("admin revoke bob").succeeds();
+    assert_eq!(bob.enc_keys_status("alice").await, Some(401));
+    let west = &net.cluster.operator().unwrap().map.nodes[0].url.clone();
+    let forged = Authority::create("other").unwrap().issue(Role::Application, "alice", &[]).unwrap();
+    let stranger = App::calling(west, net.layout(), forged.credentials().unwrap());
+    assert_eq!(stranger.enc_keys_status("bob").await, None);
+
+    let mut events = Vec::new();
+    let times = |events: &[Value], by: &str, reason: &str| -> u64 {
+        let text = |value: &Value| value.as_str().unwrap().to_owned();
+        let those = events
+            .iter()
+            .filter(|e| text(&e["by"]).contains(by) && text(&e["details"]["reason"]).contains(reason));
+        those.map(|event| text(&event["details"]["times"]).parse::<u64>().unwrap()).sum()
+    };
+    until("every refusal is counted", async || {
+        events = lines(&query(&net, "--events refused").succeeds().stdout);
+        let wanted =
+            [("alice", "may not pair"), ("alice", "operator role"), ("bob", ""), ("a stranger at", "")];
+        wanted.map(|(by, reason)| times(&events, by, reason)) == [500, 1, 1, 1]
+    })
+    .await;
+    assert!(events.len() < 20, "{events:?}");
+    let revoked = lines(&query(&net, "--node east --events revoked").stdout);
+    assert!(revoked.len() == 1 && revoked[0].to_string().contains("bob"), "{revoked:?}");
+}
+
+#[tokio::test]
+async fn a_query_warns_of_a_crash_but_not_of_a_stop_and_the_log_can_be_json() {
+    let mut net = Net::start(SMALL).await;
+    net.kill("west");
+    let (config, log) = (net.layout().node("west").config(), net.dir().join("json.log"));
+    let command = [KEYBRAID, "node", "--log-format", "json", "--config", config.to_str().unwrap()];
+    for _ in 0..2 {
+        let west = Daemon::start(&command, &log);
+        net.status("west").await;
+        let warnings = query(&net, "--master alice").succeeds().stderr;
+        assert!(warnings.contains("\"west\" came back from a crash at"), "{warnings}");
+        assert_eq!(warnings.matches("warning").count(), 1, "{warnings}");
+        assert!(west.end(Signal::TERM).await.success());
+    }
+    let logged = lines(&fs::read_to_string(&log).unwrap());
+    assert!(logged.iter().any(|line| line["message"] == "stopping" && line["timestamp"].is_string()));
+
+    let failed = keybraid(&["node", "--log-format", "json", "--config", "no \"such\"\nfile"]);
+    assert_eq!((failed.code, &lines(&failed.stderr)[0]["level"]), (Some(2), &json!("ERROR")));
+}

@@ -1,0 +1,137 @@
+//! A node's signature on an export, and the check that a file holds only whole, signed exports.
+//!
+//! Each block's hash covers the block before, so one signature on the last line covers them all. Every
+//! line names the node, so an export that has lost its last line is still known to have had one.
+
+use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::{Block, Entry, ExportPage, Finding, Hash};
+
+const PURPOSE: &str = "audit export";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attestation {
+    /// The number of the export's first entry.
+    pub start: u64,
+    pub unix_ms: u64,
+    /// Every node's name, by the number that paths give it.
+    pub names: Vec<String>,
+    pub signature: Signature,
+}
+
+fn document(last: &Block, start: u64, unix_ms: u64, names: &[String]) -> Vec<u8> {
+    let signed = (last.trail, start, last.end(), last.hash.0, &last.node, unix_ms, names);
+    serde_json::to_vec(&signed).expect("plain data serialises")
+}
+
+impl ExportPage {
+    /// Names the node in each block, and signs the export if this is its last page. `start` is from
+    /// the [query](super::ExportQuery::start).
+    pub fn attest(
+        &mut self,
+        start: Option<u64>,
+        names: Vec<String>,
+        node: &Credentials,
+    ) -> Result<(), keybraid_tls::Error> {
+        self.blocks.iter_mut().for_each(|block| block.node = Some(node.identity.name.to_string()));
+        let start = start.or(self.blocks.first().map(|block| block.first));
+        if let (None, Some(start), Some(last)) = (self.next, start, self.blocks.last_mut()) {
+            let unix_ms = crate::unix_ms();
+            let signature = node.sign(PURPOSE, &document(last, start, unix_ms, &names))?;
+            last.attestation = Some(Attestation { start, unix_ms, names, signature });
+        }
+        Ok(())
+    }
+}
+
+/// An export whose signature holds.
+pub struct Signed {
+    pub by: Identity,
+    pub unix_ms: u64,
+    pub names: Vec<String>,
+}
+
+/// The lines since the last signature.
+struct Run {
+    start: u64,
+    /// What the next line must follow: the node, trail, entry number and hash.
+    tip: (String, Uuid, u64, Hash),
+    is_whole: bool,
+}
+
+/// Takes a file's lines in order. It leaves each block's own hash to a [`Verifier`](super::Verifier).
+#[derive(Default)]
+pub struct Signatures<'a> {
+    /// Without it, any certificate of a node will do.
+    trust: Option<&'a Trust>,
+    allow_unsigned: bool,
+    run: Option<Run>,
+    is_reported: bool,
+    pub signed: Vec<Signed>,
+    /// Some lines were taken for those of release 0.1.0, which did not sign.
+    pub has_unsigned: bool,
+}
+
+impl<'a> Signatures<'a> {
+    pub fn new(trust: Option<&'a Trust>, allow_unsigned: bool) -> Self {
+        Self { trust, allow_unsigned, ..Self::default() }
+    }
+
+    pub fn check(&mut self, block: &Block) -> Option<Finding> {
+        let Some(node) = &block.node else { return self.check_unsigned(block) };
+        let follows = (node.clone(), block.trail, block.first, block.previous);
+        let before =
+            self.run.take().unwrap_or(Run { start: block.first, tip: follows.clone(), is_whole: true });
+        let run = Run {
+            start: before.start,
+            tip: (node.clone(), block.trail, block.end(), block.hash),
+            is_whole: before.is_whole && before.tip == follows,
+        };
+        let Some(attestation) = &block.attestation else {
+            self.run = Some(run);
+            return None;
+        };
+        match self.signer(block, attestation) {
+            Err(cause) => Some(Finding::BadSignature { cause }),
+            Ok(_) if !run.is_whole || run.start != attestation.start => Some(Finding::NotAsSigned),
+            Ok(by) => {
+                self.signed.push(Signed {
+                    by,
+                    unix_ms: attestation.unix_ms,
+                    names: attestation.names.clone(),
+                });
+                None
+            }
+        }
+    }
+
+    /// At the end of the file.
+    pub fn finish(&mut self) -> Option<Finding> {
+        self.run.take().map(|_| Finding::CutShort)
+    }
+
+    fn check_unsigned(&mut self, block: &Block) -> Option<Finding> {
+        let is_newer = |entry| matches!(entry, &Entry::Event(_));
+        let was_signed = block.attestation.is_some() || block.entries.iter().any(is_newer);
+        self.has_unsigned = true;
+        let is_wrong = was_signed || !self.allow_unsigned;
+        (is_wrong && !std::mem::replace(&mut self.is_reported, true))
+            .then_some(Finding::Unsigned { was_signed })
+    }
+
+    fn signer(&self, last: &Block, attestation: &Attestation) -> Result<Identity, String> {
+        let Attestation { start, unix_ms, names, signature } = attestation;
+        let signer = signature.verify(PURPOSE, &document(last, *start, *unix_ms, names));
+        let signer = signer.map_err(|cause| cause.to_string())?;
+        if signer.role != Role::Node || Some(&*signer.name) != last.node.as_deref() {
+            return Err(format!("{signer} signed it, and only the node itself may"));
+        }
+        // An export must outlive the certificate that signed it.
+        let trusted = self.trust.map(|trust| trust.check_at(&signer, (unix_ms / 1000) as i64));
+        trusted.transpose().map_err(|cause| cause.to_string())?;
+        Ok(signer)
+    }
+}
