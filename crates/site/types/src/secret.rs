@@ -58,7 +58,9 @@ impl From<Vec<u8>> for Secret {
 
 impl Drop for Secret {
     fn drop(&mut self) {
-        self.0.zeroize();
+        // `zeroize` writes a byte at a time, which is slow for the blocks of a fast link.
+        self.0.fill(0);
+        zeroize::optimization_barrier(&*self.0);
     }
 }
 
