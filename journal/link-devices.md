@@ -42,3 +42,44 @@ their one link, with no limits overridden.
 The first trial, with the device client alone, got only 10 keys a draw. This key manager reports
 `stored_key_count` and `max_key_count` as 10 while it holds 4,000, which looks like a truthful, full store.
 A full store is now not taken at its word, and a draw goes on until it is refused.
+
+## Remembering what was taken
+
+The first release kept the first 64 IDs of each of the last 64 blocks. A device that served the last 8 keys of a
+100-key reply again had them used as pad twice, and one repeated key cost the whole block.
+
+| Option | Outcome |
+|---|---|
+| Every ID for ever | Rejected on paper: 156 IDs a second is 108 MB a day for each link. |
+| A fixed count | Rejected: enough for a large store is megabytes on every link, and most need a few kB. |
+| A digest of the key, which would catch a new ID too | Rejected: it is computed from key, and would stay on disk long after the key. |
+| A Bloom filter | Rejected: false positives cost key, and a filter is rewritten whole or not at all. |
+| Sorted generations of 16,384 eight-byte fingerprints, kept until later ones cover the store | Chosen. A set with a queue beside it would take about three times the memory. |
+
+A record for each block would be thousands of tiny records on a link that draws one key at a time, so small blocks
+rewrite one page until it holds 32 IDs. The store's size is the largest ever claimed, since a status can fail just when
+the device has crashed and is about to repeat itself. Retiring a link used to erase its record, although retiring and
+adding again is how its devices' settings are changed. It is now kept.
+
+## Late, slow and GET-only devices
+
+A refused `dec_keys` used to mean "too many at once". It can also mean "not yet", and the two look alike. Remembering
+the size that finally worked would ratchet a late device down to one key a request, so a fetch now halves, waits, and
+doubles again. In the same way a GET that succeeds just after a refused POST proves little, because key may have arrived
+between them; it takes two in a row, and POST is tried again each minute.
+
+A slow far end had a second fault behind the time limit. The leader sent a seed every second and keeps three secrets, so
+a seed that took 7 s to fetch was always gone when it arrived. Unanswered seeds now back off.
+
+## Several links between two nodes
+
+| Option | Outcome |
+|---|---|
+| Parallel edges in the topology | Rejected on paper: paths, reports, alarms and stored records all name a link by its ends, and two edges between the same nodes are no second path against a relay. |
+| Blocks that mix the devices' keys | Rejected: one dead far end would spoil every block. |
+| Each block from one device, named by a number that both ends share | Chosen. Routing sees one link. |
+
+## Fast links
+
+A link drew at most 1 MiB, at most every 100 ms, and only when something else woke it. That is 84 Mbit/s at best. The
+pause is now at most the time in which the link makes half a draw, with a timer of its own where that is under a tick.
