@@ -43,11 +43,11 @@ impl Progress {
         Ok(Self(bar))
     }
 
-    pub fn show(&self, now_s: f64, RekeyCounts { served, excused, missed, .. }: &RekeyCounts) {
+    pub fn show(&self, now_s: f64, RekeyCounts { served, late, refused, failed, .. }: &RekeyCounts) {
         self.0.set_position(now_s as u64);
         self.0.set_message(match now_s < 0.0 {
             true => format!("rekeys start in {:.0} s", -now_s),
-            false => format!("{served} served, {excused} excused, {missed} missed"),
+            false => format!("{served} served, {late} late, {refused} refused, {failed} failed"),
         });
     }
 }

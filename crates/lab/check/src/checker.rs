@@ -11,6 +11,7 @@ use uuid::Uuid;
 
 use crate::history::HistoryWriter;
 use crate::report::{AlarmReport, FaultReport, Plots, Refusals, WrongPairProbes};
+use crate::script::News;
 use crate::service::Service;
 use crate::supply::Supply;
 use crate::{
@@ -111,6 +112,15 @@ impl Checker {
     pub fn decoded(&mut self, at_s: f64, from: NodeId, to: NodeId, packet: &Packet) {
         self.supply.sample(at_s, &self.safety.wire, &self.service.sites);
         self.safety.decoded(at_s, from, to, packet);
+    }
+
+    /// What a pair's script has seen.
+    pub fn tell(&mut self, news: &News) {
+        match *news {
+            News::Ended { rekey, .. } => self.rekey(rekey),
+            News::Collected(id, digest) => self.collected(id, digest),
+            News::Unanswered { node, sent_s, gave_up_s } => self.unanswered(node, sent_s, gave_up_s),
+        }
     }
 
     /// A rekey has ended. Give each pair's in order.

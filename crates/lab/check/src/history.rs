@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::io::{Read, Write};
 
-use keybraid_core::{KeyId, Priority};
+use keybraid_core::{KeyId, Priority, Refusal};
 use keybraid_model::{from_cell, to_cell};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -14,8 +14,6 @@ use sha2::{Digest as _, Sha256};
 pub const LATE_MS: f64 = 200.0;
 /// A rekey that takes longer has failed.
 pub const FAILED_MS: f64 = 1000.0;
-/// How often a slave asks again for a key that it could not collect.
-pub const RETRY_MS: u64 = 250;
 
 const COLUMNS: [&str; 10] = [
     "due_s",
@@ -44,6 +42,8 @@ pub struct Rekey {
     pub slave: Option<Digest>,
     /// The master's reply said that the key took one path. The CSV does not record this.
     pub single_path: bool,
+    /// The reason that a refusal gave. Nor does it record this.
+    pub refusal: Option<Refusal>,
 }
 
 impl Rekey {
@@ -59,14 +59,16 @@ impl Rekey {
             master,
             slave,
             single_path: false,
+            refusal: None,
         }
     }
 
+    /// When it ended or, if that is sooner, when it had failed.
     pub(crate) fn end_s(&self) -> f64 {
-        self.due_s + self.wait_ms / 1000.0
+        self.due_s + self.wait_ms.min(FAILED_MS) / 1000.0
     }
 
-    fn uncollected_id(&self) -> Option<KeyId> {
+    pub(crate) fn uncollected_id(&self) -> Option<KeyId> {
         self.key_id.filter(|_| self.slave.is_none())
     }
 }
@@ -162,7 +164,7 @@ impl Row<'_> {
         } else if outcome.got_key() && ![outcome, Outcome::Served].contains(&Outcome::of_wait(wait_ms)) {
             Err("wait_ms is at most 200 for a served rekey, and 1000 for a late one")
         } else {
-            Ok(Rekey { due_s, pair, outcome, wait_ms, key_id, master, slave, single_path: false })
+            Ok(Rekey { outcome, wait_ms, key_id, master, slave, ..Rekey::begun(pair, due_s) })
         }
     }
 }

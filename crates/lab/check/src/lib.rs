@@ -13,6 +13,7 @@ mod history;
 mod outage;
 pub mod report;
 mod safety;
+pub mod script;
 mod series;
 mod service;
 mod site_pairs;
@@ -21,9 +22,7 @@ mod violation;
 mod wire;
 
 pub use checker::{Checker, Options};
-pub use history::{
-    Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, RETRY_MS, Rekey, read_history,
-};
+pub use history::{Digest, FAILED_MS, HistoryError, LATE_MS, Outcome, PairLabel, Rekey, read_history};
 pub use outage::{Crash, Outage, OutageKind, Outages};
 pub use report::{RekeyCounts, Report};
 pub use safety::{Exchange, Excuse, Issued, Safety};

@@ -146,14 +146,13 @@ impl Script {
         let (key_id, digest) = (Some(id(number)), Some(Digest::of(key)));
         let (outcome, master, slave) = (Outcome::Served, digest, digest);
         self.checker.rekey(Rekey {
-            due_s: 1.0,
-            pair: 0,
             outcome,
             wait_ms: 1.0,
             key_id,
             master,
             slave,
             single_path,
+            ..Rekey::begun(0, 1.0)
         });
     }
 

@@ -2,25 +2,12 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use keybraid_check::{Digest, Rekey};
+use keybraid_check::script::News;
 use keybraid_core::{KeyId, NodeId, NodeStatus};
 use tokio::time::Instant;
 
 pub(crate) enum Event {
-    Rekey {
-        rekey: Rekey,
-        /// How long after it could have begun the generator began it.
-        lag_ms: f64,
-        /// Why it was refused or failed.
-        cause: Option<String>,
-    },
-    /// The slave got a key after its rekey had failed.
-    Collected(KeyId, Digest),
-    Unanswered {
-        node: NodeId,
-        sent_s: f64,
-        gave_up_s: f64,
-    },
+    Pair(News),
     /// Another pair's slave asked for a key that was waiting to be collected.
     WrongSlave {
         at_s: f64,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
+use keybraid_check::script::News;
 use keybraid_check::{Checker, Options, Rekey};
 use keybraid_core::{NodeId, NodeStatus};
 use keybraid_model::{Pair, Scenario};
@@ -45,16 +46,14 @@ impl Recorder {
     pub fn record(&mut self, clock: Clock, events: Vec<Event>) {
         for event in events {
             match event {
-                Event::Rekey { rekey, lag_ms, cause } => {
-                    self.tally.add(&rekey, lag_ms, cause);
-                    self.checker.rekey(rekey);
-                    if rekey.slave.is_some() {
-                        self.served(rekey);
+                Event::Pair(news) => {
+                    self.checker.tell(&news);
+                    if let News::Ended { rekey, lag_ms, cause } = news {
+                        self.tally.add(&rekey, lag_ms, cause);
+                        if rekey.slave.is_some() {
+                            self.served(rekey);
+                        }
                     }
-                }
-                Event::Collected(id, digest) => self.checker.collected(id, digest),
-                Event::Unanswered { node, sent_s, gave_up_s } => {
-                    self.checker.unanswered(node, sent_s, gave_up_s)
                 }
                 Event::WrongSlave { at_s, id, handed_over } => self.checker.wrong_pair(at_s, id, handed_over),
                 Event::Packet { at, from, to, bytes } => {

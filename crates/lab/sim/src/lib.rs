@@ -11,12 +11,4 @@ pub mod scenario;
 pub mod search;
 pub mod world;
 
-use keybraid_core::{Micros, SECOND};
-
-pub fn micros(seconds: f64) -> Micros {
-    (seconds * SECOND as f64).round() as Micros
-}
-
-pub fn seconds(micros: Micros) -> f64 {
-    micros as f64 / SECOND as f64
-}
+pub use keybraid_check::script::{micros, seconds};

@@ -31,7 +31,7 @@ pub fn served(pair: u32, due_s: f64) -> Rekey {
     let number = ((due_s * 1000.0) as u128) << 32 | u128::from(pair);
     let (key_id, digest) = (Some(KeyId(Uuid::from_u128(number))), Some(Digest::of(&number.to_le_bytes())));
     let (outcome, master, slave) = (Outcome::Served, digest, digest);
-    Rekey { due_s, pair, outcome, wait_ms: 2.0, key_id, master, slave, single_path: false }
+    Rekey { outcome, wait_ms: 2.0, key_id, master, slave, ..Rekey::begun(pair, due_s) }
 }
 
 pub fn refused(pair: u32, due_s: f64) -> Rekey {

@@ -1,7 +1,7 @@
 //! The load generator: every pair is two applications with certificates and connections of their own.
 
 mod application;
-mod backlog;
+
 mod pair;
 mod tally;
 
@@ -52,7 +52,7 @@ pub struct Conduct {
     pub threads: Option<usize>,
 }
 
-/// Each running pair, and each slave that is still trying for a key, holds one reference to this.
+/// Each pair that is running, or still trying for a key, holds one reference to this.
 struct Shared {
     journal: Journal,
 }
@@ -143,10 +143,7 @@ impl Generator {
         let closed_loop = self.conduct.closed_loop;
         for (mut task, workers) in self.waiting.drain(..).zip(self.workers.iter().cycle()) {
             workers.spawn(async move {
-                match closed_loop {
-                    true => task.rekey_until(clock, end_s).await,
-                    false => task.follow_schedule(clock).await,
-                }
+                task.run(clock, closed_loop.then_some(end_s)).await;
                 // Closing thousands of connections would delay the last rekeys of other pairs.
                 clock.reach(end_s + keybraid_check::FAILED_MS / 1e3).await;
             });

@@ -1,16 +1,21 @@
-//! A master and a slave that rekey on schedule.
+//! Makes the calls of one pair of applications, on real connections.
 
+use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_check::{Digest, FAILED_MS, Outcome, Rekey};
-use keybraid_core::{KeyId, NodeId};
+use futures_util::future::Fuse;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use keybraid_check::script::{Answer, CALL_PATIENCE, Call, Script, Step, micros, seconds};
+use keybraid_core::KeyId;
 use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_model::Pair;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::application::{Application, Fetched};
-use super::backlog::Backlog;
 use super::{Conduct, Shared};
 use crate::clock::Clock;
 use crate::journal::Event;
@@ -19,30 +24,17 @@ use crate::journal::Event;
 const PROBE_PERIOD_S: f64 = 15.0;
 /// The rekey waits for its probe, so the probe cannot have long.
 const PROBE_PATIENCE: Duration = Duration::from_millis(20);
-/// Every call has this long, even if its rekey has less. A pair that is behind would otherwise hang up
-/// on healthy calls, and its handshakes would keep it behind.
-const CALL_PATIENCE: Duration = Duration::from_millis(FAILED_MS as u64);
-/// Keeps a closed loop from spinning on a node that is dead or refuses.
-const PAUSE_AFTER_TROUBLE: Duration = Duration::from_millis(20);
 
 pub(super) struct PairTask {
     pair: Pair,
-    master: Application,
-    slave: Application,
-    /// Another pair's slave at the same node, which now and then asks for this pair's key.
-    wrong_slave: Option<Application>,
-    next_probe_s: f64,
-    master_name: String,
-    enc_keys: Request,
     batch: u32,
-    backlog: Option<Backlog>,
+    /// A call borrows it, so that hanging up keeps a handshake that is under way.
+    master: Mutex<Application>,
+    /// A call takes it away, and leaves a twin in case it never comes back.
+    slave: Box<Application>,
+    /// Another pair's slave at the same node, which now and then asks for this pair's key.
+    wrong_slave: Option<Mutex<Application>>,
     shared: Arc<Shared>,
-}
-
-/// Why a rekey did not get its key to the slave.
-enum Trouble {
-    Refused(String),
-    Failed(String),
 }
 
 impl PairTask {
@@ -53,18 +45,12 @@ impl PairTask {
         wrong_slave: Option<Application>,
         shared: Arc<Shared>,
     ) -> Self {
-        let enc_keys = Request::enc_keys(&pair.slave_name(), batch, pair.key_bits);
-        let next_probe_s = pair.first_due_s + f64::from(pair.to.0) % PROBE_PERIOD_S;
         Self {
             pair,
-            master,
-            slave,
-            wrong_slave,
-            next_probe_s,
-            master_name: pair.master_name(),
-            enc_keys,
             batch,
-            backlog: None,
+            master: master.into(),
+            slave: slave.into(),
+            wrong_slave: wrong_slave.map(Mutex::new),
             shared,
         }
     }
@@ -72,133 +58,106 @@ impl PairTask {
     /// What applications do when they start. A pair that begins later than its first period gives
     /// its node no warning.
     pub async fn connect(&mut self, conduct: Conduct) -> Result<(), ClientError> {
-        for application in [&mut self.master, &mut self.slave].into_iter().chain(&mut self.wrong_slave) {
+        let wrong_slave = self.wrong_slave.as_mut().map(Mutex::get_mut);
+        for application in [self.master.get_mut(), &mut self.slave].into_iter().chain(wrong_slave) {
             application.connect().await?;
         }
         if !conduct.cold && self.pair.first_due_s < self.pair.period_s {
-            self.master.call(&Request::status(&self.pair.slave_name())).await?.success()?;
+            self.master.get_mut().call(&Request::status(&self.pair.slave_name())).await?.success()?;
         }
         Ok(())
     }
 
-    pub async fn follow_schedule(&mut self, clock: Clock) {
-        let pair = self.pair;
-        for due_s in (0..).map_while(|rekey| pair.due_s(rekey)) {
-            let free_s = clock.now_s().max(due_s);
-            clock.reach(due_s).await;
-            self.rekey(clock, due_s, free_s).await;
-        }
-    }
-
-    /// Each rekey falls due as the last one ends.
-    pub async fn rekey_until(&mut self, clock: Clock, end_s: f64) {
-        clock.reach(self.pair.first_due_s).await;
-        while let now_s = clock.now_s()
-            && now_s < end_s
-        {
-            if !self.rekey(clock, now_s, now_s).await {
-                sleep(PAUSE_AFTER_TROUBLE).await;
+    /// Returns once the last rekey has ended and the slave has every key.
+    pub async fn run(&mut self, clock: Clock, closed_loop_until_s: Option<f64>) {
+        let Self { pair, batch, ref master, ref mut slave, ref wrong_slave, ref shared } = *self;
+        let (enc_keys, master_name) =
+            (Request::enc_keys(&pair.slave_name(), batch, pair.key_bits), pair.master_name());
+        let mut script = Script::new(pair, closed_loop_until_s);
+        let (mut issuing, mut collecting) = (pin!(Fuse::terminated()), FuturesUnordered::new());
+        // By its first ID, each batch that the slave has yet to get.
+        let mut batches = HashMap::<KeyId, Vec<KeyId>>::new();
+        // A connection apart from the pair's own, so that new rekeys never wait for old ones.
+        let mut retrier = Box::new(slave.twin());
+        let mut next_probe_s = pair.first_due_s + f64::from(pair.to.0) % PROBE_PERIOD_S;
+        while script.is_busy() || script.wake_at().is_some() {
+            let wake_at = script.wake_at();
+            tokio::select! {
+                biased;
+                reply = &mut issuing => {
+                    let answer = answer(&reply, batch);
+                    if let (Answer::Key { id, .. }, Ok(Fetched { ids, .. })) = (&answer, reply) {
+                        batches.insert(*id, ids);
+                    }
+                    script.answered(micros(clock.now_s()), Call::Issue, answer);
+                }
+                Some((call, caller, answer)) = collecting.next() => {
+                    if let (Call::Collect(id) | Call::Retry(id), Answer::Key { .. }) = (call, &answer) {
+                        batches.remove(&id);
+                    }
+                    match call {
+                        Call::Collect(_) => *slave = caller,
+                        _ if !batches.is_empty() => retrier = caller,
+                        _ => {}
+                    }
+                    script.answered(micros(clock.now_s()), call, answer);
+                }
+                () = clock.reach(seconds(wake_at.unwrap_or(0))), if wake_at.is_some() => script.wake(micros(clock.now_s())),
+            }
+            while let Some(step) = script.take_step() {
+                match step {
+                    Step::Make(Call::Issue) => {
+                        issuing.set(async { master.lock().await.fetch(&enc_keys).await }.fuse());
+                    }
+                    Step::Make(call @ (Call::Collect(id) | Call::Retry(id))) => {
+                        let request = Request::dec_keys(&master_name, &batches[&id]);
+                        let (now_s, is_first) = (clock.now_s(), call == Call::Collect(id));
+                        let prier = wrong_slave.as_ref().filter(|_| is_first && now_s >= next_probe_s);
+                        next_probe_s = if prier.is_some() { now_s + PROBE_PERIOD_S } else { next_probe_s };
+                        let idle = if is_first { &mut *slave } else { &mut retrier };
+                        let twin = Box::new(idle.twin());
+                        let mut caller = std::mem::replace(idle, twin);
+                        collecting.push(async move {
+                            if let Some(prier) = prier
+                                && let Ok(Ok(reply)) =
+                                    Box::pin(timeout(PROBE_PATIENCE, prier.lock().await.call(&request))).await
+                            {
+                                let handed_over = reply.status.is_success();
+                                shared.journal.push(Event::WrongSlave { at_s: now_s, id, handed_over });
+                            }
+                            let answer = collect(&mut caller, &request, batch).await;
+                            (call, caller, answer)
+                        });
+                    }
+                    Step::HangUp => issuing.set(Fuse::terminated()),
+                    Step::Tell(news) => shared.journal.push(Event::Pair(news)),
+                }
             }
         }
-    }
-
-    async fn rekey(&mut self, clock: Clock, due_s: f64, free_s: f64) -> bool {
-        let lag_ms = (clock.now_s() - free_s) * 1e3;
-        let mut rekey = Rekey::begun(self.pair.index, due_s);
-        let exchanged = self.exchange(clock, &mut rekey).await;
-        rekey.wait_ms = (clock.now_s() - due_s) * 1e3;
-        let cause;
-        (rekey.outcome, cause) = match exchanged {
-            Ok(()) => (Outcome::of_wait(rekey.wait_ms), None),
-            Err(Trouble::Refused(cause)) if rekey.wait_ms <= FAILED_MS => (Outcome::Refused, Some(cause)),
-            Err(Trouble::Refused(cause) | Trouble::Failed(cause)) => (Outcome::Failed, Some(cause)),
-        };
-        self.shared.journal.push(Event::Rekey { rekey, lag_ms, cause });
-        rekey.slave.is_some()
-    }
-
-    async fn exchange(&mut self, clock: Clock, rekey: &mut Rekey) -> Result<(), Trouble> {
-        let sent_s = clock.now_s();
-        if (sent_s - rekey.due_s) * 1e3 > FAILED_MS {
-            return Err(Trouble::Failed("its second was over before it began".into()));
-        }
-        let Ok(reply) = timeout(CALL_PATIENCE, self.master.fetch(&self.enc_keys)).await else {
-            return Err(self.unanswered(clock, "enc_keys", self.pair.from, sent_s));
-        };
-        let Fetched { ids, digest, single_path } = reply.map_err(|error| match error {
-            ClientError::Api(api) if api.status == StatusCode::SERVICE_UNAVAILABLE => {
-                Trouble::Refused(describe("enc_keys", &api.into()))
-            }
-            _ => Trouble::Failed(describe("enc_keys", &error)),
-        })?;
-        if ids.len() != self.batch as usize {
-            return Err(Trouble::Failed(format!("enc_keys: {} keys, not {}", ids.len(), self.batch)));
-        }
-        let id = ids[0];
-        (rekey.key_id, rekey.master, rekey.single_path) = (Some(id), Some(digest), single_path);
-
-        let request = Request::dec_keys(&self.master_name, &ids);
-        if sent_s >= self.next_probe_s {
-            self.next_probe_s = sent_s + PROBE_PERIOD_S;
-            self.probe(id, &request, sent_s).await;
-        }
-
-        rekey.slave = Some(self.collect(clock, id, request).await?);
-        Ok(())
-    }
-
-    /// If this fails, the key is left with the backlog.
-    async fn collect(&mut self, clock: Clock, id: KeyId, request: Request) -> Result<Digest, Trouble> {
-        let (sent_s, deadline) = (clock.now_s(), Instant::now() + CALL_PATIENCE);
-        let Ok(connected) = timeout_at(deadline, self.slave.connect()).await else {
-            self.backlog().add(id, request);
-            return Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s));
-        };
-        let twin = self.slave.twin();
-        let mut slave = std::mem::replace(&mut self.slave, twin);
-        let mut call = Box::pin(async move {
-            let key = async { connected.map(|()| slave.fetch(&request))?.await }.await;
-            (slave, request, key.map(|key| key.digest))
-        });
-        let Ok((slave, request, digest)) = timeout_at(deadline, &mut call).await else {
-            self.backlog().follow(id, call);
-            return Err(self.unanswered(clock, "dec_keys", self.pair.to, sent_s));
-        };
-        self.slave = slave;
-        digest.map_err(|error| {
-            self.backlog().add(id, request);
-            Trouble::Failed(describe("dec_keys", &error))
-        })
-    }
-
-    fn backlog(&mut self) -> Backlog {
-        self.backlog.get_or_insert_with(|| Backlog::start(self.slave.twin(), self.shared.clone())).clone()
-    }
-
-    async fn probe(&mut self, id: KeyId, request: &Request, at_s: f64) {
-        if let Some(wrong_slave) = &mut self.wrong_slave
-            && let Ok(Ok(reply)) = timeout(PROBE_PATIENCE, wrong_slave.call(request)).await
-        {
-            self.shared.journal.push(Event::WrongSlave { at_s, id, handed_over: reply.status.is_success() });
-        }
-    }
-
-    fn unanswered(&self, clock: Clock, call: &str, node: NodeId, sent_s: f64) -> Trouble {
-        self.shared.journal.push(Event::Unanswered { node, sent_s, gave_up_s: clock.now_s() });
-        Trouble::Failed(format!("{call}: no answer"))
     }
 }
 
-/// Names no key or application, so that like causes can be counted together.
-fn describe(call: &str, error: &ClientError) -> String {
-    match error {
-        ClientError::Api(api) => {
-            let reason = serde_json::to_value(api.reason).unwrap_or_default();
-            format!("{call}: {} {}", api.status.as_u16(), reason.as_str().unwrap_or_default())
-                .trim_end()
-                .into()
-        }
-        ClientError::Io(io) => format!("{call}: {}", io.kind()),
-        _ => format!("{call}: {error}"),
+/// Only connecting can be given up. A call that has been sent goes on for as long as it takes.
+async fn collect(slave: &mut Application, request: &Request, batch: u32) -> Answer {
+    match timeout(Duration::from_micros(CALL_PATIENCE), slave.connect()).await {
+        Ok(Ok(())) => answer(&slave.fetch(request).await, batch),
+        Ok(Err(error)) => answer(&Err(error), batch),
+        Err(_) => Answer::Silence,
     }
+}
+
+fn answer(reply: &Result<Fetched, ClientError>, batch: u32) -> Answer {
+    let cause = match reply {
+        &Ok(Fetched { ref ids, digest, single_path }) if ids.len() == batch as usize => {
+            return Answer::Key { id: ids[0], digest, single_path };
+        }
+        Ok(Fetched { ids, .. }) => format!("{} keys, not {batch}", ids.len()),
+        Err(ClientError::Api(api)) if api.status == StatusCode::SERVICE_UNAVAILABLE => {
+            return Answer::Refused(api.reason);
+        }
+        Err(ClientError::Api(api)) => api.status.as_u16().to_string(),
+        Err(ClientError::Io(io)) => io.kind().to_string(),
+        Err(error) => error.to_string(),
+    };
+    Answer::Failed(cause.into())
 }

@@ -96,8 +96,7 @@ mod tests {
     use super::*;
 
     fn rekey(outcome: Outcome) -> Rekey {
-        let (key_id, master, slave) = (None, None, None);
-        Rekey { due_s: 1.0, pair: 0, outcome, wait_ms: 300.0, key_id, master, slave, single_path: false }
+        Rekey { outcome, wait_ms: 300.0, ..Rekey::begun(0, 1.0) }
     }
 
     #[test]
