@@ -1,5 +1,6 @@
 //! Takes in everything that a scenario's run shows, and ends with its report.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -258,6 +259,10 @@ impl Checker {
             service.settle(&scenario, &safety.outages, options.solve.then_some(&supply));
         let faults =
             scenario.faults.iter().map(|fault| FaultReport::new(fault, &scenario, &service, &alarms, wire));
+        let (refused, mut refusal_reasons) = (service.refused(&scenario.network), BTreeMap::new());
+        for (reason, count) in refused.iter().filter_map(|row| Some((row.reason?, row.refused))) {
+            *refusal_reasons.entry(reason).or_default() += count;
+        }
         Ok(Report {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
@@ -269,6 +274,8 @@ impl Checker {
                 wait_ms: service.refusal_waits.summary(),
                 over_10_ms: service.slow_refusals,
             },
+            refused,
+            refusal_reasons,
             link_bits,
             margin,
             bound_share: generated.filter(|_| options.solve).map(|generated| service.bound_share(&generated)),

@@ -114,3 +114,15 @@ fn the_report_has_the_documented_fields_and_follows_each_fault() {
     assert!(report.to_string().contains("NO bad-frame alarm"));
     assert_eq!(report.html().matches("<svg").count(), 2);
 }
+
+#[test]
+fn alarms_that_come_and_go_take_one_row() {
+    let mut checker = checker(TWO_PAIRS, "");
+    for second in 0..90 {
+        let about = AlarmSubject::Node(NodeId(second % 3));
+        checker.alarm(second.into(), NodeId(3), Alarm { kind: AlarmKind::Shortage, about });
+    }
+    let html = checker.finish(100.0).unwrap().html();
+    let row = ["shortage", "a, b, c,&quot;é", "90", "far", "0.0 to 89.0"].join("</td><td>");
+    assert!(html.contains(&row) && html.matches("<td>shortage</td>").count() == 1, "{html}");
+}

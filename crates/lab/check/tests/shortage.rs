@@ -7,7 +7,7 @@ use std::ops::Range;
 use common::{checker, refused, scenario, served, uncollected};
 use keybraid_check::report::{FairShare, Margin, ShortageReport};
 use keybraid_check::{Rekey, Report};
-use keybraid_core::{LinkEnds, NodeId};
+use keybraid_core::{LinkEnds, NodeId, Refusal};
 
 /// Pairs 0 to 7 need the link to `far`, and pair 8 does not.
 const TRAFFIC: &str = r#"{ from = "a", to = "far", pairs = 2, priority = "critical" },
@@ -174,4 +174,25 @@ fn a_greedy_application_is_due_only_what_the_modest_ones_leave() {
     let in_keys_a_second = |share: &FairShare| (share.pair, share.share_bits / 256 / 99, share.fraction);
     let shares: Vec<_> = report.shortages[0].application_shares.iter().map(in_keys_a_second).collect();
     assert_eq!(shares, [(Some(0), 1, 0.0), (Some(2), 8, 2.5)]);
+}
+
+#[test]
+fn the_report_of_a_shortage_says_who_went_without_and_why() {
+    let rekey = |pair, due_s| {
+        let rekey = refusing(&[0, 5, 6], 20.0..50.0)(pair, due_s);
+        Rekey { refusal: rekey.key_id.is_none().then_some(Refusal::Shortage), ..rekey }
+    };
+    let report = run_with(TRAFFIC, "", slowed, rekey);
+    assert!(report.passed());
+    assert!(
+        report
+            .verdict()
+            .starts_with("DEGRADED: did not serve 90 rekeys for lack of link key (10.00% of all)")
+    );
+    assert_eq!(report.refusal_reasons, [(Refusal::Shortage, 90)].into());
+    let (text, html) = (report.to_string(), report.html());
+    assert!(text.contains("shed: refused at once") && !text.contains("excused:"), "{text}");
+    assert!(text.contains("30 in class critical, between 1 pair of sites: shortage"), "{text}");
+    let row = ["b", "far", "normal", "shortage", "60", "20.0%", "shed", "20 to 50"].join("</td><td>");
+    assert!(html.contains(&row), "{html}");
 }

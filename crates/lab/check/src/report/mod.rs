@@ -1,18 +1,22 @@
 //! A run's report. It serialises as the JSON of `--json`, and displays as a summary for people.
 
+mod alarms;
 mod fault;
 mod plots;
+mod refused;
 mod shortage;
 mod summary;
+mod words;
 
 use std::collections::BTreeMap;
 
-use keybraid_core::AlarmKind;
+use keybraid_core::{AlarmKind, Refusal};
 use serde::Serialize;
 
 use crate::{Violation, ViolationKind};
 pub use fault::{FaultReport, WorstSecond};
 pub use plots::Plots;
+pub use refused::Refused;
 pub use shortage::{FairShare, Margin, ShortageReport};
 
 #[derive(Clone, Debug, Serialize)]
@@ -26,6 +30,9 @@ pub struct Report {
     /// The same, of each pair's first rekey.
     pub first_wait_ms: Waits,
     pub refusals: Refusals,
+    /// Excused or not. Those who were refused most come first.
+    pub refused: Vec<Refused>,
+    pub refusal_reasons: BTreeMap<Refusal, u64>,
     pub link_bits: LinkBits,
     /// `None` without the link simulator's record.
     pub bound_share: Option<f64>,

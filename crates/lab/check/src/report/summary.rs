@@ -1,26 +1,36 @@
 //! The report in words, for a terminal and for a web page.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
-use keybraid_core::AlarmKind;
 use keybraid_plan::plot::Page;
 
+use super::words::{counted, grouped, plain_name, some_of};
 use super::{
-    AlarmReport, FaultReport, LinkBits, LinkBitsSource, Margin, RekeyCounts, Report, ShortageReport, Waits,
+    FaultReport, LinkBits, LinkBitsSource, Margin, Refused, RekeyCounts, Report, ShortageReport, Waits,
+    alarms, refused,
 };
-
-/// A terminal lists this many links for each kind of alarm.
-const MOST_NAMES: usize = 6;
 
 /// A label and its text. Rows without a label continue the one before.
 type Rows = Vec<[String; 2]>;
 
 impl Report {
-    /// One sentence, starting with PASS or FAIL.
+    /// One sentence. It starts with PASS only if every rekey was served in time, with DEGRADED if the rest
+    /// were all shed or excused, and otherwise with FAIL.
     pub fn verdict(&self) -> String {
-        if self.passed() {
+        let RekeyCounts { asked, shed, excused, .. } = self.rekeys;
+        if self.passed() && shed + excused == 0 {
             return "PASS: no violation and no miss".into();
+        } else if self.passed() {
+            let causes = [(shed, "for lack of link key"), (excused, "while one of their own nodes was out")];
+            let causes = causes
+                .iter()
+                .filter(|(count, _)| *count > 0)
+                .map(|(count, why)| format!("{} {why}", counted(*count, "rekey")));
+            let (causes, percent) =
+                (causes.collect::<Vec<_>>().join(" and "), 100.0 * (shed + excused) as f64 / asked as f64);
+            return format!(
+                "DEGRADED: did not serve {causes} ({percent:.2}% of all), but no violation and no miss"
+            );
         }
         let violations = self.violation_counts.values().sum();
         format!(
@@ -34,16 +44,16 @@ impl Report {
     pub fn html(&self) -> String {
         let page =
             Page::new(format!("Keybraid: {}", self.title())).heading(self.verdict()).table(&[], self.rows());
-        let page = self.plots.named().fold(page, |page, (_, chart)| page.chart(chart));
-        if self.alarms.is_empty() {
-            return page.html();
+        let mut page = self.plots.named().fold(page, |page, (_, chart)| page.chart(chart));
+        if !self.alarms.is_empty() {
+            page = page.heading("Alarms").table(&alarms::COLUMNS, alarms::rows(&self.alarms));
         }
-        let row = |alarm: &AlarmReport| {
-            [format!("{:.2}", alarm.at_s), alarm_name(alarm.kind), subject(alarm), alarm.raised_by.clone()]
-        };
-        page.heading("Alarms")
-            .table(&["At (s)", "Kind", "About", "Raised by"], self.alarms.iter().map(row))
-            .html()
+        if !self.refused.is_empty() {
+            page = page
+                .heading("Who was refused")
+                .table(&Refused::COLUMNS, self.refused.iter().map(Refused::row));
+        }
+        page.html()
     }
 
     fn title(&self) -> String {
@@ -57,11 +67,12 @@ impl Report {
             rows.extend(labels.zip(lines).map(|(label, line)| [label.into(), line]));
         };
         add("Rekeys", rekey_lines(self.rekeys));
+        add("Refused", refused::lines(&self.refused));
         add("Wait", vec![self.wait_ms.to_string()]);
         add("First rekeys", vec![self.first_wait_ms.to_string()]);
         if self.refusals.wait_ms != Waits::default() {
             let slow = grouped(self.refusals.over_10_ms);
-            add("Refusals", vec![format!("{}; {slow} over 10 ms", self.refusals.wait_ms)]);
+            add("Refusal wait", vec![format!("{}; {slow} over 10 ms", self.refusals.wait_ms)]);
         }
         add("Link key", link_bit_lines(&self.link_bits, self.rekeys.served + self.rekeys.late));
         let caveat =
@@ -72,7 +83,7 @@ impl Report {
         add("Margin", self.margin.map(margin_line).into_iter().collect());
         add("Faults", self.faults.iter().map(fault_line).collect());
         self.shortages.iter().for_each(|shortage| add("Shortage", shortage_lines(shortage)));
-        add("Alarms", alarm_lines(&self.alarms));
+        add("Alarms", alarms::lines(&self.alarms));
         add("Violations", self.violations.iter().map(ToString::to_string).collect());
         add("Notes", self.notes.clone());
         rows
@@ -105,6 +116,15 @@ fn rekey_lines(counts: RekeyCounts) -> Vec<String> {
             "{outcomes}; of these {}",
             list([(excused, "excused"), (shed, "shed"), (missed, "missed")])
         ));
+        let meanings = [
+            (excused, "excused: one of the pair's own two nodes was down, cut off or only just back"),
+            (
+                shed,
+                "shed: refused at once, when the links had too little key for any routing to serve everyone",
+            ),
+            (missed, "missed: not served within 200 ms, and neither excused nor shed"),
+        ];
+        lines.extend(meanings.iter().filter(|(count, _)| *count > 0).map(|(_, meaning)| meaning.to_string()));
     }
     lines
 }
@@ -152,7 +172,7 @@ fn fault_line(fault: &FaultReport) -> String {
     if let Some(worst) = fault.worst_second {
         line += &format!(", longest wait {:.1} ms at {} s", worst.max_wait_ms, worst.at_s);
     }
-    if let Some(kind) = fault.expected_alarm.map(alarm_name) {
+    if let Some(kind) = fault.expected_alarm.map(plain_name) {
         let raised = |after_s: f64| format!(", {kind} alarm after {after_s:.1} s");
         line += &fault.alarm_after_s.map_or_else(|| format!(", NO {kind} alarm"), raised);
     }
@@ -194,39 +214,4 @@ fn shortage_lines(shortage: &ShortageReport) -> Vec<String> {
         shortage.recovery_s.map(|after_s| format!("refusals ended {after_s:.1} s after supply returned")),
     );
     lines
-}
-
-fn alarm_lines(alarms: &[AlarmReport]) -> Vec<String> {
-    let mut subjects = BTreeMap::<_, std::collections::BTreeSet<_>>::new();
-    alarms.iter().for_each(|alarm| _ = subjects.entry(alarm.kind).or_default().insert(subject(alarm)));
-    let line = |(kind, names)| format!("{}: {}", alarm_name(kind), some_of(Vec::from_iter(names)));
-    subjects.into_iter().map(line).collect()
-}
-
-fn alarm_name(kind: AlarmKind) -> String {
-    serde_plain::to_string(&kind).expect("a kind is a plain name")
-}
-
-fn subject(alarm: &AlarmReport) -> String {
-    alarm.link.as_ref().map(|ends| ends.join("-")).or(alarm.node.clone()).unwrap_or_default()
-}
-
-fn some_of(names: Vec<String>) -> String {
-    match names.split_at_checked(MOST_NAMES) {
-        Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
-        _ => names.join(", "),
-    }
-}
-
-fn counted(count: u64, noun: &str) -> String {
-    format!("{} {noun}{}", grouped(count), if count == 1 { "" } else { "s" })
-}
-
-/// Such as 1,234,567.
-fn grouped(number: u64) -> String {
-    if number < 1000 {
-        number.to_string()
-    } else {
-        format!("{},{:03}", grouped(number / 1000), number % 1000)
-    }
 }

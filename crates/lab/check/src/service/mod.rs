@@ -4,11 +4,14 @@ mod books;
 mod measures;
 mod shortage;
 
-use hdrhistogram::Histogram;
-use keybraid_core::LinkEnds;
-use keybraid_model::{Pair, Scenario};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use crate::report::{Margin, RekeyCounts, ShortageReport, Waits};
+use hdrhistogram::Histogram;
+use keybraid_core::{LinkEnds, Refusal};
+use keybraid_model::{Network, Pair, Scenario};
+
+use crate::report::{Margin, Refused, RekeyCounts, ShortageReport, Waits};
 use crate::series::{self, Series};
 use crate::site_pairs::SitePairs;
 use crate::supply::Supply;
@@ -60,6 +63,7 @@ struct Keyless {
     due_s: f64,
     pair: u32,
     is_refused: bool,
+    reason: Option<Refusal>,
     finding: Finding,
 }
 
@@ -136,6 +140,7 @@ impl Service {
                 due_s,
                 pair: pair.index,
                 is_refused,
+                reason: rekey.refusal,
                 finding,
             }));
             if finding == Finding::Excused {
@@ -187,6 +192,39 @@ impl Service {
             }
         }
         findings.unwrap_or_default()
+    }
+
+    /// Once settled.
+    pub fn refused(&self, network: &Network) -> Vec<Refused> {
+        let who = |pair: &Pair| ([pair.from, pair.to], pair.grade.priority);
+        let (mut asked, mut all) = (BTreeMap::<_, u64>::new(), BTreeMap::new());
+        self.pairs.iter().for_each(|tally| *asked.entry(who(&tally.pair)).or_default() += tally.asked);
+        for &Keyless { due_s, pair, reason, finding, .. } in
+            self.keyless.iter().filter(|rekey| rekey.is_refused)
+        {
+            let who @ (ends, priority) = who(&self.pairs[pair as usize].pair);
+            let row = all.entry((who, reason)).or_insert_with(|| Refused {
+                sites: ends.map(|end| network.node(end).name.clone()),
+                priority,
+                reason,
+                asked: asked[&who],
+                refused: 0,
+                excused: 0,
+                shed: 0,
+                missed: 0,
+                first_s: due_s,
+                last_s: due_s,
+            });
+            (row.refused, row.last_s) = (row.refused + 1, due_s);
+            *match finding {
+                Finding::Excused => &mut row.excused,
+                Finding::Shed(_) => &mut row.shed,
+                Finding::Open | Finding::Missed => &mut row.missed,
+            } += 1;
+        }
+        let mut rows: Vec<_> = all.into_values().collect();
+        rows.sort_by_key(|row| Reverse(row.refused));
+        rows
     }
 
     /// How many rekeys the scenario schedules.

@@ -4,12 +4,11 @@ mod levels;
 mod pairs;
 mod traffic;
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
 use keybraid_check::{Checker, LATE_MS, Options, Report, ViolationKind};
-use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Disk, FaultKind, Scenario};
 use serde::Serialize;
 
@@ -57,8 +56,7 @@ impl Default for Settings {
 pub struct Run {
     #[serde(flatten)]
     pub report: Report,
-    /// Why `enc_keys` was refused.
-    pub refusal_reasons: BTreeMap<Refusal, u64>,
+
     pub traffic_per_node: TrafficSummary,
     #[serde(skip)]
     pub traffic: Traffic,
@@ -74,9 +72,6 @@ impl fmt::Display for Run {
             "The median node sent {:.0} packets and {:.0} bytes a second, and the busiest {:.0} and {:.0}.",
             packets.median, bytes.median, packets.max, bytes.max,
         )?;
-        if !self.refusal_reasons.is_empty() {
-            writeln!(f, "Reasons for refusal: {:?}", self.refusal_reasons)?;
-        }
         writeln!(f, "{}", self.report.to_string().trim_end())
     }
 }
@@ -127,10 +122,10 @@ pub fn simulate(
         run.until(run.world.now() + SECOND / 100);
     }
 
-    let Runner { world, checker, pairs, traffic, .. } = run;
+    let Runner { world, checker, traffic, .. } = run;
     let traffic = traffic.over(scenario.duration_s);
     let report = checker.finish(seconds(world.now() - origin))?;
-    Ok(Run { report, refusal_reasons: pairs.refusals, traffic_per_node: traffic.summary(), traffic, levels })
+    Ok(Run { report, traffic_per_node: traffic.summary(), traffic, levels })
 }
 
 /// Every fault ends by `healed`, so that slaves can collect what they are owed.

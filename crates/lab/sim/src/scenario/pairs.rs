@@ -1,11 +1,9 @@
 //! Makes the calls of a scenario's applications, in virtual time.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashMap;
 use keybraid_check::script::{self, Call, Script, Step};
 use keybraid_check::{Checker, Digest};
-use keybraid_core::{AppName, CollectRequest, Denied, IssueRequest, Micros, Refusal, RequestId, Served};
+use keybraid_core::{AppName, CollectRequest, Denied, IssueRequest, Micros, RequestId, Served};
 use keybraid_model::{Pair, Scenario};
 
 use crate::agenda::Agenda;
@@ -18,7 +16,6 @@ pub(super) struct Pairs {
     calls: HashMap<RequestId, (usize, Call)>,
     /// The scenario's time 0.
     origin: Micros,
-    pub refusals: BTreeMap<Refusal, u64>,
 }
 
 struct PairState {
@@ -44,8 +41,8 @@ impl Pairs {
             }
         };
         let pairs = scenario.pairs().into_iter().map(state).collect();
-        let (calls, refusals) = Default::default();
-        let mut all = Self { pairs, timers: Agenda::new(), calls, origin, refusals };
+
+        let mut all = Self { pairs, timers: Agenda::new(), calls: HashMap::default(), origin };
         (0..all.pairs.len()).for_each(|pair| all.set_timer(pair));
         all
     }
@@ -89,15 +86,7 @@ impl Pairs {
                     self.calls.remove(&id);
                     world.hang_up(id);
                 }),
-                Step::Tell(news) => {
-                    if let script::News::Ended { rekey, .. } = &news {
-                        rekey
-                            .refusal
-                            .into_iter()
-                            .for_each(|reason| *self.refusals.entry(reason).or_default() += 1);
-                    }
-                    checker.tell(&news);
-                }
+                Step::Tell(news) => checker.tell(&news),
             }
         }
         self.set_timer(pair);
