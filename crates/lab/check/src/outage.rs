@@ -14,6 +14,7 @@ pub struct Outages {
     pub spans: Vec<Outage>,
     pub crashes: Vec<Crash>,
     pub starts: Vec<(NodeId, f64)>,
+    pub pauses: Vec<(NodeId, Range<f64>)>,
     /// By how many seconds, either way.
     pub clock_jumps: Vec<(NodeId, f64)>,
 }
@@ -118,6 +119,12 @@ impl Outages {
 
     pub(crate) fn last_start_s(&self, node: NodeId) -> f64 {
         self.starts.iter().rfind(|(started, _)| *started == node).map_or(0.0, |(_, at_s)| *at_s)
+    }
+
+    /// Infinite if it is still down.
+    pub(crate) fn next_start_s(&self, node: NodeId, after_s: f64) -> f64 {
+        let next = self.starts.iter().find(|(started, at_s)| *started == node && *at_s >= after_s);
+        next.map_or(f64::INFINITY, |(_, at_s)| *at_s)
     }
 
     /// Whether `node` may have lost something that it wrote between these times.

@@ -78,6 +78,11 @@ mod planted {
     }
 
     #[test]
+    fn taking_a_written_reply_as_read() {
+        is_caught(Bug::TakeWrittenAsRead, &[NeverCollected]);
+    }
+
+    #[test]
     fn an_unmarked_single_path() {
         is_caught(Bug::UnmarkedSinglePath, &[UnmarkedSinglePath]);
     }

@@ -41,7 +41,7 @@ pub struct Config {
 pub struct Limits {
     /// How long an acknowledged key waits to be collected.
     pub key_lifetime_s: u64,
-    /// The most uncollected keys that one master application may have.
+    /// The most uncollected keys that one pair may have.
     pub quota_keys: u32,
     /// The most that a link's reserve holds, in seconds of its nominal rate.
     pub reserve_s: u64,
@@ -81,13 +81,24 @@ pub enum Input {
     Issue(RequestId, IssueRequest),
     /// `dec_keys`.
     Collect(RequestId, CollectRequest),
-    /// Follows each reply with keys to an [`Input::Collect`]: whether all of it was written to the
-    /// caller's connection. If not, the slave may ask again.
-    Replied { request: RequestId, completed: bool },
+    /// Follows each reply with keys to an [`Input::Collect`], once or twice: how far it has got.
+    Replied { ids: Vec<KeyId>, progress: Progress },
+    /// This application is no longer enrolled, so its pairs' keys will never be collected. See
+    /// [`Node::owed_applications`](crate::Node::owed_applications).
+    Revoked(AppName),
     /// An application asked for `status` toward this node, so a request is likely to follow.
     Expect { node: NodeId, grade: Grade },
     /// An operator changed the network. `id` must stay the same.
     Reconfigure(Config),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// The reply was dropped before all of it had been written to the caller's connection.
+    Unsent,
+    Written,
+    /// It has been written, and there is evidence that the caller has read it.
+    Read,
 }
 
 #[derive(Debug)]
@@ -176,7 +187,7 @@ pub struct Served {
     pub keys: Vec<(KeyId, Secret)>,
     /// At least one of the keys took only one path.
     pub single_path: bool,
-    /// A crash or a dropped connection left it in doubt whether the slave has had these before.
+    /// A crash, or a reply that was not seen to be read, leaves it in doubt whether the slave has had these before.
     pub possible_repeat: bool,
 }
 
@@ -227,6 +238,8 @@ pub enum AlarmKind {
     ConfigConflict,
     /// This node knows of signed files that it does not have in force.
     ConfigBehind,
+    /// A pair whose slave is at this destination has been refused for leaving too many keys uncollected.
+    Quota,
 }
 
 /// A record's name in the store. It holds no secret.

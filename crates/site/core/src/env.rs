@@ -22,6 +22,8 @@ pub(crate) struct Env {
     pub config: Config,
     pub now: Micros,
     pub unix_ms: u64,
+    /// When the node last ran after being held up, as by a pause.
+    pub resumed_at: Micros,
     pub journal: Journal,
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
@@ -41,6 +43,7 @@ impl Env {
             config,
             now: now.micros,
             unix_ms: now.unix_ms,
+            resumed_at: now.micros,
             journal: Journal::default(),
             out: Vec::new(),
             alarms: BTreeSet::new(),

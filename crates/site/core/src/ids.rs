@@ -73,6 +73,11 @@ pub struct StockId {
 }
 
 impl StockId {
+    /// The stock from which a slave's node would hold this key, if any node could have issued its ID.
+    pub(crate) fn holding(id: KeyId, destination: NodeId) -> Option<Self> {
+        id.origin().map(|(source, grade)| Self { source, destination, grade })
+    }
+
     /// The other end, if `node` shares this stock with another.
     pub(crate) fn peer_of(self, node: NodeId) -> Option<NodeId> {
         match (self.source == node, self.destination == node) {

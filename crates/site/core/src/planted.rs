@@ -17,6 +17,10 @@ pub enum Bug {
     WrongPair,
     /// Ship over one path and do not say so.
     UnmarkedSinglePath,
+    /// Finish a key once its reply is written, with no evidence that it was read.
+    TakeWrittenAsRead,
+    /// Let a pause use up the time that a slave has to ask again.
+    CountPausedTime,
     /// Remember only a few of the device keys in each block.
     ForgetDeviceKeys,
 }

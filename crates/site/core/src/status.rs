@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, Grade, NodeId, Path, Refusal};
+use crate::{Alarm, AppName, Grade, NodeId, Path, Refusal};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -17,6 +17,17 @@ pub struct NodeStatus {
     /// Keys that this node has issued, or may have before a restart, and has not heard the end of.
     pub uncollected_keys: u64,
     pub counters: Counters,
+    /// The pairs that a `quota` alarm is about.
+    #[serde(default)]
+    pub full_quotas: Vec<FullQuota>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FullQuota {
+    pub master: AppName,
+    pub slave: AppName,
+    pub slave_node: NodeId,
+    pub uncollected_keys: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -303,6 +303,12 @@ pub enum StockMessage {
     Borrow,
     /// The first of those that it may use, or `None` if the destination has none to lend.
     Lent(Option<u64>),
+    /// A pair seems to be at its quota, so the source asks which keys have been collected.
+    Recount,
+    /// These have been handed to their slaves, but may yet be asked for again.
+    Collected(Vec<KeyId>),
+    /// Ends the answer to a `Recount`.
+    Recounted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

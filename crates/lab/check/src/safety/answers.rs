@@ -6,8 +6,12 @@ use super::{Issued, Safety};
 use crate::{Digest, ViolationKind as Kind};
 
 /// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
-/// the master's node restarts or the slave's node loses its disk.
+/// the master's node restarts.
 const RETRY_WINDOW_S: f64 = 2.0;
+/// A slave that did not read a reply may ask again for this long.
+const ASK_AGAIN_S: f64 = 3.0;
+/// A node notices a pause of this length, and then counts that time afresh.
+const NOTICED_PAUSE_S: f64 = 0.3;
 
 /// Keys that a master got in one reply, and what their pair has seen of them since.
 #[derive(Clone, Copy, Debug)]
@@ -19,17 +23,19 @@ pub struct Exchange {
     pub ends: (NodeId, NodeId),
     pub asked_s: f64,
     pub acknowledged_s: f64,
-    /// When the slave first made a call whose reply it then failed to read.
+    /// When the node last wrote a reply with the keys that the slave failed to read.
     pub unread_s: Option<f64>,
     /// When the slave made the call that got it the keys.
     pub collected_s: Option<f64>,
+    /// It gave its node no evidence that it had read that reply.
+    pub is_unconfirmed: bool,
 }
 
 /// Why an acknowledged key may never be collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Excuse {
     LostWithBothDisks,
-    /// A reply that the node wrote whole was a collection, and only a prompt retry gets it again.
+    /// The slave did not read a reply that was written whole, and did not ask again in time.
     HandedOver,
     Expired,
 }
@@ -98,9 +104,17 @@ impl Safety {
 
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        if !(self.may_be_undone(exchange) && possible_repeat) {
+        if !((exchange.is_unconfirmed || self.may_be_undone(exchange)) && possible_repeat) {
             let marked = if possible_repeat { "" } else { ", unmarked" };
             let detail = format!("pair {} got {} a second time{marked}", exchange.pair, exchange.id);
+            self.log.add(at_s, Kind::RepeatedKey, detail);
+        }
+    }
+
+    /// A slave with no `Idempotency-Key` got keys that had been in an earlier reply, which it did not read.
+    pub fn handed_over_after_unread(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
+        if !possible_repeat {
+            let detail = format!("pair {} was sent {} a second time, unmarked", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
         }
     }
@@ -123,7 +137,7 @@ impl Safety {
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
         let &Exchange { ends, asked_s, acknowledged_s, unread_s, .. } = exchange;
         let age_s = |since_s: f64| now_s - since_s + self.outages.clock_error_s(ends);
-        let is_final = |at_s| age_s(at_s) >= RETRY_WINDOW_S || self.outages.lost_write(ends.1, at_s, now_s);
+        let is_final = |at_s| now_s >= self.may_ask_again_until_s(ends.1, at_s);
         if self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
         } else if unread_s.is_some_and(is_final) {
@@ -131,6 +145,22 @@ impl Safety {
         } else {
             (age_s(asked_s) >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
         }
+    }
+
+    /// Until when a slave may ask again for keys that `node` wrote at `at_s`.
+    fn may_ask_again_until_s(&self, node: NodeId, at_s: f64) -> f64 {
+        let pauses = self
+            .outages
+            .pauses
+            .iter()
+            .filter(|(paused, time)| *paused == node && time.end - time.start >= NOTICED_PAUSE_S);
+        let crashes = self.outages.crashes.iter().filter(|crash| crash.node == node);
+        let mut stops: Vec<_> = pauses.map(|(_, time)| time.clone()).collect();
+        stops.extend(crashes.map(|crash| crash.at_s..self.outages.next_start_s(node, crash.at_s)));
+        stops.sort_by(|a, b| a.start.total_cmp(&b.start));
+        stops.iter().fold(at_s + ASK_AGAIN_S, |until_s, stop| {
+            if stop.start < until_s { until_s.max(stop.end + ASK_AGAIN_S) } else { until_s }
+        })
     }
 
     /// Whether a key may be uncollected when a run ends at `end_s`.
@@ -143,6 +173,7 @@ impl Safety {
             acknowledged_s: at_s,
             unread_s: None,
             collected_s: None,
+            is_unconfirmed: false,
         };
         self.excuse(end_s, &exchange).is_some() || self.outages.holds_up_key(ends, at_s, end_s)
     }

@@ -57,6 +57,7 @@ struct Call {
     order: usize,
     node: NodeId,
     made_at: Micros,
+    delivery: Delivery,
 }
 
 impl Clients {
@@ -113,7 +114,13 @@ impl Clients {
 
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
-        let Some(&Call { step: Step::Issue, order: index, .. }) = self.calls.get(&id) else { return };
+        let Some(&Call { step, order: index, delivery, .. }) = self.calls.get(&id) else { return };
+        if step == Step::Collect && delivery == Delivery::Unread && reply.is_ok() {
+            self.orders[index].unread_at = Some(lab.world.now());
+        }
+        if step != Step::Issue {
+            return;
+        }
         let order @ &Order { pair, .. } = &self.orders[index];
         lab.safety.replied(lab.now_s(), (pair as u32, index), order.request(&self.pairs[pair]).count, reply);
         if !order.is_unusual {
@@ -144,7 +151,7 @@ impl Clients {
                     Some(Excuse::Expired) => coverage.add(Reached::KeyExpired),
                     None => {}
                 }
-                lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
+                lab.safety.finished(seconds(now), order.pair as u32, &order.ids, false);
                 self.orders[call.order].closed = true;
             }
             (Step::Collect, _) => self.later(now, 300 * MILLISECOND, Step::Collect, call.order),
@@ -172,9 +179,9 @@ impl Clients {
             && matches!(step, Step::Issue | Step::Collect)
             && self.rng.random_bool(flakiness)
         {
-            // Without an `Idempotency-Key`, a reply that was written whole is gone for good.
-            delivery =
-                if order.token.is_some() && self.rng.random() { Delivery::Unread } else { Delivery::Broken };
+            delivery = pick(&mut self.rng, &[Delivery::Unread, Delivery::Broken]);
+        } else if step == Step::Collect && self.rng.random_ratio(1, 3) {
+            delivery = Delivery::Unconfirmed;
         }
         let (node, request) = if step == Step::Issue {
             order.attempts += 1;
@@ -184,9 +191,6 @@ impl Clients {
             }
             (node, Request::Issue(request))
         } else {
-            if delivery == Delivery::Unread {
-                order.unread_at.get_or_insert(now);
-            }
             let slave = if step == Step::Pry { "stranger".into() } else { request.slave.clone() };
             let retry = order.token.filter(|_| step == Step::Collect).map(|_| order.ids[0].0.into_bytes());
             let collect =
@@ -194,7 +198,7 @@ impl Clients {
             (request.slave_node, Request::Collect(collect))
         };
         let id = lab.world.call(node, request, delivery);
-        self.calls.insert(id, Call { step, order: index, node, made_at: now });
+        self.calls.insert(id, Call { step, order: index, node, made_at: now, delivery });
         self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
     }
 
@@ -238,7 +242,18 @@ impl Clients {
         let Exchange { pair, ends: (master_node, slave_node), asked_s, acknowledged_s, .. } =
             order.exchange(&self.pairs);
         lab.safety.handed_over(seconds(now), pair, &order.ids, served);
-        lab.safety.finished(seconds(now), pair, &order.ids);
+        order.is_unconfirmed = call.delivery == Delivery::Unconfirmed;
+        lab.safety.finished(seconds(now), pair, &order.ids, order.is_unconfirmed || order.token.is_some());
+        if let Some(unread_at) = order.unread_at.filter(|_| order.token.is_none()) {
+            lab.safety.handed_over_after_unread(
+                seconds(now),
+                &order.exchange(&self.pairs),
+                served.possible_repeat,
+            );
+            coverage.add(Reached::CollectedAfterUnreadReply);
+            let has_restarted = lab.safety.outages.crashed(slave_node, seconds(unread_at)..f64::INFINITY);
+            coverage.add_if(has_restarted, Reached::CollectedAfterUnreadReplyAndRestart);
+        }
         let outages = &lab.safety.outages;
         coverage.add_if(lab.world.node(master_node).is_none(), Reached::CollectedWhileMasterNodeDown);
         coverage.add_if(

@@ -70,6 +70,7 @@ pub enum Reached {
     AlarmShortage,
     AlarmRolledBack,
     AlarmNoWitnesses,
+    AlarmQuota,
 
     RefusedShortage,
     RefusedPeerUnreachable,
@@ -81,6 +82,8 @@ pub enum Reached {
     ServedPossibleRepeat,
     RetryGotSameKeys,
     RepeatTurnedAway,
+    CollectedAfterUnreadReply,
+    CollectedAfterUnreadReplyAndRestart,
     WrongSlaveTurnedAway,
     CollectedWhileMasterNodeDown,
     CollectedAfterSlaveNodeRestarted,
@@ -140,6 +143,7 @@ impl Coverage {
                 AlarmKind::Shortage => Reached::AlarmShortage,
                 AlarmKind::RolledBack => Reached::AlarmRolledBack,
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
+                AlarmKind::Quota => Reached::AlarmQuota,
                 AlarmKind::ConfigConflict | AlarmKind::ConfigBehind => return,
             }),
             _ => {}

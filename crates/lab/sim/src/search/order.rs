@@ -16,10 +16,12 @@ pub(super) struct Order {
     pub asked_at: Micros,
     pub acknowledged_at: Micros,
     pub ids: Vec<KeyId>,
-    /// When the slave first made a call whose reply it then failed to read.
+    /// When the node last wrote a reply with the keys that the slave failed to read.
     pub unread_at: Option<Micros>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
+    /// It gave its node no evidence that it had read that reply.
+    pub is_unconfirmed: bool,
     /// The start of the first key, if it is too long to turn up by chance.
     pub sample: Option<[u8; 8]>,
     /// The slave has the keys, or has rightly been told that they are gone.
@@ -41,6 +43,7 @@ impl Order {
             acknowledged_s: seconds(self.acknowledged_at),
             unread_s: self.unread_at.map(seconds),
             collected_s: self.collected_at.map(seconds),
+            is_unconfirmed: self.is_unconfirmed,
         }
     }
 }

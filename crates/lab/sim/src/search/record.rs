@@ -1,7 +1,9 @@
 //! Tells the checker what is done to the nodes.
 
+use std::ops::Range;
+
 use keybraid_check::{Crash, Outage, OutageKind, Outages};
-use keybraid_core::Micros;
+use keybraid_core::{Micros, NodeId};
 
 use super::mishaps::Planned;
 use crate::seconds;
@@ -30,6 +32,11 @@ pub(super) fn outage(planned: &Planned) -> Option<Outage> {
         to_s: seconds(planned.over_by()),
         grace_s: seconds(grace),
     })
+}
+
+pub(super) fn pause(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
+    let Fault::Pause(node) = planned.fault else { return None };
+    Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
 }
 
 /// Crashes are noted as they happen, since some strike at a chosen write.

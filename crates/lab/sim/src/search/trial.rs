@@ -40,6 +40,7 @@ impl Trial {
     fn run_in(self, mut lab: Lab) -> Verdict {
         (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
         lab.safety.outages.spans = self.faults.iter().filter_map(record::outage).collect();
+        lab.safety.outages.pauses = self.faults.iter().filter_map(record::pause).collect();
         self.faults
             .iter()
             .for_each(|planned| lab.world.plan(planned.at, planned.lasts, planned.fault.clone()));

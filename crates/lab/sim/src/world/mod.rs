@@ -13,7 +13,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use keybraid_core::{
     Alarm, CollectRequest, Config, Denied, Input, IssueRequest, Limits, LinkEnds, Micros, Node, NodeId,
-    Output, RequestId, Served, Topology,
+    Output, Progress, RequestId, Served, Topology,
 };
 use keybraid_model::Scenario;
 use rand::SeedableRng;
@@ -87,7 +87,10 @@ pub enum Request {
 /// What becomes of a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
+    /// The application reads it, and shows that it has.
     Whole,
+    /// It reads it, and then does nothing that the node could see.
+    Unconfirmed,
     /// The connection breaks, and the node sees that it did.
     Broken,
     /// The node writes it all, but the application never reads it.
@@ -250,12 +253,21 @@ impl World {
         let Some(call) = self.calls.remove(&id) else {
             return self.misbehaved(process.node, format!("it replied twice to {id:?}"));
         };
-        if call.collects && reply.is_ok() {
-            let completed = call.delivery != Delivery::Broken;
-            self.give(LOCAL_DELAY, process, Input::Replied { request: id, completed });
+        if let Some(served) = reply.as_ref().ok().filter(|_| call.collects) {
+            let steps: &[_] = match call.delivery {
+                Delivery::Whole => &[Progress::Written, Progress::Read],
+                Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
+                Delivery::Broken => &[Progress::Unsent],
+            };
+            for &progress in steps {
+                let ids = served.keys.iter().map(|(id, _)| *id).collect();
+                self.give(LOCAL_DELAY, process, Input::Replied { ids, progress });
+            }
         }
         match call.delivery {
-            Delivery::Whole => self.notices.push_back(Notice::Answered(id, Some(reply))),
+            Delivery::Whole | Delivery::Unconfirmed => {
+                self.notices.push_back(Notice::Answered(id, Some(reply)))
+            }
             Delivery::Broken | Delivery::Unread => {
                 self.notices.extend([Notice::ReplyLost(id, reply), Notice::Answered(id, None)])
             }

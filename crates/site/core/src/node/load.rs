@@ -12,7 +12,6 @@ impl Node {
         match record {
             Record::OwnNote => self.witnesses.load(self.stocks.serials(), journal::decode(value)?),
             Record::WitnessNote(node) => self.notes_for_others.load(node, journal::decode(value)?),
-            Record::Delivered(token) => self.slaves.load(env.now, token, journal::decode(value)?),
             Record::Intake { peer, .. } | Record::Taken { peer, .. } => {
                 self.carrier.spent_keys(peer).load(record, value)?
             }
@@ -20,9 +19,11 @@ impl Node {
                 let peer = if ends.leader == env.me() { ends.follower } else { ends.leader };
                 self.load_into_link(peer, record, value)?;
             }
-            Record::Secrets(_) | Record::Reserve(..) | Record::Key(..) | Record::Watermark(_) => {
-                self.stocks.load(env, record, value)?
-            }
+            Record::Secrets(_)
+            | Record::Reserve(..)
+            | Record::Key(..)
+            | Record::Watermark(_)
+            | Record::Delivered(_) => self.stocks.load(env, record, value)?,
         }
         Some(())
     }

@@ -3,6 +3,8 @@
 mod load;
 mod packets;
 
+use std::collections::BTreeSet;
+
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal;
@@ -11,11 +13,13 @@ use crate::stock::Stocks;
 use crate::wire::StockId;
 use crate::witness::{NotesForOthers, Witnesses};
 use crate::{
-    Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId, NodeStatus, Now, Output,
-    RecordKey, SECOND, Secret,
+    AppName, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId, NodeStatus, Now,
+    Output, RecordKey, SECOND, Secret,
 };
 
 const TICK: Micros = 200 * MILLISECOND;
+/// A driver that leaves the node alone for this long has been held up.
+const HELD_UP: Micros = TICK + 100 * MILLISECOND;
 const EXPIRE_EVERY: Micros = SECOND;
 
 /// One run of one node. The [crate's page](crate) shows how to drive it.
@@ -86,7 +90,8 @@ impl Node {
             }
             Input::Issue(id, request) => self.masters.submit(env.now, id, request),
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
-            Input::Replied { request, completed } => self.slaves.on_replied(env, stocks, request, completed),
+            Input::Replied { ids, progress } => stocks.on_replied(env, &ids, progress),
+            Input::Revoked(application) => stocks.withdraw(env, &application),
             Input::Expect { node, grade } if node != env.me() => {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
@@ -116,18 +121,13 @@ impl Node {
         self.slaves.advance(&mut self.env, &mut self.stocks);
         self.move_key();
         self.commit(out);
-        for output in self.env.out.drain(..) {
-            if let Output::Reply(id, _) = output {
-                self.masters.on_reply(id);
-            }
-            out.push(output);
-        }
+        out.append(&mut self.env.out);
     }
 
     /// Ends the run. Commit the batch after any that is outstanding: it holds the writes that
     /// nothing was waiting for, such as audit entries and erasures.
     pub fn stop(mut self) -> Batch {
-        self.stocks.discard_unissued(&mut self.env);
+        self.stocks.stop(&mut self.env);
         self.env.journal.into_batch()
     }
 
@@ -141,6 +141,12 @@ impl Node {
         self.stocks.bytes(StockId { source: self.env.me(), destination, grade })
     }
 
+    /// The applications that have uncollected keys here. When the node starts or is reconfigured,
+    /// give [`Input::Revoked`] for any that is not enrolled.
+    pub fn owed_applications(&self) -> BTreeSet<AppName> {
+        self.stocks.owed_applications()
+    }
+
     /// What an operator sees.
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
@@ -150,10 +156,14 @@ impl Node {
             alarms: self.env.alarms.iter().copied().collect(),
             uncollected_keys: self.stocks.uncollected_keys(),
             counters: self.env.counters.clone(),
+            full_quotas: self.stocks.full_quotas(),
         }
     }
 
     fn set_time(&mut self, now: Now) {
+        if now.micros >= self.env.now + HELD_UP {
+            self.env.resumed_at = now.micros;
+        }
         self.env.now = self.env.now.max(now.micros);
         self.env.unix_ms = now.unix_ms;
     }
@@ -201,7 +211,6 @@ impl Node {
         self.next_tick = env.now + TICK;
         carrier.each_link(|link| link.tick(env));
         self.witnesses.tick(env);
-        self.slaves.tick(env);
         if env.now >= self.next_expiry {
             self.next_expiry = env.now + EXPIRE_EVERY;
             carrier.each_link(|link| link.expire(env));

@@ -1,18 +1,13 @@
 //! `enc_keys`: checks retries and quota, and then orders the keys from the stocks.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use super::deferred::Deferred;
 use super::replies::Replies;
 use crate::env::{Env, REQUEST_DEADLINE};
-use crate::stock::{Order, Replay, StockEvent, Stocks};
-use crate::{Denied, IssueRequest, Micros, Output, Refusal, RequestId, RetryToken};
+use crate::stock::{Order, Quota, Replay, StockEvent, Stocks};
+use crate::{Denied, IssueRequest, Micros, Output, Refusal, RequestId};
 
 #[derive(Default)]
 pub(crate) struct Masters {
-    /// The tokens of requests that have not been answered yet.
-    unanswered: BTreeMap<RequestId, RetryToken>,
-    unanswered_tokens: BTreeSet<RetryToken>,
     arrived: Vec<Order>,
     deferred: Deferred<Order>,
     replies: Replies,
@@ -21,12 +16,6 @@ pub(crate) struct Masters {
 impl Masters {
     pub fn submit(&mut self, now: Micros, id: RequestId, request: IssueRequest) {
         self.arrived.push(Order { id, request, deadline: now + REQUEST_DEADLINE });
-    }
-
-    pub fn on_reply(&mut self, id: RequestId) {
-        if let Some(token) = self.unanswered.remove(&id) {
-            self.unanswered_tokens.remove(&token);
-        }
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
@@ -45,36 +34,29 @@ impl Masters {
             match event {
                 StockEvent::Filled(order, ids, served) => self.replies.send(env, order, ids, served),
                 StockEvent::Refused(id, refusal) => env.refuse(id, refusal),
+                StockEvent::OverQuota(order) => self.defer(env, order, Refusal::Overloaded),
             }
         }
     }
 
     fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, order: Order) {
         let request = &order.request;
-        if request.retry.is_some_and(|token| self.unanswered_tokens.contains(&token)) {
-            return self.defer(env, order, Refusal::Overloaded);
-        }
-        match request.retry.map_or(Replay::New, |token| stocks.replay(token, request.count)) {
+        match request.retry.map_or(Replay::New, |token| stocks.replay(env, token, request.count)) {
             Replay::New => {}
-            // The first attempt may have been refused because its write was not durable.
-            Replay::Same(_) if !self.replies.is_settled(request) => {
-                return self.defer(env, order, Refusal::Overloaded);
-            }
+            Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
             Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
         }
-        if stocks.exceeds_quota(env, request) {
-            return env.refuse(order.id, Refusal::Quota);
+        match stocks.check_quota(env, &order) {
+            Quota::HasRoom => {}
+            Quota::Recounting => return self.defer(env, order, Refusal::Overloaded),
+            Quota::Full => return env.refuse(order.id, Refusal::Quota),
         }
         if request.slave_node == env.me() && !stocks.serials().has(env.me(), request.count) {
             return match stocks.serials().is_lease_overdue(env.now) {
                 true => env.refuse(order.id, Refusal::CatchingUp),
                 false => self.defer(env, order, Refusal::CatchingUp),
             };
-        }
-        if let Some(token) = request.retry {
-            self.unanswered.insert(order.id, token);
-            self.unanswered_tokens.insert(token);
         }
         stocks.order(env, order);
     }

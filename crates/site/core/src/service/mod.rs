@@ -2,7 +2,6 @@
 
 mod collect;
 mod deferred;
-mod delivered;
 mod issue;
 mod replies;
 

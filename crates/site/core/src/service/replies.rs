@@ -21,11 +21,6 @@ pub(super) struct Replies {
 }
 
 impl Replies {
-    /// Whether none of the pair's replies still depends on a write.
-    pub fn is_settled(&self, request: &IssueRequest) -> bool {
-        !self.unsynced.contains_key(&pair(request))
-    }
-
     pub fn send(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>, mut served: Pending<Served>) {
         if let Some(earlier) = self.unsynced.get(&pair(&order.request)) {
             served = served.and(earlier);

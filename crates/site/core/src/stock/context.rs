@@ -25,6 +25,8 @@ pub(crate) enum StockEvent {
     /// With the keys' untagged IDs, in case they must be withdrawn unseen.
     Filled(Order, Vec<KeyId>, Pending<Served>),
     Refused(RequestId, Refusal),
+    /// The pair's other orders have used the room that this one had, so it must be considered again.
+    OverQuota(Order),
 }
 
 /// The state that all of a node's stocks have in common.
@@ -43,7 +45,19 @@ impl Common {
     }
 
     pub fn refuse(&mut self, order: &Order, refusal: Refusal) {
+        self.abandon(order);
         self.events.push(StockEvent::Refused(order.id, refusal));
+    }
+
+    pub fn return_over_quota(&mut self, order: Order) {
+        self.abandon(&order);
+        self.events.push(StockEvent::OverQuota(order));
+    }
+
+    fn abandon(&mut self, order: &Order) {
+        if let Some(token) = order.request.retry {
+            self.ledger.retries.abandon(token);
+        }
     }
 }
 

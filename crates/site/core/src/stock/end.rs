@@ -77,6 +77,11 @@ impl End {
         }
     }
 
+    /// Returns whether to wait for a count of collected keys that is no older than `since`.
+    pub fn recount(&mut self, now: Micros, since: Micros) -> bool {
+        self.ledger_sync.recount(now, since, &mut self.shared)
+    }
+
     pub fn expect(&mut self, env: &mut Env) {
         if let Role::Source(source) = &mut self.role {
             source.hint(env);
@@ -168,6 +173,11 @@ impl End {
             (StockMessage::Ledger { held, missing, complete_to }, _) => {
                 self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to)
             }
+            (StockMessage::Recount, _) => self.ledger_sync.on_recount(env.now, &mut common.ledger, shared),
+            (StockMessage::Collected(ids), _) => {
+                ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id))
+            }
+            (StockMessage::Recounted, _) => self.ledger_sync.on_recounted(),
             (StockMessage::Bind(keys), Role::Destination(end)) => end.on_bind(env, common, shared, keys),
             (StockMessage::Borrow, Role::Destination(end)) => end.on_borrow(common, shared),
             (StockMessage::Bound(id), Role::Source(end)) => end.on_bound(id),

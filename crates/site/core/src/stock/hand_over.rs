@@ -1,34 +1,71 @@
 //! What the service layer asks of the stocks: keys for a master, and the same keys for its slave.
 
-use super::ledger::{Arrival, Ending, HeldKey, Issued, ReadyKey, Replay, StoredKey, TagKey};
+use std::collections::BTreeSet;
+
+use super::ledger::{Ending, HeldKey, ReadyKey, Replay, StoredKey, TagKey};
 use super::{Order, Stocks};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, CollectRequest, Denied, IssueRequest, KeyId, NodeId, Refusal, RetryToken, Served};
+use crate::{AppName, CollectRequest, Denied, FullQuota, KeyId, Progress, Refusal, RetryToken, Served};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
     Ready,
+    /// The slave has been sent it, and there is no evidence yet that it read that reply.
+    Unconfirmed,
     /// It may be here soon, or turn out to be finished.
     Unsure(Refusal),
     Denied(Denied),
 }
 
+pub(crate) enum Quota {
+    HasRoom,
+    /// The slave's node is being asked which keys have been collected.
+    Recounting,
+    Full,
+}
+
 /// For masters.
 impl Stocks {
-    pub fn replay(&self, token: RetryToken, count: u32) -> Replay {
-        self.common.ledger.replay(token, count)
+    pub fn replay(&self, env: &Env, token: RetryToken, count: u32) -> Replay {
+        self.common.ledger.replay(env, token, count)
     }
 
-    pub fn exceeds_quota(&self, env: &Env, request: &IssueRequest) -> bool {
-        self.common.ledger.exceeds_quota(env, request)
+    /// Reports of collected keys come late, so a pair is refused only on a count made since it asked.
+    pub fn check_quota(&mut self, env: &mut Env, order: &Order) -> Quota {
+        let (pairs, stock) = (&mut self.common.ledger.pairs, order.request.stock_at(env.me()));
+        if !pairs.exceeds_quota(env, &order.request) {
+            Quota::HasRoom
+        } else if stock.destination != stock.source
+            && self.table.activate(env, stock).recount(env.now, order.arrived())
+        {
+            Quota::Recounting
+        } else {
+            pairs.on_refused(env, &order.request);
+            Quota::Full
+        }
+    }
+
+    pub fn full_quotas(&self) -> Vec<FullQuota> {
+        self.common.ledger.pairs.full_quotas().collect()
+    }
+
+    pub fn owed_applications(&self) -> BTreeSet<AppName> {
+        self.common.ledger.pairs.owed().cloned().collect()
+    }
+
+    pub fn withdraw(&mut self, env: &mut Env, application: &str) {
+        self.common.ledger.withdraw(env, application);
     }
 
     /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.
     pub fn order(&mut self, env: &mut Env, order: Order) {
         let stock = order.request.stock_at(env.me());
         if stock.destination != stock.source {
+            if let Some(token) = order.request.retry {
+                self.common.ledger.retries.begin(stock, token);
+            }
             return self.table.activate(env, stock).order(env, &mut self.common, order);
         }
         let tag_key = TagKey::random(env);
@@ -51,19 +88,23 @@ impl Stocks {
 impl Stocks {
     /// If the answer depends on the source, this opens a session with it.
     pub fn find(&mut self, env: &mut Env, request: &CollectRequest, id: KeyId) -> Finding {
-        let Some(stock) = stock_of(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
+        let Some(stock) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
         let ledger = &self.common.ledger;
         let account = ledger.find_account(stock);
-        let is_caught_up = stock.source == env.me() || account.is_some_and(|account| account.is_caught_up);
+        let is_caught_up = ledger.is_caught_up(stock);
         let is_theirs = |key: &HeldKey| key.stored.tag_key.confirms(id, &request.master, &request.slave);
         let finding = match ledger.get(stock, id.untagged()) {
             Some(key) if key.stored.key.is_none() => Finding::Unsure(Refusal::CatchingUp),
             Some(key) if !is_theirs(key) && !planted::has(Bug::WrongPair) => {
                 Finding::Denied(Denied::WrongPair)
             }
-            Some(key) if key.delivering => Finding::Unsure(Refusal::Overloaded),
-            Some(key) if key.arrival == Arrival::Loaded && env.disk_may_be_old && !is_caught_up => {
-                Finding::Unsure(Refusal::CatchingUp)
+            Some(key) if key.handover.is_read && !key.handover.is_retried_by(request) => {
+                Finding::Denied(Denied::NotFound)
+            }
+            Some(key) if key.handover.is_sending => Finding::Unsure(Refusal::Overloaded),
+            Some(_) if ledger.may_be_stale(env, stock, id.untagged()) => Finding::Unsure(Refusal::CatchingUp),
+            Some(key) if key.handover.was_written && !key.handover.is_retried_by(request) => {
+                Finding::Unconfirmed
             }
             Some(_) => Finding::Ready,
             // Its slave is at another node.
@@ -85,41 +126,26 @@ impl Stocks {
         finding
     }
 
-    /// Every key must have just been found [`Ready`](Finding::Ready). Each stays in the ledger until
-    /// [`on_collected`](Self::on_collected) or [`on_undelivered`](Self::on_undelivered).
-    pub fn deliver(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
-        let mut served = Served::default();
-        for &id in &request.ids {
-            let held = self.held_for_slave(env, id).expect("the key was just found");
-            let key = held.stored.key.clone().expect("the key was just found");
-            held.delivering = true;
-            served.single_path |= held.stored.single_path;
-            served.possible_repeat |= held.in_doubt;
-            let to = Issued { id, master: request.master.clone(), slave: request.slave.clone(), retry: None };
-            to.audit(env, AuditEvent::Delivered, &key, Vec::new());
-            served.keys.push((id, key));
-        }
-        served
+    /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
+    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
+        self.common.ledger.hand_over(env, request)
     }
 
-    pub fn on_undelivered(&mut self, env: &Env, id: KeyId) {
-        if let Some(held) = self.held_for_slave(env, id) {
-            (held.delivering, held.in_doubt) = (false, true);
+    pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
+        for &id in ids {
+            if let Some(stock) = StockId::holding(id, env.me()) {
+                self.common.ledger.on_progress(env, stock, id.untagged(), progress);
+            }
         }
     }
 
-    pub fn on_collected(&mut self, env: &mut Env, id: KeyId) {
-        if let Some(stock) = stock_of(id, env.me()) {
-            self.finish(env, stock, id, Ending::Collected);
-        }
+    /// The reply to this request that release 0.1.0 had stored, if any.
+    pub fn replay_delivered(&self, env: &Env, request: &CollectRequest) -> Option<Served> {
+        let Replay::Same(mut served) = self.replay(env, request.retry?, request.ids.len() as u32) else {
+            return None;
+        };
+        served.keys.sort_by_key(|(id, _)| request.ids.iter().position(|asked| asked == id));
+        let is_as_asked = served.keys.iter().map(|(id, _)| id).eq(&request.ids);
+        is_as_asked.then_some(Served { possible_repeat: true, ..served })
     }
-
-    fn held_for_slave(&mut self, env: &Env, id: KeyId) -> Option<&mut HeldKey> {
-        self.common.ledger.get_mut(stock_of(id, env.me())?, id.untagged())
-    }
-}
-
-/// The stock from which this node would hold the key, if any node could have issued its ID.
-fn stock_of(id: KeyId, me: NodeId) -> Option<StockId> {
-    id.origin().map(|(source, grade)| StockId { source, destination: me, grade })
 }

@@ -1,7 +1,7 @@
 //! Keeps the two nodes' ledgers in step, for one session: compares them, and reports finished keys.
 
 use super::context::Common;
-use super::ledger::{Ledger, Listing};
+use super::ledger::{Account, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
@@ -14,6 +14,8 @@ const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 /// This many are reported without delay.
 const REPORT_BATCH: usize = 256;
 const IDS_PER_REPORT: usize = 16_384;
+/// A destination that takes longer over a recount leaves the source to go by the count that it has.
+const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
 
 #[derive(Default)]
 enum Session {
@@ -30,6 +32,9 @@ pub(super) struct LedgerSync {
     pub restoring: Restoring,
     session: Session,
     report_at: Option<Micros>,
+    /// When the source asked for the recount that it awaits, and for the last one that it got.
+    recounting_since: Option<Micros>,
+    recounted_as_of: Option<Micros>,
 }
 
 impl LedgerSync {
@@ -69,17 +74,42 @@ impl LedgerSync {
         }
     }
 
+    /// Returns whether to wait for a count of collected keys that is no older than `since`.
+    pub fn recount(&mut self, now: Micros, since: Micros, shared: &mut Shared) -> bool {
+        if !self.is_in_step() || self.recounted_as_of >= Some(since) {
+            return false;
+        }
+        let asked_at = *self.recounting_since.get_or_insert_with(|| {
+            shared.send(StockMessage::Recount);
+            now
+        });
+        now < asked_at.min(since) + RECOUNT_WITHIN
+    }
+
+    pub fn on_recount(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
+        let collected = ledger.take_collected(shared.id);
+        collected.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Collected(ids.to_vec())));
+        self.report_at = Some(now);
+        self.report_finished(now, ledger, shared);
+        shared.send(StockMessage::Recounted);
+    }
+
+    pub fn on_recounted(&mut self) {
+        self.recounted_as_of = self.recounting_since.take();
+    }
+
     pub fn report_finished(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let finished = &mut ledger.account(shared.id).to_report;
+        let Account { to_report: finished, report_by, .. } = ledger.account(shared.id);
         if finished.is_empty() {
+            (self.report_at, *report_by) = (None, None);
             return;
         }
         let due = *self.report_at.get_or_insert(now + REPORT_DELAY);
         let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
-        if is_going_anyway || finished.len() >= REPORT_BATCH || now >= due {
+        if is_going_anyway || finished.len() >= REPORT_BATCH || now >= due.min(report_by.unwrap_or(due)) {
             finished.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
             finished.clear();
-            self.report_at = None;
+            (self.report_at, *report_by) = (None, None);
         }
     }
 }

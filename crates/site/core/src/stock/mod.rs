@@ -21,9 +21,9 @@ mod table;
 
 use context::{Common, Context};
 pub(crate) use context::{Order, StockEvent};
-pub(crate) use hand_over::Finding;
+pub(crate) use hand_over::{Finding, Quota};
 use ledger::Ledger;
-pub(crate) use ledger::{Ending, LINGER, Replay};
+pub(crate) use ledger::{Ending, Replay};
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
@@ -54,6 +54,10 @@ impl Stocks {
                     self.table.activate(env, stock);
                 }
                 ledger.load(env, stock, id, journal::decode(value)?);
+            }
+            Record::Delivered(token) => {
+                ledger.load_delivered(env, token, journal::decode(value)?);
+                env.journal.delete(record);
             }
             Record::Secrets(ChannelId::Stock(stock)) | Record::Reserve(ChannelId::Stock(stock), _) => {
                 self.table.activate(env, stock).load(record, value)?
@@ -139,8 +143,10 @@ impl Stocks {
         self.table.activate_waiting();
     }
 
-    /// The next run could not tell these keys from issued ones, and would keep them until they expire.
-    pub fn discard_unissued(&mut self, env: &mut Env) {
+    /// The next run could not tell unissued keys from issued ones, or handed-over keys from the rest,
+    /// and would keep them until they expire.
+    pub fn stop(&mut self, env: &mut Env) {
+        self.common.ledger.store_handovers(env);
         self.table.each(|end| {
             end.discard_unissued(env, &mut self.common.ledger);
             false
@@ -155,6 +161,7 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        self.common.ledger.tick(env);
         self.table.each(|end| end.tick(env, &self.common.ledger));
     }
 

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, SECOND, Served};
+use keybraid_core::{Denied, Input, Micros, Progress, Refusal, RequestId, SECOND, Served};
 use tokio::sync::oneshot;
 
 use super::handle::{Answer, EngineHandle, KeyRequest};
-use super::receipt::{Progress, Receipt};
+use super::receipt::Receipt;
 use crate::admin_api::WaitHistogram;
 
 /// The core has shorter deadlines of its own. This one holds even if the disk hangs.
@@ -63,22 +63,15 @@ impl Calls {
         engine: &EngineHandle,
     ) {
         let Some(Waiting { since, collects, caller }) = self.waiting.remove(&request) else {
-            if self.abandoned.remove(&request) == Some(true) && reply.is_ok() {
-                engine.input(Input::Replied { request, completed: false });
+            if let (Some(true), Ok(served)) = (self.abandoned.remove(&request), reply) {
+                drop(receipt(&served, engine));
             }
             return;
         };
         let answer = reply.map(|served| {
             let waits = if collects { &mut self.dec_waits } else { &mut self.enc_waits };
             waits.record((now - since) as f64 / 1000.0);
-            let receipt = collects.then(|| {
-                let engine = engine.clone();
-                Receipt::new(move |progress| {
-                    if progress != Progress::Read {
-                        engine.input(Input::Replied { request, completed: progress == Progress::Written });
-                    }
-                })
-            });
+            let receipt = collects.then(|| receipt(&served, engine));
             (served, receipt)
         });
         // If the caller has gone, dropping the receipt says so.
@@ -102,6 +95,11 @@ impl Calls {
         self.overloaded += 1;
         let _ = caller.send(Err(OVERLOADED));
     }
+}
+
+fn receipt(served: &Served, engine: &EngineHandle) -> Receipt {
+    let (ids, engine): (Vec<_>, _) = (served.keys.iter().map(|(id, _)| *id).collect(), engine.clone());
+    Receipt::new(move |progress: Progress| engine.input(Input::Replied { ids: ids.clone(), progress }))
 }
 
 #[cfg(test)]
@@ -136,7 +134,10 @@ mod tests {
         assert!(input.is_none() && matches!(second.try_recv(), Ok(Err(OVERLOADED))));
 
         calls.answer(HARD_DEADLINE, RequestId(1), served(), &EngineHandle(engine));
-        assert!(matches!(events.try_recv(), Ok(Event::Input(Input::Replied { completed: false, .. }))));
+        assert!(matches!(
+            events.try_recv(),
+            Ok(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))
+        ));
         assert!(collect(&mut calls, HARD_DEADLINE).0.is_some());
     }
 
@@ -146,6 +147,9 @@ mod tests {
         let mut calls = Calls::default();
         drop(collect(&mut calls, 0));
         calls.answer(1, RequestId(1), served(), &EngineHandle(engine));
-        assert!(matches!(events.try_recv(), Ok(Event::Input(Input::Replied { completed: false, .. }))));
+        assert!(matches!(
+            events.try_recv(),
+            Ok(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))
+        ));
     }
 }

@@ -94,6 +94,7 @@ impl Engine {
     /// Returns when it has been stopped, or if the disk fails.
     pub async fn run(mut self) -> Result<(), DiskFailure> {
         let (mut events, mut peer_events, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        self.withdraw_revoked(now(self.started));
         let mut timer = pin!(sleep_until(self.started));
         loop {
             poll_fn(|context| {
@@ -165,12 +166,22 @@ impl Engine {
                 self.devices.reconfigure(&config);
                 self.node.handle(now, Input::Reconfigure(config.core.clone()));
                 self.config.send_replace(config);
+                self.withdraw_revoked(now);
                 let _ = caller.send(());
             }
             Event::DiskFailed(error) => return Err(error),
             Event::Stop => self.stop_at = Some(now.micros + STOP_GRACE),
         }
         Ok(())
+    }
+
+    fn withdraw_revoked(&mut self, now: Now) {
+        let config = self.config.borrow();
+        for application in self.node.owed_applications() {
+            if config.directory.find(&application).is_none() {
+                self.node.handle(now, Input::Revoked(application));
+            }
+        }
     }
 
     fn perform(&mut self, now: Micros, output: Output) {

@@ -1,15 +1,6 @@
 //! Tells the core how far a reply with collected keys has got.
 
-use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Progress {
-    /// The reply was dropped before all of it had been written.
-    Unsent,
-    Written,
-    /// There is evidence that the caller has read it.
-    Read,
-}
+use keybraid_core::Progress;
 
 /// Reports [`Progress::Unsent`] if it is dropped anywhere on the way to the caller's connection.
 pub struct Receipt {

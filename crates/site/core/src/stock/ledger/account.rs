@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::HeldKey;
-use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
+use crate::{KeyId, Micros};
 
 #[derive(Default)]
 pub(crate) struct Account {
@@ -23,6 +23,9 @@ pub(crate) struct Account {
     pub is_caught_up: bool,
     /// Finished here, which the other node has yet to be told.
     pub to_report: Vec<KeyId>,
+    pub report_by: Option<Micros>,
+    /// Handed over here since the source last asked, though perhaps not finished.
+    pub(super) collected: Vec<KeyId>,
 }
 
 impl Account {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::TagKey;
+use super::handover::Handover;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::{AppName, AuditEntry, AuditEvent, KeyId, Micros, Path, RetryToken, Secret};
 
@@ -14,11 +15,13 @@ pub(crate) struct StoredKey {
     pub single_path: bool,
     /// Known only at the master's node, and stored only if the request may be retried.
     pub issued: Option<Issued>,
+    /// A reply with it has been written to its slave.
+    pub is_handed_over: bool,
 }
 
 impl StoredKey {
     pub fn new(key: Secret, tag_key: &TagKey, single_path: bool) -> Self {
-        Self { key: Some(key), tag_key: tag_key.clone(), single_path, issued: None }
+        Self { key: Some(key), tag_key: tag_key.clone(), single_path, issued: None, is_handed_over: false }
     }
 }
 
@@ -74,14 +77,17 @@ pub(crate) struct HeldKey {
     pub arrival: Arrival,
     /// The slave may have had this key already.
     pub in_doubt: bool,
-    /// A reply with this key is on its way to the slave.
-    pub delivering: bool,
+    pub handover: Handover,
+    /// It counts against its pair's quota.
+    pub(super) is_counted: bool,
     pub(super) expires: Micros,
 }
 
 impl HeldKey {
     pub(super) fn new(stored: StoredKey, arrival: Arrival, expires: Micros) -> Self {
-        Self { stored, arrival, in_doubt: arrival != Arrival::Bound, delivering: false, expires }
+        let (in_doubt, is_counted) =
+            (arrival != Arrival::Bound, stored.issued.is_some() && !stored.is_handed_over);
+        Self { stored, arrival, in_doubt, handover: Handover::default(), is_counted, expires }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.

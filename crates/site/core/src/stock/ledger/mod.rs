@@ -4,7 +4,10 @@
 //! restart the source takes every key here as issued, and keeps it until it is collected or expires.
 
 mod account;
+mod handover;
 mod key;
+mod linger;
+mod pairs;
 mod reconcile;
 mod retries;
 mod tag;
@@ -12,17 +15,19 @@ mod tag;
 use std::collections::BTreeMap;
 
 pub(crate) use account::Account;
+use handover::Handovers;
 pub(crate) use key::{Arrival, HeldKey, Issued, ReadyKey, StoredKey};
+use pairs::Pairs;
 pub(crate) use reconcile::Listing;
+pub(crate) use retries::Replay;
 use retries::Retries;
-pub(crate) use retries::{LINGER, Replay};
 pub(crate) use tag::TagKey;
 
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AppName, AuditEvent, IssueRequest, KeyId, Micros, NodeId, Path, SECOND, Secret, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, Micros, NodeId, Path, SECOND, Secret, Served};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -38,11 +43,9 @@ pub(crate) enum Ending {
 #[derive(Default)]
 pub(crate) struct Ledger {
     accounts: BTreeMap<StockId, Account>,
-    /// By master, for the quota.
-    uncollected: BTreeMap<AppName, u32>,
-    /// Each pair's last key, and when it was issued.
-    last_issued: BTreeMap<(AppName, AppName), (KeyId, Micros)>,
-    retries: Retries,
+    pub pairs: Pairs,
+    pub retries: Retries,
+    handovers: Handovers,
 }
 
 impl Ledger {
@@ -80,9 +83,10 @@ impl Ledger {
         self.accounts.values().map(|account| account.issued as u64).sum()
     }
 
-    pub fn exceeds_quota(&self, env: &Env, request: &IssueRequest) -> bool {
-        let uncollected = self.uncollected.get(&request.master).copied().unwrap_or(0);
-        uncollected.saturating_add(request.count) > env.config.limits.quota_keys
+    /// Whether this node knows of every key of the stock that its source does.
+    pub fn is_caught_up(&self, stock: StockId) -> bool {
+        stock.source == stock.destination
+            || self.find_account(stock).is_some_and(|account| account.is_caught_up)
     }
 
     /// A loaded key gets a whole lifetime again, since no clock is trusted across a restart.
@@ -90,6 +94,9 @@ impl Ledger {
         // A source that has not noticed the restart may yet issue it.
         let unissued = if stock.source == env.me() { 0 } else { UNISSUED_LIFETIME };
         let expires = expiry(env).saturating_add(unissued);
+        if stored.is_handed_over {
+            self.handovers.load(stock, untagged);
+        }
         self.insert(env, stock, untagged, HeldKey::new(stored, Arrival::Loaded, expires));
     }
 
@@ -118,12 +125,6 @@ impl Ledger {
         self.insert(env, stock, untagged, HeldKey::new(stored, Arrival::Restored, expiry(env)));
     }
 
-    /// The pair's next key must have a higher ID than this.
-    pub fn last_issued(&self, request: &IssueRequest) -> KeyId {
-        let last = self.last_issued.get(&(request.master.clone(), request.slave.clone()));
-        last.map_or_else(KeyId::default, |(untagged, _)| *untagged)
-    }
-
     /// Gives keys that this run bound to a pair. The reply waits for `bound`, the write that
     /// entered them, and for one of its own if it may be retried.
     pub fn issue(
@@ -133,7 +134,7 @@ impl Ledger {
         keys: Vec<ReadyKey>,
         bound: &Pending,
     ) -> Pending<Served> {
-        let (mut served, mut last) = (Served::default(), self.last_issued(request));
+        let (mut served, mut last) = (Served::default(), self.pairs.last_issued(request));
         for key in keys {
             assert!(key.id > last, "a pair's IDs increase");
             last = key.id;
@@ -143,11 +144,10 @@ impl Ledger {
         if planted::has(Bug::RepeatId) && last.serial().is_multiple_of(16) {
             served.keys[0].0 = KeyId::new(0, env.me(), request.grade);
         }
-        self.last_issued.insert((request.master.clone(), request.slave.clone()), (last, env.now));
-        match request.retry {
-            Some(_) => env.journal.once_durable(served),
-            None => bound.hold(served),
-        }
+        let Some(token) = request.retry else { return bound.hold(served) };
+        let served = env.journal.once_durable(served);
+        self.retries.await_write(request.stock_at(env.me()), token, served.hold(()));
+        served
     }
 
     fn issue_one(
@@ -167,10 +167,10 @@ impl Ledger {
         let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
         issued.audit(env, AuditEvent::Issued, &key, paths);
         self.retries.remember(stock, &issued);
-        *self.uncollected.entry(master.clone()).or_default() += 1;
+        self.pairs.add(env.now, &issued);
         account.issued += 1;
         entry.stored.issued = Some(issued);
-        entry.expires = expiry(env);
+        (entry.is_counted, entry.expires) = (true, expiry(env));
         if retry.is_some() {
             env.journal.put(Record::Key(stock, untagged), &entry.stored);
         }
@@ -178,33 +178,75 @@ impl Ledger {
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
-        let Some(HeldKey { stored, .. }) = self.remove(env, stock, untagged) else { return };
+        let Some(HeldKey { stored, is_counted, .. }) = self.remove(env, stock, untagged) else { return };
         env.journal.delete(Record::Key(stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
         if ending != Ending::Reported && stock.source != stock.destination {
             account.to_report.push(untagged);
         }
-        if let (Ending::Expired, Some(issued), Some(key)) = (ending, &stored.issued, &stored.key) {
+        if let (Ending::Expired, Some(issued), Some(key)) = (ending, &stored.issued, &stored.key)
+            && is_counted
+        {
             env.counters.keys_expired += 1;
             issued.audit(env, AuditEvent::Expired, key, Vec::new());
         }
         self.retries.finish(env.now, stored, ending);
     }
 
+    /// The slave has been given this key, so it no longer counts against the quota.
+    pub fn on_collected(&mut self, stock: StockId, untagged: KeyId) {
+        let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
+        if let Some(HeldKey { stored: StoredKey { issued: Some(issued), .. }, is_counted, .. }) = held
+            && std::mem::take(is_counted)
+        {
+            self.pairs.remove(issued);
+        }
+    }
+
+    /// The keys that have been handed over since the source last asked, and are not finished.
+    pub fn take_collected(&mut self, stock: StockId) -> Vec<KeyId> {
+        let Account { collected, entries, .. } = self.account(stock);
+        collected.drain(..).filter(|untagged| entries.contains_key(untagged)).collect()
+    }
+
+    /// Erases the keys that this node has issued to an application, or for it.
+    pub fn withdraw(&mut self, env: &mut Env, application: &str) {
+        let is_theirs = |issued: &Issued| *issued.master == *application || *issued.slave == *application;
+        self.expire_where(env, |held| held.is_counted && held.stored.issued.as_ref().is_some_and(is_theirs));
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        self.store_handovers(env);
+        self.end_handovers(env);
+        self.retries.expire(env);
+    }
+
     pub fn expire(&mut self, env: &mut Env) {
+        let now = env.now;
+        self.expire_where(env, |held| now >= held.expires && !held.handover.is_sending);
+        for Account { collected, entries, .. } in self.accounts.values_mut() {
+            collected.retain(|untagged| entries.contains_key(untagged));
+        }
+        self.pairs.expire(env);
+    }
+
+    fn expire_where(&mut self, env: &mut Env, is_due: impl Fn(&HeldKey) -> bool) {
         let mut expired = Vec::new();
         for (stock, account) in &self.accounts {
-            let due =
-                account.entries.iter().filter(|(_, entry)| env.now >= entry.expires && !entry.delivering);
+            let due = account.entries.iter().filter(|(_, held)| is_due(held));
             expired.extend(due.map(|(untagged, _)| (*stock, *untagged)));
         }
         for (stock, untagged) in expired {
             self.finish(env, stock, untagged, Ending::Expired);
         }
-        self.retries.expire(env.now);
-        // By then every key that was bound before the pair's last has been discarded.
-        self.last_issued.retain(|_, (_, at)| env.now < *at + 2 * UNISSUED_LIFETIME);
+    }
+
+    fn note_collected(&mut self, stock: StockId, untagged: KeyId) {
+        match stock.source == stock.destination {
+            true => self.on_collected(stock, untagged),
+            false => self.account(stock).collected.push(untagged),
+        }
     }
 
     fn accounts_from(&self, source: NodeId) -> impl Iterator<Item = &Account> {
@@ -213,7 +255,9 @@ impl Ledger {
 
     fn insert(&mut self, env: &Env, stock: StockId, untagged: KeyId, entry: HeldKey) {
         if let Some(issued) = &entry.stored.issued {
-            *self.uncollected.entry(issued.master.clone()).or_default() += 1;
+            if entry.is_counted {
+                self.pairs.add(env.now, issued);
+            }
             self.retries.remember(stock, issued);
         }
         self.account(stock).insert(untagged, entry, stock.source == env.me());
@@ -221,10 +265,8 @@ impl Ledger {
 
     fn remove(&mut self, env: &Env, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
         let entry = self.accounts.get_mut(&stock)?.remove(untagged, stock.source == env.me())?;
-        if let Some(issued) = &entry.stored.issued
-            && let Some(count) = self.uncollected.get_mut(&issued.master)
-        {
-            *count -= 1;
+        if let Some(issued) = entry.stored.issued.as_ref().filter(|_| entry.is_counted) {
+            self.pairs.remove(issued);
         }
         Some(entry)
     }

@@ -1,56 +1,85 @@
-//! Lets a master that lost a reply ask again and get the same keys.
+//! Lets a master that lost a reply ask again under the same token, and get the same keys.
 
 use std::collections::BTreeMap;
 
+use super::linger::Lingering;
 use super::{Ending, Issued, Ledger, StoredKey};
+use crate::env::Env;
+use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{KeyId, Micros, RetryToken, SECOND, Served};
-
-/// How long after collection a key is kept for a retry. The master's node keeps it only in memory.
-pub(crate) const LINGER: Micros = 3 * SECOND;
+use crate::{KeyId, Micros, RetryToken, Served};
 
 struct Reply {
     stock: StockId,
+    /// Empty until the request has been filled.
     ids: Vec<KeyId>,
-    /// How many of `ids` are still in the ledger or lingering.
+    /// How many of `ids` are still in the ledger or in `finished`.
     left: u32,
+    /// The write that ties the keys to the token.
+    stored: Pending,
 }
 
 #[derive(Default)]
-pub(super) struct Retries {
+pub(crate) struct Retries {
     replies: BTreeMap<RetryToken, Reply>,
-    lingering: BTreeMap<KeyId, (StoredKey, Micros)>,
+    /// Keys that have left the ledger and the disk, but which a retry may still want.
+    finished: BTreeMap<KeyId, StoredKey>,
+    lingering: Lingering<KeyId>,
 }
 
 pub(crate) enum Replay {
     /// No request with this token is remembered.
     New,
+    /// The first attempt is still waiting for keys, or for the disk.
+    Unsettled,
     Same(Served),
     /// Some of the keys were collected too long ago.
     Gone,
 }
 
 impl Retries {
-    pub fn remember(&mut self, stock: StockId, issued: &Issued) {
+    /// A request with this token is waiting to be filled, or [abandoned](Self::abandon).
+    pub fn begin(&mut self, stock: StockId, token: RetryToken) {
+        self.reply(stock, token);
+    }
+
+    pub fn abandon(&mut self, token: RetryToken) {
+        self.replies.remove(&token);
+    }
+
+    pub(super) fn remember(&mut self, stock: StockId, issued: &Issued) {
         if let Some(token) = issued.retry {
-            let reply = self.replies.entry(token).or_insert(Reply { stock, ids: Vec::new(), left: 0 });
+            let reply = self.reply(stock, token);
             reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < issued.id), issued.id);
             reply.left += 1;
         }
     }
 
-    pub fn finish(&mut self, now: Micros, stored: StoredKey, ending: Ending) {
+    pub(super) fn await_write(&mut self, stock: StockId, token: RetryToken, stored: Pending) {
+        self.reply(stock, token).stored = stored;
+    }
+
+    pub(super) fn finish(&mut self, now: Micros, stored: StoredKey, ending: Ending) {
         match stored.issued {
             Some(Issued { id, retry: Some(_), .. }) if ending != Ending::Expired => {
-                self.lingering.insert(id, (stored, now + LINGER));
+                self.finished.insert(id, stored);
+                self.lingering.push(now, id);
             }
             _ => self.release(&stored),
         }
     }
 
-    pub fn expire(&mut self, now: Micros) {
-        let expired: Vec<_> = self.lingering.extract_if(.., |_, (_, until)| now >= *until).collect();
-        expired.iter().for_each(|(_, (stored, _))| self.release(stored));
+    pub(super) fn expire(&mut self, env: &Env) {
+        while let Some((_, id)) = self.lingering.pop_due(env) {
+            if let Some(stored) = self.finished.remove(&id) {
+                self.release(&stored);
+            }
+        }
+    }
+
+    fn reply(&mut self, stock: StockId, token: RetryToken) -> &mut Reply {
+        let new = || Reply { stock, ids: Vec::new(), left: 0, stored: Pending::default() };
+        self.replies.entry(token).or_insert_with(new)
     }
 
     fn release(&mut self, stored: &StoredKey) {
@@ -66,18 +95,31 @@ impl Retries {
 }
 
 impl Ledger {
-    pub fn replay(&self, token: RetryToken, count: u32) -> Replay {
+    pub fn replay(&self, env: &Env, token: RetryToken, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&token) else { return Replay::New };
+        if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
+            return Replay::Unsettled;
+        }
         let mut served = Served::default();
         for &id in &reply.ids {
-            let lingering = || self.retries.lingering.get(&id).map(|(stored, _)| stored);
-            if let Some(stored) =
-                self.get(reply.stock, id.untagged()).map(|entry| &entry.stored).or_else(lingering)
-            {
+            let held = self.get(reply.stock, id.untagged()).map(|entry| &entry.stored);
+            if let Some(stored) = held.or_else(|| self.retries.finished.get(&id)) {
                 served.keys.extend(stored.key.clone().map(|key| (id, key)));
                 served.single_path |= stored.single_path;
             }
         }
         if served.keys.len() == count as usize { Replay::Same(served) } else { Replay::Gone }
+    }
+
+    /// Takes over a slave's reply that release 0.1.0 stored whole, for the rest of its retries.
+    pub fn load_delivered(&mut self, env: &mut Env, token: RetryToken, served: Served) {
+        for (id, key) in served.keys {
+            let Some(stock) = StockId::holding(id, env.me()) else { continue };
+            self.finish(env, stock, id.untagged(), Ending::Collected);
+            let issued = Issued { id, master: "".into(), slave: "".into(), retry: Some(token) };
+            self.retries.remember(stock, &issued);
+            let stored = StoredKey::new(key, &Default::default(), served.single_path);
+            self.retries.finish(env.now, StoredKey { issued: Some(issued), ..stored }, Ending::Collected);
+        }
     }
 }

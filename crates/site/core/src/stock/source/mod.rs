@@ -180,11 +180,11 @@ impl Source {
         for _ in 0..self.waiting.len() {
             let Some(order) = self.waiting.pop_front() else { break };
             let (request, now) = (&order.request, env.now);
-            if common.ledger.exceeds_quota(env, request) {
-                common.refuse(&order, Refusal::Quota);
+            if common.ledger.pairs.exceeds_quota(env, request) {
+                common.return_over_quota(order);
                 continue;
             }
-            let last = common.ledger.last_issued(request);
+            let last = common.ledger.pairs.last_issued(request);
             // Its slave has moved here, and every key bound for it would be discarded.
             if common.serials.is_above_loan(request.slave_node, last.serial()) {
                 common.refuse(&order, Refusal::CatchingUp);

@@ -1,0 +1,141 @@
+//! Gives a key to its slave, and decides when the slave has it.
+//!
+//! A key stays in both nodes' ledgers until then, so a reply that is lost costs nothing, whatever
+//! becomes of this node or its disk meanwhile.
+//!
+//! | The last reply                    | Who may have the key again              | It is finished   |
+//! |-----------------------------------|-----------------------------------------|------------------|
+//! | was never wholly written          | Its slave                               | When it expires  |
+//! | was written                       | Its slave                               | After [`LINGER`] |
+//! | was read, and had a retry token   | Its slave, with that token              | After [`LINGER`] |
+//! | was read, and had none            | Nobody                                  | At once          |
+
+use super::linger::{LINGER, Lingering};
+use super::{Arrival, Ending, HeldKey, Issued, Ledger};
+use crate::env::Env;
+use crate::journal::Record;
+use crate::planted::{self, Bug};
+use crate::wire::StockId;
+use crate::{AuditEvent, CollectRequest, KeyId, Micros, Progress, RetryToken, Served};
+
+/// What this run knows of the replies that held one key.
+#[derive(Default)]
+pub(crate) struct Handover {
+    /// The driver is writing one.
+    pub is_sending: bool,
+    pub was_written: bool,
+    /// When the slave's time to ask again began.
+    pub since: Option<Micros>,
+    pub is_read: bool,
+    token: Option<RetryToken>,
+}
+
+impl Handover {
+    pub fn is_retried_by(&self, request: &CollectRequest) -> bool {
+        self.token.is_some() && self.token == request.retry
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Handovers {
+    /// Written since the last tick, or loaded. Most are read so soon that they need no record.
+    recent: Vec<(StockId, KeyId)>,
+    lingering: Lingering<(StockId, KeyId)>,
+}
+
+impl Handovers {
+    pub fn load(&mut self, stock: StockId, untagged: KeyId) {
+        self.recent.push((stock, untagged));
+    }
+}
+
+impl Ledger {
+    /// Every key must be here, whole and this pair's. [`on_progress`](Self::on_progress) follows for each.
+    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
+        let mut served = Served::default();
+        for &id in &request.ids {
+            let held = StockId::holding(id, env.me()).and_then(|stock| self.get_mut(stock, id.untagged()));
+            let HeldKey { stored, handover, in_doubt, .. } = held.expect("the key was just found");
+            let key = stored.key.clone().expect("the key was just found");
+            if !handover.is_retried_by(request) {
+                *in_doubt |= handover.since.is_some();
+                handover.token = request.retry.or(handover.token);
+                let (master, slave) = (request.master.clone(), request.slave.clone());
+                Issued { id, master, slave, retry: None }.audit(env, AuditEvent::Delivered, &key, Vec::new());
+            }
+            handover.is_sending = true;
+            served.single_path |= stored.single_path;
+            served.possible_repeat |= *in_doubt;
+            served.keys.push((id, key));
+        }
+        served
+    }
+
+    pub fn on_progress(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, progress: Progress) {
+        let Some(HeldKey { handover, in_doubt, .. }) = self.get_mut(stock, untagged) else { return };
+        match (progress, handover.since) {
+            // It is about a reply from an earlier run, whose token this one does not know.
+            (Progress::Read, _) if !handover.was_written => {}
+            (Progress::Written | Progress::Unsent, _) if !handover.is_sending => {}
+            (Progress::Written, _) if planted::has(Bug::TakeWrittenAsRead) && handover.token.is_none() => {
+                self.finish(env, stock, untagged, Ending::Collected)
+            }
+            (Progress::Read, _) if handover.token.is_some() => handover.is_read = true,
+            (Progress::Read, since) => self.finish_collected(env, stock, untagged, since.unwrap_or(env.now)),
+            (Progress::Unsent, None) => (*handover, *in_doubt) = (Handover::default(), true),
+            (Progress::Written | Progress::Unsent, _) => {
+                let is_first = !std::mem::replace(&mut handover.was_written, true);
+                handover.is_sending = false;
+                if !handover.is_read {
+                    handover.since = Some(env.now);
+                }
+                self.handovers.recent.push((stock, untagged));
+                if is_first {
+                    env.counters.keys_delivered += 1;
+                    self.note_collected(stock, untagged);
+                }
+            }
+        }
+    }
+
+    /// Records which keys have been handed over, so that a restart keeps them for [`LINGER`] and
+    /// not for their lifetime.
+    pub fn store_handovers(&mut self, env: &mut Env) {
+        for (stock, untagged) in std::mem::take(&mut self.handovers.recent) {
+            let can_serve = !self.may_be_stale(env, stock, untagged);
+            let Some(HeldKey { stored, handover, .. }) = self.get_mut(stock, untagged) else { continue };
+            if !std::mem::replace(&mut stored.is_handed_over, true) {
+                env.journal.put(Record::Key(stock, untagged), stored);
+            }
+            if can_serve {
+                let since = *handover.since.get_or_insert(env.now);
+                self.handovers.lingering.push(since, (stock, untagged));
+            } else {
+                self.handovers.recent.push((stock, untagged));
+            }
+        }
+    }
+
+    pub(super) fn end_handovers(&mut self, env: &mut Env) {
+        while let Some((since, (stock, untagged))) = self.handovers.lingering.pop_due(env) {
+            let is_over = |held: &HeldKey| held.handover.since == Some(since) && !held.handover.is_sending;
+            if self.get(stock, untagged).is_some_and(is_over) {
+                self.finish_collected(env, stock, untagged, since);
+            }
+        }
+    }
+
+    /// Whether the key came from a disk that may be old, and so may have been finished long ago.
+    pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
+        env.disk_may_be_old
+            && !self.is_caught_up(stock)
+            && self.get(stock, untagged).is_some_and(|held| held.arrival == Arrival::Loaded)
+    }
+
+    /// The source too must erase the key within 5 s of the reply, so its report cannot wait as long as usual.
+    fn finish_collected(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, since: Micros) {
+        self.finish(env, stock, untagged, Ending::Collected);
+        let report_by = self.account(stock).report_by.get_or_insert(Micros::MAX);
+        *report_by = (since + LINGER).min(*report_by);
+    }
+}
