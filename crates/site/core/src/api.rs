@@ -56,7 +56,7 @@ impl Default for Limits {
 }
 
 /// The driver's name for a request, unique within a run. Each request gets exactly one reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
 /// A digest of an `Idempotency-Key` header with the caller, its peer and the request.
@@ -154,7 +154,7 @@ pub struct DeviceKey {
 
 /// The driver has authenticated `master`, found the slave's node, and checked `count` and
 /// `key_bytes` against the limits above.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IssueRequest {
     pub master: AppName,
     pub slave: AppName,
@@ -174,7 +174,7 @@ impl IssueRequest {
 }
 
 /// The driver has authenticated `slave`. `ids` has 1 to [`MAX_KEYS_PER_REQUEST`] distinct IDs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CollectRequest {
     pub master: AppName,
     pub slave: AppName,
@@ -191,7 +191,7 @@ pub struct Served {
     pub possible_repeat: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Denied {
     /// Status 503.
     Refused(Refusal),
@@ -240,6 +240,12 @@ pub enum AlarmKind {
     ConfigBehind,
     /// A pair whose slave is at this destination has been refused for leaving too many keys uncollected.
     Quota,
+    /// Two processes have been running as one machine. The earlier one stops serving.
+    SecondCopy,
+    /// This node has a standby that could not take over now.
+    NoCover,
+    /// This machine can neither follow its partner nor win a vote, so it refuses every call.
+    NoActive,
 }
 
 /// A record's name in the store. It holds no secret.

@@ -20,15 +20,25 @@ pub(crate) enum Record {
     WitnessNote(NodeId),
     Secrets(ChannelId),
     Reserve(ChannelId, Span),
-    Intake { peer: NodeId, slot: u8 },
+    Intake {
+        peer: NodeId,
+        slot: u8,
+    },
     Key(StockId, KeyId),
     Watermark(StockId),
     Delivered(RetryToken),
-    Taken { peer: NodeId, device: u8, generation: u64, page: u32 },
+    Taken {
+        peer: NodeId,
+        device: u8,
+        generation: u64,
+        page: u32,
+    },
+    /// The machine's own, which a node never sees.
+    Position,
 }
 
 impl Record {
-    fn key(self) -> RecordKey {
+    pub fn key(self) -> RecordKey {
         postcard::to_extend(&self, Vec::with_capacity(24)).expect("writing to a Vec cannot fail")
     }
 }

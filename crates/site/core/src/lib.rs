@@ -38,7 +38,9 @@
 //! # Ok::<(), DamagedRecord>(())
 //! ```
 //!
-//! Inside are three layers. Each calls only the one below it, and hears back by events.
+//! Real drivers do so through a [`Machine`], which runs the node for as long as it holds its identity.
+//!
+//! Inside a node are three layers. Each calls only the one below it, and hears back by events.
 //!
 //! | Layer | Job |
 //! |---|---|
@@ -56,6 +58,7 @@ mod ids;
 mod journal;
 mod levels;
 mod mac;
+mod machine;
 mod node;
 pub mod planted;
 mod policy;
@@ -70,6 +73,8 @@ mod witness;
 
 pub use api::*;
 pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
+pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
 pub use node::Node;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};
+pub use wire::Side;

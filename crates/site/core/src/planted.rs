@@ -23,6 +23,20 @@ pub enum Bug {
     CountPausedTime,
     /// Remember only a few of the device keys in each block.
     ForgetDeviceKeys,
+    /// Reply without the standby's confirmation.
+    ReplyUnconfirmed,
+    /// Count a commit as durable before the standby has it.
+    CommitToOneDisk,
+    /// As a witness, vote at once after a restart.
+    VoteAfterRestart,
+    /// Win a vote with under a strict majority.
+    HalfIsMajority,
+    /// Carry on from memory with a partner that may have been active since.
+    ResumeAfterTakeover,
+    /// Keep serving after being told of a later incarnation.
+    ServeWhenReplaced,
+    /// Keep refusing an incarnation after the one that replaced it has gone.
+    RefuseForEver,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Side;
 use crate::{Alarm, AppName, Grade, NodeId, Path, Refusal};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub struct NodeStatus {
     /// The pairs that a `quota` alarm is about.
     #[serde(default)]
     pub full_quotas: Vec<FullQuota>,
+    #[serde(default)]
+    pub machine: MachineStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +31,32 @@ pub struct FullQuota {
     pub slave: AppName,
     pub slave_node: NodeId,
     pub uncollected_keys: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MachineStatus {
+    pub side: Side,
+    pub role: Role,
+    pub has_standby: bool,
+    /// Both disks are in step, and a majority of the witnesses would let either machine carry on.
+    pub covered: bool,
+    /// How often this process has become the active one by a vote, a handover or an operator's word.
+    pub takeovers: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    #[default]
+    Active,
+    /// It stores the active machine's commits, and passes calls on to it.
+    Standby,
+    /// It passes calls on, but its disk is still being brought up to date.
+    CatchingUp,
+    /// For its partner, or for a vote.
+    Waiting,
+    /// A second copy of this machine holds the node's identity.
+    Replaced,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

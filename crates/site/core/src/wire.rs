@@ -3,8 +3,11 @@
 //! A sealed [`Packet`] is followed by [`TAG_BYTES`] of HMAC-SHA-256 over all that precedes them.
 //! Add fields and kinds only at the end: `encoding.rs` says why.
 
+mod machine;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::machine::*;
 use crate::encoding;
 pub use crate::encoding::Unreadable;
 pub use crate::ids::StockId;
@@ -61,6 +64,7 @@ pub enum Packet {
         levels: Vec<u32>,
     },
     Witness(WitnessMessage),
+    Machine(MachineMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -378,6 +382,12 @@ impl Packet {
 
     pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
         Self::read(bytes).ok()
+    }
+
+    /// Reads no other kind of packet, so it costs them nothing.
+    pub(crate) fn machine_message(bytes: &[u8]) -> Option<Result<MachineMessage, Unreadable>> {
+        const MACHINE: u8 = 6;
+        bytes.strip_prefix(&[MACHINE]).map(encoding::decode)
     }
 
     /// The packet's bytes, without any tag.

@@ -145,6 +145,7 @@ impl Coverage {
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
                 AlarmKind::Quota => Reached::AlarmQuota,
                 AlarmKind::ConfigConflict | AlarmKind::ConfigBehind => return,
+                AlarmKind::SecondCopy | AlarmKind::NoCover | AlarmKind::NoActive => return,
             }),
             _ => {}
         }
@@ -216,6 +217,8 @@ impl Coverage {
             Fault::Kill(node, crash) => self.kill(now, *node, *crash),
             // It counts as a kill if it strikes.
             Fault::KillAtWrite { .. } => {}
+            Fault::At(_, fault) => self.fault(now, fault),
+            Fault::Cut(..) | Fault::HandOver(_) | Fault::SecondCopy { .. } => {}
             Fault::DiskFull(_) => self.add(Reached::DiskFull),
             Fault::SlowDisk { .. } => self.add(Reached::DiskSlow),
             Fault::Pause(_) => self.add(Reached::Paused),

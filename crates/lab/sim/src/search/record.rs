@@ -14,15 +14,21 @@ const UNNOTICED_FAILURE_S: f64 = 3.0;
 
 /// The time in which a planned fault may keep nodes apart, if it can.
 pub(super) fn outage(planned: &Planned) -> Option<Outage> {
-    let (kind, grace) = match planned.fault {
+    let (kind, grace) = match *planned.fault.kind() {
         Fault::Kill(node, _) | Fault::KillAtWrite { node, .. } | Fault::DiskFull(node) => {
             (OutageKind::Down { node, silent: false }, 0)
         }
-        Fault::Pause(node) => (OutageKind::Down { node, silent: true }, 0),
+        Fault::Pause(node) | Fault::Cut(node, _) | Fault::HandOver(node) | Fault::SecondCopy { node, .. } => {
+            (OutageKind::Down { node, silent: true }, 0)
+        }
         Fault::SlowDisk { node, sync_time } => (OutageKind::Down { node, silent: true }, sync_time),
         Fault::Partition(ref partition) => (OutageKind::CutOff(partition.nodes.clone()), 0),
         Fault::Noise(_) => (OutageKind::Noise, 0),
-        Fault::Link { .. } | Fault::DevicesDown | Fault::ClockJump { .. } | Fault::Retire { .. } => {
+        Fault::Link { .. }
+        | Fault::DevicesDown
+        | Fault::ClockJump { .. }
+        | Fault::Retire { .. }
+        | Fault::At(..) => {
             return None;
         }
     };

@@ -1,9 +1,9 @@
 //! Everything that can be made to go wrong. Faults may overlap in any way.
 
-use keybraid_core::{MILLISECOND, Micros, NodeId, Topology};
+use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, Topology};
 use keybraid_model::LinkFault;
 
-use super::{Event, Notice, World};
+use super::{Event, HostId, Notice, Which, World};
 
 /// How long a supervisor takes to restart a node that stopped itself.
 const RESTART_DELAY: Micros = 200 * MILLISECOND;
@@ -11,6 +11,7 @@ const RESTART_DELAY: Micros = 200 * MILLISECOND;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FaultId(u64);
 
+/// A fault of a node strikes both of its machines, unless it is inside [`At`](Self::At).
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fault {
     /// `link` indexes the network's links.
@@ -48,6 +49,56 @@ pub enum Fault {
     },
     Partition(Partition),
     Noise(Noise),
+    /// The node's machines cannot exchange messages with these. Applications and devices still reach them.
+    Cut(NodeId, Cut),
+    /// An operator has the active machine give way to its standby.
+    HandOver(NodeId),
+    /// Another process runs as one of the node's machines. At the end it stops, or the original does.
+    SecondCopy {
+        node: NodeId,
+        copy_is_left: bool,
+    },
+    /// A fault of a node that strikes only one machine.
+    At(Which, Box<Fault>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    Partner,
+    OtherNodes,
+    Everyone,
+}
+
+impl Fault {
+    pub fn at(self, which: Which) -> Self {
+        Self::At(which, self.into())
+    }
+
+    /// The fault itself, whichever machine it strikes.
+    pub fn kind(&self) -> &Self {
+        if let Self::At(_, fault) = self { fault } else { self }
+    }
+
+    /// The node whose machines it strikes, if it strikes machines.
+    pub fn node(&self) -> Option<NodeId> {
+        match *self.kind() {
+            Self::Kill(node, _)
+            | Self::KillAtWrite { node, .. }
+            | Self::DiskFull(node)
+            | Self::SlowDisk { node, .. }
+            | Self::Pause(node)
+            | Self::ClockJump { node, .. }
+            | Self::Cut(node, _)
+            | Self::HandOver(node)
+            | Self::SecondCopy { node, .. } => Some(node),
+            _ => None,
+        }
+    }
+
+    fn strikes(&self, machine: MachineId) -> bool {
+        self.node() == Some(machine.node)
+            && !matches!(self, Self::At(which, _) if *which != Which::Side(machine.side))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -123,43 +174,64 @@ impl World {
         if let Some(trace) = &self.trace {
             trace.fault(self.now, "ends", &fault);
         }
+        if let Fault::SecondCopy { node, copy_is_left } = *fault.kind() {
+            self.end_copy(node, copy_is_left);
+        }
         self.refresh(&fault);
     }
 
-    pub(super) fn begin_planned(&mut self, id: FaultId, fault: Fault) {
+    pub(super) fn begin_planned(&mut self, id: FaultId, mut fault: Fault) {
+        if let (Some(node), Fault::At(which, _)) = (fault.node(), &mut fault) {
+            *which = Which::Side(self.resolve(node, *which).side);
+        }
         if let Some(trace) = &self.trace {
             trace.fault(self.now, "begins", &fault);
         }
         self.notices.push_back(Notice::Began(fault.clone()));
         self.faults.insert(id, fault.clone());
-        if let Fault::Kill(node, crash) = fault {
-            self.stop(node, crash);
+        let struck = self.struck_by(&fault);
+        match *fault.kind() {
+            Fault::Kill(_, crash) => struck.into_iter().for_each(|host| self.stop(host, crash)),
+            Fault::HandOver(node) => self.hand_over(node),
+            Fault::SecondCopy { .. } => self.start_copy(self.hosts[struck[0]].machine),
+            _ => {}
         }
         self.refresh(&fault);
     }
 
-    /// Called as a sync ends. If a fault takes this write, the node is dead on return.
-    pub(super) fn write_fails(&mut self, writer: NodeId) -> bool {
-        let struck = self.faults.iter_mut().find_map(|(id, fault)| match fault {
-            Fault::DiskFull(node) if *node == writer => Some((None, Crash::default(), RESTART_DELAY)),
-            Fault::KillAtWrite { node, after_writes: 0, crash, down_for } if *node == writer => {
-                Some((Some(*id), *crash, *down_for))
+    fn struck_by(&self, fault: &Fault) -> Vec<HostId> {
+        let machines = fault.node().into_iter().flat_map(|node| self.machines_of(node));
+        machines.filter(|machine| fault.strikes(*machine)).map(|machine| self.host_of(machine)).collect()
+    }
+
+    /// Called as a sync ends. If a fault takes this write, the machine is dead on return.
+    pub(super) fn write_fails(&mut self, host: HostId) -> bool {
+        let (writer, is_spare) = (self.hosts[host].machine, self.hosts[host].is_spare);
+        let mut faults = self.faults.iter_mut().filter(|(_, fault)| fault.strikes(writer) && !is_spare);
+        let struck = faults.find_map(|(id, fault)| {
+            match if let Fault::At(_, fault) = fault { fault } else { fault } {
+                Fault::DiskFull(_) => Some((None, Crash::default(), RESTART_DELAY)),
+                Fault::KillAtWrite { after_writes: 0, crash, down_for, .. } => {
+                    Some((Some(*id), *crash, *down_for))
+                }
+                Fault::KillAtWrite { after_writes, .. } => {
+                    *after_writes -= 1;
+                    None
+                }
+                _ => None,
             }
-            Fault::KillAtWrite { node, after_writes, .. } if *node == writer => {
-                *after_writes -= 1;
-                None
-            }
-            _ => None,
         });
         let Some((spent, crash, down_for)) = struck else { return false };
         spent.into_iter().for_each(|id| self.end(id));
-        let kill = self.begin(Fault::Kill(writer, crash));
+        let kill = Fault::Kill(writer.node, crash);
+        let kill =
+            self.begin(if self.has_standby(writer.node) { kill.at(Which::Side(writer.side)) } else { kill });
         self.agenda.add(self.now + down_for, Event::End(kill));
         true
     }
 
     fn prepare(&mut self, fault: &Fault) -> FaultId {
-        match *fault {
+        match *fault.kind() {
             Fault::Kill(node, Crash { disk: DiskFate::CopyFrom(at), .. })
             | Fault::KillAtWrite { node, crash: Crash { disk: DiskFate::CopyFrom(at), .. }, .. }
                 if at >= self.now =>
@@ -188,26 +260,38 @@ impl World {
             (host.paused, host.clock_error_ms, host.sync_time) = (false, 0, None);
         }
         let network = &mut self.network;
-        (network.partitions, network.corrupted, network.noise) = Default::default();
+        (network.partitions, network.cuts, network.corrupted, network.noise) = Default::default();
         for fault in self.faults.values() {
             match *fault {
                 Fault::Link { link, fault: LinkFault::Corrupt } => {
-                    network.corrupted.push(self.topology.links()[link].ends)
+                    self.network.corrupted.push(self.topology.links()[link].ends)
                 }
-                Fault::Kill(node, _) => killed[node.index()] = true,
-                Fault::SlowDisk { node, sync_time } => self.hosts[node.index()].sync_time = Some(sync_time),
-                Fault::Pause(node) => self.hosts[node.index()].paused = true,
-                Fault::ClockJump { node, by_ms } => self.hosts[node.index()].clock_error_ms += by_ms,
-                Fault::Partition(ref partition) => network.partitions.push(partition.clone()),
-                Fault::Noise(noise) => network.noise = Some(noise),
+                Fault::Partition(ref partition) => self.network.partitions.push(partition.clone()),
+                Fault::Noise(noise) => self.network.noise = Some(noise),
+                _ => {}
+            }
+            for id in self.struck_by(fault) {
+                let host = &mut self.hosts[id];
+                match *fault.kind() {
+                    Fault::Kill(..) => killed[id] = true,
+                    Fault::SlowDisk { sync_time, .. } => host.sync_time = Some(sync_time),
+                    Fault::Pause(_) => host.paused = true,
+                    Fault::ClockJump { by_ms, .. } => host.clock_error_ms += by_ms,
+                    Fault::Cut(_, cut) => self.network.cuts.push((host.machine, cut)),
+                    _ => {}
+                }
+            }
+        }
+        for host in self.struck_by(changed) {
+            match changed.kind() {
+                Fault::Kill(..) if !killed[host] => self.start(host),
+                Fault::Pause(_) if was_paused[host] => self.resume(host),
                 _ => {}
             }
         }
         match *changed {
             Fault::Link { link, .. } => self.refresh_device(link),
             Fault::DevicesDown => (0..self.devices.len()).for_each(|link| self.refresh_device(link)),
-            Fault::Kill(node, _) if !killed[node.index()] => self.start(node),
-            Fault::Pause(node) if was_paused[node.index()] => self.resume(node),
             Fault::Partition(_) => self.release_stalled(),
             Fault::Retire { node, .. } => self.refresh_topology(node),
             _ => {}

@@ -1,16 +1,19 @@
-//! A node's machine: its process, clock and disk.
+//! A machine: its process, clock and disk.
 
 use std::collections::BTreeMap;
 use std::mem::take;
 
 use foldhash::HashMap;
+use keybraid_core::wire::Incarnation;
 use keybraid_core::{
-    Batch, Config, Input, MILLISECOND, Micros, Node, NodeId, Now, Output, RecordKey, Secret,
+    Action, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros, NodeId,
+    Now, Output, RecordKey, Secret,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Crash, DiskFate, Event, Notice, Process, World};
+use super::machines::HOSTS_PER_NODE;
+use super::{Crash, DiskFate, Event, HostId, Notice, Process, World};
 
 /// What every wall clock reads when the cluster starts.
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -20,6 +23,11 @@ const SHORTEST_SLEEP: Micros = 50;
 pub type Records = HashMap<RecordKey, Secret>;
 
 pub(super) struct Host {
+    pub machine: MachineId,
+    /// Nothing dials it, and it runs only as a second copy.
+    pub is_spare: bool,
+    /// It last stopped without closing its connections.
+    pub is_powerless: bool,
     pub config: Config,
     /// `None` if nothing will ever read them.
     records: Option<Records>,
@@ -33,18 +41,34 @@ pub(super) struct Host {
 }
 
 struct Running {
-    node: Node,
+    machine: Machine,
+    incarnation: Option<Incarnation>,
     started: Micros,
     /// The earliest wake-up on the agenda.
     wake_at: Micros,
     unsynced: Option<Batch>,
     /// What arrived during a pause.
-    backlog: Vec<Input>,
+    backlog: Vec<MachineEvent>,
 }
 
 impl Host {
-    pub fn new(config: Config) -> Self {
+    pub fn for_node(config: Config) -> [Self; HOSTS_PER_NODE] {
+        let first = MachineId::first(config.id);
+        [(first, false), (first.partner(), false), (first, true)]
+            .map(|(machine, is_spare)| Self::new(config.clone(), machine, is_spare))
+    }
+
+    /// What `spare` becomes when it is given this machine's files.
+    pub fn copy_into(&self, spare: &Self) -> Self {
+        let (records, copies) = (self.records.clone(), self.copies.clone());
+        Self { records, copies, runs: spare.runs, ..Self::new(self.config.clone(), self.machine, true) }
+    }
+
+    fn new(config: Config, machine: MachineId, is_spare: bool) -> Self {
         Self {
+            machine,
+            is_spare,
+            is_powerless: false,
             config,
             records: Some(Records::default()),
             paused: false,
@@ -56,12 +80,18 @@ impl Host {
         }
     }
 
-    pub fn node(&self) -> Option<&Node> {
-        self.running.as_ref().map(|running| &running.node)
+    pub fn running_machine(&self) -> Option<&Machine> {
+        self.running.as_ref().map(|running| &running.machine)
     }
 
     pub fn records(&self) -> &Records {
         self.records.as_ref().expect("this disk was never to be read")
+    }
+
+    fn stored(&self) -> Vec<(RecordKey, Secret)> {
+        let mut stored: Vec<_> = self.records().clone().into_iter().collect();
+        stored.sort_by(|a, b| a.0.cmp(&b.0));
+        stored
     }
 
     /// Each process has a monotonic clock of its own, which starts at zero.
@@ -83,34 +113,46 @@ impl Host {
 }
 
 impl World {
-    pub(super) fn process(&self, node: NodeId) -> Option<Process> {
-        let host = self.hosts.get(node.index())?;
-        host.running.as_ref().map(|_| Process { node, run: host.runs })
+    pub(super) fn process(&self, id: HostId) -> Option<Process> {
+        let host = &self.hosts[id];
+        host.running.as_ref().map(|_| Process { node: host.machine.node, host: id, run: host.runs })
     }
 
     pub(super) fn is_alive(&self, process: Process) -> bool {
-        self.process(process.node) == Some(process)
+        self.process(process.host) == Some(process)
     }
 
-    pub(super) fn start(&mut self, id: NodeId) {
-        let host = &mut self.hosts[id.index()];
-        let mut stored: Vec<_> = host.records().clone().into_iter().collect();
-        stored.sort_by(|a, b| a.0.cmp(&b.0));
-        let rng = Box::new(ChaCha8Rng::from_rng(&mut self.rng));
-        match Node::new(host.config.clone(), stored, rng, host.clock(self.now)) {
-            Ok(node) => {
-                let (started, wake_at) = (self.now, self.now);
-                host.running = Some(Running { node, started, wake_at, unsynced: None, backlog: Vec::new() });
-                host.runs += 1;
+    pub(super) fn start(&mut self, id: HostId) {
+        let (machines, mut seeds) = (self.arrangement(id), ChaCha8Rng::from_rng(&mut self.rng));
+        let entropy = move || Box::new(ChaCha8Rng::from_rng(&mut seeds)) as _;
+        let host = &mut self.hosts[id];
+        match Machine::new(host.config.clone(), machines, host.stored(), entropy, host.clock(self.now)) {
+            Ok(machine) => {
+                let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
+                host.running =
+                    Some(Running { machine, incarnation: None, started, wake_at, unsynced: None, backlog });
+                (host.runs, host.is_powerless) = (host.runs + 1, false);
                 self.agenda.add(self.now, Event::Wake(id));
-                self.notices.push_back(Notice::Started(id));
+                self.note_incarnation(id);
             }
-            Err(error) => self.misbehaved(id, error.to_string()),
+            Err(error) => self.misbehaved(self.hosts[id].machine.node, error.to_string()),
         }
     }
 
-    pub(super) fn stop(&mut self, id: NodeId, crash: Crash) {
-        let host = &mut self.hosts[id.index()];
+    fn note_incarnation(&mut self, id: HostId) {
+        let Host { machine, is_spare, running: Some(running), .. } = &mut self.hosts[id] else { return };
+        let incarnation = running.machine.incarnation();
+        if std::mem::replace(&mut running.incarnation, incarnation) != incarnation && incarnation.is_some() {
+            if !*is_spare {
+                self.last_active[machine.node.index()] = machine.side;
+            }
+            self.notices.push_back(Notice::Started(machine.node));
+        }
+    }
+
+    pub(super) fn stop(&mut self, id: HostId, crash: Crash) {
+        let host = &mut self.hosts[id];
+        host.is_powerless = crash.silent;
         let unsynced = host.running.take().and_then(|running| running.unsynced);
         match (crash.disk, unsynced) {
             (DiskFate::Kept, Some(batch)) => {
@@ -123,91 +165,104 @@ impl World {
             (DiskFate::CopyFrom(at), _) => host.records = Some(host.copies[&at].clone()),
             (DiskFate::Empty, _) => host.records = Some(Records::default()),
         }
-        self.break_calls(id);
+        self.break_calls(id, crash.silent);
         self.close_connections(id, crash.silent);
     }
 
     /// Saves the time and memory of keeping what a node writes. It must then never be restarted.
     pub(crate) fn never_read_disk(&mut self, id: NodeId) {
-        self.hosts[id.index()].records = None;
+        self.hosts_of(id).for_each(|host| self.hosts[host].records = None);
     }
 
     /// Takes the copy that [`DiskFate::CopyFrom`] restores, given the present time.
     pub fn copy_disk(&mut self, id: NodeId) {
-        let host = &mut self.hosts[id.index()];
-        host.copies.insert(self.now, host.records().clone());
-    }
-
-    pub(super) fn deliver(&mut self, process: Process, input: Input) {
-        if self.is_alive(process) {
-            self.handle(process.node, input);
-            self.poll(process.node);
+        let hosts = self.hosts_of(id);
+        for host in &mut self.hosts[hosts] {
+            host.copies.insert(self.now, host.records().clone());
         }
     }
 
-    pub(super) fn wake(&mut self, id: NodeId) {
-        let Some(running) = &mut self.hosts[id.index()].running else { return };
+    pub(super) fn deliver(&mut self, process: Process, event: MachineEvent) {
+        if self.is_alive(process) {
+            self.handle(process.host, event);
+            self.poll(process.host);
+        }
+    }
+
+    pub(super) fn wake(&mut self, id: HostId) {
+        let Some(running) = &mut self.hosts[id].running else { return };
         if running.wake_at == self.now {
             running.wake_at = Micros::MAX;
             self.poll(id);
         }
     }
 
-    pub(super) fn resume(&mut self, id: NodeId) {
-        let Some(running) = &mut self.hosts[id.index()].running else { return };
+    pub(super) fn resume(&mut self, id: HostId) {
+        let Some(running) = &mut self.hosts[id].running else { return };
         let backlog = take(&mut running.backlog);
         // A real process may well see its timers before its sockets.
         self.poll(id);
-        backlog.into_iter().for_each(|input| self.handle(id, input));
+        backlog.into_iter().for_each(|event| self.handle(id, event));
         self.poll(id);
     }
 
     pub(super) fn end_sync(&mut self, process: Process) {
-        if !self.is_alive(process) || self.write_fails(process.node) {
+        if !self.is_alive(process) || self.write_fails(process.host) {
             return;
         }
-        let host = &mut self.hosts[process.node.index()];
+        let host = &mut self.hosts[process.host];
         if let Some(batch) = host.running.as_mut().and_then(|running| running.unsynced.take()) {
             host.write(batch);
         }
-        self.deliver(process, Input::Synced);
+        self.deliver(process, MachineEvent::Node(Input::Synced));
     }
 
-    fn handle(&mut self, id: NodeId, input: Input) {
-        let host = &mut self.hosts[id.index()];
+    fn handle(&mut self, id: HostId, event: MachineEvent) {
+        let host = &mut self.hosts[id];
         let clock = host.clock(self.now);
         let Some(running) = &mut host.running else { return };
         if host.paused {
-            return running.backlog.push(input);
+            return running.backlog.push(event);
         }
         if let Some(trace) = &self.trace {
-            trace.input(self.now, id, &input);
+            trace.event(self.now, host.machine, &event);
         }
-        running.node.handle(clock, input);
+        running.machine.handle(clock, event);
     }
 
-    fn poll(&mut self, id: NodeId) {
-        let host = &mut self.hosts[id.index()];
-        let (clock, process) = (host.clock(self.now), Process { node: id, run: host.runs });
+    fn poll(&mut self, id: HostId) {
+        let host = &mut self.hosts[id];
+        let (clock, process) =
+            (host.clock(self.now), Process { node: host.machine.node, host: id, run: host.runs });
         let Some(running) = host.running.as_mut().filter(|_| !host.paused) else { return };
-        let mut outputs = take(&mut self.outputs);
-        running.node.poll(clock, &mut outputs);
-        let wake_at = running.node.wake_at().saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
+        let mut actions = take(&mut self.actions);
+        running.machine.poll(clock, &mut actions);
+        let wake_at =
+            running.machine.wake_at().saturating_add(running.started).max(self.now + SHORTEST_SLEEP);
         if wake_at < running.wake_at {
             running.wake_at = wake_at;
             self.agenda.add(wake_at, Event::Wake(id));
         }
-        outputs.drain(..).for_each(|output| self.act(process, output));
-        self.outputs = outputs;
+        self.note_incarnation(id);
+        actions.drain(..).for_each(|action| self.act(process, action));
+        self.actions = actions;
     }
 
-    fn act(&mut self, process: Process, output: Output) {
-        let node = process.node;
+    fn act(&mut self, process: Process, action: Action) {
+        let (node, host) = (process.node, &self.hosts[process.host]);
         if let Some(trace) = &self.trace {
-            trace.output(self.now, node, &output);
+            trace.action(self.now, host.machine, &action);
         }
+        let output = match action {
+            Action::Node(output) => output,
+            Action::Send { to, line, bytes } => return self.send(process, to, line, bytes),
+            Action::ToPartner { line, bytes } => {
+                return self.send_to_partner(process, line, bytes.expose().to_vec());
+            }
+            Action::Load => return self.tell(self.sync_time, process, MachineEvent::Loaded(host.stored())),
+        };
         match output {
-            Output::Send { to, bytes } => self.send(process, to, bytes),
+            Output::Send { .. } => self.misbehaved(node, "it sent to a node, and not to a machine".into()),
             Output::Commit(batch) => self.commit(process, batch),
             Output::Draw { peer, max_bytes } => self.draw(process, peer, max_bytes),
             Output::Fetch { peer, ids, .. } => self.fetch(process, peer, &ids),
@@ -217,7 +272,7 @@ impl World {
     }
 
     fn commit(&mut self, process: Process, batch: Batch) {
-        let host = &mut self.hosts[process.node.index()];
+        let host = &mut self.hosts[process.host];
         self.agenda.add(self.now + host.sync_time.unwrap_or(self.sync_time), Event::SyncEnds(process));
         if host.running.as_mut().is_some_and(|running| running.unsynced.replace(batch).is_some()) {
             self.misbehaved(process.node, "it committed before its last commit was synced".into());

@@ -1,29 +1,32 @@
 //! Nodes on modelled machines, and the loop that moves virtual time.
 
+mod calls;
 mod device;
 mod faults;
 mod host;
+mod machines;
 mod network;
 mod tamper;
 mod trace;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use keybraid_core::{
-    Alarm, CollectRequest, Config, Denied, Input, IssueRequest, Limits, LinkEnds, Micros, Node, NodeId,
-    Output, Progress, RequestId, Served, Topology,
+    Action, Alarm, Config, Denied, Event as MachineEvent, Input, Limits, LinkEnds, Machine, MachineId,
+    Micros, NodeId, RequestId, Served, Side, Topology,
 };
 use keybraid_model::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::calls::{Answer, Delivery, Request};
 pub use self::device::LinkKey;
-pub use self::faults::{Crash, DiskFate, Fault, FaultId, Noise, Partition};
+pub use self::faults::{Crash, Cut, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;
+pub use self::machines::Which;
 pub use self::trace::Trace;
-use self::{device::Device, host::Host, network::Network};
+use self::{calls::Calls, device::Device, host::Host, network::Network};
 use crate::agenda::Agenda;
 
 /// What a message takes over no distance, as between a node and its applications or devices.
@@ -70,49 +73,27 @@ pub enum Notice {
     DiedInSync {
         write_kept: bool,
     },
+    /// A new incarnation: after a restart, a takeover or the end of a second copy.
     Started(NodeId),
     /// A node broke its contract with the driver, or could not read its own records.
     Misbehaved(NodeId, String),
 }
 
-/// `None` if the connection was refused or broke.
-pub type Answer = Option<Result<Served, Denied>>;
+/// A place in [`World::hosts`].
+type HostId = usize;
 
-#[derive(Clone, Debug)]
-pub enum Request {
-    Issue(IssueRequest),
-    Collect(CollectRequest),
-}
-
-/// What becomes of a reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Delivery {
-    /// The application reads it, and shows that it has.
-    Whole,
-    /// It reads it, and then does nothing that the node could see.
-    Unconfirmed,
-    /// The connection breaks, and the node sees that it did.
-    Broken,
-    /// The node writes it all, but the application never reads it.
-    Unread,
-}
-
-struct Call {
-    node: NodeId,
-    collects: bool,
-    delivery: Delivery,
-}
-
-/// One run of a node's process. What is addressed to it dies with it.
+/// One run of a machine's process. What is addressed to it dies with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Process {
     node: NodeId,
+    host: HostId,
     run: u32,
 }
 
 enum Event {
-    Input(Process, Input),
-    Wake(NodeId),
+    Tell(Process, MachineEvent),
+    Wake(HostId),
+    AskOtherMachine(RequestId),
     SyncEnds(Process),
     CopyDisk(NodeId),
     Begin(FaultId, Fault),
@@ -126,15 +107,18 @@ pub struct World {
     notices: VecDeque<Notice>,
     rng: ChaCha8Rng,
     hosts: Vec<Host>,
+    /// The nodes that have a standby.
+    paired: Arc<BTreeSet<NodeId>>,
+    /// By node, the machine that last started it.
+    last_active: Vec<Side>,
     devices: Vec<Device>,
     /// Every link that has a device, whatever the nodes have been told.
     topology: Arc<Topology>,
     network: Network,
     faults: BTreeMap<FaultId, Fault>,
     faults_planned: u64,
-    calls: HashMap<RequestId, Call>,
-    calls_made: u64,
-    outputs: Vec<Output>,
+    calls: Calls,
+    actions: Vec<Action>,
     pub sync_time: Micros,
     pub trace: Option<Trace>,
 }
@@ -151,19 +135,21 @@ impl World {
             agenda: Agenda::new(),
             notices: VecDeque::new(),
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
-            hosts: network.node_ids().map(config).map(Host::new).collect(),
+            hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
+            paired: Arc::default(),
+            last_active: vec![Side::First; network.nodes.len()],
             devices: (0..network.links.len()).map(|link| Device::new(scenario, link)).collect(),
             topology,
             network: Network::new(network),
             faults: BTreeMap::new(),
             faults_planned: 0,
-            calls: HashMap::default(),
-            calls_made: 0,
-            outputs: Vec::new(),
+            calls: Calls::default(),
+            actions: Vec::new(),
             sync_time: DEFAULT_SYNC,
             trace: None,
         };
-        network.node_ids().for_each(|node| world.start(node));
+        let machines: Vec<_> = network.node_ids().flat_map(|node| world.machines_of(node)).collect();
+        machines.into_iter().for_each(|machine| world.start(world.host_of(machine)));
         world
     }
 
@@ -180,8 +166,9 @@ impl World {
             };
             self.now = at;
             match event {
-                Event::Input(process, input) => self.deliver(process, input),
-                Event::Wake(node) => self.wake(node),
+                Event::Tell(process, event) => self.deliver(process, event),
+                Event::Wake(host) => self.wake(host),
+                Event::AskOtherMachine(id) => self.ask_other_machine(id),
                 Event::SyncEnds(process) => self.end_sync(process),
                 Event::CopyDisk(node) => self.copy_disk(node),
                 Event::Begin(id, fault) => self.begin_planned(id, fault),
@@ -191,54 +178,30 @@ impl World {
         self.notices.pop_front()
     }
 
-    /// An application calls its node. A [`Notice::Answered`] follows, unless the node hangs.
-    pub fn call(&mut self, node: NodeId, request: Request, delivery: Delivery) -> RequestId {
-        self.calls_made += 1;
-        let id = RequestId(self.calls_made);
-        let Some(process) = self.process(node) else {
-            self.notices.push_back(Notice::Answered(id, None));
-            return id;
-        };
-        self.calls.insert(id, Call { node, collects: matches!(request, Request::Collect(_)), delivery });
-        let input = match request {
-            Request::Issue(request) => Input::Issue(id, request),
-            Request::Collect(request) => Input::Collect(id, request),
-        };
-        // Both trips are charged to the request, so that the reply needs no event.
-        self.give(2 * LOCAL_DELAY, process, input);
-        id
-    }
-
-    /// An application asks its node for `status`, which hints that a request will follow.
-    pub fn ask_status(&mut self, node: NodeId, about: &IssueRequest) {
-        if let Some(process) = self.process(node) {
-            self.give(LOCAL_DELAY, process, Input::Expect { node: about.slave_node, grade: about.grade });
-        }
-    }
-
-    /// The application stops waiting, and closes its connection.
-    pub fn hang_up(&mut self, id: RequestId) {
-        self.calls.entry(id).and_modify(|call| call.delivery = Delivery::Broken);
-    }
-
     /// Changes one node's configuration, as an operator would. It lasts through restarts.
     pub fn reconfigure(&mut self, node: NodeId, change: impl FnOnce(&mut Config)) {
-        let config = &mut self.hosts[node.index()].config;
-        change(config);
-        let input = Input::Reconfigure(config.clone());
-        if let Some(process) = self.process(node) {
-            self.give(0, process, input);
+        let mut config = self.hosts[self.hosts_of(node).start].config.clone();
+        change(&mut config);
+        for host in self.hosts_of(node) {
+            self.hosts[host].config = config.clone();
+            if let Some(process) = self.process(host) {
+                self.give(0, process, Input::Reconfigure(config.clone()));
+            }
         }
     }
 
-    /// `None` while it is down.
-    pub fn node(&self, node: NodeId) -> Option<&Node> {
-        self.hosts[node.index()].node()
+    /// The machine that last started the node, or else its partner. `None` while both are down.
+    pub fn node(&self, node: NodeId) -> Option<&Machine> {
+        [Which::Active, Which::Standby].into_iter().find_map(|which| self.machine(self.resolve(node, which)))
     }
 
-    /// What a node's disk durably holds.
+    /// What the disk of a node's active machine durably holds.
     pub fn disk(&self, node: NodeId) -> &Records {
-        self.hosts[node.index()].records()
+        self.machine_disk(self.resolve(node, Which::Active))
+    }
+
+    pub fn machine_disk(&self, machine: MachineId) -> &Records {
+        self.hosts[self.host_of(machine)].records()
     }
 
     pub fn topology(&self) -> &Topology {
@@ -246,39 +209,11 @@ impl World {
     }
 
     fn give(&mut self, delay: Micros, process: Process, input: Input) {
-        self.agenda.add(self.now + delay, Event::Input(process, input));
+        self.tell(delay, process, MachineEvent::Node(input));
     }
 
-    fn reply(&mut self, process: Process, id: RequestId, reply: Result<Served, Denied>) {
-        let Some(call) = self.calls.remove(&id) else {
-            return self.misbehaved(process.node, format!("it replied twice to {id:?}"));
-        };
-        if let Some(served) = reply.as_ref().ok().filter(|_| call.collects) {
-            let steps: &[_] = match call.delivery {
-                Delivery::Whole => &[Progress::Written, Progress::Read],
-                Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
-                Delivery::Broken => &[Progress::Unsent],
-            };
-            for &progress in steps {
-                let ids = served.keys.iter().map(|(id, _)| *id).collect();
-                self.give(LOCAL_DELAY, process, Input::Replied { ids, progress });
-            }
-        }
-        match call.delivery {
-            Delivery::Whole | Delivery::Unconfirmed => {
-                self.notices.push_back(Notice::Answered(id, Some(reply)))
-            }
-            Delivery::Broken | Delivery::Unread => {
-                self.notices.extend([Notice::ReplyLost(id, reply), Notice::Answered(id, None)])
-            }
-        }
-    }
-
-    fn break_calls(&mut self, node: NodeId) {
-        let broken = self.calls.extract_if(|_, call| call.node == node);
-        let mut ids: Vec<_> = broken.map(|(id, _)| id).collect();
-        ids.sort();
-        self.notices.extend(ids.into_iter().map(|id| Notice::Answered(id, None)));
+    fn tell(&mut self, delay: Micros, process: Process, event: MachineEvent) {
+        self.agenda.add(self.now + delay, Event::Tell(process, event));
     }
 
     fn misbehaved(&mut self, node: NodeId, what: String) {

@@ -1,13 +1,15 @@
-//! The ordinary network between nodes, with connections that open and close as TCP's do.
+//! The ordinary network between machines, with connections that open and close as TCP's do.
 
 use std::collections::VecDeque;
 use std::mem::take;
 
 use foldhash::HashMap;
-use keybraid_core::{Input, LinkEnds, MILLISECOND, Micros, NodeId};
+use keybraid_core::{
+    Event as MachineEvent, Line, LinkEnds, MAX_MESSAGE_BYTES, MILLISECOND, MachineId, Micros, NodeId,
+};
 use rand::Rng;
 
-use super::{Event, LOCAL_DELAY, Noise, Notice, Partition, Process, World, tamper};
+use super::{Cut, Event, HostId, LOCAL_DELAY, Noise, Notice, Partition, Process, Which, World, tamper};
 
 const DELAY_PER_KM: f64 = 5.0;
 /// TCP's handshake and TLS's.
@@ -23,25 +25,30 @@ const RECORDED_PACKETS: usize = 256;
 
 #[derive(Clone)]
 struct Sent {
-    from: NodeId,
-    to: NodeId,
+    from: MachineId,
+    to: MachineId,
+    line: Option<u64>,
     bytes: Vec<u8>,
 }
 
+#[derive(Clone, Copy)]
 struct Connection {
-    /// The lower-numbered node's first.
+    /// The lower-numbered host's first.
     ends: [Process; 2],
+    serial: u64,
     open_at: Micros,
 }
 
 pub(super) struct Network {
     places_km: Vec<[f64; 2]>,
-    connections: HashMap<LinkEnds, Connection>,
-    redial_at: HashMap<(NodeId, NodeId), Micros>,
+    connections: HashMap<[HostId; 2], Connection>,
+    dialled: u64,
+    redial_at: HashMap<(HostId, MachineId), Micros>,
     /// What a stalled connection will deliver once its partition ends.
     stalled: VecDeque<(Micros, Process, Sent)>,
     recorded: Vec<Sent>,
     pub partitions: Vec<Partition>,
+    pub cuts: Vec<(MachineId, Cut)>,
     pub corrupted: Vec<LinkEnds>,
     pub noise: Option<Noise>,
     /// Record packets from the start, so that a replay can come from an earlier incarnation.
@@ -53,10 +60,12 @@ impl Network {
         Self {
             places_km: network.nodes.iter().map(|node| node.at_km).collect(),
             connections: HashMap::default(),
+            dialled: 0,
             redial_at: HashMap::default(),
             stalled: VecDeque::new(),
             recorded: Vec::new(),
             partitions: Vec::new(),
+            cuts: Vec::new(),
             corrupted: Vec::new(),
             noise: None,
             recording: false,
@@ -71,27 +80,60 @@ impl Network {
     fn partition(&self, from: NodeId, to: NodeId) -> Option<&Partition> {
         self.partitions.iter().find(|partition| partition.blocks(from, to))
     }
+
+    fn is_cut(&self, a: MachineId, b: MachineId) -> bool {
+        let spared = if a.node == b.node { Cut::OtherNodes } else { Cut::Partner };
+        self.cuts.iter().any(|(machine, cut)| [a, b].contains(machine) && *cut != spared)
+    }
+}
+
+impl Connection {
+    fn far_from(&self, host: HostId) -> Process {
+        self.ends[usize::from(self.ends[0].host == host)]
+    }
+}
+
+fn between(a: HostId, b: HostId) -> [HostId; 2] {
+    [a.min(b), a.max(b)]
 }
 
 impl World {
     /// Delivers bytes as if `from` had sent them, as someone who has broken TLS could.
     pub fn inject(&mut self, from: NodeId, to: NodeId, bytes: Vec<u8>) {
-        if let Some(receiver) = self.process(to) {
-            self.give(self.network.delay(from, to), receiver, Input::Message { from, bytes });
+        self.inject_between(self.resolve(from, Which::Active), self.resolve(to, Which::Active), bytes);
+    }
+
+    fn inject_between(&mut self, from: MachineId, to: MachineId, bytes: Vec<u8>) {
+        if let Some(receiver) = self.process(self.host_of(to)) {
+            let serial = self.connection(receiver, from, None).map_or(0, |connection| connection.serial);
+            let message = MachineEvent::Message { from: Line { machine: from, serial }, bytes };
+            self.tell(self.network.delay(from.node, to.node), receiver, message);
         }
     }
 
-    pub(super) fn send(&mut self, sender: Process, to: NodeId, bytes: Vec<u8>) {
-        let from = sender.node;
-        if to == from || to.index() >= self.hosts.len() || bytes.len() > keybraid_core::MAX_MESSAGE_BYTES {
-            return self.misbehaved(from, format!("it sent {} bytes to {to:?}", bytes.len()));
+    pub(super) fn send(&mut self, sender: Process, to: MachineId, line: Option<u64>, bytes: Vec<u8>) {
+        let from = self.hosts[sender.host].machine;
+        if to.node == from.node
+            || to.node.index() >= self.last_active.len()
+            || bytes.len() > MAX_MESSAGE_BYTES
+        {
+            return self.misbehaved(from.node, format!("it sent {} bytes to {to:?}", bytes.len()));
         }
-        self.notices.push_back(Notice::Sent { from, to, bytes: bytes.clone() });
-        let packet = Sent { from, to, bytes };
+        self.notices.push_back(Notice::Sent { from: from.node, to: to.node, bytes: bytes.clone() });
+        let packet = Sent { from, to, line, bytes };
         if self.network.recording {
             self.record(&packet);
         }
         self.transmit(sender, packet);
+    }
+
+    /// Inside a site, packets are lost only to a cut, and nobody listens in.
+    pub(super) fn send_to_partner(&mut self, sender: Process, line: Option<u64>, bytes: Vec<u8>) {
+        let from = self.hosts[sender.host].machine;
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return self.misbehaved(from.node, format!("it sent {} bytes to its partner", bytes.len()));
+        }
+        self.transmit(sender, Sent { from, to: from.partner(), line, bytes });
     }
 
     pub(super) fn release_stalled(&mut self) {
@@ -102,43 +144,56 @@ impl World {
         }
     }
 
-    /// A node that dies silently leaves its peers' ends open, until they next send.
-    pub(super) fn close_connections(&mut self, node: NodeId, silently: bool) {
+    /// A machine that dies silently leaves its peers' ends open, until they next send.
+    pub(super) fn close_connections(&mut self, host: HostId, silently: bool) {
         if silently {
             return;
         }
-        let closed =
-            self.network.connections.extract_if(|ends, _| ends.leader == node || ends.follower == node);
-        let mut peers: Vec<_> =
-            closed.flat_map(|(_, closed)| closed.ends).filter(|end| end.node != node).collect();
-        peers.sort_by_key(|peer| peer.node);
+        let closed = self.network.connections.extract_if(|hosts, _| hosts.contains(&host));
+        let mut peers: Vec<_> = closed.map(|(_, closed)| closed.far_from(host)).collect();
+        peers.sort_by_key(|peer| peer.host);
+        let machine = self.hosts[host].machine;
         for peer in peers {
-            if self.network.partition(node, peer.node).is_none() {
-                self.give(self.network.delay(node, peer.node), peer, Input::Disconnected(node));
+            let is_cut = self.network.is_cut(machine, self.hosts[peer.host].machine);
+            if self.network.partition(machine.node, peer.node).is_none() && !is_cut {
+                self.report_closed(self.network.delay(machine.node, peer.node), peer, machine);
             }
         }
     }
 
+    fn report_closed(&mut self, delay: Micros, near: Process, machine: MachineId) {
+        let event = match self.connection(near, machine, None) {
+            Some(left) => MachineEvent::Connected(Line { machine, serial: left.serial }),
+            None => MachineEvent::Disconnected(machine),
+        };
+        self.tell(delay, near, event);
+    }
+
     fn transmit(&mut self, sender: Process, mut packet: Sent) {
-        let Sent { from, to, .. } = packet;
-        if let Some(partition) = self.network.partition(from, to) {
+        let Sent { from, to, line, .. } = packet;
+        if self.network.is_cut(from, to) {
+            return;
+        }
+        if let Some(partition) = self.network.partition(from.node, to.node) {
             if partition.stalls {
                 self.network.stalled.push_back((self.now, sender, packet));
             }
             return;
         }
-        let delay = self.network.delay(from, to);
-        let Some((receiver, open_at)) = self.connect(sender, to, delay) else { return };
-        if self.network.corrupted.contains(&LinkEnds::new(from, to)) {
+        let delay = self.network.delay(from.node, to.node);
+        let Some(connection) = self.connect(sender, to, line, delay) else { return };
+        if self.network.corrupted.contains(&LinkEnds::new(from.node, to.node)) {
             tamper::alter_frames(&mut packet.bytes, &mut self.rng);
         }
-        let mut arrives_at = self.now.max(open_at) + delay;
-        if let Some(noise) = self.network.noise {
+        let (receiver, line) =
+            (connection.far_from(sender.host), Line { machine: from, serial: connection.serial });
+        let arrival = |bytes| Event::Tell(receiver, MachineEvent::Message { from: line, bytes });
+        let mut arrives_at = self.now.max(connection.open_at) + delay;
+        if let Some(noise) = self.network.noise.filter(|_| from.node != to.node) {
             self.attack(noise);
             if self.rng.random_bool(noise.duplicate) {
-                let copy = Input::Message { from, bytes: packet.bytes.clone() };
                 self.agenda
-                    .add(arrives_at + self.rng.random_range(0..MAX_HOLD), Event::Input(receiver, copy));
+                    .add(arrives_at + self.rng.random_range(0..MAX_HOLD), arrival(packet.bytes.clone()));
             }
             if self.rng.random_bool(noise.loss) {
                 return;
@@ -147,39 +202,55 @@ impl World {
                 arrives_at += self.rng.random_range(0..MAX_HOLD);
             }
         }
-        self.agenda.add(arrives_at, Event::Input(receiver, Input::Message { from, bytes: packet.bytes }));
+        self.agenda.add(arrives_at, arrival(packet.bytes));
     }
 
-    /// The process at the far end, and when the connection opens. `None` loses the packet.
-    fn connect(&mut self, sender: Process, to: NodeId, delay: Micros) -> Option<(Process, Micros)> {
-        let (from, receiver) = (sender.node, self.process(to));
-        let (key, near) = (LinkEnds::new(from, to), usize::from(from > to));
-        let own = self.network.connections.get(&key).filter(|connection| connection.ends[near] == sender);
-        if let Some(&Connection { ends, open_at }) = own {
-            let far = ends[1 - near];
+    /// Of the connections that `near` has to a machine, the one that is wanted, or else the newest.
+    fn connection(&self, near: Process, to: MachineId, wanted: Option<u64>) -> Option<Connection> {
+        let hosts = self.hosts_of(to.node).filter(|host| self.hosts[*host].machine == to);
+        let open = hosts.filter_map(|host| self.network.connections.get(&between(near.host, host)).copied());
+        open.filter(|connection| connection.ends.contains(&near))
+            .max_by_key(|connection| (Some(connection.serial) == wanted, connection.serial))
+    }
+
+    /// `None` loses the packet.
+    fn connect(
+        &mut self,
+        sender: Process,
+        to: MachineId,
+        line: Option<u64>,
+        delay: Micros,
+    ) -> Option<Connection> {
+        if let Some(connection) = self.connection(sender, to, line) {
+            let far = connection.far_from(sender.host);
             // A machine without power says nothing. Once it is back, it resets the connection.
-            if receiver? == far {
-                return Some((far, open_at));
+            if self.is_alive(far) {
+                return Some(connection);
+            } else if self.process(far.host).is_some() || self.hosts[far.host].is_spare {
+                self.network.connections.remove(&between(sender.host, far.host));
+                self.report_closed(2 * delay, sender, to);
             }
-            self.network.connections.remove(&key);
-            self.give(2 * delay, sender, Input::Disconnected(to));
             return None;
         }
-        let redial_at = self.network.redial_at.entry((from, to)).or_default();
+        let receiver = self.process(self.host_of(to));
+        let redial_at = self.network.redial_at.entry((sender.host, to)).or_default();
         if self.now < *redial_at {
             return None;
         }
         let Some(receiver) = receiver else {
             *redial_at = self.now + REDIAL_GAP;
-            self.give(2 * delay, sender, Input::Disconnected(to));
+            self.report_closed(2 * delay, sender, to);
             return None;
         };
-        let ends = if from < to { [sender, receiver] } else { [receiver, sender] };
-        let handshake = TRIPS_TO_CONNECT * delay;
-        self.network.connections.insert(key, Connection { ends, open_at: self.now + handshake });
-        self.give(handshake, sender, Input::Connected(to));
-        self.give(handshake, receiver, Input::Connected(from));
-        Some((receiver, self.now + handshake))
+        self.network.dialled += 1;
+        let ends = if sender.host < receiver.host { [sender, receiver] } else { [receiver, sender] };
+        let (serial, handshake) = (self.network.dialled, TRIPS_TO_CONNECT * delay);
+        let connection = Connection { ends, serial, open_at: self.now + handshake };
+        self.network.connections.insert(between(sender.host, receiver.host), connection);
+        for (near, machine) in [(sender, to), (receiver, self.hosts[sender.host].machine)] {
+            self.tell(handshake, near, MachineEvent::Connected(Line { machine, serial }));
+        }
+        Some(connection)
     }
 
     fn record(&mut self, packet: &Sent) {
@@ -198,13 +269,13 @@ impl World {
                 continue;
             }
             let chosen = self.rng.random_range(0..self.network.recorded.len());
-            let Sent { from, to, bytes } = self.network.recorded[chosen].clone();
+            let Sent { from, to, bytes, .. } = self.network.recorded[chosen].clone();
             if !forges {
-                self.inject(from, to, bytes);
+                self.inject_between(from, to, bytes);
             } else if self.rng.random_ratio(1, 8) {
-                self.inject(to, from, bytes);
+                self.inject_between(to, from, bytes);
             } else if let Some(forged) = tamper::forge(bytes, &mut self.rng) {
-                self.inject(from, to, forged);
+                self.inject_between(from, to, forged);
             }
         }
     }

@@ -21,7 +21,7 @@ pub(super) fn alter_frames(bytes: &mut Vec<u8>, rng: &mut impl Rng) {
     *bytes = [&packet.encode(), tag].concat();
 }
 
-/// Turns a real packet into a false one. It never makes a witness's, which only TLS protects.
+/// Turns a real packet into a false one. It never makes a witness's or a machine's, which only TLS protects.
 pub(super) fn forge(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Option<Vec<u8>> {
     match rng.random_range(0..8) {
         0 => bytes.truncate(rng.random_range(0..bytes.len())),
@@ -29,5 +29,5 @@ pub(super) fn forge(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Option<Vec<u8>> {
         2 | 3 => alter_frames(&mut bytes, rng),
         _ => flip_a_bit(&mut bytes, rng),
     }
-    (!matches!(Packet::decode(&bytes), Some((Packet::Witness(_), _)))).then_some(bytes)
+    (!matches!(Packet::decode(&bytes), Some((Packet::Witness(_) | Packet::Machine(_), _)))).then_some(bytes)
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use keybraid_core::wire::{Body, Message, Packet, RelayMessage};
-use keybraid_core::{Input, Micros, NodeId, Output};
+use keybraid_core::{Action, Event, Input, MachineId, Micros, NodeId, Output, Side};
 
 use super::Fault;
 use crate::seconds;
@@ -18,26 +18,39 @@ pub struct Trace {
 }
 
 impl Trace {
-    pub(super) fn input(&self, now: Micros, node: NodeId, input: &Input) {
-        self.line(now, node, || match input {
-            Input::Message { from, bytes } => format!("<- {} {}", from.0, describe(bytes)),
-            Input::Drawn { peer, device, keys } => {
+    pub(super) fn event(&self, now: Micros, machine: MachineId, event: &Event) {
+        self.line(now, machine, || match event {
+            Event::Message { from, bytes } if from.machine.node == machine.node => {
+                format!("<- partner, {} bytes", bytes.len())
+            }
+            Event::Message { from, bytes } => format!("<- {} {}", name(from.machine), describe(bytes)),
+            Event::Node(Input::Drawn { peer, device, keys }) => {
                 format!("Drawn {{ peer: {}, keys: {}, {device:?} }}", peer.0, keys.len())
             }
-            Input::Reconfigure(_) => "Reconfigure".into(),
+            Event::Node(Input::Reconfigure(_)) => "Reconfigure".into(),
+            Event::Node(input) => format!("{input:?}"),
+            Event::Loaded(records) => format!("Loaded({})", records.len()),
             other => format!("{other:?}"),
         });
     }
 
-    pub(super) fn output(&self, now: Micros, node: NodeId, output: &Output) {
-        self.line(now, node, || match output {
-            Output::Send { to, bytes } => format!("-> {} {}", to.0, describe(bytes)),
-            Output::Fetch { peer, ids, .. } => format!("Fetch {{ peer: {}, ids: {} }}", peer.0, ids.len()),
-            Output::Commit(batch) => batch.writes.iter().fold("Commit".into(), |text, (key, value)| {
-                let key: String = key.iter().map(|byte| format!("{byte:02x}")).collect();
-                text + &value.as_ref().map_or(format!(" -{key}"), |value| format!(" +{key}({})", value.len()))
-            }),
-            other => format!("{other:?}"),
+    pub(super) fn action(&self, now: Micros, machine: MachineId, action: &Action) {
+        self.line(now, machine, || match action {
+            Action::Send { to, bytes, .. } => format!("-> {} {}", name(*to), describe(bytes)),
+            Action::ToPartner { bytes, .. } => format!("-> partner, {} bytes", bytes.len()),
+            Action::Load => "Load".into(),
+            Action::Node(Output::Fetch { peer, ids, .. }) => {
+                format!("Fetch {{ peer: {}, ids: {} }}", peer.0, ids.len())
+            }
+            Action::Node(Output::Commit(batch)) => {
+                batch.writes.iter().fold("Commit".into(), |text, (key, value)| {
+                    let key: String = key.iter().map(|byte| format!("{byte:02x}")).collect();
+                    text + &value
+                        .as_ref()
+                        .map_or(format!(" -{key}"), |value| format!(" +{key}({})", value.len()))
+                })
+            }
+            Action::Node(other) => format!("{other:?}"),
         });
     }
 
@@ -46,11 +59,16 @@ impl Trace {
         eprintln!("{:.6} fault {change}: {fault:?}", seconds(now) - seconds(self.origin));
     }
 
-    fn line(&self, now: Micros, node: NodeId, text: impl FnOnce() -> String) {
-        if self.during.contains(&now) && (self.nodes.is_empty() || self.nodes.contains(&node)) {
-            eprintln!("{:.6} node {} {}", seconds(now) - seconds(self.origin), node.0, text());
+    fn line(&self, now: Micros, machine: MachineId, text: impl FnOnce() -> String) {
+        if self.during.contains(&now) && (self.nodes.is_empty() || self.nodes.contains(&machine.node)) {
+            eprintln!("{:.6} node {} {}", seconds(now) - seconds(self.origin), name(machine), text());
         }
     }
+}
+
+/// A second machine is its node's number and `b`.
+fn name(machine: MachineId) -> String {
+    format!("{}{}", machine.node.0, if machine.side == Side::Second { "b" } else { "" })
 }
 
 fn describe(bytes: &[u8]) -> String {

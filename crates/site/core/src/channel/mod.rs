@@ -49,6 +49,8 @@ pub(crate) struct Channel {
     challenge: u64,
     keyring: Keyring,
     session: Option<Session>,
+    /// The peer's runs whose sessions with this run have ended.
+    replaced_runs: Vec<RunId>,
     no_common_secret: bool,
     next_hello: Micros,
     last_probe: Micros,
@@ -79,6 +81,7 @@ impl Channel {
             challenge: env.random(),
             keyring: Keyring::default(),
             session: None,
+            replaced_runs: Vec::new(),
             no_common_secret: true,
             next_hello: 0,
             last_probe: 0,
@@ -225,6 +228,11 @@ impl Channel {
             }
             (Body::Proof { challenge }, None) if challenge == self.challenge => {
                 self.challenge = env.random();
+                if self.replaced_runs.contains(&envelope.from_run) {
+                    self.start_afresh(env);
+                    return Received::Nothing;
+                }
+                self.replaced_runs.extend(self.peer_run());
                 self.liveness.on_heard(env.now);
                 self.no_common_secret = false;
                 let stream = Stream::default();
@@ -237,6 +245,14 @@ impl Channel {
             }
             (Body::Proof { .. }, Some(_)) => Received::Nothing,
         }
+    }
+
+    /// A run of the peer has outlived the second copy that replaced it. It still has its end of the
+    /// old session, which it will give up only for a new run.
+    fn start_afresh(&mut self, env: &mut Env) {
+        (self.run, self.session) = (env.random(), None);
+        self.replaced_runs.clear();
+        self.send_hello(env, false);
     }
 
     fn greet(&mut self, env: &mut Env) {

@@ -24,6 +24,7 @@ impl Node {
             | Record::Key(..)
             | Record::Watermark(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
+            Record::Position => {}
         }
         Some(())
     }

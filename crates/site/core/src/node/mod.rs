@@ -150,14 +150,19 @@ impl Node {
     /// What an operator sees.
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
-            ready: self.stocks.is_leased(),
+            ready: self.is_ready(),
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
             alarms: self.env.alarms.iter().copied().collect(),
             uncollected_keys: self.stocks.uncollected_keys(),
             counters: self.env.counters.clone(),
+            machine: Default::default(),
             full_quotas: self.stocks.full_quotas(),
         }
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.stocks.is_leased()
     }
 
     fn set_time(&mut self, now: Now) {

@@ -1,0 +1,196 @@
+//! Applications' calls. A client of a node with a standby knows both machines, and switches by itself.
+
+use std::mem::take;
+
+use foldhash::HashMap;
+use keybraid_core::{
+    AppName, CollectRequest, Denied, Input, IssueRequest, MILLISECOND, MachineId, Micros, NodeId, Progress,
+    Refusal, RequestId, Served, Side,
+};
+
+use super::{Event, HostId, LOCAL_DELAY, Notice, Process, World};
+
+/// How long a client waits for one machine before it asks the other too.
+const ASK_BOTH_AFTER: Micros = 50 * MILLISECOND;
+
+/// `None` if the connection was refused or broke.
+pub type Answer = Option<Result<Served, Denied>>;
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Issue(IssueRequest),
+    Collect(CollectRequest),
+}
+
+/// What becomes of a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The application reads it, and shows that it has.
+    Whole,
+    /// It reads it, and then does nothing that the node could see.
+    Unconfirmed,
+    /// The connection breaks, and the node sees that it did.
+    Broken,
+    /// The node writes it all, but the application never reads it.
+    Unread,
+}
+
+struct Call {
+    delivery: Delivery,
+    /// The other machine, until it has been asked.
+    fallback: Option<(MachineId, Request)>,
+    /// How many machines have it now.
+    attempts: u8,
+    /// What the last machine to give up on it said.
+    failure: Answer,
+}
+
+/// One call at one machine.
+struct Attempt {
+    call: RequestId,
+    host: HostId,
+    collects: bool,
+    /// Only if it has a choice of machines.
+    caller: Option<AppName>,
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
+    open: HashMap<RequestId, Call>,
+    attempts: HashMap<RequestId, Attempt>,
+    /// The machine that last served each application.
+    favourites: HashMap<AppName, Side>,
+    made: u64,
+}
+
+impl Request {
+    fn caller(&self) -> &AppName {
+        match self {
+            Self::Issue(request) => &request.master,
+            Self::Collect(request) => &request.slave,
+        }
+    }
+}
+
+impl World {
+    /// An application calls its node. A [`Notice::Answered`] follows, unless the node hangs.
+    pub fn call(&mut self, node: NodeId, request: Request, delivery: Delivery) -> RequestId {
+        let machine = self.favourite(node, request.caller());
+        let fallback = self.has_standby(node).then(|| (machine.partner(), request.clone()));
+        self.begin_call(machine, request, Call { delivery, fallback, attempts: 0, failure: None })
+    }
+
+    /// The same, by an application that knows only one machine.
+    pub fn call_machine(&mut self, machine: MachineId, request: Request, delivery: Delivery) -> RequestId {
+        self.begin_call(machine, request, Call { delivery, fallback: None, attempts: 0, failure: None })
+    }
+
+    /// An application asks its node for `status`, which hints that a request will follow.
+    pub fn ask_status(&mut self, node: NodeId, about: &IssueRequest) {
+        if let Some(process) = self.process(self.host_of(self.favourite(node, &about.master))) {
+            self.give(LOCAL_DELAY, process, Input::Expect { node: about.slave_node, grade: about.grade });
+        }
+    }
+
+    /// The application stops waiting, and closes its connection.
+    pub fn hang_up(&mut self, id: RequestId) {
+        if let Some(call) = self.calls.open.get_mut(&id) {
+            call.delivery = Delivery::Broken;
+        }
+    }
+
+    pub(super) fn ask_other_machine(&mut self, id: RequestId) {
+        if let Some((machine, request)) = self.calls.open.get_mut(&id).and_then(|call| call.fallback.take()) {
+            self.attempt(id, machine, request, true);
+        }
+    }
+
+    pub(super) fn reply(&mut self, process: Process, id: RequestId, reply: Result<Served, Denied>) {
+        let Some(attempt) = self.calls.attempts.remove(&id) else {
+            return self.misbehaved(process.node, format!("it replied twice to {id:?}"));
+        };
+        // A client closes the connection of the machine that it no longer waits for.
+        let delivery = self.calls.open.get(&attempt.call).map_or(Delivery::Broken, |call| call.delivery);
+        if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects) {
+            let steps: &[_] = match delivery {
+                Delivery::Whole => &[Progress::Written, Progress::Read],
+                Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
+                Delivery::Broken => &[Progress::Unsent],
+            };
+            for &progress in steps {
+                let ids = served.keys.iter().map(|(id, _)| *id).collect();
+                self.give(LOCAL_DELAY, process, Input::Replied { ids, progress });
+            }
+        }
+        if matches!(delivery, Delivery::Broken | Delivery::Unread) {
+            self.notices.push_back(Notice::ReplyLost(attempt.call, reply));
+            return self.end_call(attempt.call, None);
+        }
+        if matches!(reply, Err(Denied::Refused(Refusal::CatchingUp))) {
+            return self.fail_attempt(attempt.call, Some(reply), false);
+        }
+        if let Some(caller) = attempt.caller {
+            self.calls.favourites.insert(caller, self.hosts[attempt.host].machine.side);
+        }
+        self.end_call(attempt.call, Some(reply));
+    }
+
+    pub(super) fn break_calls(&mut self, host: HostId, silently: bool) {
+        let mut broken: Vec<_> = self.calls.attempts.extract_if(|_, attempt| attempt.host == host).collect();
+        broken.sort_by_key(|(id, _)| *id);
+        broken.into_iter().for_each(|(_, attempt)| self.fail_attempt(attempt.call, None, silently));
+    }
+
+    fn favourite(&self, node: NodeId, caller: &AppName) -> MachineId {
+        let side = self.has_standby(node).then(|| self.calls.favourites.get(caller).copied()).flatten();
+        MachineId { node, side: side.unwrap_or_default() }
+    }
+
+    fn begin_call(&mut self, machine: MachineId, request: Request, call: Call) -> RequestId {
+        let (id, has_choice) = (RequestId(self.calls.made + 1), call.fallback.is_some());
+        if has_choice {
+            self.agenda.add(self.now + ASK_BOTH_AFTER, Event::AskOtherMachine(id));
+        }
+        self.calls.open.insert(id, call);
+        self.attempt(id, machine, request, has_choice);
+        id
+    }
+
+    fn attempt(&mut self, call: RequestId, machine: MachineId, request: Request, has_choice: bool) {
+        self.calls.made += 1;
+        self.calls.open.entry(call).and_modify(|call| call.attempts += 1);
+        let (id, host) = (RequestId(self.calls.made), self.host_of(machine));
+        let Some(process) = self.process(host) else {
+            return self.fail_attempt(call, None, self.hosts[host].is_powerless);
+        };
+        let (collects, caller) = (matches!(request, Request::Collect(_)), request.caller());
+        self.calls
+            .attempts
+            .insert(id, Attempt { call, host, collects, caller: has_choice.then(|| caller.clone()) });
+        let input = match request {
+            Request::Issue(request) => Input::Issue(id, request),
+            Request::Collect(request) => Input::Collect(id, request),
+        };
+        // Both trips are charged to the request, so that the reply needs no event.
+        self.give(2 * LOCAL_DELAY, process, input);
+    }
+
+    /// A client learns nothing from a failure that is `silent`, so it asks the other machine no sooner.
+    fn fail_attempt(&mut self, id: RequestId, failure: Answer, silent: bool) {
+        let Some(call) = self.calls.open.get_mut(&id) else { return };
+        call.attempts -= 1;
+        call.failure = failure.or(take(&mut call.failure));
+        if call.fallback.is_none() && call.attempts == 0 {
+            let failure = take(&mut call.failure);
+            self.end_call(id, failure);
+        } else if !silent {
+            self.ask_other_machine(id);
+        }
+    }
+
+    fn end_call(&mut self, id: RequestId, answer: Answer) {
+        if self.calls.open.remove(&id).is_some() {
+            self.notices.push_back(Notice::Answered(id, answer));
+        }
+    }
+}

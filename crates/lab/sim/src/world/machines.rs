@@ -1,0 +1,125 @@
+//! Which host plays which machine, and what an operator can do about a node's standby.
+
+use std::sync::Arc;
+
+use keybraid_core::{Event as MachineEvent, Machine, MachineId, Machines, NodeId, Side};
+
+use super::{Crash, DiskFate, HostId, World};
+
+/// Each node has a host for each machine, and one for a second copy of either.
+pub(super) const HOSTS_PER_NODE: usize = 3;
+
+/// One of a node's machines, chosen when a fault begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Which {
+    /// The one that last started the node.
+    Active,
+    Standby,
+    Side(Side),
+}
+
+impl World {
+    pub fn has_standby(&self, node: NodeId) -> bool {
+        self.paired.contains(&node)
+    }
+
+    /// `None` while its process is down.
+    pub fn machine(&self, id: MachineId) -> Option<&Machine> {
+        self.hosts[self.host_of(id)].running_machine()
+    }
+
+    /// The second copy of one of this node's machines, while there is one.
+    pub fn second_copy(&self, node: NodeId) -> Option<&Machine> {
+        self.hosts[self.spare_host(node)].running_machine()
+    }
+
+    pub fn resolve(&self, node: NodeId, which: Which) -> MachineId {
+        let active = self.last_active[node.index()];
+        let side = match which {
+            _ if !self.has_standby(node) => Side::First,
+            Which::Active => active,
+            Which::Standby => active.other(),
+            Which::Side(side) => side,
+        };
+        MachineId { node, side }
+    }
+
+    /// Tells every machine, and then starts the new one with an empty disk.
+    pub fn add_standby(&mut self, node: NodeId) {
+        Arc::make_mut(&mut self.paired).insert(node);
+        self.rearrange();
+        self.start(self.host_of(MachineId { node, side: Side::Second }));
+    }
+
+    /// Stops the second machine and wipes its disk, and then tells every other.
+    pub fn remove_standby(&mut self, node: NodeId) {
+        let host = self.host_of(MachineId { node, side: Side::Second });
+        self.stop(host, Crash { disk: DiskFate::Empty, ..Crash::default() });
+        Arc::make_mut(&mut self.paired).remove(&node);
+        self.rearrange();
+    }
+
+    pub fn hand_over(&mut self, node: NodeId) {
+        self.command(self.resolve(node, Which::Active), MachineEvent::HandOver);
+    }
+
+    /// An operator says that this machine's partner has stopped.
+    pub fn take_over(&mut self, machine: MachineId) {
+        self.command(machine, MachineEvent::TakeOver);
+    }
+
+    /// Starts another process with this machine's identity, on other ports and a copy of its disk.
+    pub(super) fn start_copy(&mut self, machine: MachineId) {
+        let (original, spare) = (self.host_of(machine), self.spare_host(machine.node));
+        if self.process(spare).is_none() {
+            self.hosts[spare] = self.hosts[original].copy_into(&self.hosts[spare]);
+            self.start(spare);
+        }
+    }
+
+    /// Stops one of the two. If the copy is left, it is given the original's address.
+    pub(super) fn end_copy(&mut self, node: NodeId, copy_is_left: bool) {
+        let spare = self.spare_host(node);
+        let original = self.host_of(self.hosts[spare].machine);
+        let is_whole = self.process(original).is_some() && !self.hosts[original].paused;
+        if copy_is_left && is_whole && self.process(spare).is_some() {
+            (self.hosts[original].is_spare, self.hosts[spare].is_spare) = (true, false);
+        }
+        self.stop(self.spare_host(node), Crash::default());
+    }
+
+    pub(super) fn hosts_of(&self, node: NodeId) -> std::ops::Range<HostId> {
+        HOSTS_PER_NODE * node.index()..HOSTS_PER_NODE * (node.index() + 1)
+    }
+
+    /// The host at this machine's address.
+    pub(super) fn host_of(&self, machine: MachineId) -> HostId {
+        let is_it = |host: &HostId| self.hosts[*host].machine == machine && !self.hosts[*host].is_spare;
+        self.hosts_of(machine.node).find(is_it).expect("each machine has a host")
+    }
+
+    pub(super) fn spare_host(&self, node: NodeId) -> HostId {
+        self.hosts_of(node).find(|host| self.hosts[*host].is_spare).expect("each node has a spare host")
+    }
+
+    pub(super) fn machines_of(&self, node: NodeId) -> impl Iterator<Item = MachineId> + use<> {
+        let first = MachineId::first(node);
+        [first, first.partner()].into_iter().take(1 + usize::from(self.has_standby(node)))
+    }
+
+    pub(super) fn arrangement(&self, host: HostId) -> Machines {
+        Machines { side: self.hosts[host].machine.side, paired: self.paired.clone() }
+    }
+
+    fn rearrange(&mut self) {
+        for process in Vec::from_iter((0..self.hosts.len()).filter_map(|host| self.process(host))) {
+            self.tell(0, process, MachineEvent::Rearrange(self.arrangement(process.host)));
+        }
+    }
+
+    fn command(&mut self, machine: MachineId, event: MachineEvent) {
+        if let Some(process) = self.process(self.host_of(machine)) {
+            self.tell(0, process, event);
+        }
+    }
+}

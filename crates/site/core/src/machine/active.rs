@@ -1,0 +1,320 @@
+//! The active machine's role: runs the node, and lets its commits and replies count only once the
+//! partner has them too, or the witnesses have let this machine be alone.
+
+use super::api::{Action, Line};
+use super::canvass::Votes;
+use super::fence::Fence;
+use super::follower::{FIRST_MARK, Follower, Mark};
+use super::messages::{Call, Candidate, Follow, Position, ToPartner};
+use super::parts::Parts;
+use super::vote::Stance;
+use super::waiting::{DISK_LAG, PATIENCE};
+use crate::journal::decode;
+use crate::planted::{self, Bug};
+use crate::wire::{Incarnation, MachineMessage, Motion};
+use crate::{Batch, DamagedRecord, Input, MILLISECOND, Micros, Node, Output, SECOND};
+
+/// Shorter than the standby's patience, so that a cut between the two costs no takeover.
+const SILENCE: Micros = 70 * MILLISECOND;
+/// A partner whose disk has lagged must keep up for this long before commits wait for it again.
+const PROBATION: Micros = SECOND;
+const DECLARE_EVERY: Micros = 500 * MILLISECOND;
+/// A machine that has long been cut off from the witnesses gives way to a partner that is not.
+const OUTSHONE_FOR: Micros = SECOND;
+
+/// A commit that the node waits for.
+#[derive(Clone, Copy)]
+struct Commit {
+    write: u64,
+    mark: Mark,
+}
+
+pub(super) struct Active {
+    pub incarnation: Incarnation,
+    /// It starts once both disks hold its records, or this machine is alone.
+    pub node: Option<Node>,
+    follower: Option<Follower>,
+    /// The partner's life in the last session.
+    partner_life: Option<u64>,
+    fence: Fence,
+    votes: Votes,
+    commit: Option<Commit>,
+    /// What this disk holds and the partner's does not, and since when.
+    partner_behind: Option<(Mark, Micros)>,
+    own_behind_since: Option<Micros>,
+    probation_until: Micros,
+    /// Once the partner has synced this, it has all that was done without it, and has no claim under way.
+    release_at: Option<Mark>,
+    unconfirmed_since: Option<Micros>,
+    outshone_since: Option<Micros>,
+    next_declaration: Micros,
+    outputs: Vec<Output>,
+}
+
+impl Active {
+    pub fn new(parts: &mut Parts) -> Self {
+        let incarnation = parts.new_incarnation();
+        parts.life = parts.port.random();
+        parts.replaced.begin(incarnation);
+        Self {
+            incarnation,
+            node: None,
+            follower: None,
+            partner_life: None,
+            fence: Fence::default(),
+            votes: Votes::default(),
+            commit: None,
+            partner_behind: None,
+            own_behind_since: None,
+            probation_until: 0,
+            release_at: None,
+            unconfirmed_since: None,
+            outshone_since: None,
+            next_declaration: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Whether replies can leave.
+    pub fn is_serving(&self, parts: &Parts) -> bool {
+        self.node.is_some() && (parts.canvass.is_alone() || self.follower.is_some())
+    }
+
+    /// Whether the partner has every commit that the node has acted on.
+    pub fn is_in_step(&self, parts: &Parts) -> bool {
+        self.follower.is_some() && parts.canvass.is_releasing()
+    }
+
+    pub fn is_covered(&self, parts: &Parts) -> bool {
+        self.is_in_step(parts) && self.partner_could_win() && parts.canvass.could_win(&parts.port)
+    }
+
+    pub fn give(&mut self, parts: &Parts, input: Input) {
+        if let Some(node) = &mut self.node {
+            node.handle(parts.port.now, input);
+        }
+    }
+
+    pub fn on_motion(&mut self, parts: &mut Parts, from: Line, roll: u64, motion: Motion) {
+        if self.node.is_some() {
+            let tally = self.votes.decide(&mut parts.port, from, roll, motion);
+            self.fence.hold_tally(self.follower.as_mut(), from, tally);
+        }
+    }
+
+    /// Returns false if this incarnation must end.
+    pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) -> bool {
+        let now = parts.port.time();
+        if self.follower.as_ref().is_some_and(|follower| follower.session == candidate.session) {
+            return true;
+        }
+        if self.partner_life == Some(candidate.life) {
+            self.end_session();
+        }
+        // Another life of the partner may have served since, which only the witnesses can rule out.
+        let is_current = parts.canvass.is_alone()
+            || self.partner_life.is_none_or(|life| life == candidate.life) && self.follower.is_none()
+            || planted::has(Bug::ResumeAfterTakeover);
+        if self.follower.is_some() || !is_current || !parts.port.has_partner() {
+            self.declare(parts, Some(line));
+            return self.unconfirmed_since.is_none_or(|since| now < since + PATIENCE);
+        }
+        if !parts.canvass.is_alone() {
+            // The partner is about to give back grants that a claim under way may have counted.
+            parts.take_stance(Stance::Watching);
+        }
+        let is_same = candidate.position == parts.disk.position
+            && (candidate.position.incarnation != Incarnation::default()
+                || candidate.position == Position::default());
+        self.follower = Some(Follower::new(now, line, candidate, !is_same));
+        (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now)));
+        true
+    }
+
+    pub fn on_follow(&mut self, now: Micros, follow: Follow) {
+        let Some(follower) = self.follower.as_mut().filter(|follower| follower.session == follow.session)
+        else {
+            return;
+        };
+        match follower.on_follow(now, &follow) {
+            true => follow
+                .calls
+                .iter()
+                .filter_map(|call| decode(call.expose()))
+                .for_each(|call| self.fence.on_passed(call)),
+            false => self.end_session(),
+        }
+    }
+
+    pub fn end_session(&mut self) {
+        (self.follower, self.release_at, self.partner_behind) = (None, None, None);
+        self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
+        self.fence.on_session_ended();
+    }
+
+    pub fn declare(&self, parts: &mut Parts, line: Option<u64>) {
+        let (is_alone, has_follower) = (parts.canvass.is_alone(), self.follower.is_some());
+        parts
+            .port
+            .tell_partner(line, &ToPartner::Active { incarnation: self.incarnation, is_alone, has_follower });
+    }
+
+    pub fn announcement(&self) -> Option<MachineMessage> {
+        self.node.as_ref().map(|_| MachineMessage::Here { incarnation: self.incarnation, is_waiting: false })
+    }
+
+    pub fn start_node(&mut self, parts: &mut Parts) -> Result<(), DamagedRecord> {
+        let is_shared = self.follower.as_ref().is_some_and(|follower| follower.synced >= FIRST_MARK);
+        if self.node.is_none()
+            && (is_shared || parts.canvass.is_alone())
+            && let Some(stored) = parts.disk.for_node(parts.port.has_partner())
+        {
+            let mut node = Node::new(parts.port.config.clone(), stored, (parts.entropy)(), parts.port.now)?;
+            parts.calls.unanswered().for_each(|call| node.handle(parts.port.now, call.into_input()));
+            self.node = Some(node);
+            self.announcement()
+                .into_iter()
+                .for_each(|here| parts.directory.tell_connected(&mut parts.port, here));
+        }
+        Ok(())
+    }
+
+    /// Returns false if this incarnation must end.
+    pub fn poll(&mut self, parts: &mut Parts) -> bool {
+        let is_replaced = parts.replaced.is_replaced(&parts.port) && !planted::has(Bug::ServeWhenReplaced);
+        if is_replaced || parts.canvass.has_lost(&parts.port) || self.should_give_way(parts) {
+            return false;
+        }
+        self.review_partner(parts);
+        self.start_node(parts).expect("this release wrote or has read these records");
+        self.run_node(parts);
+        let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
+        let is_covered = self.is_covered(parts);
+        if let Some(follower) = &mut self.follower {
+            (follower.is_ready, follower.is_covered) = (is_ready, is_covered);
+            follower.flush(&mut parts.port, parts.disk.records());
+        } else if parts.port.has_partner() && parts.port.is_due(&mut self.next_declaration, DECLARE_EVERY) {
+            self.declare(parts, None);
+        }
+        true
+    }
+
+    /// Ends the incarnation. Its last writes go to the partner too, so that it starts from them.
+    pub fn stop(&mut self, parts: &mut Parts) {
+        let Some(node) = self.node.take() else { return };
+        let cleared = node.status().alarms.into_iter().map(|alarm| Action::Node(Output::Alarm(alarm, false)));
+        parts.port.out.extend(cleared);
+        self.write(parts, node.stop());
+        if let Some(follower) = &mut self.follower {
+            follower.flush(&mut parts.port, None);
+        }
+        parts.devices.on_node_stopped();
+        parts.directory.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
+    }
+
+    fn partner_could_win(&self) -> bool {
+        self.follower.as_ref().is_some_and(|follower| follower.could_win)
+    }
+
+    /// Whether the partner would serve better: this disk has stalled, or only it reaches the witnesses.
+    fn should_give_way(&mut self, parts: &mut Parts) -> bool {
+        let (now, could) = (parts.port.time(), self.is_in_step(parts) && self.partner_could_win());
+        let is_stored_there =
+            |commit: Commit| self.follower.as_ref().is_some_and(|it| it.synced >= commit.mark);
+        let is_behind =
+            self.commit.is_some_and(|commit| is_stored_there(commit) && !parts.disk.is_durable(commit.write));
+        let is_outshone = could && !parts.canvass.could_win(&parts.port);
+        self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
+        self.outshone_since = is_outshone.then(|| self.outshone_since.unwrap_or(now));
+        let ends =
+            [self.own_behind_since.map(|at| at + DISK_LAG), self.outshone_since.map(|at| at + OUTSHONE_FOR)];
+        could && ends.into_iter().flatten().any(|at| parts.port.has_waited_until(at))
+    }
+
+    /// Moves between being alone and being in step.
+    fn review_partner(&mut self, parts: &mut Parts) {
+        let now = parts.port.time();
+        let is_gone = |follower: &Follower| parts.port.has_waited_until(follower.heard + SILENCE);
+        if self.follower.as_ref().is_some_and(is_gone)
+            || (self.follower.is_some() && !parts.port.has_partner())
+        {
+            self.end_session();
+        }
+        let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
+        self.partner_behind.take_if(|(mark, _)| synced >= *mark);
+        if let Some(commit) =
+            self.commit.filter(|commit| parts.disk.is_durable(commit.write) && synced < commit.mark)
+        {
+            self.partner_behind.get_or_insert((commit.mark, now));
+        }
+        let lags =
+            self.partner_behind.is_some_and(|(_, since)| parts.port.has_waited_until(since + DISK_LAG));
+        if lags && synced > 0 {
+            self.probation_until = now + PROBATION;
+        }
+        match self.follower.as_mut().filter(|_| !lags) {
+            None if parts.canvass.is_alone() => {}
+            None => {
+                self.release_at = None;
+                parts.claim(parts.disk.position == Position::default());
+            }
+            Some(_) if parts.canvass.is_alone() && (synced == 0 || now < self.probation_until) => {}
+            Some(follower) => match self.release_at {
+                None => {
+                    parts.take_stance(Stance::Watching);
+                    self.release_at = Some(follower.mark());
+                }
+                Some(mark) if synced >= mark => parts.take_stance(Stance::Releasing),
+                Some(_) => {}
+            },
+        }
+        let is_unconfirmed = self.follower.is_none() && !parts.canvass.is_alone();
+        self.unconfirmed_since = is_unconfirmed.then(|| self.unconfirmed_since.unwrap_or(now));
+    }
+
+    fn run_node(&mut self, parts: &mut Parts) {
+        let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
+        let needs_partner = !parts.canvass.is_alone() && !planted::has(Bug::CommitToOneDisk);
+        let is_done = |commit: &mut Commit| {
+            parts.disk.is_durable(commit.write) && (!needs_partner || synced >= commit.mark)
+        };
+        if self.commit.take_if(is_done).is_some() {
+            self.give(parts, Input::Synced);
+        }
+        let mut outputs = std::mem::take(&mut self.outputs);
+        while let Some(node) = &mut self.node {
+            self.fence
+                .for_node
+                .drain(..)
+                .map(Call::into_input)
+                .for_each(|input| node.handle(parts.port.now, input));
+            node.poll(parts.port.now, &mut outputs);
+            parts.port.wake = parts.port.wake.min(node.wake_at());
+            outputs.drain(..).for_each(|output| self.perform(parts, output));
+            self.fence.release(parts, self.follower.as_mut());
+            if self.fence.for_node.is_empty() {
+                break;
+            }
+        }
+        self.outputs = outputs;
+    }
+
+    fn perform(&mut self, parts: &mut Parts, output: Output) {
+        match output {
+            Output::Send { to, bytes } => parts.directory.send(&mut parts.port, to, bytes),
+            Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
+            Output::Reply(id, reply) => self.fence.hold_reply(self.follower.as_mut(), id, reply),
+            Output::Draw { peer, .. } | Output::Fetch { peer, .. } => {
+                parts.devices.give(&mut parts.port, peer, output)
+            }
+            other => parts.port.out.push(Action::Node(other)),
+        }
+    }
+
+    fn write(&mut self, parts: &mut Parts, mut batch: Batch) -> Commit {
+        parts.disk.mark(&parts.port, &mut batch, self.incarnation);
+        let mark =
+            self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
+        Commit { write: parts.disk.write(batch), mark }
+    }
+}

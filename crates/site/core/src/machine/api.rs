@@ -1,0 +1,73 @@
+//! What goes into a [`Machine`](super::Machine) and what comes out.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Input, NodeId, Output, RecordKey, Secret, Side};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MachineId {
+    pub node: NodeId,
+    pub side: Side,
+}
+
+impl MachineId {
+    /// The machine that every node has.
+    pub fn first(node: NodeId) -> Self {
+        Self { node, side: Side::First }
+    }
+
+    pub fn partner(self) -> Self {
+        Self { side: self.side.other(), ..self }
+    }
+}
+
+/// One connection. Two copies of a machine differ only in the connections that they use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Line {
+    pub machine: MachineId,
+    /// Never used twice by one process.
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Machines {
+    /// Which of its node's machines this is.
+    pub side: Side,
+    /// Every node that has two.
+    pub paired: Arc<BTreeSet<NodeId>>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// Any input but those about connections, which follow.
+    Node(Input),
+    /// Bytes from an [`Action::Send`] or an [`Action::ToPartner`].
+    Message { from: Line, bytes: Vec<u8> },
+    /// This connection has just opened, or another has closed and left it.
+    Connected(Line),
+    /// The last connection to this machine closed, or none could be made.
+    Disconnected(MachineId),
+    /// Answers [`Action::Load`].
+    Loaded(Vec<(RecordKey, Secret)>),
+    /// An operator added or removed a standby. `side` must stay the same.
+    Rearrange(Machines),
+    /// The active machine is to give way, if its standby is in step.
+    HandOver,
+    /// An operator's word that the node's other machine has stopped. It is ignored if that one is heard.
+    TakeOver,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Any output but [`Output::Send`].
+    Node(Output),
+    /// Send on this connection if it is still open, and otherwise on the newest or a new one.
+    Send { to: MachineId, line: Option<u64>, bytes: Vec<u8> },
+    /// The same, to this node's other machine. The bytes hold key.
+    ToPartner { line: Option<u64>, bytes: Secret },
+    /// Read every stored record. No commit is outstanding, and none follows until they are given.
+    Load,
+}

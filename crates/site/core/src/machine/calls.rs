@@ -1,0 +1,51 @@
+//! The calls that applications have made at this machine. They outlast a change of role.
+
+use std::collections::BTreeMap;
+
+use super::api::Action;
+use super::messages::Call;
+use super::port::Port;
+use crate::{Denied, MILLISECOND, Micros, Output, Refusal, RequestId, Served};
+
+/// Just after the node's own deadline, since the node can say more exactly why it refuses.
+const DEADLINE: Micros = 192 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct Calls {
+    /// Oldest first, each with when it came.
+    unanswered: BTreeMap<RequestId, (Micros, Call)>,
+    /// Those that this machine has refused, and not its node.
+    pub refused: u64,
+}
+
+impl Calls {
+    pub fn note(&mut self, now: Micros, call: &Call) {
+        if let Call::Issue(id, _) | Call::Collect(id, _) = call {
+            self.unanswered.insert(*id, (now, call.clone()));
+        }
+    }
+
+    pub fn unanswered(&self) -> impl Iterator<Item = Call> {
+        self.unanswered.values().map(|(_, call)| call.clone())
+    }
+
+    /// Returns what the node must be told if the keys have come too late for the caller.
+    pub fn answer(&mut self, port: &mut Port, id: RequestId, reply: Result<Served, Denied>) -> Option<Call> {
+        if self.unanswered.remove(&id).is_none() {
+            return Call::unsent(&reply);
+        }
+        port.out.push(Action::Node(Output::Reply(id, reply)));
+        None
+    }
+
+    /// `is_hopeless` refuses every call, so that its application can try the other machine.
+    pub fn refuse_overdue(&mut self, port: &mut Port, is_hopeless: bool) {
+        while let Some(oldest) = self.unanswered.first_entry()
+            && (is_hopeless || port.reached(oldest.get().0 + DEADLINE))
+        {
+            let (id, _) = oldest.remove_entry();
+            self.refused += 1;
+            port.out.push(Action::Node(Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp)))));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Which process holds each other node's identity: the latest incarnation that still answers.
+//!
+//! Messages go to the holder, and those of any other incarnation are refused. No key depends on
+//! this choice, since each session belongs to one run of each end.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::api::{Action, Line, MachineId};
+use super::port::Port;
+use crate::planted::{self, Bug};
+use crate::wire::{Incarnation, MachineMessage, Packet};
+use crate::{Input, MILLISECOND, Micros, NodeId, SECOND, Side};
+
+/// A holder that is challenged gets this long to answer.
+const ANSWER_WITHIN: Micros = 150 * MILLISECOND;
+const ASK_SPACING: Micros = 20 * MILLISECOND;
+/// A node with two machines is not reported unreachable until its standby has had this long.
+const TAKEOVER_TIME: Micros = 150 * MILLISECOND;
+/// A holder this quiet may have been replaced by a standby that has no connection to this machine.
+const TRUSTED_FOR: Micros = 4 * SECOND;
+/// For this long after two processes were heard, the newest connection may be the wrong one's.
+const CONTEST_LASTS: Micros = 5 * SECOND;
+const LINES_KEPT: usize = 6;
+
+#[derive(Clone, Copy)]
+struct Process {
+    incarnation: Incarnation,
+    line: Line,
+}
+
+#[derive(Default)]
+struct Peer {
+    holder: Option<Process>,
+    /// When the holder last spoke.
+    heard: Micros,
+    /// Who has spoken on each connection, newest first.
+    lines: Vec<Process>,
+    /// An earlier incarnation that has spoken, and when the holder must have answered by.
+    rival: Option<(Process, Micros)>,
+    contested_until: Micros,
+    next_ask: Micros,
+    unreachable_at: Option<Micros>,
+}
+
+#[derive(Default)]
+pub(super) struct Directory {
+    peers: BTreeMap<NodeId, Peer>,
+    connected: BTreeSet<MachineId>,
+    /// The peers that have a timer running.
+    watched: BTreeSet<NodeId>,
+}
+
+impl Directory {
+    pub fn send(&self, port: &mut Port, to: NodeId, bytes: Vec<u8>) {
+        let (now, peer) = (port.time(), self.peers.get(&to));
+        let holder = peer.and_then(|peer| Some((peer, peer.holder?.line)));
+        let line = holder.filter(|(peer, _)| now < peer.contested_until).map(|(_, line)| line.serial);
+        let mut machine = MachineId::first(to);
+        if port.is_paired(to) {
+            match holder.filter(|(peer, _)| now < peer.heard + TRUSTED_FOR) {
+                Some((_, line)) => machine = line.machine,
+                None => {
+                    port.out.push(Action::Send { to: machine.partner(), line: None, bytes: bytes.clone() })
+                }
+            }
+        }
+        let line = line.filter(|_| holder.is_some_and(|(_, line)| line.machine == machine));
+        port.out.push(Action::Send { to: machine, line, bytes });
+    }
+
+    pub fn tell(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
+        self.send(port, to, Packet::Machine(message).encode());
+    }
+
+    pub fn tell_connected(&self, port: &mut Port, message: MachineMessage) {
+        self.connected.iter().for_each(|machine| port.send(*machine, None, message));
+    }
+
+    /// Returns whether it may be a connection to the holder.
+    pub fn on_connected(&mut self, line: Line) -> bool {
+        self.connected.insert(line.machine);
+        let peer = self.peers.entry(line.machine.node).or_default();
+        peer.holder.is_none_or(|holder| holder.line.machine == line.machine)
+    }
+
+    /// Returns whether the node is now out of reach.
+    pub fn on_disconnected(&mut self, port: &Port, machine: MachineId) -> bool {
+        self.connected.remove(&machine);
+        let peer = self.peers.entry(machine.node).or_default();
+        peer.lines.retain(|process| process.line.machine != machine);
+        peer.holder.take_if(|holder| holder.line.machine == machine);
+        if !port.is_paired(machine.node) {
+            return machine.side == Side::First;
+        }
+        if peer.holder.is_none() {
+            peer.unreachable_at.get_or_insert(port.time() + TAKEOVER_TIME);
+            self.watched.insert(machine.node);
+        }
+        false
+    }
+
+    /// Whether to take a packet that came on this connection. Asks who sent it if that is in doubt.
+    pub fn admits(&mut self, port: &mut Port, from: Line) -> bool {
+        let peer = self.peers.entry(from.machine.node).or_default();
+        let sender =
+            peer.lines.iter().find(|process| process.line == from).map(|process| process.incarnation);
+        let holder = peer.holder.map(|holder| holder.incarnation);
+        if sender.is_some() && sender == holder {
+            peer.heard = port.time();
+            return true;
+        }
+        peer.unreachable_at = None;
+        if port.time() >= peer.next_ask {
+            peer.next_ask = port.time() + ASK_SPACING;
+            port.answer(from, MachineMessage::Who { has_copy: false });
+        }
+        sender.is_none() || holder.is_none()
+    }
+
+    /// Returns whether messages now go to another process, which may have missed earlier ones.
+    pub fn on_here(&mut self, port: &mut Port, from: Line, said: Incarnation, is_waiting: bool) -> bool {
+        let peer = self.peers.entry(from.machine.node).or_default();
+        let sender = peer.note(Process { incarnation: said, line: from });
+        let Some(holder) = peer.holder.filter(|holder| sender.incarnation < holder.incarnation) else {
+            return !is_waiting && peer.hold(port, sender);
+        };
+        // The holder may be dead, and only seem later because a clock has gone back.
+        peer.contested_until = port.time() + CONTEST_LASTS;
+        let due = peer.rival.map_or(port.time() + ANSWER_WITHIN, |(_, due)| due);
+        peer.rival = Some((sender, due));
+        self.watched.insert(from.machine.node);
+        let has_copy = is_waiting && from.machine == holder.line.machine;
+        port.answer(holder.line, MachineMessage::Who { has_copy });
+        false
+    }
+
+    pub fn on_vacated(&mut self, from: Line, incarnation: Incarnation) {
+        if let Some(peer) = self.peers.get_mut(&from.machine.node) {
+            peer.holder.take_if(|holder| holder.incarnation == incarnation);
+        }
+    }
+
+    /// Returns what this node should hear of its connections.
+    pub fn poll(&mut self, port: &mut Port) -> Vec<Input> {
+        let mut news = Vec::new();
+        self.watched.retain(|node| {
+            let Some(peer) = self.peers.get_mut(node) else { return false };
+            if let Some((rival, _)) = peer.rival.take_if(|(_, due)| port.has_waited_until(*due))
+                && !planted::has(Bug::RefuseForEver)
+            {
+                peer.holder = None;
+                port.answer(rival.line, MachineMessage::Who { has_copy: false });
+            }
+            if peer.unreachable_at.take_if(|at| port.reached(*at)).is_some() {
+                news.push(Input::Disconnected(*node));
+            }
+            peer.rival.is_some() || peer.unreachable_at.is_some()
+        });
+        news
+    }
+}
+
+impl Peer {
+    /// A process's incarnations only rise, so an earlier one on its connection is a late message.
+    fn note(&mut self, mut process: Process) -> Process {
+        for earlier in self.lines.extract_if(.., |known| known.line == process.line) {
+            process.incarnation = process.incarnation.max(earlier.incarnation);
+        }
+        self.lines.truncate(LINES_KEPT - 1);
+        self.lines.insert(0, process);
+        process
+    }
+
+    fn hold(&mut self, port: &mut Port, sender: Process) -> bool {
+        let last = self.holder.replace(sender);
+        (self.heard, self.unreachable_at) = (port.time(), None);
+        let displaced = last.filter(|last| last.incarnation != sender.incarnation);
+        let rival = self.rival.take().map(|(rival, _)| rival);
+        for loser in displaced.into_iter().chain(rival).filter(|loser| loser.line != sender.line) {
+            let by = sender.line.machine.side;
+            port.answer(loser.line, MachineMessage::Replaced { incarnation: loser.incarnation, by });
+        }
+        let was_in_doubt = port.is_paired(sender.line.machine.node) || port.time() < self.contested_until;
+        was_in_doubt && (last.is_none() || displaced.is_some())
+    }
+}

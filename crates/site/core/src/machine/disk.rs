@@ -1,0 +1,143 @@
+//! This machine's disk: one commit at a time, and a copy in memory for whoever starts from it next.
+
+use std::collections::BTreeMap;
+
+use super::api::Action;
+use super::messages::Position;
+use super::port::Port;
+use crate::encoding::encode_secret;
+use crate::journal::{self, Record};
+use crate::wire::Incarnation;
+use crate::{Batch, DamagedRecord, Micros, Output, RecordKey, Secret};
+
+pub(super) type Records = BTreeMap<RecordKey, Secret>;
+
+#[derive(Default)]
+pub(super) struct Disk {
+    /// Every record, with the writes that are not yet durable. A node that is serving without a
+    /// standby has no use for it.
+    records: Option<Records>,
+    pub position: Position,
+    queued: Batch,
+    /// Counts writes, of which several may share a commit.
+    written: u64,
+    durable: u64,
+    /// The last write of the outstanding commit, and when that began.
+    committing: Option<(u64, Micros)>,
+    loading: bool,
+}
+
+impl Disk {
+    pub fn new(stored: Vec<(RecordKey, Secret)>) -> Result<Self, DamagedRecord> {
+        let (records, key) = (Records::from_iter(stored), Record::Position.key());
+        let position = match records.get(&key) {
+            Some(value) => journal::decode(value.expose()).ok_or(DamagedRecord(key))?,
+            None => Position { commits: u64::from(!records.is_empty()), ..Position::default() },
+        };
+        Ok(Self { records: Some(records), position, ..Self::default() })
+    }
+
+    pub fn records(&self) -> Option<&Records> {
+        self.records.as_ref()
+    }
+
+    /// The records for a node to start from, once all of them are durable.
+    pub fn for_node(&mut self, keep: bool) -> Option<Vec<(RecordKey, Secret)>> {
+        if self.durable < self.written {
+            return None;
+        }
+        let mut records = if keep { self.records.clone() } else { self.records.take() }?;
+        records.remove(&Record::Position.key());
+        Some(Vec::from_iter(records))
+    }
+
+    /// Makes `batch` move the position on. A disk that has never had a partner needs none.
+    pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation) {
+        if port.has_partner() || self.position.incarnation != Incarnation::default() {
+            let position = Position { incarnation, commits: self.position.commits.saturating_add(1) };
+            batch.writes.push((Record::Position.key(), Some(encode_secret(&position))));
+        }
+    }
+
+    /// Returns a number for [`is_durable`](Self::is_durable).
+    pub fn write(&mut self, mut batch: Batch) -> u64 {
+        if let Some((key, Some(value))) = batch.writes.last()
+            && *key == Record::Position.key()
+        {
+            self.position = journal::decode(value.expose()).unwrap_or_default();
+        }
+        if let Some(records) = &mut self.records {
+            apply(records, batch.writes.iter().cloned());
+        }
+        self.queued.writes.append(&mut batch.writes);
+        self.queued.audit.append(&mut batch.audit);
+        self.written += 1;
+        self.written
+    }
+
+    /// Makes the disk hold just `copy`, in one commit with `batch`.
+    pub fn replace(&mut self, mut copy: Records, mut batch: Batch) -> u64 {
+        let (held, key) = (self.records.iter().flatten(), Record::Position.key());
+        let position = copy.remove(&key);
+        for (key, value) in held {
+            match copy.get(key) {
+                Some(new) if new == value => drop(copy.remove(key)),
+                Some(_) => {}
+                None => batch.writes.push((key.clone(), None)),
+            }
+        }
+        batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(value))));
+        batch.writes.extend(position.map(|position| (key, Some(position))));
+        self.position = Position::default();
+        self.write(batch)
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    pub fn is_durable(&self, write: u64) -> bool {
+        write <= self.durable
+    }
+
+    pub fn busy_since(&self) -> Option<Micros> {
+        self.committing.map(|(_, since)| since)
+    }
+
+    pub fn on_synced(&mut self) {
+        self.durable = self.committing.take().map_or(self.durable, |(write, _)| write);
+    }
+
+    pub fn on_loaded(&mut self, stored: Vec<(RecordKey, Secret)>) {
+        let mut records = Records::from_iter(stored);
+        apply(&mut records, self.queued.writes.iter().cloned());
+        (self.records, self.loading) = (Some(records), false);
+    }
+
+    pub fn poll(&mut self, port: &mut Port, wants_records: bool) {
+        if self.committing.is_some() || self.loading {
+            return;
+        }
+        if wants_records && self.records.is_none() {
+            self.loading = true;
+            port.out.push(Action::Load);
+        } else if self.durable < self.written {
+            self.committing = Some((self.written, port.time()));
+            port.out.push(Action::Node(Output::Commit(std::mem::take(&mut self.queued))));
+        }
+    }
+
+    /// What no commit has held yet.
+    pub fn into_batch(self) -> Batch {
+        self.queued
+    }
+}
+
+pub(super) fn apply(records: &mut Records, writes: impl IntoIterator<Item = (RecordKey, Option<Secret>)>) {
+    for (key, value) in writes {
+        match value {
+            Some(value) => records.insert(key, value),
+            None => records.remove(&key),
+        };
+    }
+}

@@ -1,0 +1,102 @@
+//! Holds back what the active machine would tell the world until it is sure that it was still the
+//! active one after deciding it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::api::Line;
+use super::follower::{FIRST_MARK, Follower, Mark};
+use super::messages::{Call, Order};
+use super::parts::Parts;
+use crate::planted::{self, Bug};
+use crate::wire::MachineMessage;
+use crate::{Denied, KeyId, Progress, RequestId, Served};
+
+/// Calls are refused while the fence is shut, so only other nodes' motions could pile up.
+const MAX_HELD_TALLIES: usize = 4096;
+/// The node knows the partner's calls by numbers from here up, which no driver reaches.
+const PARTNERS_CALLS: u64 = 1 << 63;
+
+enum Held {
+    Reply(RequestId, Result<Served, Denied>),
+    /// A vote must not come from a witness's machine that has been replaced.
+    Tally(Line, MachineMessage),
+}
+
+#[derive(Default)]
+pub(super) struct Fence {
+    held: VecDeque<(Mark, Held)>,
+    /// The partner's calls that the node has yet to answer: its number for each, and whether it collects.
+    passed: BTreeMap<RequestId, (RequestId, bool)>,
+    /// The keys that the partner is handing to slaves.
+    handing_over: BTreeSet<KeyId>,
+    calls_passed: u64,
+    /// What the node has yet to be told.
+    pub for_node: Vec<Call>,
+}
+
+impl Fence {
+    /// Takes a call that the partner has passed on.
+    pub fn on_passed(&mut self, mut call: Call) {
+        let collects = matches!(call, Call::Collect(..));
+        match &mut call {
+            Call::Issue(id, _) | Call::Collect(id, _) => {
+                self.calls_passed += 1;
+                let own = RequestId(PARTNERS_CALLS + self.calls_passed);
+                self.passed.insert(own, (std::mem::replace(id, own), collects));
+            }
+            Call::Replied { ids, .. } => ids.iter().for_each(|id| _ = self.handing_over.remove(id)),
+            Call::Expect { .. } => {}
+        }
+        self.for_node.push(call);
+    }
+
+    /// The partner's replies may or may not have reached their applications.
+    pub fn on_session_ended(&mut self) {
+        self.passed.clear();
+        let ids = Vec::from_iter(std::mem::take(&mut self.handing_over));
+        self.for_node.push(Call::Replied { ids, progress: Progress::Unsent });
+        self.held.iter_mut().for_each(|(mark, _)| *mark = FIRST_MARK);
+    }
+
+    pub fn hold_reply(
+        &mut self,
+        follower: Option<&mut Follower>,
+        id: RequestId,
+        reply: Result<Served, Denied>,
+    ) {
+        self.held.push_back((follower.map_or(FIRST_MARK, Follower::mark), Held::Reply(id, reply)));
+    }
+
+    pub fn hold_tally(&mut self, follower: Option<&mut Follower>, to: Line, tally: MachineMessage) {
+        if self.held.len() < MAX_HELD_TALLIES {
+            self.held.push_back((follower.map_or(FIRST_MARK, Follower::mark), Held::Tally(to, tally)));
+        }
+    }
+
+    /// Lets go, in order, of all that may go.
+    pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>) {
+        let is_open = parts.canvass.is_alone() || planted::has(Bug::ReplyUnconfirmed);
+        let confirmed =
+            if is_open { Mark::MAX } else { follower.as_ref().map_or(0, |follower| follower.confirmed) };
+        // A partner that takes a reply thereby confirms it.
+        let is_passed = |held: &Held| matches!(held, Held::Reply(id, _) if id.0 >= PARTNERS_CALLS);
+        while let Some((_, held)) =
+            self.held.pop_front_if(|(mark, held)| *mark <= confirmed || is_passed(held))
+        {
+            match held {
+                Held::Tally(to, tally) => parts.port.answer(to, tally),
+                Held::Reply(id, reply) if id.0 < PARTNERS_CALLS => {
+                    self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply));
+                }
+                Held::Reply(id, reply) => match self.passed.remove(&id).zip(follower.as_mut()) {
+                    Some(((theirs, collects), follower)) => {
+                        let collected = reply.iter().filter(|_| collects).flat_map(|served| &served.keys);
+                        self.handing_over.extend(collected.map(|(id, _)| *id));
+                        follower.push(&mut parts.port, Order::Reply(theirs, reply));
+                    }
+                    None => self.for_node.extend(Call::unsent(&reply)),
+                },
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The standby's role: stores the active machine's commits, confirms that it still follows, and
+//! passes calls on.
+
+use std::collections::VecDeque;
+
+use super::disk::{Records, apply};
+use super::messages::{Call, Follow, Lead, Order, ToPartner};
+use super::parts::Parts;
+use super::vote::Stance;
+use crate::encoding::encode_secret;
+use crate::journal::decode;
+use crate::{Batch, MILLISECOND, Micros, SECOND};
+
+/// Leaves over half of a rekey's 200 ms for the takeover and the first keys.
+const SILENCE: Micros = 90 * MILLISECOND;
+/// Commits must not pile up in memory behind a disk that has hung.
+const DISK_HUNG: Micros = 5 * SECOND;
+/// Keeps a message within its limit, since a call names up to 128 keys.
+const CALLS_PER_MESSAGE: usize = 512;
+
+pub(super) struct Following {
+    pub line: u64,
+    pub session: u64,
+    /// What the active machine last said of the node.
+    pub is_ready: bool,
+    pub is_covered: bool,
+    heard: Micros,
+    received: u64,
+    sent: u64,
+    /// The last `confirmed` and `synced` that were sent.
+    reported: (u64, u64),
+    /// The commit that is arriving.
+    batch: Batch,
+    /// The copy that is arriving.
+    copy: Option<Records>,
+    /// Each write that is not yet durable, and the last `Lead` that does not depend on it.
+    unsynced: VecDeque<(u64, u64)>,
+    calls: Vec<Call>,
+}
+
+impl Following {
+    /// The active machine has begun this session, and dropped any claim of its own to do so.
+    pub fn new(parts: &mut Parts, line: u64, session: u64) -> Self {
+        parts.take_stance(Stance::Releasing);
+        Self {
+            line,
+            session,
+            is_ready: false,
+            is_covered: false,
+            heard: parts.port.time(),
+            received: 0,
+            sent: 0,
+            reported: (0, 0),
+            batch: Batch::default(),
+            copy: None,
+            unsynced: VecDeque::from([(parts.disk.written(), 0)]),
+            calls: parts.calls.unanswered().collect(),
+        }
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.reported.1 > 0
+    }
+
+    pub fn pass_on(&mut self, call: Call) {
+        self.calls.push(call);
+    }
+
+    /// Returns false if a message has been lost.
+    pub fn on_lead(&mut self, parts: &mut Parts, lead: Lead) -> bool {
+        if lead.number != self.received + 1 {
+            return false;
+        }
+        (self.heard, self.is_ready, self.is_covered) = (parts.port.time(), lead.is_ready, lead.is_covered);
+        lead.orders
+            .iter()
+            .filter_map(|order| decode(order.expose()))
+            .for_each(|order| self.obey(parts, order));
+        self.received = lead.number;
+        true
+    }
+
+    fn obey(&mut self, parts: &mut Parts, order: Order) {
+        match (order, &mut self.copy) {
+            (Order::Copy, copy) => *copy = Some(Records::new()),
+            (Order::Write(key, value), Some(copy)) => apply(copy, [(key, value)]),
+            (Order::Write(key, value), None) => self.batch.writes.push((key, value)),
+            (Order::Audit(entry), _) => self.batch.audit.push(entry),
+            (Order::Commit, Some(_)) | (Order::Copied, None) => {}
+            (Order::Commit, None) => {
+                self.unsynced.push_back((parts.disk.write(std::mem::take(&mut self.batch)), self.received));
+            }
+            (Order::Copied, Some(copy)) => {
+                let write = parts.disk.replace(std::mem::take(copy), std::mem::take(&mut self.batch));
+                self.unsynced.push_back((write, 0));
+                self.copy = None;
+            }
+            (Order::Reply(id, reply), _) => self.calls.extend(parts.calls.answer(&mut parts.port, id, reply)),
+        }
+    }
+
+    /// Returns false once this machine should stop following.
+    pub fn poll(&mut self, parts: &mut Parts) -> bool {
+        let Parts { port, disk, canvass, .. } = parts;
+        while self.unsynced.pop_front_if(|(write, _)| disk.is_durable(*write)).is_some() {}
+        let synced = match self.copy {
+            Some(_) => 0,
+            None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
+        };
+        while self.reported != (self.received, synced) || !self.calls.is_empty() {
+            (self.reported, self.sent) = ((self.received, synced), self.sent + 1);
+            let follow = Follow {
+                session: self.session,
+                number: self.sent,
+                confirmed: self.received,
+                synced,
+                could_win: canvass.could_win(port),
+                calls: self
+                    .calls
+                    .drain(..self.calls.len().min(CALLS_PER_MESSAGE))
+                    .map(|call| encode_secret(&call))
+                    .collect(),
+            };
+            port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
+        }
+        let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
+        !is_hung && !port.has_waited_until(self.heard + SILENCE)
+    }
+}

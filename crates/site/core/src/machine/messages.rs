@@ -1,0 +1,119 @@
+//! The messages between a node's two machines. They hold key, which never leaves the site.
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::Incarnation;
+use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
+use crate::{KeyId, Progress, Secret, Served};
+
+/// How far a disk has come. Of two, the greater is the more recent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Position {
+    /// The last to write to it.
+    pub incarnation: Incarnation,
+    pub commits: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum ToPartner {
+    /// The sender has no role, and offers to follow.
+    Waiting(Candidate),
+    /// The sender's disk has stalled, so it will take no role for now.
+    Unfit,
+    /// The sender is active, and does not lead the receiver.
+    Active {
+        incarnation: Incarnation,
+        is_alone: bool,
+        has_follower: bool,
+    },
+    /// The sender follows, but not the receiver.
+    Following,
+    Lead(Lead),
+    Follow(Follow),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Candidate {
+    /// Drawn afresh when its process starts, and each time that it has been active.
+    pub life: u64,
+    /// Drawn afresh each time that it begins to wait.
+    pub session: u64,
+    pub position: Position,
+    /// It has just handed over.
+    pub gives_way: bool,
+}
+
+/// From the active machine to its follower. Each is numbered from 1, and a gap ends the session.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Lead {
+    pub session: u64,
+    pub number: u64,
+    /// Each an [`Order`], encoded on its own so that it can grow.
+    pub orders: Vec<Secret>,
+    /// The node can issue keys, and would carry on if either machine failed.
+    pub is_ready: bool,
+    pub is_covered: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Order {
+    /// Gather all writes from here to `Copied`. They make up the whole disk.
+    Copy,
+    Copied,
+    /// Part of a commit, or of a copy.
+    Write(RecordKey, Option<Secret>),
+    Audit(AuditEntry),
+    Commit,
+    Reply(RequestId, Result<Served, Denied>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Follow {
+    pub session: u64,
+    pub number: u64,
+    /// The follower was still following when it had this `Lead`.
+    pub confirmed: u64,
+    /// Every commit up to this `Lead` is on its disk. 0 until it has caught up.
+    pub synced: u64,
+    /// A majority of the witnesses answer it, and would grant its claim.
+    pub could_win: bool,
+    /// Each a [`Call`], likewise.
+    pub calls: Vec<Secret>,
+}
+
+/// What an application does at either machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Call {
+    Issue(RequestId, IssueRequest),
+    Collect(RequestId, CollectRequest),
+    Replied { ids: Vec<KeyId>, progress: Progress },
+    Expect { node: NodeId, grade: Grade },
+}
+
+impl Call {
+    /// Gives back any other input.
+    pub fn of(input: Input) -> Result<Self, Input> {
+        match input {
+            Input::Issue(id, request) => Ok(Self::Issue(id, request)),
+            Input::Collect(id, request) => Ok(Self::Collect(id, request)),
+            Input::Replied { ids, progress } => Ok(Self::Replied { ids, progress }),
+            Input::Expect { node, grade } => Ok(Self::Expect { node, grade }),
+            other => Err(other),
+        }
+    }
+
+    /// Tells the node that the keys of a collection will not reach the slave.
+    pub fn unsent(reply: &Result<Served, Denied>) -> Option<Self> {
+        let ids = reply.as_ref().ok()?.keys.iter().map(|(id, _)| *id).collect();
+        Some(Self::Replied { ids, progress: Progress::Unsent })
+    }
+
+    pub fn into_input(self) -> Input {
+        match self {
+            Self::Issue(id, request) => Input::Issue(id, request),
+            Self::Collect(id, request) => Input::Collect(id, request),
+            Self::Replied { ids, progress } => Input::Replied { ids, progress },
+            Self::Expect { node, grade } => Input::Expect { node, grade },
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What a machine has in every role.
+
+use rand::CryptoRng;
+
+use super::calls::Calls;
+use super::canvass::Canvass;
+use super::devices::DeviceOrders;
+use super::directory::Directory;
+use super::disk::Disk;
+use super::port::Port;
+use super::replaced::Replaced;
+use super::vote::Stance;
+use crate::wire::Incarnation;
+
+pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
+
+pub(super) struct Parts {
+    pub port: Port,
+    pub disk: Disk,
+    pub directory: Directory,
+    pub canvass: Canvass,
+    pub calls: Calls,
+    pub devices: DeviceOrders,
+    pub replaced: Replaced,
+    pub entropy: Entropy,
+    /// See [`Candidate::life`](super::messages::Candidate::life).
+    pub life: u64,
+    /// The latest incarnation of this node that this machine knows of.
+    pub latest: Incarnation,
+}
+
+impl Parts {
+    pub fn take_stance(&mut self, stance: Stance) {
+        self.canvass.take(&mut self.port, &self.directory, stance);
+    }
+
+    pub fn claim(&mut self, only_if_held: bool) {
+        self.canvass.claim(&mut self.port, &self.directory, only_if_held);
+    }
+
+    pub fn new_incarnation(&mut self) -> Incarnation {
+        let after = self.latest.max(self.disk.position.incarnation).since_ms.saturating_add(1);
+        self.latest = Incarnation { since_ms: after.max(self.port.now.unix_ms), nonce: self.port.random() };
+        self.latest
+    }
+}

@@ -1,0 +1,103 @@
+//! What every part of a machine needs: the time, randomness, its configuration and a way to act.
+
+use std::collections::BTreeSet;
+
+use rand::{CryptoRng, RngCore};
+
+use super::api::{Action, Line, MachineId, Machines};
+use super::messages::ToPartner;
+use crate::encoding::encode_secret;
+use crate::wire::{MachineMessage, Packet};
+use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output};
+
+/// A machine that wakes this late was not running, and gets as long again to read what has come.
+const OVERSLEPT: Micros = 30 * MILLISECOND;
+
+pub(super) struct Port {
+    pub config: Config,
+    pub machines: Machines,
+    pub now: Now,
+    pub out: Vec<Action>,
+    pub alarms: BTreeSet<Alarm>,
+    /// The earliest time at which some part has asked to run again.
+    pub wake: Micros,
+    /// Until then, another machine's silence may be this one's own.
+    drowsy_until: Micros,
+    rng: Box<dyn CryptoRng + Send>,
+}
+
+impl Port {
+    pub fn new(config: Config, machines: Machines, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
+        let (out, alarms) = Default::default();
+        Self { config, machines, now, out, alarms, wake: now.micros, drowsy_until: 0, rng }
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        if now.micros > self.wake.saturating_add(OVERSLEPT) {
+            self.drowsy_until = now.micros + OVERSLEPT;
+        }
+        self.now = Now { micros: self.now.micros.max(now.micros), ..now };
+    }
+
+    pub fn time(&self) -> Micros {
+        self.now.micros
+    }
+
+    pub fn me(&self) -> MachineId {
+        MachineId { node: self.config.id, side: self.machines.side }
+    }
+
+    pub fn is_paired(&self, node: NodeId) -> bool {
+        self.machines.paired.contains(&node)
+    }
+
+    pub fn has_partner(&self) -> bool {
+        self.is_paired(self.config.id)
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.rng.next_u64()
+    }
+
+    /// Whether `at` has come. If not, the machine will be polled then.
+    pub fn reached(&mut self, at: Micros) -> bool {
+        if self.time() < at {
+            self.wake = self.wake.min(at);
+        }
+        self.time() >= at
+    }
+
+    /// As [`reached`](Self::reached), for a deadline that this machine has set another.
+    pub fn has_waited_until(&mut self, at: Micros) -> bool {
+        self.reached(at.max(self.drowsy_until))
+    }
+
+    /// Whether a repeating job is due. If so, it next is after `period`.
+    pub fn is_due(&mut self, next: &mut Micros, period: Micros) -> bool {
+        let due = self.time() >= *next;
+        if due {
+            *next = self.time() + period;
+        }
+        self.wake = self.wake.min(*next);
+        due
+    }
+
+    pub fn send(&mut self, to: MachineId, line: Option<u64>, message: MachineMessage) {
+        self.out.push(Action::Send { to, line, bytes: Packet::Machine(message).encode() });
+    }
+
+    pub fn answer(&mut self, line: Line, message: MachineMessage) {
+        self.send(line.machine, Some(line.serial), message);
+    }
+
+    pub fn tell_partner(&mut self, line: Option<u64>, message: &ToPartner) {
+        self.out.push(Action::ToPartner { line, bytes: encode_secret(message) });
+    }
+
+    pub fn set_alarm(&mut self, kind: AlarmKind, raised: bool) {
+        let alarm = Alarm { kind, about: AlarmSubject::Node(self.config.id) };
+        if if raised { self.alarms.insert(alarm) } else { self.alarms.remove(&alarm) } {
+            self.out.push(Action::Node(Output::Alarm(alarm, raised)));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The messages that decide which process holds a node's identity. Only TLS protects them.
+
+use serde::{Deserialize, Serialize};
+
+/// One of a node's two machines. A node without a standby has only the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Side {
+    #[default]
+    First,
+    Second,
+}
+
+impl Side {
+    pub fn other(self) -> Self {
+        match self {
+            Self::First => Self::Second,
+            Self::Second => Self::First,
+        }
+    }
+}
+
+/// One start of a node. A later one is greater, unless a disk and a clock have both gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub since_ms: u64,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum MachineMessage {
+    /// The sender runs this incarnation. If `is_waiting` it has stopped, and asks if it may start again.
+    Here { incarnation: Incarnation, is_waiting: bool },
+    /// Asks for `Here`. `has_copy` adds that a second copy of the receiver is waiting.
+    Who { has_copy: bool },
+    /// A later incarnation than this one is answering, on this machine.
+    Replaced { incarnation: Incarnation, by: Side },
+    /// The sender has ended this incarnation.
+    Vacated(Incarnation),
+    /// To a witness. `roll` names the sender's list of witnesses.
+    Motion { roll: u64, motion: Motion },
+    /// Answers each `Motion`.
+    Tally { roll: u64, tally: Tally },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Motion {
+    Ask,
+    /// Grant the sender, unless its partner is granted. With `only_if_held`, only if it already is.
+    Claim {
+        claim: u64,
+        only_if_held: bool,
+    },
+    /// Take back a grant that only this claim has had.
+    Withdraw {
+        claim: u64,
+    },
+    /// The sender does not rely on this witness. Void if the witness has moved on from `token`.
+    Release {
+        token: u64,
+    },
+    /// The sender is alone, so its partner does not rely on this witness. Void likewise.
+    Hold {
+        token: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tally {
+    pub token: u64,
+    /// By side.
+    pub granted: [bool; 2],
+    /// The claim that has just been granted, if any.
+    pub claim: Option<u64>,
+}
