@@ -6,7 +6,7 @@ use keybraid_cluster::{Deployment, Operator, Unfinished, backup};
 use keybraid_core::Priority;
 use keybraid_model::{App, Device, Link, Node};
 
-use super::{certificates, pull};
+use super::{apply, certificates, pull};
 
 /// Change a network while it runs
 ///
@@ -32,6 +32,8 @@ enum Action {
     Change(Change),
     /// Bring the directory up to date from the nodes, and settle a race with another operator
     Pull,
+    /// Print the network as a file for `apply`. It holds no secret
+    Export,
     /// List the directory's certificates. Exits with 1 if one expires soon, is invalid or is awaited
     Certs {
         /// Print one JSON array
@@ -46,6 +48,8 @@ enum Action {
 
 #[derive(clap::Subcommand)]
 enum Change {
+    /// Make the network what a network file says, in one change
+    Apply(apply::Args),
     /// Give an application an identity at a node
     Enrol {
         /// Its SAE ID
@@ -113,6 +117,8 @@ enum Change {
     },
     /// Remove a node and its links for good
     RetireNode { name: String },
+    /// Revoke and forget the link simulator on a dead machine. Its links go to others
+    RetireSimulator { host: String },
     /// Route around a node, ahead of maintenance
     Drain { node: String },
     /// Route through a drained node again
@@ -141,6 +147,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             let deployment = pull::run(&dir).await?;
             return Ok(ExitCode::from(u8::from(!send(&deployment, &[]).await?)));
         }
+        Action::Export => {
+            let deployment = Deployment::open(&dir)?;
+            pull::check_is_current(&deployment, offline).await?;
+            print!("{}", deployment.export()?.to_toml());
+        }
         Action::Certs { json } => return certificates::list(&dir, json),
         Action::Backup { file } => {
             let count = backup::back_up(&Deployment::open(&dir)?, &file)?;
@@ -157,16 +168,18 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     let mut deployment = Deployment::open(dir)?;
     pull::check_is_current(&deployment, offline).await?;
+    if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
+        return args.edit(&mut deployment).map(|()| ExitCode::SUCCESS);
+    }
     if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
         ensure!(
             send(&deployment, &[]).await?,
             "nothing was changed, since a change of CA must reach every node"
         );
     }
-    let newcomer = match &change {
-        Change::AddNode { name, .. } | Change::Replace { node: name, .. } => Some(name.clone()),
-        _ => None,
-    };
+    // Installing a certificate may start a node under `up`, and that one must be sent it too.
+    let machines = (!matches!(change, Change::Certificates(_))).then(|| deployment.machines());
+    let applied = if let Change::Apply(args) = &change { Some(args.network.clone()) } else { None };
     let enrolled = if let Change::Enrol { name, .. } = &change {
         Some(deployment.layout().application(name))
     } else {
@@ -182,18 +195,22 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
         }
         saved => saved?,
     }
+    applied.iter().try_for_each(|file| deployment.remember_applied(file))?;
     notes.iter().for_each(|note| println!("{note}"));
     certificates::mention_requests(&deployment);
     if let Some(files) = enrolled.filter(|files| files.cert.exists()) {
         println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
     }
-    if let Some(name) = &newcomer {
+    let is_new = |machine: &_| machines.as_ref().is_some_and(|before| !before.contains(machine));
+    let newcomers: Vec<String> =
+        deployment.machines().into_iter().filter(is_new).map(|(name, _)| name).collect();
+    for name in &newcomers {
         println!("Bundle: {}", deployment.layout().node(name).folder.display());
     }
     for folder in deployment.simulator_folders().difference(&simulators) {
         println!("Bundle of a new link simulator: {}", folder.display());
     }
-    let everywhere = offline || send(&deployment, newcomer.as_slice()).await?;
+    let everywhere = offline || send(&deployment, &newcomers).await?;
     Ok(if everywhere { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -223,6 +240,8 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
             deployment.add_node(&Node { name, at_km, relay_only, host, apps: Vec::new() }, &links)
         }
         Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
+        Change::RetireSimulator { host } => deployment.retire_simulator(&host),
+        Change::Apply(args) => args.edit(deployment),
         Change::Drain { node } => deployment.set_drained(&node, true),
         Change::Undrain { node } => deployment.set_drained(&node, false),
         Change::Replace { node, host } => {

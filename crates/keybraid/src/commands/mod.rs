@@ -1,6 +1,7 @@
 //! One module for each command: its options as `Args`, and `run`, which builds any runtime it needs.
 
 pub mod admin;
+mod apply;
 pub mod audit;
 pub mod bench;
 pub mod bundle;

@@ -3,13 +3,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use keybraid_dashboard::{Watcher, status_table};
+use keybraid_cluster::drift;
+use keybraid_dashboard::{Watcher, printable, status_table};
 
 use super::dashboard::LiveNetwork;
 
 /// Show a running network's nodes, links and alarms
 ///
-/// Exits with 1 if there is an alarm, or a node that does not answer or is not ready.
+/// Exits with 1 if there is an alarm, drift, or a node that does not answer or is not ready.
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's directory, from `up` or `bundle`
@@ -24,6 +25,10 @@ pub struct Args {
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=8))]
     seconds: u64,
 
+    /// Show drift from this network file [default: the last one given to `admin apply`]
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -32,11 +37,16 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let watcher = Watcher::new(LiveNetwork::open(&args.dir)?);
-    let overview = watcher.measure(std::time::Duration::from_secs(args.seconds)).await?;
+    let period = std::time::Duration::from_secs(args.seconds);
+    let overview = watcher.measure(period).await?;
+    let drift = drift(&args.dir, args.network.as_deref()).await?;
     if args.json {
-        writeln!(stdout(), "{}", serde_json::to_string(&overview)?)?;
+        let mut json = serde_json::to_value(&overview)?;
+        json["drift"] = drift.clone().into();
+        writeln!(stdout(), "{json}")?;
     } else {
         status_table(&overview, args.links, stdout().lock())?;
+        drift.iter().try_for_each(|line| writeln!(stdout(), "Drift: {}", printable(line)))?;
     }
-    Ok(ExitCode::from(u8::from(!overview.is_healthy())))
+    Ok(ExitCode::from(u8::from(!overview.is_healthy() || !drift.is_empty())))
 }

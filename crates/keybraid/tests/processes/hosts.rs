@@ -67,3 +67,52 @@ fn a_network_on_one_machine_takes_no_other_host() {
         net.run(&format!("admin --offline {change} --host 127.0.0.2")).fails(2, "runs on localhost");
     }
 }
+
+/// With `centre`, and a link simulator for its link to `east`, on a machine that has died.
+async fn with_a_dead_machine() -> (Deployed, Vec<Daemon>) {
+    let deployed = Deployed::bundle();
+    for change in ["add-node centre --link west=20 --host 127.0.0.3", "add-link centre east --kbps 20"] {
+        run_in(&deployed.dir, &format!("admin --offline {change}")).succeeds();
+    }
+    let alive = deployed.listed().into_iter().filter(|[host, ..]| host != "127.0.0.3");
+    let running = alive.map(|[_, command, folder]| deployed.install(&command, &folder)).collect();
+    let only_it_is_silent = async || run_in(&deployed.dir, "admin sync").stdout.contains("5 of 7 processes");
+    until("the others run", only_it_is_silent).await;
+    (deployed, running)
+}
+
+#[tokio::test]
+async fn a_retired_nodes_link_simulator_is_forgotten_and_does_not_block_a_change_of_ca() {
+    let (deployed, _running) = with_a_dead_machine().await;
+    for change in ["retire-node centre", "add-ca", "renew", "drop-old-cas"] {
+        run_in(&deployed.dir, &format!("admin {change}")).succeeds();
+    }
+    assert!(!deployed.dir.join("links/127.0.0.3").exists());
+}
+
+#[tokio::test]
+async fn a_replaced_machines_links_move_with_its_node() {
+    let (deployed, _running) = with_a_dead_machine().await;
+    run_in(&deployed.dir, "admin retire-simulator 127.0.0.3").fails(2, "`replace` it");
+    run_in(&deployed.dir, "admin replace centre --host 127.0.0.4").fails(1, "127.0.0.4");
+    assert!(deployed.listed().iter().all(|[host, ..]| host != "127.0.0.3"));
+    let _new = [deployed.install("links", "links/127.0.0.4"), deployed.install("node", "nodes/centre")];
+    deployed.sync().await;
+    run_in(&deployed.dir, "admin enrol carol --node centre").succeeds();
+    let mut pair = Pair::enrolled(&deployed.dir, "bob", "carol");
+    until("keys take two paths", async || !pair.rekey().await.single_path).await;
+}
+
+#[tokio::test]
+async fn old_cas_are_not_dropped_while_a_node_is_down() {
+    let deployed = Deployed::bundle();
+    let (dir, mut running) = (&deployed.dir, deployed.start_all());
+    deployed.sync().await;
+    for change in ["add-ca", "renew"] {
+        run_in(dir, &format!("admin {change}")).succeeds();
+    }
+    running.pop().unwrap().end(Signal::KILL).await;
+    let trusted = std::fs::read(dir.join("ca.pem")).unwrap();
+    run_in(dir, "admin drop-old-cas").fails(2, "must reach every node");
+    assert_eq!(std::fs::read(dir.join("ca.pem")).unwrap(), trusted);
+}

@@ -3,6 +3,8 @@
 //! They wait generously for what must happen, and leave exact deadlines to the simulator.
 
 mod applications;
+mod apply;
+mod atomic;
 mod audit;
 mod bundles;
 mod certificates;

@@ -72,6 +72,11 @@ impl Layout {
         texts.find(|text| edition.is_none_or(|edition| edition.has(file, text)))
     }
 
+    /// Holds the path of the network file that was last applied, which means nothing on another machine.
+    pub(crate) fn applied_from(&self) -> PathBuf {
+        self.root.join("applied-from.json")
+    }
+
     pub fn cluster_file(&self) -> PathBuf {
         self.root.join("cluster.json")
     }

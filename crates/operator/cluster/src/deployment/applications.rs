@@ -30,8 +30,8 @@ impl Deployment {
     }
 
     /// Puts an application in the directory, and returns its place there.
-    fn list(&mut self, node: NodeId, app: App) -> Result<usize> {
-        let App { name, priority, shielded, refuse_single_path, peers } = app;
+    pub(super) fn list(&mut self, node: NodeId, app: App) -> Result<usize> {
+        let name = app.name.clone();
         check_name(&name).map_err(Error::msg)?;
         let relay_only = self.inventory.nodes[node.index()].relay_only;
         let node = self.name(node).to_owned();
@@ -42,8 +42,7 @@ impl Deployment {
         if let Some(other) = other.map(|other| &self.applications[other]).filter(|other| !other.revoked) {
             bail!("{name:?} reads the same as {:?}, which is already enrolled", other.name);
         }
-        let entry =
-            Application { name, node, priority, shielded, refuse_single_path, peers, ..Default::default() };
+        let entry = with_terms(Application { node, ..Default::default() }, app);
         match self.applications.get_mut(place) {
             None => self.applications.push(entry),
             Some(old) => {
@@ -56,6 +55,21 @@ impl Deployment {
             }
         }
         Ok(place)
+    }
+
+    pub(super) fn set_terms(&mut self, place: usize, app: App) {
+        self.applications[place] = with_terms(self.applications[place].clone(), app);
+    }
+
+    /// As a network file would have it, and so without peers that are revoked.
+    pub(super) fn terms_of(&self, entry: &Application) -> App {
+        let Application { name, priority, shielded, refuse_single_path, mut peers, .. } = entry.clone();
+        peers.iter_mut().for_each(|peers| peers.retain(|peer| self.is_enrolled(peer)));
+        App { name, priority, shielded, refuse_single_path, peers }
+    }
+
+    pub(super) fn is_enrolled(&self, name: &str) -> bool {
+        self.application_places.get(name).is_some_and(|place| !self.applications[*place].revoked)
     }
 
     /// Nodes refuse the application from now on, and close its connections.
@@ -81,4 +95,9 @@ impl Deployment {
         let place = self.application_places.get(name).copied();
         place.with_context(|| format!("there is no application named {name:?}"))
     }
+}
+
+fn with_terms(entry: Application, app: App) -> Application {
+    let App { name, priority, shielded, refuse_single_path, peers } = app;
+    Application { name, priority, shielded, refuse_single_path, peers, ..entry }
 }

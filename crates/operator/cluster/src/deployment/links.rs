@@ -1,20 +1,17 @@
 //! Adding and retiring links, with their devices or their place in a link simulator.
 
-use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Error, Result, ensure};
 use keybraid_core::NodeId;
-use keybraid_links::{Config, LinkConfig};
+use keybraid_links::LinkConfig;
 use keybraid_model::{Device, Link};
 use keybraid_node::config::{DeviceSettings, MapLink};
 
 use super::Deployment;
+use crate::IdentityFiles;
 use crate::files::Durability;
-use crate::inventory::check_host;
 use crate::layout::{CA, stem};
-use crate::{IdentityFiles, Placement};
 
 impl Deployment {
     /// If the nodes have a link already, the new devices feed that one, and its rate grows.
@@ -40,7 +37,8 @@ impl Deployment {
                 [self.real_device(link, device, number, 0)?, self.real_device(link, device, number, 1)?]
             }
             None => {
-                let url = self.simulate(link, ends.clone(), place, number)?;
+                let (kbps, swing, index) = (link.kbps, link.swing, Some(place as u64));
+                let url = self.simulate(LinkConfig { ends: ends.clone(), kbps, swing, index, number })?;
                 [1, 0].map(|far| DeviceSettings {
                     peer: ends[far].clone(),
                     number,
@@ -57,11 +55,6 @@ impl Deployment {
             None => self.map.links.push(MapLink { ends, kbps: link.kbps }),
         }
         Ok(())
-    }
-
-    /// The folder of each link simulator's bundle. A link on a host that has none adds one.
-    pub fn simulator_folders(&self) -> BTreeSet<PathBuf> {
-        self.inventory.simulators.keys().map(|host| self.layout.simulator(host).folder).collect()
     }
 
     pub fn retire_link(&mut self, a: NodeId, b: NodeId) -> Result<()> {
@@ -114,54 +107,6 @@ impl Deployment {
             key_bits: device.key_bits,
             store_keys: device.store_keys,
             max_keys_per_request: device.max_keys_per_request,
-        })
-    }
-
-    /// Gives the link to a simulator, and returns that one's URL.
-    fn simulate(&mut self, link: &Link, ends: [String; 2], index: usize, number: u8) -> Result<String> {
-        let host = match &self.inventory.placement {
-            Placement::Hosts { simulator_hosts: hosts, .. } if !hosts.is_empty() => {
-                hosts[index % hosts.len()].clone()
-            }
-            // One simulator has all of a link's devices, in whichever order their ends are named.
-            _ => {
-                let first = &self.map.links.get(index).map_or(&ends, |known| &known.ends)[0];
-                self.host(self.node_id(first)?).to_owned()
-            }
-        };
-        if !self.inventory.simulators.contains_key(&host) {
-            self.add_simulator(&host)?;
-        }
-        let link = LinkConfig { ends, kbps: link.kbps, swing: link.swing, index: Some(index as u64), number };
-        let url = self.inventory.simulators[&host].clone();
-        let simulator = self.simulator(&host)?;
-        simulator.links.push(link);
-        Ok(url + &simulator.path_of(number))
-    }
-
-    fn add_simulator(&mut self, host: &str) -> Result<()> {
-        check_host(host)?;
-        let port = self.take_port(host)?;
-        let placement = &self.inventory.placement;
-        let config = Config {
-            listen: (placement.listen_ip(host), port).into(),
-            cert: "links.pem".into(),
-            key: "links.key".into(),
-            ca: CA.into(),
-            ..self.inventory.simulation.clone()
-        };
-        self.inventory
-            .simulators
-            .insert(host.into(), format!("https://{}", placement.dial_address(host, port)));
-        self.unsaved.simulators.insert(host.into(), config);
-        self.certify_simulator(host)
-    }
-
-    /// A simulator's settings, to be written at the next save.
-    fn simulator(&mut self, host: &str) -> Result<&mut Config> {
-        Ok(match self.unsaved.simulators.entry(host.into()) {
-            Entry::Occupied(edited) => edited.into_mut(),
-            Entry::Vacant(unread) => unread.insert(Config::load(&self.layout.simulator(host).config())?),
         })
     }
 }

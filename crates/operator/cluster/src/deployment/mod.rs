@@ -4,8 +4,10 @@
 //! A new network is an empty one to which every node, link and application is added.
 
 mod applications;
+mod apply;
 mod authorities;
 mod certificates;
+mod export;
 mod history;
 mod holder;
 mod links;
@@ -13,8 +15,9 @@ mod nodes;
 mod records;
 mod requests;
 mod save;
+mod simulators;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -229,6 +232,13 @@ impl Deployment {
         let id = *self.node_ids.get(name).with_context(|| format!("there is no node named {name:?}"))?;
         anyhow::ensure!(!self.map.nodes[id.index()].retired, "node {name:?} is retired");
         Ok(id)
+    }
+
+    /// Each node in service, with how often its machine was replaced.
+    pub fn machines(&self) -> BTreeSet<(String, u32)> {
+        let machine =
+            |node: NodeId| (self.name(node).into(), self.inventory.nodes[node.index()].replacements);
+        self.nodes_in_service().into_iter().map(machine).collect()
     }
 
     fn name(&self, node: NodeId) -> &str {

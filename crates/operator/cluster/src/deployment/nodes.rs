@@ -121,11 +121,6 @@ impl Deployment {
     /// Returns the simulator's bundle, if that must be installed again.
     pub fn replace_machine(&mut self, node: NodeId, new_host: Option<String>) -> Result<Option<PathBuf>> {
         let old_host = self.host(node).to_owned();
-        let had_simulator = self.inventory.simulators.contains_key(&old_host);
-        if had_simulator {
-            self.revoke_machine(&Holder::Simulator(old_host.clone()))?;
-            self.certify_simulator(&old_host)?;
-        }
         if let Some(host) = new_host.filter(|host| host != self.host(node)) {
             self.check_may_use(&host)?;
             let Listeners { api, peer, monitor } = self.move_to(node, host)?;
@@ -135,8 +130,15 @@ impl Deployment {
         self.shut_out(node)?;
         self.inventory.nodes[node.index()].replacements += 1;
         self.certify_node(node)?;
-        let is_remote = had_simulator && self.inventory.placement != Placement::Loopback;
-        Ok(is_remote.then(|| self.layout.simulator(&old_host).folder))
+        if self.has_only_a_simulator(&old_host) {
+            self.retire_simulator(&old_host)?;
+        }
+        if !self.inventory.simulators.contains_key(&old_host) {
+            return Ok(None);
+        }
+        self.revoke_machine(&Holder::Simulator(old_host.clone()))?;
+        self.certify_simulator(&old_host)?;
+        Ok((self.inventory.placement != Placement::Loopback).then(|| self.layout.simulator(&old_host).folder))
     }
 
     /// Removes the node's links too. Its name and number are never used again.
@@ -149,6 +151,11 @@ impl Deployment {
             self.retire_link(node, peer)?;
         }
         self.map.nodes[node.index()].retired = true;
+        // One that still has other nodes' links may well be running. If not, the operator retires it.
+        let host = self.host(node).to_owned();
+        if self.has_only_a_simulator(&host) && self.simulator(&host)?.links.is_empty() {
+            self.retire_simulator(&host)?;
+        }
         self.shut_out(node)
     }
 

@@ -1,0 +1,110 @@
+//! A network file as the one source of truth: `apply`, `export` and drift.
+
+use std::path::Path;
+
+use keybraid_cluster::Operator;
+use keybraid_etsi::Request;
+use keybraid_model::{self as model, Link, Network};
+use serde_json::Value;
+
+use crate::harness::*;
+
+fn exported(dir: &Path) -> Network {
+    Network::parse(&run_in(dir, "admin export").succeeds().stdout, "exported.toml").unwrap()
+}
+
+fn drift(dir: &Path) -> Vec<String> {
+    let status: Value = serde_json::from_str(&run_in(dir, "status --json --seconds 1").stdout).unwrap();
+    serde_json::from_value(status["drift"].clone()).unwrap()
+}
+
+async fn edition(dir: &Path) -> u64 {
+    let operator = Operator::open(dir).unwrap();
+    operator.status(operator.node_id("west").unwrap()).await.unwrap().revision.edition
+}
+
+#[tokio::test]
+async fn an_edited_file_becomes_the_running_network_in_one_change() {
+    let scratch = Scratch::new();
+    let (up, file) = (Up::start(scratch.path(), SMALL).await, scratch.path().join("edited.toml"));
+    let (dir, apply) = (&up.dir, format!("admin apply {}", file.display()));
+    let mut network = exported(dir);
+    assert_eq!(network, Network::parse(SMALL, "small.toml").unwrap());
+
+    let [west, east] = ["west", "east"].map(|name| network.node_id(name).unwrap());
+    network.nodes[east.index()].apps.extend((0..500).map(|n| model::App::named(format!("app{n}"))));
+    network.nodes[west.index()].apps[0].shielded = true;
+    network.links[0].kbps = 300.0;
+    network.nodes.push(model::Node { name: "centre".into(), ..Default::default() });
+    let centre = network.node_id("centre").unwrap();
+    network.links.extend([west, east].map(|end| Link::simulated(end, centre, 40.0, 0.0)));
+    std::fs::write(&file, network.to_toml()).unwrap();
+
+    let shown = run_in(dir, &format!("{apply} --dry-run")).succeeds().stdout;
+    for line in
+        ["enrol application \"app499\"", "shielded default -> true", "-> 300.0", "add node \"centre\""]
+    {
+        assert!(shown.contains(line), "{line} is not in {shown}");
+    }
+    assert!(edition(dir).await == 1 && !dir.join("apps/app0.pem").exists());
+    run_in(dir, &apply).succeeds();
+    assert_eq!((edition(dir).await, exported(dir)), (2, network.clone()));
+    assert!(Pair::enrolled(dir, "alice", "app499").rekey().await.shielded);
+    assert!(
+        std::fs::read_to_string(dir.join("links/localhost/links.toml")).unwrap().contains("kbps = 300.0")
+    );
+    until("the new node runs", async || run_in(dir, &apply).code == Some(0)).await;
+    assert_eq!((edition(dir).await, drift(dir)), (2, vec![]));
+
+    // A change made past the file shows, and the file takes it away only when told to.
+    run_in(dir, "admin enrol carol --node east").succeeds();
+    assert!(matches!(&drift(dir)[..], [line] if line.ends_with("would revoke application \"carol\"")));
+    let carol = App::enrolled(dir, "carol");
+    network.nodes.pop();
+    network.links.truncate(network.links.len() - 2);
+    std::fs::write(&file, network.to_toml()).unwrap();
+    run_in(dir, &apply).fails(2, "--yes");
+    assert_eq!(carol.send(&Request::status("alice")).await.unwrap().status, 200);
+    run_in(dir, &format!("{apply} --yes")).succeeds();
+    assert!(matches!(carol.enc_keys_status("alice").await, None | Some(401)));
+    assert_eq!((exported(dir), drift(dir)), (network, vec![]));
+}
+
+#[tokio::test]
+async fn status_names_the_nodes_that_differ_from_the_directory() {
+    let deployed = Deployed::bundle();
+    let (dir, _running, copy) = (&deployed.dir, deployed.start_all(), deployed.machine("copy"));
+    deployed.sync().await;
+    copy_folder(dir, &copy);
+    let settings = dir.join("nodes/east/node.toml");
+    std::fs::write(&settings, std::fs::read_to_string(&settings).unwrap() + "# edited\n").unwrap();
+    assert!(matches!(&drift(dir)[..], [line] if line.starts_with("\"east\": the settings")));
+
+    run_in(dir, "admin --offline drain north").succeeds();
+    assert!(matches!(&drift(dir)[..], [line] if line.contains("\"west\"") && line.contains("admin sync")));
+    deployed.sync().await;
+    assert_eq!(drift(dir), [""; 0]);
+    assert!(matches!(&drift(&copy)[..], [line] if line.contains("admin pull")));
+}
+
+#[test]
+fn links_with_real_devices_survive_an_export() {
+    let (net, scratch) = (Net::prepare(SMALL, Default::default()), Scratch::new());
+    let (file, dir) = (scratch.path().join("file.toml"), net.dir().display());
+    let end = |name| {
+        let own = format!("{dir}/nodes/{name}/node");
+        format!(
+            "{{ url = 'https://{name}.example', sae_id = 'sae-{name}', cert = '{own}.pem', key = '{own}.key' }}"
+        )
+    };
+    std::fs::write(&file, format!("ca = '{dir}/ca.pem'\nends = [{}, {}]", end("south"), end("north")))
+        .unwrap();
+    net.run(&format!("admin --offline add-link south north --kbps 9 --device {}", file.display())).succeeds();
+    let apply = |text: &str| {
+        std::fs::write(&file, text).unwrap();
+        net.run(&format!("admin --offline apply --dry-run {}", file.display())).succeeds().stdout
+    };
+    let text = net.run("admin --offline export").succeeds().stdout;
+    assert!(!text.contains("PRIVATE KEY") && apply(&text).starts_with("Changes: 0."), "{text}");
+    assert!(apply(&text.replace("sae-north", "other")).starts_with("! replace the devices of link"));
+}

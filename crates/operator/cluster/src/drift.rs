@@ -1,0 +1,82 @@
+//! Where the nodes differ from the directory, and the directory from its network file.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use keybraid_model::Network;
+use keybraid_node::config::{Edition, Editions, Revision, SharedFile, sha256_hex};
+use keybraid_tls::Identity;
+
+use crate::{Deployment, Layout, Operator, files};
+
+const NAMES_SHOWN: usize = 8;
+
+/// One line for each difference. `network` defaults to the file that was last applied, if it is there.
+pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
+    let operator = Operator::open(dir)?;
+    let layout = &operator.layout;
+    // An auditor's folder has nothing to compare with.
+    if !layout.is_provisioned() && network.is_none() {
+        return Ok(Vec::new());
+    }
+    let edition = Editions::read(&layout.edition_folder())?.in_force;
+    let digest = |file| (file, layout.saved_file(edition.as_ref(), file).map(|text| sha256_hex(&text)));
+    let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
+    let reports = join_all(operator.node_ids().map(|id| operator.status(id))).await;
+    let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
+    for (node, report) in operator.node_ids().zip(reports) {
+        let name = &operator.map.nodes[node.index()].name;
+        if let Some(cause) = report.ok().and_then(|report| expected.unlike(name, &report.revision)) {
+            causes.entry(cause).or_default().push(format!("{name:?}"));
+        }
+    }
+    let line = |(cause, names): (&str, Vec<String>)| match names.split_at_checked(NAMES_SHOWN) {
+        Some((shown, rest @ [_, ..])) => format!("{} and {} more: {cause}", shown.join(", "), rest.len()),
+        _ => format!("{}: {cause}", names.join(", ")),
+    };
+    let mut lines: Vec<String> = causes.into_iter().map(line).collect();
+
+    let applied = files::read_json(&layout.applied_from()).ok().filter(|file: &PathBuf| file.exists());
+    if let Some(file) = network.map(PathBuf::from).or(applied) {
+        let wanted = Network::load(&file).map_err(Into::into);
+        match wanted.and_then(|wanted| Deployment::open(dir)?.apply(&wanted)) {
+            Ok(all) => lines.extend(all.iter().map(|one| format!("{} would {}", file.display(), one.text))),
+            Err(cause) => lines.push(format!("{} cannot be applied: {cause:#}", file.display())),
+        }
+    }
+    Ok(lines)
+}
+
+struct Expected<'a> {
+    layout: &'a Layout,
+    edition: Option<Edition>,
+    digests: [(SharedFile, Option<String>); 4],
+}
+
+impl Expected<'_> {
+    /// How a node differs, if it does.
+    fn unlike(&self, name: &str, has: &Revision) -> Option<&'static str> {
+        let is_known =
+            |id: &String| self.edition.iter().flat_map(Edition::changes).any(|(known, _)| known == id);
+        if !has.editions.iter().all(is_known) {
+            return Some("a change was made that this directory lacks; run `keybraid admin pull`");
+        }
+        let differs =
+            |expected: Option<String>, found: &str| expected.is_some_and(|expected| expected != found);
+        let is_behind = self.edition.as_ref().is_some_and(|edition| {
+            edition.number() != has.edition
+                || self.digests.iter().any(|(file, digest)| differs(digest.clone(), has.digest(*file)))
+        });
+        if is_behind {
+            return Some("the directory's last change is not in force; run `keybraid admin sync`");
+        }
+        let bundle = self.layout.node(name);
+        let settings = files::read(&bundle.config()).ok().map(|text| sha256_hex(&text));
+        let cert =
+            files::parse(&bundle.identity().cert, |text| Ok(Identity::from_pem(text)?.fingerprint)).ok();
+        (differs(settings, &has.settings) || differs(cert, &has.certificate))
+            .then_some("the settings or certificate are not those in the bundle; run `keybraid admin sync`")
+    }
+}
