@@ -1,0 +1,70 @@
+//! What an application may expect of a node, given the outages.
+
+use keybraid_check::{Crash, Exchange, Excuse, Outage, OutageKind, Safety, ViolationKind as Kind};
+use keybraid_core::{Denied, KeyId, NodeId};
+use uuid::Uuid;
+
+const MASTER: NodeId = NodeId(0);
+const SLAVE: NodeId = NodeId(1);
+const AT_10_S: Exchange = Exchange {
+    pair: 0,
+    id: KeyId(Uuid::nil()),
+    ends: (MASTER, SLAVE),
+    asked_s: 10.0,
+    acknowledged_s: 10.0,
+    unread_s: None,
+    is_unconfirmed: false,
+    collected_s: None,
+};
+
+fn crash(node: NodeId, at_s: f64, loses_from_s: f64) -> Crash {
+    Crash { node, at_s, loses_from_s, unnoticed_until_s: at_s, restorable_s: at_s + 5.0 }
+}
+
+fn after(crashes: &[Crash], act: impl FnOnce(&mut Safety)) -> Vec<Kind> {
+    let mut safety = Safety::new(Vec::new(), false);
+    safety.outages.crashes = crashes.into();
+    act(&mut safety);
+    safety.violations().iter().map(|violation| violation.kind).collect()
+}
+
+#[test]
+fn a_key_is_lost_only_with_both_copies_at_once() {
+    let turned_away =
+        |crashes: &[Crash]| after(crashes, |safety| _ = safety.turned_away(30.0, &AT_10_S, Denied::NotFound));
+    let master = crash(MASTER, 11.0, 0.0);
+    assert_eq!(turned_away(&[master, crash(SLAVE, 12.0, 9.0)]), []);
+    assert_eq!(turned_away(&[master]), [Kind::NeverCollected]);
+    assert_eq!(turned_away(&[master, crash(SLAVE, 12.0, 10.5)]), [Kind::NeverCollected], "that copy has it");
+    assert_eq!(turned_away(&[master, crash(SLAVE, 17.0, 9.0)]), [Kind::NeverCollected], "it was restored");
+}
+
+#[test]
+fn an_unread_reply_can_be_had_again_for_two_seconds() {
+    let (safety, unread) = (Safety::new(Vec::new(), false), Exchange { unread_s: Some(11.0), ..AT_10_S });
+    assert_eq!([12.9, 13.0].map(|at_s| safety.excuse(at_s, &unread)), [None, Some(Excuse::HandedOver)]);
+}
+
+#[test]
+fn only_a_crash_excuses_new_keys_for_a_retry_or_the_same_key_twice() {
+    let kept = |node| [crash(node, 10.5, f64::INFINITY)];
+    let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(11.0, &AT_10_S));
+    assert_eq!([retry(&kept(MASTER)), retry(&kept(SLAVE))], [vec![], vec![Kind::KeyMismatch]]);
+    let collected = Exchange { collected_s: Some(10.2), ..AT_10_S };
+    let again =
+        |node, marked| after(&kept(node), |safety| safety.handed_over_again(11.0, &collected, marked));
+    assert_eq!(again(SLAVE, true), []);
+    assert_eq!([again(SLAVE, false), again(MASTER, true)], [[Kind::RepeatedKey]; 2]);
+}
+
+#[test]
+fn a_node_whose_calls_fail_at_once_may_not_be_silent() {
+    let unanswered = |silent| {
+        after(&[], |safety| {
+            let kind = OutageKind::Down { node: SLAVE, silent };
+            safety.outages.spans.push(Outage { kind, from_s: 1.0, to_s: 2.0, grace_s: 0.0 });
+            safety.unanswered(SLAVE, 1.5, 1.7);
+        })
+    };
+    assert_eq!([unanswered(true), unanswered(false)], [vec![], vec![Kind::Hang]]);
+}

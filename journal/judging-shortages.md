@@ -1,0 +1,50 @@
+# Judging shortages by released key
+
+## The problem
+
+The first judge shed a refusal if the phase's nominal rates fell short, and gave each flow one route for its fair share.
+At a nominal supply of 1.07 with 20 s bursts, the key really released was 0.955 to 1.13 times demand, so it called real
+shortages misses. It also excused a refusal in the first second of a cut, with minutes of key in the pools.
+
+## Options
+
+**The full time-expanded flow** is the exact answer. It needs a copy of the network for each second, so 600 times the
+program that `plan` solves for Tidewater. It was not built, except as the test's oracle on up to 6 nodes and 5 s.
+
+**Demand up to each moment against supply up to that moment** is necessary for it, but not sufficient: routes chosen for an
+early moment cannot be taken back later. On 300 random networks, with a quarter of all releases and requests set to zero, 97
+could be served, 202 were proved short and 1 was short without proof. That error is on the strict side, so it was kept.
+
+**Solving every moment** was not needed. The routes for one moment usually carry the next, so the search goes back from the
+end and solves only where they fail. The prices from one solution are then summed over all moments, which is all that a
+verdict rests on.
+
+## Refusals before the key runs out
+
+In `shortage.toml` the best router would run dry at 206 s, and nodes first refuse at 153 s. Shedding only from 206 s
+would fail every router that keeps key back for a higher class. Shedding from the cut at 30 s would excuse any number of early refusals for
+a shortage that lacks one key. So early refusals are shed up to what the shortage lacks. Two wrong versions came first:
+
+- Refusals already shed for one cut were charged to the next cut's allowance, although that traffic had been taken out of its demand.
+- With only open refusals charged, a shortage found a second time, after the sums started again, had its allowance twice. A
+  case solved by hand showed it: 180 shed where 150 was right.
+
+After the key has run out there is no such limit. A real router spends about 2% on tags and second paths, so an exact count would
+fail them all. `delivered_share` measures that instead.
+
+## Fair shares
+
+Progressive filling needs a linear program for each level. Instead, shares are filled under the limits known so far, and one solution
+either routes them or adds a limit. The worst pair of `shortage.toml` got 57% by the old measure and 58% by this one, since its
+scarce links are one cut. At load 1.5 it gets 36%.
+
+## Measured
+
+`keybraid check` on a recorded history, in the development profile on a busy 32-core machine. The times include reading it.
+
+| History | Rekeys | Time |
+|---|---|---|
+| `shortage` | 1,800,000 | 1.0 s |
+| `steady --load 1.5 --duration 200 --head-start 10` | 900,000 | 2.1 s |
+| Five generated shapes of 60 nodes at supply 0.95, with a bulk flood and three faults | | 0.4 to 2.5 s |
+| A mesh of 1,000 nodes at supply 0.8, for 40 s. Simulating and judging it took 274 s | 2,000,000 | 43 s |
