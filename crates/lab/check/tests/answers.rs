@@ -40,9 +40,9 @@ fn a_key_is_lost_only_with_both_copies_at_once() {
 }
 
 #[test]
-fn an_unread_reply_can_be_had_again_for_two_seconds() {
+fn an_unread_reply_can_be_had_again_for_three_seconds() {
     let (safety, unread) = (Safety::new(Vec::new(), false), Exchange { unread_s: Some(11.0), ..AT_10_S });
-    assert_eq!([12.9, 13.0].map(|at_s| safety.excuse(at_s, &unread)), [None, Some(Excuse::HandedOver)]);
+    assert_eq!([13.9, 14.0].map(|at_s| safety.excuse(at_s, &unread)), [None, Some(Excuse::HandedOver)]);
 }
 
 #[test]
