@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use keybraid_etsi::Request;
+use keybraid_etsi::{Key, Request};
 use keybraid_node::admin_api::STATUS_PATH;
 use keybraid_tls::{Authority, Role};
 use rustix::process::Signal;
@@ -73,6 +73,44 @@ async fn a_key_is_traced_from_signed_exports_alone_and_a_changed_one_fails() {
     let mut stripped = lines(&text).pop().unwrap();
     stripped.as_object_mut().unwrap().retain(|field, _| field != "node" && field != "attestation");
     is_refused(&stripped.to_string(), &with_ca, "not signed");
+}
+
+#[tokio::test]
+async fn either_node_alone_says_who_got_a_key_and_over_which_relays() {
+    for (lost, event) in [("west", "delivered"), ("east", "issued")] {
+        let mut net = Net::start(SMALL).await;
+        let mut pair = net.pair();
+        let [(collected, _), (waiting, _)] = [pair.issue().await, pair.issue().await];
+        if lost == "west" {
+            // The paths must have reached the disk with the key.
+            net.restart("east");
+        }
+        pair.collect(&collected).await;
+        net.kill(lost);
+        fs::remove_dir_all(net.layout().node(lost).data()).unwrap();
+        net.restart(lost);
+
+        let find = async |key: &Key, event: &str| {
+            eventually(async || {
+                let answer = query(&net, &format!("--id {}", key.id));
+                let warned = answer.stderr.contains(&format!("{lost:?} found its disk old or empty"));
+                let entry = lines(&answer.stdout).into_iter().find(|entry| entry["event"] == event);
+                entry.filter(|_| warned).ok_or(answer)
+            })
+            .await
+        };
+        assert!(find(&waiting, "resent").await["paths"][0].as_array().unwrap().len() == 3);
+        pair.collect(&waiting).await;
+        for entry in [find(&collected, event).await, find(&waiting, "delivered").await] {
+            assert_eq!([&entry["master"], &entry["slave"]], ["alice", "bob"]);
+            for relay in ["north", "south"] {
+                assert!(
+                    entry["paths"].as_array().unwrap().contains(&json!(["west", relay, "east"])),
+                    "{entry}"
+                );
+            }
+        }
+    }
 }
 
 #[tokio::test]

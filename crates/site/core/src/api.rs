@@ -259,6 +259,7 @@ pub struct Batch {
     pub audit: Vec<AuditEntry>,
 }
 
+/// The trail's hashes cover this form, so it can gain no field. Record more in a new kind of entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub unix_ms: u64,
@@ -267,7 +268,7 @@ pub struct AuditEntry {
     pub master: AppName,
     pub slave: AppName,
     pub key_bits: u32,
-    /// The paths that the key's bytes took. Known only to [`AuditEvent::Issued`].
+    /// The paths that the key's bytes took.
     pub paths: Vec<Path>,
 }
 
@@ -279,6 +280,8 @@ pub enum AuditEvent {
     /// Handed to the slave.
     Delivered,
     Expired,
+    /// Shipped again, to a node that had lost it. The ID is untagged, and the pair's names are empty.
+    Resent,
 }
 
 /// A stored record that this version cannot read.

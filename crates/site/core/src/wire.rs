@@ -5,6 +5,8 @@
 
 mod machine;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::machine::*;
@@ -331,6 +333,17 @@ pub struct Cut {
     pub id: KeyId,
     pub spans: Vec<Span>,
     pub single_path: bool,
+    /// Those that it first took, for the audit trail. `None` if they are those of the key before.
+    pub paths: Option<Arc<[Path]>>,
+}
+
+impl Binding {
+    pub fn keys_with_paths(&self) -> impl Iterator<Item = (&Cut, Arc<[Path]>)> {
+        self.keys.iter().scan(Arc::default(), |paths, key| {
+            *paths = key.paths.clone().unwrap_or_else(|| std::mem::take(paths));
+            Some((key, paths.clone()))
+        })
+    }
 }
 
 /// Marks one state of a node's disk.

@@ -75,11 +75,9 @@ impl<Out: Write> Answer<Out> {
                 "master": master, "slave": slave, "key_bits": key_bits, "paths": paths });
             entry.to_string()
         } else {
+            let pair = if master.is_empty() { String::new() } else { format!("{master} -> {slave}  ") };
             let via: String = paths.iter().map(|path| format!("  via {}", path.join(" > "))).collect();
-            printable(&format!(
-                "{time}  {node}  {:9}  {id}  {master} -> {slave}  {key_bits} bits{via}",
-                word(event)
-            ))
+            printable(&format!("{time}  {node}  {:9}  {id}  {pair}{key_bits} bits{via}", word(event)))
         };
         Ok(writeln!(self.out, "{line}")?)
     }

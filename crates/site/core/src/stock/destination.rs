@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::context::Common;
+use super::ledger::StoredKey;
 use super::shared::Shared;
 use crate::KeyId;
 use crate::env::Env;
@@ -24,9 +25,11 @@ impl Destination {
         let Some(last) = binding.keys.last().map(|key| key.id) else { return };
         common.lender.on_bind(shared.id, last);
         let (tag_key, mut keys) = (shared.tag_key(&binding), Vec::new());
-        for key in &binding.keys {
+        for (key, paths) in binding.keys_with_paths() {
             match shared.take_key(tag_key.as_ref(), key) {
-                Some(stored) if common.ledger.is_vacant(shared.id, key.id) => keys.push((key.id, stored)),
+                Some(stored) if common.ledger.is_vacant(shared.id, key.id) => {
+                    keys.push((key.id, StoredKey { paths, ..stored }))
+                }
                 _ => shared.send(StockMessage::Finished(vec![key.id])),
             }
         }

@@ -72,7 +72,7 @@ impl Stocks {
         let make = |_| {
             let id = KeyId::new(self.common.serials.take(stock.destination), stock.source, stock.grade);
             let stored = StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
-            ((id, stored), ReadyKey { id, single_path: false, paths: Vec::new(), bound_at: env.now })
+            ((id, stored), ReadyKey { id, single_path: false, bound_at: env.now })
         };
         let (stored, ready) = (0..order.request.count).map(make).unzip();
         let bound = self.common.ledger.bind(env, stock, stored, ());

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use super::context::Context;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, StoredKey};
 use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment};
 use crate::env::Env;
-use crate::policy::{self, Query, THIN_LANE};
+use crate::policy::{self, Query, Route, THIN_LANE};
 use crate::wire::{Binding, Claim, Cut, Message, PoolMessage, StockMessage};
-use crate::{KeyId, MILLISECOND, Micros, Secret};
+use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Secret};
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const SHIPMENT_BYTES: u32 = 2048;
@@ -49,8 +49,8 @@ impl Restoring {
             let spans = vec![heads.split_front(key.head_bytes), tails.split_front(key.tail_bytes)];
             match ledger.get(shared.id, key.id).filter(|_| self.owed.remove(&key.id)) {
                 Some(entry) => {
-                    let cut =
-                        Cut { id: key.id, spans, single_path: entry.stored.single_path || took_one_path };
+                    let single_path = entry.stored.single_path || took_one_path;
+                    let cut = Cut { id: key.id, spans, single_path, paths: Some(entry.stored.paths.clone()) };
                     if let Some(binding) = shared.binding(vec![cut], &entry.stored.tag_key) {
                         shared.send(StockMessage::Restore(binding));
                     }
@@ -63,12 +63,12 @@ impl Restoring {
     /// Takes back keys that this node had lost.
     pub fn on_restore(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, binding: Binding) {
         let tag_key = shared.tag_key(&binding);
-        for key in &binding.keys {
+        for (key, paths) in binding.keys_with_paths() {
             let is_awaited = ledger.get(shared.id, key.id).is_some_and(|held| held.stored.key.is_none());
             match shared.take_key(tag_key.as_ref(), key) {
                 _ if !is_awaited => {}
                 Some(stored) => {
-                    ledger.restore(env, shared.id, key.id, stored);
+                    ledger.restore(env, shared.id, key.id, StoredKey { paths, ..stored });
                     env.journal.hurry();
                 }
                 // Its tag key was hidden under a secret that this node no longer holds, so ask again.
@@ -105,9 +105,27 @@ impl Restoring {
         };
         let route = policy::route(cx.carrier.levels(), cx.env.me(), &query, cx.env.now).ok()?;
         let contents = load(unsent, route.bytes as usize);
+        note_paths(cx.env, &contents, &route);
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(())
     }
+}
+
+/// Further relays are about to see these keys, whether or not the shipment arrives.
+fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
+    let Purpose::Restore(keys) = &contents.purpose else { return };
+    for key in keys {
+        env.journal.audit(AuditEntry {
+            unix_ms: env.unix_ms,
+            event: AuditEvent::Resent,
+            id: key.id,
+            master: "".into(),
+            slave: "".into(),
+            key_bits: 8 * (key.head_bytes + key.tail_bytes),
+            paths: [&route.first].into_iter().chain(&route.second).cloned().collect(),
+        });
+    }
+    env.journal.hurry();
 }
 
 /// As many of these keys as fit in `room` bytes.

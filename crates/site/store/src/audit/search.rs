@@ -1,9 +1,12 @@
 //! What a search finds in a block, whether that comes from a node's disk or from an export.
 
-use keybraid_core::{AppName, AuditEntry, KeyId};
+use keybraid_core::{AppName, AuditEntry, AuditEvent, KeyId};
 use serde::{Deserialize, Serialize};
 
 use super::{Block, Entry, Event};
+
+/// The start of an ID, which its tag leaves alone.
+const UNTAGGED_BYTES: usize = 10;
 
 /// Entries that match every field given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,8 +90,10 @@ impl AuditQuery {
     }
 
     fn wants_key(&self, entry: &AuditEntry) -> bool {
+        let is_resent = entry.event == AuditEvent::Resent;
         self.events.is_none()
-            && self.id.is_none_or(|id| id == entry.id)
+            && (self.id.is_some() || !is_resent)
+            && self.id.is_none_or(|id| id == entry.id || (is_resent && id.untagged() == entry.id))
             && self.master.as_ref().is_none_or(|master| *master == entry.master)
             && self.slave.as_ref().is_none_or(|slave| *slave == entry.slave)
     }
@@ -100,6 +105,10 @@ impl AuditQuery {
     /// Bytes that a block with a matching key must contain, which saves decoding the others.
     pub(super) fn needle(&self) -> Option<&[u8]> {
         let name = self.master.as_ref().or(self.slave.as_ref()).map(|name| name.as_bytes());
-        self.id.as_ref().map(|id| &id.0.as_bytes()[..]).or(name).filter(|_| self.events.is_none())
+        self.id
+            .as_ref()
+            .map(|id| &id.0.as_bytes()[..UNTAGGED_BYTES])
+            .or(name)
+            .filter(|_| self.events.is_none())
     }
 }

@@ -61,7 +61,12 @@ impl Ledger {
                 *in_doubt |= handover.since.is_some();
                 handover.token = request.retry.or(handover.token);
                 let (master, slave) = (request.master.clone(), request.slave.clone());
-                Issued { id, master, slave, retry: None }.audit(env, AuditEvent::Delivered, &key, Vec::new());
+                Issued { id, master, slave, retry: None }.audit(
+                    env,
+                    AuditEvent::Delivered,
+                    &key,
+                    &stored.paths,
+                );
             }
             handover.is_sending = true;
             served.single_path |= stored.single_path;

@@ -1,5 +1,7 @@
 //! One bound key, as it is stored and as it is kept in memory.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::TagKey;
@@ -17,11 +19,13 @@ pub(crate) struct StoredKey {
     pub issued: Option<Issued>,
     /// A reply with it has been written to its slave.
     pub is_handed_over: bool,
+    /// Kept at both nodes, so that either's trail can name the relays.
+    pub paths: Arc<[Path]>,
 }
 
 impl StoredKey {
     pub fn new(key: Secret, tag_key: &TagKey, single_path: bool) -> Self {
-        Self { key: Some(key), tag_key: tag_key.clone(), single_path, issued: None, is_handed_over: false }
+        Self { key: Some(key), tag_key: tag_key.clone(), single_path, ..Self::default() }
     }
 }
 
@@ -34,7 +38,7 @@ pub(crate) struct Issued {
 }
 
 impl Issued {
-    pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: Vec<Path>) {
+    pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: &[Path]) {
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,
             event,
@@ -42,7 +46,7 @@ impl Issued {
             master: self.master.clone(),
             slave: self.slave.clone(),
             key_bits: 8 * key.len() as u32,
-            paths,
+            paths: paths.into(),
         });
     }
 }
@@ -51,7 +55,6 @@ impl Issued {
 pub(crate) struct ReadyKey {
     pub id: KeyId,
     pub single_path: bool,
-    pub paths: Vec<Path>,
     pub bound_at: Micros,
 }
 

@@ -27,7 +27,7 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, IssueRequest, KeyId, Micros, NodeId, Path, SECOND, Secret, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, Served};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -139,7 +139,7 @@ impl Ledger {
             assert!(key.id > last, "a pair's IDs increase");
             last = key.id;
             served.single_path |= key.single_path;
-            served.keys.push(self.issue_one(env, request, key.id, key.paths));
+            served.keys.push(self.issue_one(env, request, key.id));
         }
         if planted::has(Bug::RepeatId) && last.serial().is_multiple_of(16) {
             served.keys[0].0 = KeyId::new(0, env.me(), request.grade);
@@ -150,13 +150,7 @@ impl Ledger {
         served
     }
 
-    fn issue_one(
-        &mut self,
-        env: &mut Env,
-        request: &IssueRequest,
-        untagged: KeyId,
-        paths: Vec<Path>,
-    ) -> (KeyId, Secret) {
+    fn issue_one(&mut self, env: &mut Env, request: &IssueRequest, untagged: KeyId) -> (KeyId, Secret) {
         let IssueRequest { master, slave, retry, .. } = request;
         let stock = request.stock_at(env.me());
         let account = self.accounts.entry(stock).or_default();
@@ -165,7 +159,7 @@ impl Ledger {
         let key = entry.stored.key.clone().expect("a key is whole in the run that bound it");
         let id = entry.stored.tag_key.id_for(untagged, master, slave);
         let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
-        issued.audit(env, AuditEvent::Issued, &key, paths);
+        issued.audit(env, AuditEvent::Issued, &key, &entry.stored.paths);
         self.retries.remember(stock, &issued);
         self.pairs.add(env.now, &issued);
         account.issued += 1;
@@ -189,7 +183,7 @@ impl Ledger {
             && is_counted
         {
             env.counters.keys_expired += 1;
-            issued.audit(env, AuditEvent::Expired, key, Vec::new());
+            issued.audit(env, AuditEvent::Expired, key, &stored.paths);
         }
         self.retries.finish(env.now, stored, ending);
     }

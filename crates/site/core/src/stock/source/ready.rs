@@ -2,8 +2,8 @@
 //! be answered from memory.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::context::Common;
@@ -11,6 +11,7 @@ use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
 use crate::wire::{Cut, StockId, StockMessage};
+use crate::{KeyId, Path};
 
 /// Keys that are not yet durable at both nodes.
 struct Bind {
@@ -59,13 +60,17 @@ impl ReadyKeys {
     ) {
         let (stock, tag_key) = (self.stock, TagKey::random(env));
         let (mut stored, mut sent, mut ready) = (Vec::new(), Vec::new(), Vec::new());
+        let mut last_paths = Arc::<[Path]>::default();
         for CutKey { spans, paths, single_path } in keys {
             // The destination's messages can remove key that a lot still names.
             let Some(bytes) = shared.pool.working.take(&spans) else { continue };
             let id = KeyId::new(common.serials.take(stock.destination), stock.source, stock.grade);
-            stored.push((id, StoredKey::new(bytes.into_stored(), &tag_key, single_path)));
-            sent.push(Cut { id, spans, single_path });
-            ready.push(ReadyKey { id, single_path, paths, bound_at: env.now });
+            let new_paths = (*paths != *last_paths).then(|| Arc::from(paths));
+            last_paths = new_paths.clone().unwrap_or(last_paths);
+            let key = StoredKey::new(bytes.into_stored(), &tag_key, single_path);
+            stored.push((id, StoredKey { paths: last_paths.clone(), ..key }));
+            sent.push(Cut { id, spans, single_path, paths: new_paths });
+            ready.push(ReadyKey { id, single_path, bound_at: env.now });
         }
         if let Some(binding) = shared.binding(sent, &tag_key) {
             shared.send(StockMessage::Bind(binding));
