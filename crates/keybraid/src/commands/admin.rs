@@ -66,6 +66,12 @@ enum Change {
         /// Refuse it rather than give it a key that took one path
         #[arg(long)]
         refuse_single_path: bool,
+        /// Give it such a key even by SKIP, whose replies cannot say so
+        #[arg(long, conflicts_with = "refuse_single_path")]
+        accept_single_path: bool,
+        /// Let it ask for keys of under 128 bits
+        #[arg(long)]
+        short_keys: bool,
         /// An application that it may pair with; repeat for each [default: any]
         #[arg(long = "peer", value_name = "NAME")]
         peers: Option<Vec<String>>,
@@ -217,8 +223,19 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
 /// Returns what to tell the operator once the change is saved.
 fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
     match change {
-        Change::Enrol { name, node, priority, shielded, refuse_single_path, peers } => deployment
-            .enrol(deployment.node_id(&node)?, App { name, priority, shielded, refuse_single_path, peers }),
+        Change::Enrol {
+            name,
+            node,
+            priority,
+            shielded,
+            refuse_single_path,
+            accept_single_path,
+            short_keys,
+            peers,
+        } => deployment.enrol(
+            deployment.node_id(&node)?,
+            App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers },
+        ),
         Change::Revoke { name } => deployment.revoke(&name),
         Change::Restrict { name, peers } => deployment.restrict(&name, Some(peers)),
         Change::Unrestrict { name } => deployment.restrict(&name, None),

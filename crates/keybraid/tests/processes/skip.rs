@@ -12,10 +12,10 @@ use crate::harness::*;
 /// A triangle, and a spur that only one path reaches.
 const NETWORK: &str = r#"
 node = [
-  { name = "west", apps = ["alice", "anna"] },
+  { name = "west", apps = ["alice", { name = "anna", accept_single_path = true, peers = ["sam", "sue"] }] },
   { name = "east", apps = ["bob", "carol"] },
   { name = "relay" },
-  { name = "spur", apps = ["sam", "sue"] },
+  { name = "spur", apps = ["sam", { name = "sue", accept_single_path = true }] },
 ]
 link = [
   { ends = ["west", "east"], kbps = 400 },
@@ -61,7 +61,7 @@ async fn a_skip_application_pairs_with_an_etsi_one_either_way() {
 async fn capabilities_and_errors_are_as_the_draft_has_them() {
     let net = Net::start(NETWORK).await;
     let alice = net.app("alice");
-    for (name, remotes) in [("alice", json!(["*"])), ("anna", json!(["*"]))] {
+    for (name, remotes) in [("alice", json!(["*"])), ("anna", json!(["sam", "sue"]))] {
         let capabilities = get(&net.app(name), "/capabilities").await;
         assert_eq!(
             (&capabilities["localSystemID"], &capabilities["remoteSystemID"]),
@@ -75,7 +75,7 @@ async fn capabilities_and_errors_are_as_the_draft_has_them() {
     for target in [
         "/key",
         "/key?remoteSystemID=nobody",
-        "/key?remoteSystemID=bob&size=33",
+        "/key?remoteSystemID=bob&size=32",
         "/key/xyz?remoteSystemID=bob",
     ] {
         assert_eq!(status(&alice, target).await, 400, "{target}");
@@ -83,6 +83,20 @@ async fn capabilities_and_errors_are_as_the_draft_has_them() {
     assert_eq!(status(&alice, "/key/a/b").await, 404);
     assert_eq!(status(&alice, "/keys").await, 404);
     assert_eq!(alice.send(&Request::post("/key?remoteSystemID=bob", Vec::new())).await.unwrap().status, 405);
+}
+
+#[tokio::test]
+async fn a_key_that_took_one_path_goes_unmarked_only_to_those_enrolled_for_it() {
+    let net = Net::start(NETWORK).await;
+    let (anna, sam) = (net.app("anna"), net.app("sam"));
+    let issued = get(&anna, "/key?remoteSystemID=sue").await;
+    assert_eq!(get(&net.app("sue"), &collecting(&issued, "anna")).await, issued);
+    assert_eq!(status(&net.app("alice"), "/key?remoteSystemID=sue").await, 503);
+
+    let issued = get(&anna, "/key?remoteSystemID=sam").await;
+    until("it is refused", async || status(&sam, &collecting(&issued, "anna")).await == 401).await;
+    let collect = Request::dec_keys("anna", &[&issued["keyId"]]);
+    assert!(eventually(async || sam.send(&collect).await?.keys()).await.extension.single_path);
 }
 
 const PSK: &str = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
@@ -158,6 +172,9 @@ async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
         assert_eq!(get(&alice, &collecting(&issued, "bob")).await, issued);
         let issued = get(&alice, "/key?remoteSystemID=bob").await;
         assert_eq!(router(&collecting(&issued, "alice")).await, issued);
+
+        // The node cannot see whether the router read that reply, so it must not take it as read.
+        assert_eq!(stunnel.get(tls, PSK, &collecting(&issued, "alice")), Ok(issued));
 
         assert!(stunnel.get(tls, &PSK.replace("00", "ff"), "/capabilities").is_err());
     }

@@ -49,6 +49,10 @@ pub struct App {
     pub shielded: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub refuse_single_path: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accept_single_path: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub short_keys: bool,
     /// The only applications it may pair with. `None` allows all.
     pub peers: Option<Vec<String>>,
 }

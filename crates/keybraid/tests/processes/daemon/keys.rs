@@ -9,7 +9,7 @@ async fn both_ends_get_the_same_keys_in_every_size_and_place() {
     let net = Net::start(NETWORK).await;
     let alice = net.app("alice");
     for slave in ["bob", "CN=Zoë, O=a/b", "anna"] {
-        for (count, bits) in [(1, 16), (128, 256), (2, 8192)] {
+        for (count, bits) in [(1, 128), (128, 256), (2, 8192)] {
             let issued = served(&alice, &Request::enc_keys(slave, count, bits)).await;
             assert_eq!(issued.keys.len(), count as usize);
             assert!(issued.keys.iter().all(|key| key.bytes.len() * 8 == bits as usize));
@@ -53,6 +53,22 @@ async fn slips_in_a_path_are_forgiven_or_named() {
     let alice = net.app("alice");
     assert_eq!(served(&alice, &Request::get("//api/v1//keys/bob/enc_keys")).await.keys.len(), 1);
     assert_eq!(status_of(&alice, &Request::enc_keys("alice", 1, 256)).await, 400);
+}
+
+#[tokio::test]
+async fn a_size_given_in_bytes_is_refused_unless_short_keys_are_meant() {
+    let net = Net::start(NETWORK).await;
+    net.run("admin enrol tiny --node west --short-keys").succeeds();
+    let (alice, tiny) = (net.app("alice"), net.app("tiny"));
+    for bits in [32, 120] {
+        let error = settled(&alice, &Request::enc_keys("bob", 1, bits)).await.success().unwrap_err();
+        assert!(error.status == 400 && error.message.contains("in bits"), "{error}");
+    }
+    let key = served(&tiny, &Request::enc_keys("bob", 1, 16)).await.keys.remove(0);
+    assert_eq!(served(&net.app("bob"), &Request::dec_keys("tiny", &[key.id])).await.keys[0].bytes.len(), 2);
+    for (app, least) in [(alice, 128), (tiny, 16)] {
+        assert_eq!(send(&app, &Request::status("bob")).await.json::<Status>().unwrap().min_key_size, least);
+    }
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod abuse;
 mod admin;
+mod delivery;
 mod disk;
 mod keys;
 mod peers;

@@ -63,9 +63,18 @@ impl Deployment {
 
     /// As a network file would have it, and so without peers that are revoked.
     pub(super) fn terms_of(&self, entry: &Application) -> App {
-        let Application { name, priority, shielded, refuse_single_path, mut peers, .. } = entry.clone();
+        let Application {
+            name,
+            priority,
+            shielded,
+            refuse_single_path,
+            accept_single_path,
+            short_keys,
+            mut peers,
+            ..
+        } = entry.clone();
         peers.iter_mut().for_each(|peers| peers.retain(|peer| self.is_enrolled(peer)));
-        App { name, priority, shielded, refuse_single_path, peers }
+        App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers }
     }
 
     pub(super) fn is_enrolled(&self, name: &str) -> bool {
@@ -98,6 +107,15 @@ impl Deployment {
 }
 
 fn with_terms(entry: Application, app: App) -> Application {
-    let App { name, priority, shielded, refuse_single_path, peers } = app;
-    Application { name, priority, shielded, refuse_single_path, peers, ..entry }
+    let App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers } = app;
+    Application {
+        name,
+        priority,
+        shielded,
+        refuse_single_path,
+        accept_single_path,
+        short_keys,
+        peers,
+        ..entry
+    }
 }

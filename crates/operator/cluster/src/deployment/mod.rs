@@ -75,6 +75,7 @@ impl Options {
             let app = |name| App {
                 priority: pair.grade.priority,
                 shielded: pair.grade.shielded,
+                short_keys: pair.key_bits < 128,
                 ..App::named(name)
             };
             pair_apps.extend([(pair.from, app(pair.master_name())), (pair.to, app(pair.slave_name()))]);

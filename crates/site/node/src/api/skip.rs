@@ -26,7 +26,7 @@ pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -
 async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
     let caller = keys.admit(caller).map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.uri().path(), request.uri().query().unwrap_or(""))? {
-        Request::Capabilities => return Ok(capabilities(&caller)),
+        Request::Capabilities => return Ok(capabilities(&caller, keys.peers(&caller))),
         Request::Entropy { bytes } => return entropy(bytes),
         Request::NewKey { remote, bytes } => {
             (remote, Ask::NewKeys { count: 1, key_bytes: bytes, shielded: false })
@@ -41,13 +41,13 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
     Ok(with_receipt(key_reply(*id, key.expose()), receipt))
 }
 
-fn capabilities(caller: &str) -> Response {
+fn capabilities(caller: &str, peers: Option<Vec<String>>) -> Response {
     let capabilities = json!({
         "entropy": true,
         "key": true,
         "algorithm": "Keybraid trusted relay",
         "localSystemID": caller,
-        "remoteSystemID": ["*"],
+        "remoteSystemID": peers.unwrap_or_else(|| vec!["*".into()]),
     });
     response::json(StatusCode::OK, &capabilities)
 }

@@ -20,6 +20,12 @@ pub struct Application {
     /// It is refused rather than given, as master or slave, a key that took one path.
     #[serde(default, skip_serializing_if = "is_default")]
     pub refuse_single_path: bool,
+    /// It may be given a key that took one path even by SKIP, whose replies cannot say so.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accept_single_path: bool,
+    /// It may ask for keys of under 128 bits.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub short_keys: bool,
     /// If present, it may pair with these applications only.
     #[serde(default, skip_serializing_if = "is_default")]
     pub peers: Option<Vec<String>>,

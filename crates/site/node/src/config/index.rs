@@ -23,6 +23,8 @@ pub struct Enrolment {
     pub priority: Priority,
     pub shielded: bool,
     pub refuse_single_path: bool,
+    pub accept_single_path: bool,
+    pub short_keys: bool,
     restricted: bool,
 }
 
@@ -66,6 +68,8 @@ impl DirectoryIndex {
                 priority: application.priority,
                 shielded: application.shielded,
                 refuse_single_path: application.refuse_single_path,
+                accept_single_path: application.accept_single_path,
+                short_keys: application.short_keys,
                 restricted: application.peers.is_some(),
             };
             if application.times_revoked() > 0 {
@@ -128,6 +132,16 @@ impl DirectoryIndex {
         self.enrolments
             .find(self.hasher.hash_one(name), |entry| self.names[entry.name_range()] == *name)
             .copied()
+    }
+
+    /// The names, in order, that an application at this node may pair with. `None` if it is not restricted.
+    pub fn peers(&self, application: Enrolment) -> Option<Vec<String>> {
+        application.restricted.then(|| {
+            let allowed = self.enrolments.iter().filter(|peer| self.may_pair(application, **peer));
+            let mut names: Vec<_> = allowed.map(|peer| self.names[peer.name_range()].to_owned()).collect();
+            names.sort();
+            names
+        })
     }
 
     /// Whether each allows the other. One of them must be at this node.

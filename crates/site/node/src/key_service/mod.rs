@@ -15,6 +15,9 @@ pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
 pub use call::{Answer, Ask, Call, Rejection, Supply};
 
+/// A smaller size is far more often one given in bytes than one that is meant.
+const USUAL_MIN_KEY_BYTES: u32 = 16;
+
 pub struct KeyService {
     engine: EngineHandle,
     config: Current,
@@ -32,6 +35,12 @@ impl KeyService {
         let admitted =
             admitted.inspect_err(|cause| self.audit.refused(Caller::Known(identity.to_string()), cause));
         admitted.map_err(|cause| Rejection::Forbidden(cause.to_string()))
+    }
+
+    /// The applications that this one may pair with, or `None` if it is not restricted.
+    pub fn peers(&self, caller: &str) -> Option<Vec<String>> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        config.directory.peers(config.directory.find(caller)?)
     }
 
     /// Collected keys come with a receipt, which the adapter must tell how far its reply gets.
@@ -62,7 +71,8 @@ impl KeyService {
             return Err(Rejection::Forbidden(format!("application {caller:?} may not pair with {peer:?}")));
         }
         let grade = Grade { priority: own.priority, shielded: own.shielded || other.shielded };
-        let would_be_misled = !shows_marks;
+        let min_key_bytes = if own.short_keys { MIN_KEY_BYTES } else { USUAL_MIN_KEY_BYTES };
+        let would_be_misled = !shows_marks && !own.accept_single_path;
 
         let request = match ask {
             Ask::Supply => {
@@ -71,9 +81,15 @@ impl KeyService {
                     peer_node: config.name(other.node).into(),
                     stock_bytes: self.engine.stock_bytes(other.node, grade).await,
                     quota_keys: config.core.limits.quota_keys,
-                    min_key_bytes: MIN_KEY_BYTES,
+                    min_key_bytes,
                 };
                 return Ok((Answer::Supply(supply), None));
+            }
+            Ask::NewKeys { key_bytes, .. } if key_bytes < min_key_bytes => {
+                let (bits, least) = (key_bytes * 8, min_key_bytes * 8);
+                return Err(Rejection::Invalid(format!(
+                    "size is in bits, not bytes: {bits} is under {least}, and {caller:?} is not enrolled with short_keys"
+                )));
             }
             Ask::NewKeys { count, key_bytes, shielded } => KeyRequest::Issue(IssueRequest {
                 master: caller,
@@ -98,7 +114,7 @@ impl KeyService {
         let (served, receipt) = self.engine.call(request).await?;
         if served.single_path && would_be_misled {
             return Err(Rejection::Forbidden(
-                "the key took one path, which this reply cannot say: enrol the caller with refuse_single_path so that it is issued no such key".into(),
+                "the key took one path, which this reply cannot say: enrol the caller with accept_single_path, or with refuse_single_path so that it is issued no such key".into(),
             ));
         }
         Ok((Answer::Keys(served), receipt))

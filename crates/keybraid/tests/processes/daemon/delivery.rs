@@ -1,0 +1,87 @@
+//! Slaves that do not read their replies, and slaves that never collect.
+
+use std::process::Command;
+use std::time::Duration;
+
+use keybraid_core::Refusal;
+use keybraid_etsi::Connection;
+
+use super::*;
+use crate::harness::until;
+
+/// Sends the request, and closes the connection without looking at what comes back.
+async fn ask_and_hang_up(mut connection: Connection, request: &Request) {
+    tokio::select! {
+        biased;
+        _ = connection.send(request) => {}
+        () = std::future::ready(()) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_slave_that_hangs_up_or_gives_up_on_a_paused_node_loses_no_key() {
+    let mut net = Net::start(NETWORK).await;
+    let (mut pair, east) = (net.pair(), net.id("east"));
+    for round in 0..20 {
+        let (key, _) = pair.issue().await;
+        let mut connection = pair.slave.endpoint.connect().await.unwrap();
+        connection.send(&Request::status("alice")).await.unwrap();
+        net.cluster.pause(east).unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        ask_and_hang_up(connection, &Request::dec_keys("alice", &[key.id])).await;
+        if round == 0 {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+        }
+        net.cluster.resume(east).unwrap();
+        pair.collect(&key).await;
+    }
+}
+
+#[tokio::test]
+async fn a_reply_that_is_closed_on_unread_comes_again_marked() {
+    let net = Net::start(NETWORK).await;
+    let mut pair = net.pair();
+    let (key, _) = pair.issue().await;
+    let collect = Request::dec_keys("alice", &[key.id]);
+    let mut connection = pair.slave.endpoint.connect().await.unwrap();
+    {
+        let mut sent = std::pin::pin!(connection.send(&collect));
+        let begun = std::future::poll_fn(|cx| std::task::Poll::Ready(sent.as_mut().poll(cx).is_pending()));
+        assert!(begun.await);
+    }
+    until("it is sent", async || net.status("east").await.counters.keys_delivered == 1).await;
+    drop(connection);
+    let again = served(&pair.slave, &collect).await;
+    assert_eq!((again.keys, again.extension.possible_repeat), (vec![key], true));
+}
+
+#[tokio::test]
+async fn a_second_fetch_by_curl_is_refused() {
+    let net = Net::start(NETWORK).await;
+    let (key, _) = net.pair().issue().await;
+    let (bob, east) = (net.layout().application("bob"), &map(&net).nodes[net.id("east").index()]);
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"]);
+    curl.arg("--cacert").arg(net.layout().ca()).arg("--cert").arg(bob.cert).arg("--key").arg(bob.key);
+    curl.arg(format!("{}/api/v1/keys/alice/dec_keys?key_ID={}", east.url, key.id));
+    assert_eq!([(); 2].map(|()| curl.output().unwrap().stdout), [b"200", b"400"]);
+}
+
+#[tokio::test]
+async fn a_dead_slave_costs_only_its_own_pair_and_nothing_once_revoked() {
+    let net = Net::start(NETWORK).await;
+    amend_settings(&net, "west", |west| west.limits.quota_keys = 10).await;
+    let (alice, to_sam) = (net.app("alice"), Request::enc_keys("sam", 10, 256));
+    served(&alice, &to_sam).await;
+    assert_eq!(send(&alice, &to_sam).await.success().unwrap_err().reason, Some(Refusal::Quota));
+    net.pair().rekey().await;
+    let status = net.run("status").stdout;
+    assert!(status.contains("quota"), "{status}");
+
+    net.run("admin revoke sam").succeeds();
+    until("its keys and the alarm are gone", async || {
+        let west = net.status("west").await;
+        west.uncollected_keys == 0 && west.alarms.iter().all(|alarm| format!("{:?}", alarm.kind) != "Quota")
+    })
+    .await;
+}
