@@ -20,6 +20,8 @@ const RESTORING_LIMIT: Micros = 300 * SECOND;
 const CHECK_EVERY: Micros = 500 * MILLISECOND;
 /// Far more than a healthy node sends between two checks.
 const STORM_PACKETS_PER_NODE: usize = 20_000;
+/// In one seed of this many, every device serves keys again, from start to end.
+const REPEATING_DEVICES_EVERY: u64 = 5;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Verdict {
@@ -44,6 +46,9 @@ impl Trial {
         self.faults
             .iter()
             .for_each(|planned| lab.world.plan(planned.at, planned.lasts, planned.fault.clone()));
+        for link in 0..self.scenario.network.links.len() {
+            lab.world.device_habits(link).repeats_keys = self.scenario.seed % REPEATING_DEVICES_EVERY == 1;
+        }
         let nodes: Vec<_> = self.scenario.network.node_ids().collect();
         let mut run = Run { lab, clients: Clients::new(&self), coverage: Coverage::new(nodes.len()), nodes };
 

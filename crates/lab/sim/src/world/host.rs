@@ -165,6 +165,10 @@ impl World {
             (DiskFate::CopyFrom(at), _) => host.records = Some(host.copies[&at].clone()),
             (DiskFate::Empty, _) => host.records = Some(Records::default()),
         }
+        if crash.disk != DiskFate::Kept {
+            let node = host.config.id;
+            self.excuse_repeats(node);
+        }
         self.break_calls(id, crash.silent);
         self.close_connections(id, crash.silent);
     }
