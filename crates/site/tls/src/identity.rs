@@ -119,6 +119,11 @@ impl Identity {
         self.chain.iter().any(|certificate| certificate.is_among(revoked))
     }
 
+    /// The certificate, or a CA's that came with it, if that is still good but should be renewed.
+    pub fn due_certificate(&self, now_unix_s: i64) -> Option<&Certificate> {
+        self.chain.iter().find(|link| (link.due_unix_s() + 1..=link.not_after_unix_s).contains(&now_unix_s))
+    }
+
     /// Whether a client that dials this DNS name or IP address would accept the certificate.
     pub fn names_host(&self, host: &str) -> bool {
         let (certificate, host) =

@@ -10,6 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use x509_parser::prelude::{FromDer, X509CertificationRequest};
 use zeroize::Zeroizing;
 
+use crate::config::API_CRYPTO;
 use crate::identity::{common_name, marked_role};
 use crate::{Error, Role, formats};
 
@@ -57,10 +58,12 @@ impl SigningRequest {
             .map_err(|_| Error::invalid("no PEM signing request found"))?;
         let (_, request) = X509CertificationRequest::from_der(&der)
             .map_err(|cause| Error::invalid(format!("the signing request is damaged: {cause}")))?;
-        request.verify_signature().map_err(|cause| {
-            Error::invalid(format!("the request's signature is wrong, or its key or hash too weak: {cause}"))
-        })?;
-        let asked = &request.certification_request_info;
+        let (asked, signature) = (&request.certification_request_info, &request.signature_value.data);
+        let key = &asked.subject_pki.subject_public_key.data;
+        let mut algorithms = API_CRYPTO.signature_verification_algorithms.all.iter();
+        if !algorithms.any(|algorithm| algorithm.verify_signature(key, asked.raw, signature).is_ok()) {
+            return Err(Error::invalid("the request's signature is wrong, or its key or hash is too weak"));
+        }
         let name =
             common_name(&asked.subject)?.ok_or_else(|| Error::invalid("the request has no common name"))?;
         let key = SubjectPublicKeyInfo::from_der(asked.subject_pki.raw)?;
