@@ -7,9 +7,6 @@ use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
 use keybraid_etsi::{Action, Call, KeyContainer, KeyLimits, Method, Reply, Status};
 use keybraid_node::framing::{agree_version, push_frame, read_frame};
 use keybraid_node::skip;
-use keybraid_tls::{Authority, Identity, Role};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
 use crate::{Target, texts};
 
@@ -127,21 +124,5 @@ pub const PEER_FRAMING: Target = Target {
         frames == again
     },
     examples: || texts(&["KBRD\x01\0\0\0\x09\0\0\0\x03\0\0\0abc\0\0\0\0\x01\0\0\0d"]),
-    test_inputs: 5000,
-};
-
-pub const CERTIFICATE: Target = Target {
-    name: "certificate",
-    run: |input| {
-        Identity::from_der(input).is_ok() | Identity::from_pem(&String::from_utf8_lossy(input)).is_ok()
-    },
-    examples: || {
-        let authority = Authority::create("example").expect("a new CA");
-        let issue = |role| authority.issue(role, "ålice", &["localhost"]).expect("a certificate").cert;
-        let pems = [Role::Application, Role::Node].map(issue);
-        let der =
-            |pem: &String| CertificateDer::from_pem_slice(pem.as_bytes()).expect("just issued").to_vec();
-        pems.iter().map(der).chain([pems[0].clone().into()]).collect()
-    },
     test_inputs: 5000,
 };

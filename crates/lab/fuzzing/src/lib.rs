@@ -3,6 +3,7 @@
 //! crate's tests run them on seeded changes to their examples.
 
 mod admin;
+mod certificates;
 mod cluster;
 mod edit;
 mod files;
@@ -20,7 +21,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 24] = [
+pub const TARGETS: [Target; 27] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -32,7 +33,10 @@ pub const TARGETS: [Target; 24] = [
     http::SKIP_REQUEST,
     http::DEVICE_REPLY,
     http::PEER_FRAMING,
-    http::CERTIFICATE,
+    certificates::CERTIFICATE,
+    certificates::IDENTITY_FILE,
+    certificates::CA_FILE,
+    certificates::SIGNING_REQUEST,
     files::NETWORK_FILE,
     files::SCENARIO_FILE,
     files::HISTORY,

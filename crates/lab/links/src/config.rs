@@ -1,6 +1,6 @@
 //! The simulator's configuration file.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -18,6 +18,9 @@ pub struct Config {
     pub key: PathBuf,
     /// The CAs of the nodes and operators.
     pub ca: PathBuf,
+    /// Callers to refuse, as in the network's map.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_certs: BTreeSet<String>,
     pub seed: u64,
     #[serde(deserialize_with = "positive")]
     pub burst_s: f64,
@@ -46,6 +49,7 @@ impl Default for Config {
             cert: "cert.pem".into(),
             key: "key.pem".into(),
             ca: "ca.pem".into(),
+            revoked_certs: BTreeSet::new(),
             seed: 0,
             burst_s: DEFAULT_BURST_S,
             store_s: 300.0,

@@ -1,5 +1,6 @@
 //! An operator's orders to the simulator: `POST /control`, with a [`Command`] as JSON.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -23,6 +24,7 @@ pub(crate) enum Command {
     Fault { ends: [String; 2], fault: LinkFault, for_s: Option<f64> },
     Heal { ends: [String; 2] },
     SetLinks { links: Vec<LinkConfig> },
+    Revoke { certs: BTreeSet<String> },
     SetTls { cert: String, key: Zeroizing<String>, ca: String },
 }
 
@@ -73,6 +75,11 @@ impl Control {
     /// Replaces the simulator's certificate and trusted CAs, also in its files.
     pub async fn set_tls(&self, own: Pem, ca_pem: &str) -> Result<()> {
         self.send(Command::SetTls { cert: own.cert, key: own.key, ca: ca_pem.into() }).await
+    }
+
+    /// Adds to the callers that it refuses, also in the simulator's file.
+    pub async fn revoke(&self, certs: BTreeSet<String>) -> Result<()> {
+        self.send(Command::Revoke { certs }).await
     }
 
     async fn send<T: DeserializeOwned>(&self, command: Command) -> Result<T> {

@@ -1,6 +1,7 @@
 //! The process: its links, its clock, and who may ask for what.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -11,7 +12,7 @@ use keybraid_etsi::{ApiError, Call, response};
 use keybraid_https::response::json;
 use keybraid_https::{HttpRequest, Method, Response, ServeLimits, Server, StatusCode, listen};
 use keybraid_model::LinkFault;
-use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, replace_file};
+use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, now_unix_s, replace_file};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -33,7 +34,8 @@ impl Simulator {
         let config = Config::load(config_path)?;
         let beside = |path: &Path| config_path.with_file_name("").join(path);
         let own = Credentials::load(&beside(&config.cert), &beside(&config.key))?;
-        let tls = api_server(&own, &Trust::load([beside(&config.ca)])?)?;
+        let trust = Trust::load([beside(&config.ca)])?.without(&config.revoked_certs)?;
+        let tls = api_server(&own, &trust)?;
         // A node keeps a connection for each of its links, and a hub has many.
         let usual = ServeLimits::default();
         let limits = ServeLimits { connections_per_identity: usual.connections, ..usual };
@@ -49,6 +51,9 @@ impl Simulator {
             started: (!config.wait_for_start).then(Instant::now),
             links: BTreeMap::new(),
             config_path: config_path.into(),
+            own,
+            trust,
+            opened_unix_s: now_unix_s(),
             config,
         };
         state.adopt_links();
@@ -98,6 +103,9 @@ struct State {
     config_path: PathBuf,
     config: Config,
     server: Server,
+    own: Credentials,
+    trust: Trust,
+    opened_unix_s: i64,
     record: Option<record::Writer>,
     started: Option<Instant>,
     links: BTreeMap<Name, Tracked>,
@@ -128,6 +136,13 @@ impl State {
 
     /// Also returns how many seconds to hold the answer back.
     fn answer(&mut self, caller: &Identity, request: &HttpRequest) -> Result<(Response, f64), ApiError> {
+        if caller.is_revoked(&self.config.revoked_certs)
+            || self.trust.has_lapsed(caller, self.opened_unix_s, now_unix_s())
+        {
+            return Err(ApiError::unauthorized(format!(
+                "the certificate of {caller} is revoked or has expired"
+            )));
+        }
         let is_control = request.uri().path() == control::PATH && request.method() == Method::POST;
         match (caller.role, is_control) {
             (Role::Node, false) => self.serve_node(&caller.name, request),
@@ -191,6 +206,7 @@ impl State {
             }
             Command::Heal { ends } => self.links(&ends, now_s)?.into_iter().for_each(|link| link.heal(now_s)),
             Command::SetLinks { links } => self.set_links(links)?,
+            Command::Revoke { certs } => self.revoke(&certs)?,
             Command::SetTls { cert, key, ca } => self.set_tls(&Pem { cert, key }, &ca)?,
         }
         Ok(Value::Null)
@@ -245,14 +261,32 @@ impl State {
     }
 
     fn set_tls(&mut self, own: &Pem, ca_pem: &str) -> Result<()> {
-        let (credentials, trust) = (own.credentials()?, Trust::from_pem(ca_pem)?);
+        let (credentials, trust) =
+            (own.credentials()?, Trust::from_pem(ca_pem)?.without(&self.config.revoked_certs)?);
         ensure!(credentials.identity.role == Role::Device, "that certificate is not a device's");
-        let tls = api_server(&credentials, &trust)?;
+        trust.check(&credentials.identity)?;
         let folder = self.config_path.with_file_name("");
         own.write(&folder.join(&self.config.cert), &folder.join(&self.config.key))?;
         replace_file(&folder.join(&self.config.ca), ca_pem)?;
-        self.server.set_tls(tls);
-        self.server.close_where(|caller| caller.role == Role::Node && !trust.accepts(caller));
+        self.own = credentials;
+        self.adopt_trust(trust)
+    }
+
+    fn revoke(&mut self, certs: &BTreeSet<String>) -> Result<()> {
+        let config = Config { revoked_certs: &self.config.revoked_certs | certs, ..self.config.clone() };
+        if config == self.config {
+            return Ok(());
+        }
+        let trust = self.trust.without(certs)?;
+        replace_file(&self.config_path, &config.to_toml()?)?;
+        self.config = config;
+        self.adopt_trust(trust)
+    }
+
+    fn adopt_trust(&mut self, trust: Trust) -> Result<()> {
+        self.server.set_tls(api_server(&self.own, &trust)?);
+        self.server.close_where(|caller| !trust.accepts(caller));
+        self.trust = trust;
         Ok(())
     }
 }

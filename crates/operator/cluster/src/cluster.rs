@@ -59,6 +59,7 @@ impl Cluster {
         };
         let on_loopback = deployment.inventory.placement == Placement::Loopback;
         ensure!(on_loopback, "{} holds bundles for other machines", dir.display());
+        deployment.require_certificates()?;
         if !deployment.was_made_from(network) {
             let dir = dir.display();
             tracing::warn!("{dir} was made from a different network file, and resumes as it was");

@@ -69,10 +69,15 @@ impl Operator {
     async fn update_simulator(&self, simulator: &RemoteSimulator, ca: &str) -> Result<()> {
         let bundle = self.layout.simulator(&simulator.host);
         simulator.control.set_links(keybraid_links::Config::load(&bundle.config())?.links).await?;
-        match bundle.identity() {
-            own if own.key.exists() && own.cert.exists() => simulator.control.set_tls(own.read()?, ca).await,
-            _ => Ok(()),
+        let own = bundle.identity();
+        if own.key.exists() && own.cert.exists() {
+            let own = own.read()?;
+            // A revoked one stays in the bundle until an outside CA sends the next.
+            if !Identity::from_pem(&own.cert)?.is_revoked(&self.map.revoked_certs) {
+                simulator.control.set_tls(own, ca).await?;
+            }
         }
+        simulator.control.revoke(self.map.revoked_certs.clone()).await
     }
 
     async fn update_node(&self, node: NodeId, shared: &Shared) -> Result<()> {

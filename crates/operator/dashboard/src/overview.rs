@@ -1,6 +1,6 @@
 //! The whole network at one moment, put together from each node's readings.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
 use keybraid_core::{AlarmKind, AlarmSubject, Grade, NodeId, Path, Refusal};
@@ -20,6 +20,8 @@ pub struct Overview {
     pub simulated: bool,
     pub totals: Totals,
     pub alarms: Vec<AlarmView>,
+    /// The certificates behind any `certificate-expiring` alarm.
+    pub expiring: BTreeSet<String>,
     /// In the order of their numbers.
     pub nodes: Vec<NodeView>,
     pub links: Vec<LinkView>,
@@ -153,7 +155,9 @@ impl Overview {
         let nodes =
             map.nodes.iter().zip(readings).map(|(node, readings)| NodeView::new(node, readings)).collect();
         let totals = Totals::new(&links, &routes, readings);
-        Ok(Self { name: map.name.clone(), simulated, totals, alarms, nodes, links, routes })
+        let expiring =
+            readings.iter().filter_map(Readings::latest).flat_map(|report| report.expiring.clone()).collect();
+        Ok(Self { name: map.name.clone(), expiring, simulated, totals, alarms, nodes, links, routes })
     }
 
     /// Every node in service answers and can issue keys, and there is no alarm.

@@ -48,6 +48,10 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         let (about, by) = (printable(&alarm.about.join(" - ")), printable(&alarm.raised_by.join(", ")));
         writeln!(out, "{}\t{about}\t{by}", word(alarm.kind))?;
     }
+    if !overview.expiring.is_empty() {
+        writeln!(out, "\nCERTIFICATES TO RENEW")?;
+        overview.expiring.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;
+    }
     out.flush()
 }
 

@@ -36,7 +36,11 @@ pub struct StatusReport {
     pub protocol_version: u32,
     pub uptime_s: f64,
     pub revision: Revision,
+    /// That of a CA above the node's certificate, if it comes first.
     pub certificate_expires_unix_s: i64,
+    /// The certificates in use at the node that expire soon, each with its date.
+    #[serde(default)]
+    pub expiring: Vec<String>,
     pub status: NodeStatus,
     /// The name of every node that `status` mentions.
     pub names: BTreeMap<NodeId, String>,

@@ -13,6 +13,7 @@ mod daemon;
 mod devices;
 mod engine;
 mod entropy;
+mod expiry;
 pub mod framing;
 mod key_service;
 mod listener;

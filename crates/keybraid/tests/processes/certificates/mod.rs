@@ -1,5 +1,9 @@
 //! An operator renews and revokes certificates, and changes the CA, while the network runs.
 
+mod access;
+mod bank;
+mod outside;
+
 use keybraid_cluster::{IdentityFiles, Issuer, Options};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::STATUS_PATH;

@@ -106,7 +106,7 @@ impl Deployment {
     }
 
     fn issuer_certificates(&self) -> Result<Vec<Certificate>> {
-        Ok(Certificate::all_in(&crate::files::read_certificates(&self.layout.authority().cert)?)?)
+        Ok(Certificate::all_in(&read_pem(&self.layout.authority().cert)?)?)
     }
 
     /// Revokes every certificate that the machine of a node or a link simulator has had.

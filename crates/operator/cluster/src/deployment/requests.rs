@@ -19,6 +19,19 @@ impl Deployment {
         (waiting > 0).then(|| (self.layout.requests(), waiting))
     }
 
+    /// Fails, saying what to do, while a process or the operator has yet to get a first certificate.
+    pub(crate) fn require_certificates(&self) -> Result<()> {
+        let lacks = |holder: &Holder| !self.files_of(holder).cert.exists();
+        match self.signing_requests().filter(|_| self.essential_holders().iter().any(lacks)) {
+            Some((folder, count)) => bail!(
+                "{count} signing requests wait in {}. Have your CA sign them, give the certificates to \
+                 `keybraid admin --offline install-cert`, and run this again",
+                folder.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// A holder's signing request, and the key that waits for its certificate.
     pub(super) fn request_files(&self, holder: &Holder) -> IdentityFiles {
         match (holder, self.subject(holder)) {

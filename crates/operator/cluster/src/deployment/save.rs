@@ -64,8 +64,13 @@ impl Deployment {
         for (node, settings) in &unsaved.settings {
             change.update(layout.node(self.name(*node)).config(), &settings.to_text()?);
         }
-        for (host, settings) in &unsaved.simulators {
-            change.update(layout.simulator(host).config(), &settings.to_toml()?);
+        for host in self.inventory.simulators.keys() {
+            let (path, edited) = (layout.simulator(host).config(), unsaved.simulators.get(host).cloned());
+            let mut settings = edited.map_or_else(|| keybraid_links::Config::load(&path), Ok)?;
+            if unsaved.simulators.contains_key(host) || settings.revoked_certs != self.map.revoked_certs {
+                settings.revoked_certs = self.map.revoked_certs.clone();
+                change.update(path, &settings.to_toml()?);
+            }
         }
         change.update(layout.map(), &self.map.to_text());
         change.update(layout.applications(), &directory_text(&self.applications));

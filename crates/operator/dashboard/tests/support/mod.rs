@@ -72,6 +72,7 @@ impl Ring {
             protocol_version: 1,
             uptime_s,
             revision: Default::default(),
+            expiring: Vec::new(),
             certificate_expires_unix_s: 0,
             status: NodeStatus {
                 ready: true,

@@ -18,6 +18,7 @@ use tokio::net::TcpListener;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Current, Loaded};
 use crate::engine::EngineHandle;
+use crate::expiry::DueCallers;
 use crate::key_service::KeyService;
 use crate::reconfigure::Reconfigurer;
 
@@ -26,6 +27,7 @@ pub struct Api {
     config: Current,
     keys: KeyService,
     server: Server,
+    due_callers: Arc<DueCallers>,
     audit: AuditReader,
     pub reconfigurer: Arc<Reconfigurer>,
 }
@@ -50,7 +52,9 @@ impl Api {
         let keys = KeyService::new(engine.clone(), config.clone(), audit.clone());
         let reconfigurer =
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
-        Arc::new(Self { engine, config, keys, server, audit, reconfigurer })
+        let due_callers = Arc::<DueCallers>::default();
+        tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
+        Arc::new(Self { due_callers, engine, config, keys, server, audit, reconfigurer })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -58,6 +62,7 @@ impl Api {
     }
 
     async fn route(self: Arc<Self>, caller: Arc<Identity>, request: HttpRequest) -> Response {
+        self.due_callers.note(&caller);
         // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
         // future of a request for keys stays small.
         match request.uri().path().split('/').find(|part| !part.is_empty()) {

@@ -30,7 +30,8 @@ impl Api {
         let mut report = self.engine.status().await.ok_or_else(stopping)?;
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
-        Ok(StatusReport { api_connections: self.server.connections(), ..report })
+        let expiring = self.due_callers.warnings(&self.config());
+        Ok(StatusReport { api_connections: self.server.connections(), expiring, ..report })
     }
 
     pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), HttpError> {

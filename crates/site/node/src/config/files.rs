@@ -19,6 +19,8 @@ pub struct Device {
     pub endpoint: Endpoint,
     /// Changes whenever the endpoint's certificate or CA does.
     pub tls_digest: String,
+    /// What the node shows it, and the CAs that it trusts it by.
+    pub certificates: Vec<keybraid_tls::Certificate>,
 }
 
 pub(super) struct Files<'a> {
@@ -125,6 +127,7 @@ impl<'a> Files<'a> {
         Ok(Device {
             settings: settings.clone(),
             endpoint,
+            certificates: trust.certificates().chain([credentials.identity.certificate()]).cloned().collect(),
             tls_digest: trust_digest + &credentials.identity.fingerprint,
         })
     }

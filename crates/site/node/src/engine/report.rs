@@ -10,7 +10,7 @@ use crate::admin_api::StatusReport;
 use crate::metrics::word;
 
 impl Engine {
-    /// All but `api_connections`, which the engine does not see.
+    /// All but `api_connections` and `expiring`, which the engine does not see.
     pub(super) fn report(&self) -> StatusReport {
         let config = self.config.borrow();
         let mut status = self.node.status();
@@ -31,7 +31,11 @@ impl Engine {
             protocol_version: PROTOCOL_VERSION,
             uptime_s: self.started.elapsed().as_secs_f64(),
             revision: config.revision.clone(),
-            certificate_expires_unix_s: config.credentials.identity.not_after_unix_s,
+            certificate_expires_unix_s: config
+                .trust
+                .first_to_expire(&config.credentials.identity)
+                .not_after_unix_s,
+            expiring: Vec::new(),
             status,
             names: mentioned.into_iter().map(|node| (node, config.name(node).into())).collect(),
             enc_waits: self.calls.enc_waits.clone(),

@@ -20,6 +20,7 @@ pub use establish::{Stream, accept_peers, dial_to_catch_up};
 use names::Names;
 
 use crate::config::{Current, Loaded};
+use crate::expiry::Sweeps;
 use crate::logging::Throttle;
 
 /// Connections that open this close together were dialled by both ends at once.
@@ -30,6 +31,8 @@ const MAX_CONNECTIONS_PER_PEER: usize = 3;
 pub enum PeerEvent {
     /// A connection to this node should be open, though there is nothing to send.
     Wanted(NodeId),
+    /// Certificates may have expired between these two Unix times.
+    Sweep(i64, i64),
     Opened(Box<Connection>),
     Message {
         from: NodeId,
@@ -69,6 +72,13 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(config: Current, events: PeerEvents) -> Self {
+        let sweeper = events.clone();
+        tokio::spawn(async move {
+            let mut sweeps = Sweeps::start();
+            while let (since, now) = sweeps.next().await
+                && sweeper.send(PeerEvent::Sweep(since, now)).await.is_ok()
+            {}
+        });
         Self { peers: HashMap::new(), config, events, names: Names::default(), log: Throttle::default() }
     }
 
@@ -106,6 +116,13 @@ impl Peers {
         match event {
             PeerEvent::Wanted(peer) => {
                 self.outbox(peer).keep_open();
+                None
+            }
+            PeerEvent::Sweep(since, now) => {
+                let trust = &self.config.borrow().trust;
+                for peer in self.peers.values_mut() {
+                    peer.connections.retain(|open| !trust.has_lapsed(&open.identity, since, now));
+                }
                 None
             }
             PeerEvent::Message { from, bytes } => Some(Input::Message { from, bytes }),

@@ -1,0 +1,93 @@
+//! Certificates are checked when a connection opens. This notices when one runs out later, and warns
+//! before that.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use keybraid_https::Server;
+use keybraid_tls::{Identity, Role, now_unix_s};
+
+use crate::config::{Current, Loaded};
+
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// Longer than a handshake may take, during which a connection is in no list.
+const OVERLAP_S: i64 = 15;
+const LOG_EVERY_S: i64 = 3600;
+/// A caller that has been silent this long no longer counts as in use.
+const FORGET_AFTER_S: i64 = 86_400;
+const MAX_CALLERS_NAMED: usize = 10;
+
+/// The stretches of Unix time in which to look for an expiry.
+pub struct Sweeps {
+    last_unix_s: i64,
+}
+
+impl Sweeps {
+    pub fn start() -> Self {
+        Self { last_unix_s: now_unix_s() }
+    }
+
+    pub async fn next(&mut self) -> (i64, i64) {
+        tokio::time::sleep(SWEEP_EVERY).await;
+        let now = now_unix_s();
+        (std::mem::replace(&mut self.last_unix_s, now).min(now) - OVERLAP_S, now)
+    }
+}
+
+type Callers = HashMap<(Role, Arc<str>), (Arc<Identity>, i64)>;
+
+/// The callers whose latest request came with a certificate that is due, and when.
+#[derive(Default)]
+pub struct DueCallers(Mutex<Callers>);
+
+impl DueCallers {
+    pub fn note(&self, caller: &Arc<Identity>) {
+        let (now, mut due) = (now_unix_s(), self.0.lock().expect("never poisoned"));
+        if caller.due_certificate(now).is_some() {
+            due.insert((caller.role, caller.name.clone()), (caller.clone(), now));
+        } else if !due.is_empty() {
+            due.remove(&(caller.role, caller.name.clone()));
+        }
+    }
+
+    /// A line for each certificate in use that expires soon: the node's own, a CA's or a caller's.
+    pub fn warnings(&self, config: &Loaded) -> Vec<String> {
+        let now = now_unix_s();
+        let own = config.trust.first_to_expire(&config.credentials.identity);
+        let of_devices = config.devices.values().flat_map(|device| &device.certificates);
+        let held = config.trust.certificates().chain([own]).chain(of_devices);
+        let mut lines: BTreeSet<_> = held.filter_map(|certificate| certificate.warning(now)).collect();
+
+        let mut callers: Vec<_> = {
+            let mut due = self.0.lock().expect("never poisoned");
+            due.retain(|_, (caller, seen)| {
+                let is_welcome =
+                    config.admit_application(caller).is_ok() || config.admit_reader(caller).is_ok();
+                is_welcome && now - *seen < FORGET_AFTER_S
+            });
+            due.values().cloned().collect()
+        };
+        callers.sort_by(|(a, _), (b, _)| (a.not_after_unix_s, &a.name).cmp(&(b.not_after_unix_s, &b.name)));
+        let named = callers.iter().take(MAX_CALLERS_NAMED);
+        lines.extend(named.filter_map(|(caller, seen)| caller.due_certificate(*seen)?.warning(now)));
+        let more = callers.len().saturating_sub(MAX_CALLERS_NAMED);
+        let more =
+            (more > 0).then(|| format!("{more} more callers of {:?} expire soon", config.settings.name));
+        lines.into_iter().chain(more).collect()
+    }
+
+    /// Closes the connections of callers whose certificates run out, and logs the warnings.
+    pub async fn watch(self: Arc<Self>, server: Server, config: Current) {
+        let (mut sweeps, mut log_at) = (Sweeps::start(), 0);
+        loop {
+            let (since, now) = sweeps.next().await;
+            let config = config.borrow().clone();
+            server.close_where(|caller| config.trust.has_lapsed(caller, since, now));
+            if now >= log_at {
+                log_at = now + LOG_EVERY_S;
+                self.warnings(&config).iter().for_each(|line| tracing::warn!("the certificate {line}"));
+            }
+        }
+    }
+}
