@@ -178,8 +178,8 @@ async fn an_auditor_reads_status_and_the_trail_and_changes_nothing() {
     assert_eq!(files_under(folder).len(), 4);
 
     assert!(run_in(folder, "status --seconds 1").stdout.contains("4 of 4 nodes ready"));
-    let query = format!("audit query --id {}", key.id);
-    until("the trail has the key", async || run_in(folder, &query).stdout.contains("alice")).await;
+    let query = ["audit", "query", "--dir", folder.to_str().unwrap(), "--id", &key.id.to_string()];
+    until("the trail has the key", async || keybraid(&query).succeeds().stdout.contains("alice")).await;
     let own = Layout::new(folder).unwrap().auditor();
     let eve = at_west(net.dir(), own.read().unwrap().credentials().unwrap());
     let change = Request::post(CONFIGURATION_PATH, b"{}".to_vec());
