@@ -53,7 +53,9 @@ impl Supply {
             && route.seconds_held >= rich_seconds
         {
             if route.bytes > MAX_LOT / 4 {
-                self.next_top_up = now + AFTER_LARGE_LOT;
+                // Lots must still leave faster than they are used, or every request waits for one.
+                let lasts = f64::from(route.bytes) / self.demand.per_second(now) * SECOND as f64;
+                self.next_top_up = now + AFTER_LARGE_LOT.min((lasts / 2.0) as Micros);
             }
             self.ship(cx, shared, route, purpose, 0);
         } else if lacking > 0 {
