@@ -20,19 +20,6 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// No script has reproduced this bug, and a change to the core's timing may move it out of this seed.
-#[test]
-fn a_key_is_restored_although_many_new_secrets_arrive_at_once() {
-    assert_eq!(Trial::draw(74_045).run(None).violations, []);
-}
-
-/// The copies went again and again in the lost session, and left a thin link no pad for a new secret.
-/// As above, no script has reproduced it.
-#[test]
-fn keys_are_not_restored_to_a_node_that_has_lost_its_disk_again() {
-    assert_eq!(Trial::draw(25_233).run(None).violations, []);
-}
-
 /// Bugs can be planted only with debug assertions on.
 #[cfg(debug_assertions)]
 mod planted {
@@ -60,6 +47,16 @@ mod planted {
     #[test]
     fn trusting_an_old_disk() {
         is_caught(Bug::TrustOldDisk, &[PadReused, KeyBytesReused]);
+    }
+
+    #[test]
+    fn thawing_key_that_nothing_vouches_for() {
+        is_caught(Bug::ThawUnvouched, &[PadReused, KeyBytesReused]);
+    }
+
+    #[test]
+    fn forgetting_in_a_restart_that_key_was_frozen() {
+        is_caught(Bug::ForgetFrozen, &[PadReused, KeyBytesReused]);
     }
 
     #[test]

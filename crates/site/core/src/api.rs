@@ -90,6 +90,9 @@ pub enum Input {
     Expect { node: NodeId, grade: Grade },
     /// An operator changed the network. `id` must stay the same.
     Reconfigure(Config),
+    /// An operator says that the disk which this [run](crate::NodeStatus::run) started from is no
+    /// restored copy, or has its frozen key discarded. Any other run ignores it.
+    Thaw { run: u64, discard: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,6 +249,8 @@ pub enum AlarmKind {
     NoCover,
     /// This machine can neither follow its partner nor win a vote, so it refuses every call.
     NoActive,
+    /// Nothing can show that this node's disk is no restored copy, so its reserves wait for an operator.
+    FrozenKey,
 }
 
 /// A record's name in the store. It holds no secret.

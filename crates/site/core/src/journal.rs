@@ -35,6 +35,7 @@ pub(crate) enum Record {
     },
     /// The machine's own, which a node never sees.
     Position,
+    Frozen(ChannelId),
 }
 
 impl Record {

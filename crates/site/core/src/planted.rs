@@ -37,6 +37,12 @@ pub enum Bug {
     ServeWhenReplaced,
     /// Keep refusing an incarnation after the one that replaced it has gone.
     RefuseForEver,
+    /// Use stored key that nothing has vouched for.
+    ThawUnvouched,
+    /// Let witnesses thaw key that an earlier run left frozen.
+    ForgetFrozen,
+    /// Let witnesses vouch for a disk from a history that they never saw.
+    OneLineage,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

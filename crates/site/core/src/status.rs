@@ -23,6 +23,12 @@ pub struct NodeStatus {
     pub full_quotas: Vec<FullQuota>,
     #[serde(default)]
     pub machine: MachineStatus,
+    /// A random name for this run, which a thaw must repeat.
+    pub run: u64,
+    /// Stored key that this node leads, and that nothing has yet shown to be unspent.
+    pub frozen_bytes: u64,
+    /// The witnesses that have not kept up with this node.
+    pub silent_witnesses: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

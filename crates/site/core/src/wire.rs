@@ -154,6 +154,8 @@ pub enum PoolMessage {
     Granted,
     /// Drop these, wherever they are.
     Discard(Vec<Span>),
+    /// The sender knows that these pieces of the reserve have never been used, so they thaw.
+    Unspent(Vec<Span>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -360,27 +362,38 @@ pub struct Note {
     pub stamp: Stamp,
     /// No key ID that the node has issued has a serial number this high.
     pub serial_ceiling: u64,
+    /// Shared by the stamps of runs that the witnesses vouched for, each as the heir of the last.
+    pub lineage: u64,
 }
 
+/// What a witness says that it holds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeptNote {
+    pub note: Note,
+    /// It has run since it took the note, so the note is not from a disk that may itself be old.
+    pub first_hand: bool,
+    pub witness_run: RunId,
+}
+
+/// `run` is that of the node whose note it is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum WitnessMessage {
     Ask {
         run: RunId,
     },
-    /// `first_hand` means that the witness took the note since it last started.
     Answer {
         run: RunId,
-        note: Option<Note>,
-        first_hand: bool,
+        kept: KeptNote,
     },
     Record {
         run: RunId,
         note: Note,
+        witness_run: RunId,
     },
     /// What the witness durably holds after a `Record`.
     Recorded {
         run: RunId,
-        note: Note,
+        kept: KeptNote,
     },
 }
 

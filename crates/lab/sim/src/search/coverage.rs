@@ -69,6 +69,9 @@ pub enum Reached {
     AlarmSinglePath,
     AlarmShortage,
     AlarmRolledBack,
+    AlarmFrozenKey,
+    FrozenKeyDiscarded,
+    Thawed,
     AlarmNoWitnesses,
     AlarmQuota,
 
@@ -141,6 +144,7 @@ impl Coverage {
                 AlarmKind::PeerDown => Reached::AlarmPeerDown,
                 AlarmKind::SinglePath => Reached::AlarmSinglePath,
                 AlarmKind::Shortage => Reached::AlarmShortage,
+                AlarmKind::FrozenKey => Reached::AlarmFrozenKey,
                 AlarmKind::RolledBack => Reached::AlarmRolledBack,
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
                 AlarmKind::Quota => Reached::AlarmQuota,
@@ -213,6 +217,9 @@ impl Coverage {
                 LinkFault::Diverge => Reached::LinkDiverge,
                 LinkFault::Corrupt => Reached::LinkCorrupt,
             }),
+            Fault::Thaw { discard } => {
+                self.add(if *discard { Reached::FrozenKeyDiscarded } else { Reached::Thawed })
+            }
             Fault::DevicesDown => self.add(Reached::DevicesRestarted),
             Fault::Kill(node, crash) => self.kill(now, *node, *crash),
             // It counts as a kill if it strikes.

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::mishaps::{Mishaps, Planned};
+use super::restores;
 use crate::seconds;
 
 /// Keeps a request within what a slow link makes in a few seconds.
@@ -84,7 +85,10 @@ impl Trial {
             _ => usual,
         };
         let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
-        let faults = Mishaps::draw(&scenario.network, &pairs, window, slowness, &mut rng);
+        let mut faults = Mishaps::draw(&scenario.network, &pairs, window, slowness, &mut rng);
+        let mut restore_rng = ChaCha8Rng::seed_from_u64(seed);
+        restore_rng.set_stream(7);
+        restores::draw(&scenario.network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
         pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.min(healed_at));
         Self { scenario, limits, sync_time, pairs, faults, healed_at, slowness, rng }

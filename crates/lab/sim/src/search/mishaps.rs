@@ -157,7 +157,8 @@ impl<'a> Mishaps<'a> {
         Crash { disk, unsynced_survives: self.rng.random(), silent: self.rng.random_ratio(1, 3) }
     }
 
-    /// Keeps to the stated limit: no node loses its disk along with most of its witnesses.
+    /// These outages can be too short for the clock to keep IDs in order, so most of a node's witnesses
+    /// keep their disks. [`restores`](super::restores) draws the other cases.
     fn may_lose_disk(&mut self, node: NodeId) -> bool {
         self.losers.push(node);
         let within_limit = self.losers.iter().all(|loser| {

@@ -8,6 +8,7 @@ mod mishaps;
 mod order;
 mod record;
 mod recovery;
+mod restores;
 mod trial;
 
 use std::cell::Cell;

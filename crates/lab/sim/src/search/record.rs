@@ -28,6 +28,7 @@ pub(super) fn outage(planned: &Planned) -> Option<Outage> {
         | Fault::DevicesDown
         | Fault::ClockJump { .. }
         | Fault::Retire { .. }
+        | Fault::Thaw { .. }
         | Fault::At(..) => {
             return None;
         }

@@ -1,6 +1,6 @@
 //! Everything that can be made to go wrong. Faults may overlap in any way.
 
-use keybraid_core::{MILLISECOND, MachineId, Micros, NodeId, Topology};
+use keybraid_core::{Input, MILLISECOND, MachineId, Micros, NodeId, Topology};
 use keybraid_model::LinkFault;
 
 use super::{Event, HostId, Notice, Which, World};
@@ -60,6 +60,10 @@ pub enum Fault {
     },
     /// A fault of a node that strikes only one machine.
     At(Which, Box<Fault>),
+    /// An operator thaws the frozen key at every node that is running, or discards it.
+    Thaw {
+        discard: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +102,20 @@ impl Fault {
     fn strikes(&self, machine: MachineId) -> bool {
         self.node() == Some(machine.node)
             && !matches!(self, Self::At(which, _) if *which != Which::Side(machine.side))
+    }
+
+    /// Whether this can make the node start again, on either machine.
+    pub(crate) fn restarts(&self, id: NodeId) -> bool {
+        self.node() == Some(id) && !matches!(self.kind(), Self::SlowDisk { .. })
+    }
+
+    pub(crate) fn copies_a_disk(&self) -> bool {
+        match self.kind() {
+            Self::Kill(_, crash) | Self::KillAtWrite { crash, .. } => {
+                matches!(crash.disk, DiskFate::CopyFrom(_))
+            }
+            other => matches!(other, Self::SecondCopy { .. }),
+        }
     }
 }
 
@@ -162,6 +180,13 @@ impl World {
         }
     }
 
+    /// An operator's word on the disk that this run of the node started from.
+    pub fn thaw(&mut self, node: NodeId, run: u64, discard: bool) {
+        if let Some(process) = self.process(self.host_of(self.resolve(node, Which::Active))) {
+            self.give(0, process, Input::Thaw { run, discard });
+        }
+    }
+
     /// Starts a fault now, to last until [`end`](Self::end).
     pub fn begin(&mut self, fault: Fault) -> FaultId {
         let id = self.prepare(&fault);
@@ -193,6 +218,13 @@ impl World {
         match *fault.kind() {
             Fault::Kill(_, crash) => struck.into_iter().for_each(|host| self.stop(host, crash)),
             Fault::HandOver(node) => self.hand_over(node),
+            Fault::Thaw { discard } => {
+                for node in (0..self.topology.node_slots() as u16).map(NodeId) {
+                    if let Some(run) = self.node(node).map(|machine| machine.status().run) {
+                        self.thaw(node, run, discard);
+                    }
+                }
+            }
             Fault::SecondCopy { .. } => self.start_copy(self.hosts[struck[0]].machine),
             _ => {}
         }

@@ -94,24 +94,6 @@ fn ids_still_increase_after_both_nodes_lose_their_disks_and_the_clock_goes_back(
 }
 
 #[test]
-fn reserves_survive_every_node_restarting() {
-    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    THREE_PATHS.iter().for_each(|&(a, b)| _ = net.break_link(a, b, LinkFault::Cut));
-    net.wait(3 * SECOND);
-    let reserves =
-        |net: &Net| THREE_PATHS.iter().map(|&(a, b)| net.link(a, b).reserve_bytes).collect::<Vec<_>>();
-    let before = reserves(&net);
-    assert!(before.iter().all(|bytes| *bytes > 10 * BYTES_PER_S));
-
-    net.restart(&EVERY_NODE, DiskFate::Kept);
-    net.wait(SECOND);
-    for (&(a, b), reserve) in THREE_PATHS.iter().zip(before) {
-        assert_eq!(net.pool_bytes(a, b), reserve);
-    }
-    net.rekey_for(10 * SECOND, &pair);
-}
-
-#[test]
 fn both_ends_of_a_link_restored_together_discard_its_reserve() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, A, R1).with(|request| request.key_bytes = 128));
     net.break_link(A, R1, LinkFault::Cut);

@@ -1,27 +1,11 @@
 //! Nodes that lie, and messages that only TLS protects.
 
-use keybraid_core::planted::{self, Bug};
 use keybraid_core::wire::*;
 use keybraid_core::{KeyId, LinkEnds, MILLISECOND, NodeId, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};
 
+use crate::lies::*;
 use crate::net::*;
-
-/// Runs until a packet that `pick` wants has just been sent.
-fn overhear<T>(net: &mut Net, pick: impl Fn(&Sent) -> Option<T>) -> T {
-    let deadline = net.now() + 5 * SECOND;
-    loop {
-        let seen = net.sent.len();
-        assert!(net.step(deadline), "no such packet was sent");
-        if let Some(found) = net.sent.get(seen).and_then(&pick) {
-            return found;
-        }
-    }
-}
-
-fn envelope(sent: &Sent) -> Option<&Envelope> {
-    if let Packet::Sealed(envelope) = &sent.packet { Some(envelope) } else { None }
-}
 
 /// Every key that has been bound so far.
 fn bound_slots(net: &Net) -> Vec<KeyId> {
@@ -30,20 +14,6 @@ fn bound_slots(net: &Net) -> Vec<KeyId> {
         _ => &[],
     });
     bound.map(|cut| cut.id).collect()
-}
-
-/// Puts `messages` next in the stream after `last`. Its sender holds the session's secret and can
-/// compute any check value, which switching those checks off stands for.
-fn lie(net: &mut Net, (from, to): (NodeId, NodeId), last: Envelope, messages: Vec<Message>) {
-    planted::plant(Some(Bug::SkipAuthentication));
-    let (count, position) = match &last.body {
-        Body::Stream(segment) => (segment.count, segment.position + segment.messages.len() as u64),
-        Body::Proof { .. } => (0, 0),
-    };
-    let body = Body::Stream(Segment { count, received: 0, probe: false, beat: None, position, messages });
-    let mut bytes = Packet::Sealed(Envelope { body, ..last }).encode();
-    bytes.extend([0; TAG_BYTES]);
-    net.world().inject(from, to, bytes);
 }
 
 /// Opens a stock between `liar` and `victim`, in which the liar claims to hold `ids`.
@@ -164,7 +134,11 @@ fn a_relay_cannot_replace_shielded_key_at_its_source() {
 fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
     let note = Note { serial_ceiling: u64::MAX, ..Note::default() };
-    net.world().inject(A, R1, Packet::Witness(WitnessMessage::Record { run: 0, note }).encode());
+    net.world().inject(
+        A,
+        R1,
+        Packet::Witness(WitnessMessage::Record { run: 0, note, witness_run: 0 }).encode(),
+    );
     net.wait(10 * SECOND);
     let before = [net.rekey(&pair), net.rekey(&pair)];
     net.restart(&[A], DiskFate::Kept);

@@ -78,6 +78,10 @@ impl Carrier {
         self.links.values().map(|link| link.status(now)).collect()
     }
 
+    pub fn frozen_bytes(&self) -> u64 {
+        self.links.values().map(Link::frozen_bytes).sum()
+    }
+
     pub fn each_link(&mut self, action: impl FnMut(&mut Link)) {
         self.links.values_mut().for_each(action);
     }

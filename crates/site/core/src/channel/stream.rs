@@ -126,7 +126,10 @@ fn size_bound(message: &Message) -> usize {
         Message::Link(LinkMessage::Gossip(reports)) => PER_ITEM * reports.len(),
         Message::Link(LinkMessage::Give(spans))
         | Message::Pool(
-            PoolMessage::Holdings(spans) | PoolMessage::Grant(spans) | PoolMessage::Discard(spans),
+            PoolMessage::Holdings(spans)
+            | PoolMessage::Unspent(spans)
+            | PoolMessage::Grant(spans)
+            | PoolMessage::Discard(spans),
         ) => PER_ITEM * spans.len(),
         Message::Stock(StockMessage::Ledger { held, missing, .. }) => PER_ITEM * (held.len() + missing.len()),
         Message::Stock(StockMessage::Finished(ids)) => PER_ITEM * ids.len(),

@@ -15,12 +15,15 @@ impl Node {
             Record::Intake { peer, .. } | Record::Taken { peer, .. } => {
                 self.carrier.spent_keys(peer).load(record, value)?
             }
-            Record::Secrets(ChannelId::Link(ends)) | Record::Reserve(ChannelId::Link(ends), _) => {
+            Record::Secrets(ChannelId::Link(ends))
+            | Record::Reserve(ChannelId::Link(ends), _)
+            | Record::Frozen(ChannelId::Link(ends)) => {
                 let peer = if ends.leader == env.me() { ends.follower } else { ends.leader };
                 self.load_into_link(peer, record, value)?;
             }
             Record::Secrets(_)
             | Record::Reserve(..)
+            | Record::Frozen(_)
             | Record::Key(..)
             | Record::Watermark(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,

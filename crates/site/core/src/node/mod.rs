@@ -8,13 +8,14 @@ use std::collections::BTreeSet;
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal;
+use crate::pool::Ruling;
 use crate::service::{Masters, Slaves};
 use crate::stock::Stocks;
 use crate::wire::StockId;
 use crate::witness::{NotesForOthers, Witnesses};
 use crate::{
-    AppName, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId, NodeStatus, Now,
-    Output, RecordKey, SECOND, Secret,
+    AlarmKind, AlarmSubject, AppName, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros,
+    NodeId, NodeStatus, Now, Output, RecordKey, SECOND, Secret,
 };
 
 const TICK: Micros = 200 * MILLISECOND;
@@ -52,7 +53,7 @@ impl Node {
             masters: Masters::default(),
             slaves: Slaves::default(),
             witnesses: Witnesses::new(&mut env),
-            notes_for_others: NotesForOthers::default(),
+            notes_for_others: NotesForOthers::new(env.random()),
             env,
             next_tick: now.micros,
             next_expiry: now.micros,
@@ -96,6 +97,10 @@ impl Node {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
             Input::Expect { .. } => {}
+            Input::Thaw { run, discard } if run == self.witnesses.run => {
+                self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })
+            }
+            Input::Thaw { .. } => {}
             Input::Reconfigure(config) => {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 env.config = config;
@@ -150,6 +155,9 @@ impl Node {
     /// What an operator sees.
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
+            run: self.witnesses.run,
+            frozen_bytes: self.frozen_bytes(),
+            silent_witnesses: self.witnesses.silent(&self.env),
             ready: self.is_ready(),
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
@@ -163,6 +171,21 @@ impl Node {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.is_leased()
+    }
+
+    fn frozen_bytes(&self) -> u64 {
+        self.carrier.frozen_bytes() + self.stocks.frozen_bytes()
+    }
+
+    fn apply(&mut self, ruling: Ruling) {
+        self.carrier.each_link(|link| link.apply(&mut self.env, ruling));
+        self.stocks.apply(&mut self.env, ruling);
+        self.review_frozen();
+    }
+
+    fn review_frozen(&mut self) {
+        let is_frozen = self.witnesses.has_settled(self.env.now) && self.frozen_bytes() > 0;
+        self.env.set_alarm(AlarmKind::FrozenKey, AlarmSubject::Node(self.env.me()), is_frozen);
     }
 
     fn set_time(&mut self, now: Now) {
@@ -222,14 +245,14 @@ impl Node {
             stocks.expire(env);
         }
         stocks.tick(env);
+        self.review_frozen();
     }
 
     fn review_waiting(&mut self) {
-        let Self { env, carrier, stocks, witnesses, .. } = self;
-        if witnesses.judge(env) {
-            carrier.each_link(|link| link.discard_reserve(env));
-            stocks.discard_reserves(env);
+        if let Some(ruling) = self.witnesses.judge(&mut self.env) {
+            self.apply(ruling);
         }
+        let Self { env, carrier, stocks, witnesses, .. } = self;
         witnesses.advance(env, stocks.serials());
         self.notes_for_others.advance(env);
         carrier.each_link(|link| link.on_progress());

@@ -44,11 +44,11 @@ impl Node {
         let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, self.stocks.serials());
         match message {
             WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
-            WitnessMessage::Record { run, note } => self.notes_for_others.record(env, from, run, note),
-            WitnessMessage::Answer { run, note, first_hand } => {
-                witnesses.on_answer(env, serials, from, run, note, first_hand)
+            WitnessMessage::Record { run, note, witness_run } => {
+                self.notes_for_others.record(env, from, run, note, witness_run)
             }
-            WitnessMessage::Recorded { run, note } => witnesses.on_recorded(env, serials, from, run, note),
+            WitnessMessage::Answer { run, kept } => witnesses.on_answer(env, serials, from, run, kept),
+            WitnessMessage::Recorded { run, kept } => witnesses.on_recorded(env, serials, from, run, kept),
         }
         self.progress = true;
     }

@@ -3,73 +3,98 @@
 //!
 //! Only the working pool is ever used, and a crash empties it. Key leaves the reserve by a grant,
 //! which completes once both ends have durably erased it and the leader's witnesses have noted
-//! that. So whatever a vouched-for disk holds has never been used.
+//! that. So a piece is unspent if either end has held it in memory all along, or if the leader's
+//! witnesses vouch for the disk that holds it.
 
+mod reserve;
 mod working;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use serde::{Deserialize, Serialize};
+use reserve::{Reserve, Shelved};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use working::WorkingPool;
 
-use crate::Secret;
 use crate::channel::Channel;
 use crate::env::Env;
-use crate::journal::{Pending, Record};
-use crate::wire::{BlockId, Message, PoolMessage, Span};
+use crate::journal::{self, Pending, Record};
+use crate::planted::{self, Bug};
+use crate::wire::{BlockId, ChannelId, Message, PoolMessage, Span};
 
 /// A pool must be able to rise above the floors that lower classes have to leave.
 const LEAST_AGE_S: u64 = 15;
 
-/// One piece of the reserve, with what its leader needs to know to use it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Shelved<Label> {
-    bytes: Secret,
-    shelved_unix_ms: u64,
-    label: Option<Label>,
+/// What has become known of the disk that this node started from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ruling {
+    /// The witnesses say that it is the one that the last run left.
+    Vouched,
+    /// The node must go on without knowing.
+    Unvouched,
+    RolledBack,
+    /// An operator says that it is no restored copy.
+    Thaw,
+    /// An operator gives up the frozen key.
+    DiscardFrozen,
 }
 
 type Grant<Label> = Vec<(Span, Shelved<Label>)>;
 
-pub(crate) struct Pool<Label> {
-    pub working: WorkingPool,
-    reserve: BTreeMap<Span, Shelved<Label>>,
-    reserve_bytes: u64,
-    /// This session has compared reserves with the peer.
-    has_compared: bool,
+/// The part of a pool that a new session empties.
+struct Grants<Label> {
     /// At the leader: grants that wait for its own erasure, and then for the follower's.
     erasing: VecDeque<Pending<Grant<Label>>>,
     unanswered: VecDeque<Grant<Label>>,
     /// The spans of both.
-    granting: BTreeSet<Span>,
+    spans: BTreeSet<Span>,
     /// At the follower: the answers to grants.
     answers: VecDeque<Pending<PoolMessage>>,
 }
 
-impl<Label: Serialize> Pool<Label> {
-    pub fn new() -> Self {
+impl<Label> Grants<Label> {
+    fn new() -> Self {
         Self {
-            working: WorkingPool::default(),
-            reserve: BTreeMap::new(),
-            reserve_bytes: 0,
-            has_compared: false,
             erasing: VecDeque::new(),
             unanswered: VecDeque::new(),
-            granting: BTreeSet::new(),
+            spans: BTreeSet::new(),
             answers: VecDeque::new(),
         }
     }
+}
 
-    /// Returns `None` if the piece is not as long as its name says.
-    pub fn load(&mut self, span: Span, piece: Shelved<Label>) -> Option<()> {
-        (piece.bytes.len() == span.len as usize && span.end() < u32::MAX).then(|| {
-            self.reserve_bytes += u64::from(span.len);
-            self.reserve.insert(span, piece);
-        })
+pub(crate) struct Pool<Label> {
+    pub working: WorkingPool,
+    reserve: Reserve<Label>,
+    grants: Grants<Label>,
+    /// This session has compared reserves with the peer.
+    has_compared: bool,
+    /// This follower's disk is old, so what the leader cannot vouch for must go.
+    is_rolled_back: bool,
+}
+
+impl<Label: Serialize + DeserializeOwned> Pool<Label> {
+    pub fn new(channel: ChannelId) -> Self {
+        let (working, reserve, grants) = (WorkingPool::default(), Reserve::new(channel), Grants::new());
+        Self { working, reserve, grants, has_compared: false, is_rolled_back: false }
+    }
+
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
+        match record {
+            Record::Reserve(_, span) => self.reserve.load(span, journal::decode(value)?),
+            Record::Frozen(_) => journal::decode(value).map(|spans| self.reserve.load_list(spans)),
+            _ => None,
+        }
     }
 
     pub fn reserve_bytes(&self) -> u64 {
-        self.reserve_bytes
+        self.reserve.usable.bytes
+    }
+
+    /// Counted only at the leader, which is where a thaw begins.
+    pub fn frozen_bytes(&self, channel: &Channel) -> u64 {
+        if channel.leads { self.reserve.frozen.bytes } else { 0 }
     }
 
     /// The working pool, with the grants that are on their way to it.
@@ -78,15 +103,14 @@ impl<Label: Serialize> Pool<Label> {
     }
 
     pub fn granting_bytes(&self) -> u64 {
-        self.granting.iter().map(|span| u64::from(span.len)).sum()
+        self.grants.spans.iter().map(|span| u64::from(span.len)).sum()
     }
 
     /// Whether any byte of this block is here.
     pub fn holds(&self, block: BlockId) -> bool {
-        let spans = Span { block, offset: 0, len: 0 }..=Span { block, offset: u32::MAX, len: 0 };
         self.working.holds(block)
-            || self.reserve.range(spans.clone()).next().is_some()
-            || self.granting.range(spans).next().is_some()
+            || self.reserve.holds(block)
+            || self.grants.spans.range(Span::all_of(block)).next().is_some()
     }
 
     pub fn has_compared(&self) -> bool {
@@ -94,131 +118,131 @@ impl<Label: Serialize> Pool<Label> {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.granting.is_empty() || !self.answers.is_empty()
+        !self.grants.spans.is_empty() || !self.grants.answers.is_empty()
     }
 
     pub fn open_session(&mut self, channel: &mut Channel) {
-        let (reserve, reserve_bytes) = (std::mem::take(&mut self.reserve), self.reserve_bytes);
-        *self = Self { reserve, reserve_bytes, ..Self::new() };
-        channel.send(Message::Pool(PoolMessage::Holdings(self.reserve.keys().copied().collect())));
+        (self.working, self.grants, self.has_compared) = (WorkingPool::default(), Grants::new(), false);
+        tell_unspent(channel, self.reserve.usable.spans());
+        channel.send(Message::Pool(PoolMessage::Holdings(
+            self.reserve.pieces().map(|(span, _)| *span).collect(),
+        )));
+    }
+
+    /// A follower's erasures are not witnessed, so only the leader's disk can be vouched for.
+    pub fn apply(&mut self, env: &mut Env, channel: &mut Channel, ruling: Ruling) {
+        match ruling {
+            Ruling::RolledBack if channel.leads => self.trim(env, channel, 0),
+            Ruling::RolledBack => self.is_rolled_back = true,
+            _ if !channel.leads => {}
+            Ruling::Vouched => self.thaw(env, channel, self.reserve.frozen_since_start()),
+            Ruling::Unvouched if !planted::has(Bug::ThawUnvouched) => self.reserve.list_frozen(env),
+            Ruling::Unvouched | Ruling::Thaw => self.thaw(env, channel, self.reserve.frozen.spans()),
+            Ruling::DiscardFrozen => self.discard(env, channel, self.reserve.frozen.spans()),
+        }
     }
 
     /// Leader only: moves unused key from the working pool to the reserve at both ends.
     pub fn shelve(&mut self, env: &mut Env, channel: &mut Channel, span: Span, label: Label) {
-        self.store(env, channel, span, Some(label));
+        self.store(env, span, Some(label));
         channel.send(Message::Pool(PoolMessage::Shelve(span)));
     }
 
     /// Leader only: starts to grant at least `bytes` of the oldest key, or all that there is.
-    pub fn grant(&mut self, env: &mut Env, channel: &Channel, bytes: u64) {
-        if !self.has_compared || !env.may_grant || self.reserve.is_empty() {
-            return;
+    pub fn grant(&mut self, env: &mut Env, bytes: u64) {
+        if self.has_compared && env.may_grant && self.reserve_bytes() > 0 {
+            let spans = self.reserve.usable.oldest(bytes);
+            self.grants.spans.extend(&spans);
+            let grant =
+                spans.into_iter().filter_map(|span| Some((span, self.reserve.erase(env, span)?))).collect();
+            self.grants.erasing.push_back(env.journal.once_witnessed(grant));
         }
-        let spans = self.oldest(bytes);
-        self.granting.extend(&spans);
-        let grant =
-            spans.into_iter().filter_map(|span| Some((span, self.erase(env, channel, span)?))).collect();
-        self.erasing.push_back(env.journal.once_witnessed(grant));
     }
 
-    /// Leader only: discards the oldest key until the reserve holds at most `bytes`.
+    /// Leader only: discards the oldest key until at most `bytes` are usable, and as many frozen.
     pub fn trim(&mut self, env: &mut Env, channel: &mut Channel, bytes: u64) {
-        if self.reserve_bytes > bytes {
-            self.discard(env, channel, self.oldest(self.reserve_bytes - bytes));
-        }
+        let over =
+            [&self.reserve.usable, &self.reserve.frozen].into_iter().filter(|shelf| shelf.bytes > bytes);
+        self.discard(env, channel, over.flat_map(|shelf| shelf.oldest(shelf.bytes - bytes)).collect());
     }
 
-    /// Discards key past the age limit. A follower does so only while it has no session, since a
-    /// grant could otherwise cross the discard.
+    /// Discards key past the age limit. A follower does so only while it has no session, since the
+    /// leader will.
     pub fn expire(&mut self, env: &mut Env, channel: &mut Channel) {
         if channel.leads || !channel.is_open() {
             let age_s = env.config.limits.reserve_age_s.max(LEAST_AGE_S);
             let oldest_allowed = env.unix_ms.saturating_sub(age_s.saturating_mul(1000));
-            let expired = self.reserve.iter().filter(|(_, piece)| piece.shelved_unix_ms < oldest_allowed);
+            let expired = self.reserve.pieces().filter(|(_, piece)| piece.shelved_unix_ms < oldest_allowed);
             self.discard(env, channel, expired.map(|(span, _)| *span).collect());
         }
     }
 
     /// Returns the pieces of a grant that has just completed, which the leader may now use.
-    pub fn on_message(
-        &mut self,
-        env: &mut Env,
-        channel: &Channel,
-        message: PoolMessage,
-    ) -> Vec<(Span, Label)> {
+    pub fn on_message(&mut self, env: &mut Env, message: PoolMessage) -> Vec<(Span, Label)> {
         match message {
+            PoolMessage::Unspent(spans) => self.reserve.thaw(env, &spans),
             PoolMessage::Holdings(spans) => {
                 let theirs = BTreeSet::from_iter(spans);
-                let ours_alone: Vec<_> =
-                    self.reserve.keys().filter(|span| !theirs.contains(span)).copied().collect();
-                self.forget(env, channel, &ours_alone);
+                let ours = self.reserve.pieces().map(|(span, _)| *span);
+                let ours_alone: Vec<_> = ours.filter(|span| !theirs.contains(span)).collect();
+                self.forget(env, &ours_alone);
                 self.has_compared = true;
             }
-            PoolMessage::Shelve(span) => self.store(env, channel, span, None),
+            PoolMessage::Shelve(span) => self.store(env, span, None),
             PoolMessage::Grant(spans) => {
                 for span in spans {
-                    if let Some(piece) = self.erase(env, channel, span) {
+                    if let Some(piece) = self.reserve.erase(env, span) {
                         self.working.insert(span, piece.bytes);
                     }
                 }
-                self.answers.push_back(env.journal.once_durable(PoolMessage::Granted));
+                self.grants.answers.push_back(env.journal.once_durable(PoolMessage::Granted));
             }
             PoolMessage::Granted => {
-                let grant = self.unanswered.pop_front().into_iter().flatten();
+                let grant = self.grants.unanswered.pop_front().into_iter().flatten();
                 let complete = |(span, piece): (Span, Shelved<Label>)| {
-                    self.granting.remove(&span);
-                    self.working.insert(span, piece.bytes);
+                    // The follower may have discarded it meanwhile.
+                    self.grants.spans.remove(&span).then(|| self.working.insert(span, piece.bytes))?;
                     Some((span, piece.label?))
                 };
                 return grant.filter_map(complete).collect();
             }
-            PoolMessage::Discard(spans) => self.forget(env, channel, &spans),
+            PoolMessage::Discard(spans) => self.forget(env, &spans),
         }
         Vec::new()
     }
 
-    /// Sends what was waiting for the disk or the witnesses.
-    pub fn advance(&mut self, env: &Env, channel: &mut Channel) {
-        while let Some(grant) = env.journal.release_next(&mut self.erasing) {
-            channel.send(Message::Pool(PoolMessage::Grant(grant.iter().map(|(span, _)| *span).collect())));
-            self.unanswered.push_back(grant);
+    /// Sends what was waiting for the disk, the witnesses or the peer.
+    pub fn advance(&mut self, env: &mut Env, channel: &mut Channel) {
+        if self.has_compared && std::mem::take(&mut self.is_rolled_back) {
+            self.discard(env, channel, self.reserve.frozen.spans());
         }
-        while let Some(answer) = env.journal.release_next(&mut self.answers) {
+        while let Some(grant) = env.journal.release_next(&mut self.grants.erasing) {
+            channel.send(Message::Pool(PoolMessage::Grant(grant.iter().map(|(span, _)| *span).collect())));
+            self.grants.unanswered.push_back(grant);
+        }
+        while let Some(answer) = env.journal.release_next(&mut self.grants.answers) {
             channel.send(Message::Pool(answer));
         }
     }
 
-    fn oldest(&self, bytes: u64) -> Vec<Span> {
-        let mut by_age: Vec<_> =
-            self.reserve.iter().map(|(span, piece)| (piece.shelved_unix_ms, *span)).collect();
-        by_age.sort_unstable();
-        let mut total = 0;
-        let still_short = |span: &Span| {
-            let short = total < bytes;
-            total += u64::from(span.len);
-            short
-        };
-        by_age.into_iter().map(|(_, span)| span).take_while(still_short).collect()
-    }
-
-    fn store(&mut self, env: &mut Env, channel: &Channel, span: Span, label: Option<Label>) {
+    fn store(&mut self, env: &mut Env, span: Span, label: Option<Label>) {
         if let Some(bytes) = self.working.take(&[span]) {
-            let piece = Shelved { bytes: bytes.into_stored(), shelved_unix_ms: env.unix_ms, label };
-            env.journal.put(Record::Reserve(channel.id, span), &piece);
-            self.load(span, piece);
+            self.reserve.store(
+                env,
+                span,
+                Shelved { bytes: bytes.into_stored(), shelved_unix_ms: env.unix_ms, label },
+            );
         }
     }
 
-    fn erase(&mut self, env: &mut Env, channel: &Channel, span: Span) -> Option<Shelved<Label>> {
-        let piece = self.reserve.remove(&span)?;
-        self.reserve_bytes -= u64::from(span.len);
-        env.journal.delete(Record::Reserve(channel.id, span));
-        Some(piece)
+    fn thaw(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {
+        self.reserve.thaw(env, &spans);
+        tell_unspent(channel, spans);
     }
 
-    fn forget(&mut self, env: &mut Env, channel: &Channel, spans: &[Span]) {
+    fn forget(&mut self, env: &mut Env, spans: &[Span]) {
         for &span in spans {
-            if self.erase(env, channel, span).is_none() {
+            if self.reserve.erase(env, span).is_none() && !self.grants.spans.remove(&span) {
                 self.working.take(&[span]);
             }
         }
@@ -226,8 +250,14 @@ impl<Label: Serialize> Pool<Label> {
 
     fn discard(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {
         if !spans.is_empty() {
-            self.forget(env, channel, &spans);
+            self.forget(env, &spans);
             channel.send(Message::Pool(PoolMessage::Discard(spans)));
         }
+    }
+}
+
+fn tell_unspent(channel: &mut Channel, spans: Vec<Span>) {
+    if !spans.is_empty() {
+        channel.send(Message::Pool(PoolMessage::Unspent(spans)));
     }
 }

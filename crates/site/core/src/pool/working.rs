@@ -1,6 +1,7 @@
 //! Key in memory, addressed by span. Each byte can be taken out once.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use zeroize::Zeroize;
 
@@ -10,6 +11,11 @@ use crate::wire::{BlockId, Span};
 impl Span {
     pub(crate) fn end(self) -> u32 {
         self.offset.saturating_add(self.len)
+    }
+
+    /// Every span of this block lies in this range.
+    pub(super) fn all_of(block: BlockId) -> RangeInclusive<Span> {
+        Span { block, offset: 0, len: 0 }..=Span { block, offset: u32::MAX, len: 0 }
     }
 
     /// Removes and returns the first `len` bytes.

@@ -46,6 +46,7 @@ fn ordinary_from(serial: u64) -> u64 {
 #[derive(Default)]
 pub(crate) struct Serials {
     started: Micros,
+    has_read_clock: bool,
     next: u64,
     /// A quorum of witnesses knows that this node may have used any serial below this.
     leased: Option<u64>,
@@ -136,7 +137,10 @@ impl Serials {
 
     /// The clock is a second guard, for when the witnesses have lost their disks too. A lease is
     /// worth a second of it.
-    pub fn raise_to_clock(&mut self, unix_ms: u64) {
+    pub fn start_above_clock(&mut self, unix_ms: u64) {
+        if std::mem::replace(&mut self.has_read_clock, true) {
+            return;
+        }
         const YEAR_2020_MS: u64 = 1_577_836_800_000;
         const UNTIL_2063_MS: u64 = 5 << 38;
         let ms = unix_ms.saturating_sub(YEAR_2020_MS).min(UNTIL_2063_MS);

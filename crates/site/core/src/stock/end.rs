@@ -13,6 +13,7 @@ use crate::carrier::Carrier;
 use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
+use crate::pool::Ruling;
 use crate::wire::{
     Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket,
 };
@@ -52,8 +53,7 @@ impl End {
     pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
         match record {
             Record::Secrets(_) => self.shared.channel.load(journal::decode(value)?),
-            Record::Reserve(_, span) => self.shared.pool.load(span, journal::decode(value)?)?,
-            _ => return None,
+            _ => self.shared.pool.load(record, value)?,
         }
         Some(())
     }
@@ -156,7 +156,7 @@ impl End {
     }
 
     fn on_pool_message(&mut self, env: &mut Env, message: PoolMessage) {
-        let granted = self.shared.pool.on_message(env, &self.shared.channel, message);
+        let granted = self.shared.pool.on_message(env, message);
         if let Role::Source(source) = &mut self.role {
             granted.into_iter().for_each(|(_, lot)| source.on_granted(lot));
         }
@@ -218,10 +218,12 @@ impl End {
         }
     }
 
-    pub fn discard_reserve(&mut self, env: &mut Env) {
-        if self.shared.channel.leads {
-            self.shared.pool.trim(env, &mut self.shared.channel, 0);
-        }
+    pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
+        self.shared.pool.apply(env, &mut self.shared.channel, ruling);
+    }
+
+    pub fn frozen_bytes(&self) -> u64 {
+        self.shared.pool.frozen_bytes(&self.shared.channel)
     }
 
     pub fn is_shipping(&self) -> bool {

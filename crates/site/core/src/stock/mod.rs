@@ -29,6 +29,7 @@ use table::Table;
 use crate::carrier::{Carrier, CarrierEvent};
 use crate::env::Env;
 use crate::journal::{self, Record};
+use crate::pool::Ruling;
 use crate::serials::{Lender, Serials};
 use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
 use crate::{Micros, NodeId, StockStatus};
@@ -59,7 +60,9 @@ impl Stocks {
                 ledger.load_delivered(env, token, journal::decode(value)?);
                 env.journal.delete(record);
             }
-            Record::Secrets(ChannelId::Stock(stock)) | Record::Reserve(ChannelId::Stock(stock), _) => {
+            Record::Secrets(ChannelId::Stock(stock))
+            | Record::Reserve(ChannelId::Stock(stock), _)
+            | Record::Frozen(ChannelId::Stock(stock)) => {
                 self.table.activate(env, stock).load(record, value)?
             }
             _ => return None,
@@ -78,6 +81,10 @@ impl Stocks {
 
     pub fn bytes(&self, stock: StockId) -> u64 {
         self.table.get(stock).map_or(0, |end| end.bytes())
+    }
+
+    pub fn frozen_bytes(&self) -> u64 {
+        self.table.iter().map(|end| end.frozen_bytes()).sum()
     }
 
     pub fn status(&self, now: Micros) -> Vec<StockStatus> {
@@ -153,9 +160,9 @@ impl Stocks {
         });
     }
 
-    pub fn discard_reserves(&mut self, env: &mut Env) {
+    pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         self.table.each(|end| {
-            end.discard_reserve(env);
+            end.apply(env, ruling);
             true
         });
     }

@@ -28,7 +28,7 @@ pub(super) struct Shared {
 impl Shared {
     pub fn new(env: &mut Env, id: StockId) -> Self {
         let channel = Channel::new(env, ChannelId::Stock(id));
-        Self { id, channel, pool: Pool::new(), shipping: Shipping::default() }
+        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping: Shipping::default() }
     }
 
     pub fn send(&mut self, message: StockMessage) {

@@ -5,42 +5,39 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::NodeId;
 use crate::env::Env;
 use crate::journal::{Pending, Record};
-use crate::wire::{Note, Packet, RunId, WitnessMessage};
+use crate::wire::{KeptNote, Note, Packet, RunId, WitnessMessage};
 
-#[derive(Default)]
-struct Kept {
-    note: Note,
-    /// The stamp came from its node during this run, not from a disk that may itself be old.
-    first_hand: bool,
-}
-
-#[derive(Default)]
 pub(crate) struct NotesForOthers {
-    notes: BTreeMap<NodeId, Kept>,
+    run: RunId,
+    notes: BTreeMap<NodeId, KeptNote>,
     replies: VecDeque<Pending<(NodeId, WitnessMessage)>>,
 }
 
 impl NotesForOthers {
+    pub fn new(run: RunId) -> Self {
+        Self { run, notes: BTreeMap::new(), replies: VecDeque::new() }
+    }
+
     pub fn load(&mut self, node: NodeId, note: Note) {
-        self.notes.insert(node, Kept { note, first_hand: false });
+        self.kept(node).note = note;
     }
 
-    pub fn answer(&self, env: &mut Env, node: NodeId, run: RunId) {
-        let kept = self.notes.get(&node);
-        let (note, first_hand) = (kept.map(|kept| kept.note), kept.is_some_and(|kept| kept.first_hand));
-        env.send(node, &Packet::Witness(WitnessMessage::Answer { run, note, first_hand }));
+    pub fn answer(&mut self, env: &mut Env, node: NodeId, run: RunId) {
+        env.send(node, &Packet::Witness(WitnessMessage::Answer { run, kept: *self.kept(node) }));
     }
 
-    /// Notes only ever rise, so a late or repeated message does no harm.
-    pub fn record(&mut self, env: &mut Env, node: NodeId, run: RunId, note: Note) {
-        let kept = self.notes.entry(node).or_default();
-        if note.stamp.count > kept.note.stamp.count {
-            kept.note.stamp = note.stamp;
+    /// Notes only ever rise, so a late or repeated message does no harm. One that was meant for an
+    /// earlier run of this node may be older than a note that was lost, so it is not first-hand.
+    pub fn record(&mut self, env: &mut Env, node: NodeId, run: RunId, note: Note, witness_run: RunId) {
+        let kept = self.kept(node);
+        let serial_ceiling = kept.note.serial_ceiling.max(note.serial_ceiling);
+        let is_fresh = witness_run == kept.witness_run;
+        if note.stamp.count > kept.note.stamp.count || (note.stamp == kept.note.stamp && is_fresh) {
+            (kept.note, kept.first_hand) = (note, is_fresh);
         }
-        kept.first_hand |= note.stamp.count > 0 && note.stamp == kept.note.stamp;
-        kept.note.serial_ceiling = kept.note.serial_ceiling.max(note.serial_ceiling);
+        kept.note.serial_ceiling = serial_ceiling;
         env.journal.put(Record::WitnessNote(node), &kept.note);
-        let reply = WitnessMessage::Recorded { run, note: kept.note };
+        let reply = WitnessMessage::Recorded { run, kept: *kept };
         self.replies.push_back(env.journal.once_durable((node, reply)));
     }
 
@@ -48,5 +45,9 @@ impl NotesForOthers {
         while let Some((node, reply)) = env.journal.release_next(&mut self.replies) {
             env.send(node, &Packet::Witness(reply));
         }
+    }
+
+    fn kept(&mut self, node: NodeId) -> &mut KeptNote {
+        self.notes.entry(node).or_insert(KeptNote { witness_run: self.run, ..KeptNote::default() })
     }
 }

@@ -114,7 +114,7 @@ impl Link {
         let expected_here = u64::from(self.outbound.bytes()) + granting;
         let bookings_wait = self.outbound.has_parked() && expected_here < self.outbound.committed().into();
         if bookings_wait || expected < both.committed + both.target / 3 {
-            self.pool.grant(env, &self.channel, both.total().saturating_sub(expected).max(1));
+            self.pool.grant(env, both.total().saturating_sub(expected).max(1));
         }
     }
 

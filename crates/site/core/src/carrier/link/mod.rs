@@ -26,7 +26,7 @@ use crate::channel::{Channel, Received};
 use crate::decay::Fading;
 use crate::env::Env;
 use crate::journal::{self, Record};
-use crate::pool::Pool;
+use crate::pool::{Pool, Ruling};
 use crate::wire::{Beat, ChannelId, Envelope, Hello, LinkMessage, LinkReport, Message, Offer, RelayMessage};
 use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, Micros, Secret};
 
@@ -65,7 +65,7 @@ impl Link {
             is_active: true,
             intake: Intake::new(spec.ends, spent, env.now),
             channel,
-            pool: Pool::new(),
+            pool: Pool::new(ChannelId::Link(spec.ends)),
             outbound: Outbound::default(),
             health: Health::default(),
             briefing: Briefing::default(),
@@ -81,8 +81,7 @@ impl Link {
     pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
         match record {
             Record::Secrets(_) => self.channel.load(journal::decode(value)?),
-            Record::Reserve(_, span) => self.pool.load(span, journal::decode(value)?)?,
-            _ => return None,
+            _ => self.pool.load(record, value)?,
         }
         Some(())
     }
@@ -99,10 +98,13 @@ impl Link {
         self.intake.spent
     }
 
-    pub fn discard_reserve(&mut self, env: &mut Env) {
-        if self.leads() {
-            self.pool.trim(env, &mut self.channel, 0);
-        }
+    pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
+        self.pool.apply(env, &mut self.channel, ruling);
+        self.is_active = true;
+    }
+
+    pub fn frozen_bytes(&self) -> u64 {
+        self.pool.frozen_bytes(&self.channel)
     }
 
     pub fn status(&self, now: Micros) -> LinkStatus {
@@ -224,7 +226,7 @@ impl Link {
                 spans.into_iter().for_each(|span| self.outbound.add(span))
             }
             Message::Pool(message) => {
-                for (span, ()) in self.pool.on_message(env, &self.channel, message) {
+                for (span, ()) in self.pool.on_message(env, message) {
                     self.outbound.add(span);
                 }
             }

@@ -94,7 +94,7 @@ impl Supply {
             return false;
         }
         self.grant_started = env.now;
-        shared.pool.grant(env, &shared.channel, bytes.max(1).into());
+        shared.pool.grant(env, bytes.max(1).into());
         shared.pool.granting_bytes() > 0
     }
 

@@ -1,0 +1,76 @@
+//! Draws a disaster recovery: any set of nodes, often all, goes back to copies of its disks.
+
+use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND};
+use keybraid_model::Network;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::draw::pick;
+use super::mishaps::Planned;
+use crate::world::{Crash, DiskFate, Fault};
+
+/// With every disk old, the order of IDs rests on the clock, and a start can use up this much of it.
+const CLOCK_PER_START: Micros = 2400 * MILLISECOND;
+
+/// Adds to a seed's `faults`, unless they move a clock. `master` is a node that spends key.
+pub(super) fn draw(
+    network: &Network,
+    master: NodeId,
+    copied_at: Micros,
+    faults: &mut Vec<Planned>,
+    rng: &mut ChaCha8Rng,
+) {
+    if !rng.random_ratio(1, 4)
+        || faults.iter().any(|planned| matches!(planned.fault, Fault::ClockJump { .. }))
+    {
+        return;
+    }
+    let mut nodes: Vec<_> = network.node_ids().collect();
+    nodes.shuffle(rng);
+    let all = nodes.clone();
+    if rng.random_ratio(1, 3) {
+        nodes.truncate(rng.random_range(2..nodes.len()));
+    }
+    let spent_at = copied_at + pick(rng, &[1, 3, 5, 12]) * SECOND;
+    let disk = pick(rng, &[DiskFate::CopyFrom(copied_at), DiskFate::CopyFrom(copied_at), DiskFate::Kept]);
+    let mut at = restore(faults, &nodes, spent_at, disk) + rng.random_range(0..2 * SECOND);
+
+    match rng.random_range(0..4) {
+        // Restored nodes that restart in turn must not come to vouch for one another.
+        0 | 1 => {
+            for &node in &all {
+                faults.push(Planned {
+                    at,
+                    lasts: 50 * MILLISECOND,
+                    fault: Fault::Kill(node, Crash::default()),
+                });
+                at += rng.random_range(100..600) * MILLISECOND;
+            }
+        }
+        // Nor for a later copy from the history that was abandoned.
+        2 => {
+            let (neighbour, _) = pick(rng, network.topology().neighbours(master));
+            let disk = DiskFate::CopyFrom(copied_at + (spent_at - copied_at) * 2 / 3);
+            at = restore(faults, &[master, neighbour], at, disk);
+        }
+        _ => {}
+    }
+    if rng.random_ratio(1, 3) {
+        let may_be_copies = faults.iter().any(|planned| planned.fault.copies_a_disk());
+        faults.push(Planned { at: at + SECOND, lasts: 1, fault: Fault::Thaw { discard: may_be_copies } });
+    }
+    // With no fresh key, nodes spend their reserves: before the restore, and again after it.
+    faults.push(Planned { at: copied_at, lasts: spent_at - copied_at, fault: Fault::DevicesDown });
+    faults.push(Planned { at: at + SECOND / 2, lasts: 4 * SECOND, fault: Fault::DevicesDown });
+    faults.sort_by_key(|planned| planned.at);
+}
+
+/// Returns when the nodes are back.
+fn restore(faults: &mut Vec<Planned>, nodes: &[NodeId], at: Micros, disk: DiskFate) -> Micros {
+    let starts = |node: &NodeId| faults.iter().filter(|planned| planned.fault.restarts(*node)).count() as u64;
+    let lasts = CLOCK_PER_START * (1 + nodes.iter().map(starts).max().unwrap_or(0));
+    let kill = |&node| Planned { at, lasts, fault: Fault::Kill(node, Crash { disk, ..Crash::default() }) };
+    faults.extend(nodes.iter().map(kill));
+    at + lasts
+}

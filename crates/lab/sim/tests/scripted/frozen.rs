@@ -1,0 +1,155 @@
+//! Stored key stays frozen until something that was not rolled back with it speaks for it.
+
+use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, SECOND};
+use keybraid_model::LinkFault;
+use keybraid_sim::world::{DiskFate, Fault, FaultId};
+
+use crate::net::*;
+
+/// A warm network whose links then stop, so that only the reserves are left.
+fn on_reserves() -> (Net, Vec<FaultId>) {
+    let mut net = Net::warm();
+    let cuts = THREE_PATHS.iter().map(|&(a, b)| net.break_link(a, b, LinkFault::Cut)).collect();
+    net.wait(3 * SECOND);
+    (net, cuts)
+}
+
+fn reserves(net: &Net) -> Vec<u64> {
+    THREE_PATHS.iter().map(|&(a, b)| net.link(a, b).reserve_bytes).collect()
+}
+
+fn pools(net: &Net) -> Vec<u64> {
+    THREE_PATHS.iter().map(|&(a, b)| net.pool_bytes(a, b)).collect()
+}
+
+fn frozen(net: &Net) -> u64 {
+    EVERY_NODE.iter().map(|node| net.status(*node).frozen_bytes).sum()
+}
+
+fn is_alarmed(net: &Net, node: NodeId) -> bool {
+    net.status(node).alarms.iter().any(|alarm| alarm.kind == AlarmKind::FrozenKey)
+}
+
+/// Spends from the reserves, and then puts every disk back to before that.
+fn spend_and_restore_all(net: &mut Net) {
+    let (old, before) = (net.back_up(), reserves(net));
+    net.rekey_for(10 * SECOND, &Pair::a_to_b().with(|request| request.key_bytes = 256));
+    assert!(reserves(net) < before);
+    net.restart(&EVERY_NODE, old);
+    net.wait(SECOND);
+}
+
+#[test]
+fn reserves_survive_every_node_restarting_once_an_operator_thaws_them() {
+    let (mut net, _) = on_reserves();
+    let before = reserves(&net);
+    assert!(before.iter().all(|bytes| *bytes > 10 * BYTES_PER_S));
+
+    net.restart(&EVERY_NODE, DiskFate::Kept);
+    net.wait(200 * SECOND);
+    assert_eq!((frozen(&net), pools(&net)), (before.iter().sum(), vec![0; before.len()]));
+    assert!(is_alarmed(&net, A));
+
+    net.begin(Fault::Thaw { discard: false });
+    net.wait(SECOND);
+    assert_eq!((frozen(&net), pools(&net)), (0, before));
+    assert!(!is_alarmed(&net, A));
+    net.rekey_for(10 * SECOND, &Pair::a_to_b());
+}
+
+#[test]
+fn a_restored_network_serves_fresh_key_and_hands_over_what_it_had_acknowledged() {
+    let ((mut net, cuts), pair) = (on_reserves(), Pair::a_to_b());
+    let waiting = net.ask(&pair).unwrap();
+    spend_and_restore_all(&mut net);
+    assert!(net.collect(&pair, &waiting).is_ok());
+    assert!(net.ask(&pair).is_err());
+
+    cuts.into_iter().for_each(|cut| net.end(cut));
+    net.wait(3 * SECOND);
+    // The checker would see any pad or key come round again.
+    net.rekey_for(10 * SECOND, &pair);
+    assert!(frozen(&net) > 0);
+    net.begin(Fault::Thaw { discard: true });
+    net.wait(MILLISECOND);
+    assert_eq!(frozen(&net), 0);
+}
+
+#[test]
+fn restored_nodes_that_restart_in_turn_do_not_vouch_for_one_another() {
+    let (mut net, _) = on_reserves();
+    spend_and_restore_all(&mut net);
+    let before = frozen(&net);
+    for nodes in EVERY_NODE.chunks(1).chain([&[A, R1][..]]) {
+        net.wait(10 * SECOND);
+        net.restart(nodes, DiskFate::Kept);
+    }
+    net.wait(SECOND);
+    assert_eq!((frozen(&net), pools(&net)), (before, vec![0; THREE_PATHS.len()]));
+}
+
+#[test]
+fn witnesses_do_not_vouch_for_a_copy_from_an_abandoned_history() {
+    let ((mut net, _), pair) = (on_reserves(), Pair::new(0, A, R1).with(|request| request.key_bytes = 256));
+    let earlier = net.back_up();
+    net.wait(30 * SECOND);
+    let later = net.back_up();
+    net.rekey_for(5 * SECOND, &pair);
+    net.restart(&EVERY_NODE, earlier);
+    net.wait(3 * SECOND);
+    net.restart(&[A, R1], later);
+    net.wait(SECOND);
+    assert_eq!(net.pool_bytes(A, R1), 0);
+}
+
+#[test]
+fn a_peer_that_kept_running_thaws_the_key_that_it_shares() {
+    let (mut net, _) = on_reserves();
+    let before = net.link(A, R1).reserve_bytes;
+    net.restart(&[A, R2, R3, R4, B], DiskFate::Kept);
+    net.wait(SECOND);
+    assert_eq!((net.pool_bytes(A, R1), net.pool_bytes(A, R2)), (before, 0));
+}
+
+#[test]
+fn witnesses_that_kept_running_thaw_the_key_of_two_nodes_that_restart_together() {
+    let (mut net, _) = on_reserves();
+    // The witnesses have restarted too, but have been told of the disk since.
+    for node in [R2, R3, R4, B] {
+        net.restart(&[node], DiskFate::Kept);
+        net.wait(5 * SECOND);
+    }
+    let before = net.link(A, R1).reserve_bytes;
+    net.restart(&[A, R1], DiskFate::Kept);
+    net.wait(100 * MILLISECOND);
+    assert_eq!((net.pool_bytes(A, R1), frozen(&net)), (before, 0));
+    net.wait(10 * SECOND);
+    assert!(!net.was_raised(AlarmKind::FrozenKey, AlarmSubject::Node(A)));
+}
+
+#[test]
+fn a_thaw_for_an_earlier_run_does_nothing() {
+    let (mut net, _) = on_reserves();
+    let run = net.status(A).run;
+    spend_and_restore_all(&mut net);
+    let before = frozen(&net);
+    net.world().thaw(A, run, false);
+    net.wait(SECOND);
+    assert_eq!(frozen(&net), before);
+}
+
+#[test]
+fn a_thaw_does_not_override_evidence_of_a_rollback_at_either_end() {
+    // One witness of the leader, and then one of the follower alone, runs on.
+    for (link, survivor) in [((NodeId(0), NodeId(1)), NodeId(10)), ((NodeId(2), NodeId(3)), NodeId(5))] {
+        let (mut net, _) = Net::across_ring(12);
+        net.break_link(link.0, link.1, LinkFault::Cut);
+        let old = net.back_up();
+        net.wait(10 * SECOND);
+        net.restart(&(0..12).map(NodeId).filter(|node| *node != survivor).collect::<Vec<_>>(), old);
+        net.wait(SECOND);
+        net.begin(Fault::Thaw { discard: false });
+        net.wait(SECOND);
+        assert_eq!(net.pool_bytes(link.0, link.1), 0);
+    }
+}

@@ -1,0 +1,67 @@
+//! Keys that one node has lost are sent again by the other, whatever gets in the way.
+
+use keybraid_core::wire::*;
+use keybraid_core::{MILLISECOND, SECOND};
+use keybraid_sim::world::{DiskFate, Fault};
+
+use crate::lies::*;
+use crate::net::*;
+
+/// As when so many new secrets arrive at once that the one it was sent under is dropped.
+#[test]
+fn a_restore_that_cannot_be_read_is_asked_for_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    net.restart(&[B], DiskFate::Empty);
+    let is_restore = |message: &Message| matches!(message, Message::Stock(StockMessage::Restore(_)));
+    let mut real = overhear(&mut net, |sent| {
+        envelope(sent).filter(|_| sent.packet.messages().iter().any(is_restore)).cloned()
+    });
+
+    // This copy arrives first, so the real one is taken for a repeat.
+    let Body::Stream(segment) = &mut real.body else { unreachable!() };
+    let mut messages = std::mem::take(&mut segment.messages);
+    for message in &mut messages {
+        if let Message::Stock(StockMessage::Restore(binding)) = message {
+            binding.secret = !binding.secret;
+        }
+    }
+    lie(&mut net, (A, B), real, messages);
+    net.collect_within(2 * SECOND, &pair, &keys);
+}
+
+/// They would be thrown away, and could leave a thin link no pad for the secret that a session needs.
+#[test]
+fn keys_are_not_sent_again_to_a_node_that_has_said_that_it_lost_its_disk_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|request| request.key_bytes = 1024));
+    net.ask(&pair).unwrap();
+    net.wait(60 * SECOND);
+    net.restart(&[B], DiskFate::Empty);
+    let is_restoring = |message: &Message| matches!(message, Message::Relay(RelayMessage::Frame(frame)) if !frame.manifest.has_secret);
+    let last = overhear(&mut net, |sent| {
+        let is_stock = |sealed: &&Envelope| matches!(sealed.channel, ChannelId::Stock(_));
+        envelope(sent).filter(|_| sent.from == B).filter(is_stock).cloned()
+    });
+    overhear(&mut net, |sent| sent.packet.messages().iter().any(is_restoring).then_some(()));
+
+    // B falls silent with its links still in use, and says only that it holds no secret.
+    net.begin(Fault::Pause(B));
+    let hello = Hello { channel: last.channel, run: 1, challenge: 1, secrets: Vec::new(), is_reply: false };
+    net.world().inject(B, A, Packet::Hello(hello).encode());
+    net.wait(10 * MILLISECOND);
+    let start = net.sent.len();
+    net.wait(SECOND);
+    let booked: Vec<_> = net.sent[start..]
+        .iter()
+        .filter(|sent| sent.from == A)
+        .flat_map(|sent| sent.packet.messages())
+        .filter_map(|message| match message {
+            Message::Relay(RelayMessage::Book(booking)) if booking.ticket.lane == 0 => Some(booking.bytes),
+            _ => None,
+        })
+        .collect();
+    assert!(
+        !booked.is_empty() && booked.iter().all(|bytes| *bytes < 900),
+        "only a secret is sent: {booked:?}"
+    );
+}

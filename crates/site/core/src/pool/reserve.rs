@@ -1,0 +1,146 @@
+//! The key on disk, and which of it is frozen.
+//!
+//! A disk may be a restored copy, so every piece that is read from one starts frozen. It thaws only
+//! on the word of something that was not rolled back with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Secret;
+use crate::env::Env;
+use crate::journal::Record;
+use crate::planted::{self, Bug};
+use crate::wire::{BlockId, ChannelId, Span};
+
+/// One piece of the reserve, with what its leader needs to know to use it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shelved<Label> {
+    pub(super) bytes: Secret,
+    pub(super) shelved_unix_ms: u64,
+    pub(super) label: Option<Label>,
+}
+
+/// Pieces, and the sum of their lengths.
+pub(super) struct Shelf<Label> {
+    pieces: BTreeMap<Span, Shelved<Label>>,
+    pub bytes: u64,
+}
+
+impl<Label> Shelf<Label> {
+    fn new() -> Self {
+        Self { pieces: BTreeMap::new(), bytes: 0 }
+    }
+
+    pub fn spans(&self) -> Vec<Span> {
+        self.pieces.keys().copied().collect()
+    }
+
+    /// The oldest pieces that add up to at least `bytes`, or all that there are.
+    pub fn oldest(&self, bytes: u64) -> Vec<Span> {
+        let mut by_age: Vec<_> =
+            self.pieces.iter().map(|(span, piece)| (piece.shelved_unix_ms, *span)).collect();
+        by_age.sort_unstable();
+        let mut total = 0;
+        let still_short = |span: &Span| {
+            let short = total < bytes;
+            total += u64::from(span.len);
+            short
+        };
+        by_age.into_iter().map(|(_, span)| span).take_while(still_short).collect()
+    }
+
+    fn insert(&mut self, span: Span, piece: Shelved<Label>) {
+        if self.pieces.insert(span, piece).is_none() {
+            self.bytes += u64::from(span.len);
+        }
+    }
+
+    fn remove(&mut self, span: Span) -> Option<Shelved<Label>> {
+        self.pieces.remove(&span).inspect(|_| self.bytes -= u64::from(span.len))
+    }
+}
+
+pub(super) struct Reserve<Label> {
+    channel: ChannelId,
+    pub usable: Shelf<Label>,
+    pub frozen: Shelf<Label>,
+    /// The pieces that an earlier run left frozen. Its witnesses never knew whether those were spent.
+    left_frozen: BTreeSet<Span>,
+    /// The disk has a list of frozen pieces, which must be kept up to date.
+    is_listed: bool,
+}
+
+impl<Label: Serialize> Reserve<Label> {
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            usable: Shelf::new(),
+            frozen: Shelf::new(),
+            left_frozen: BTreeSet::new(),
+            is_listed: false,
+        }
+    }
+
+    /// Returns `None` if the piece is not as long as its name says.
+    pub fn load(&mut self, span: Span, piece: Shelved<Label>) -> Option<()> {
+        (piece.bytes.len() == span.len as usize && span.end() < u32::MAX)
+            .then(|| self.frozen.insert(span, piece))
+    }
+
+    pub fn load_list(&mut self, frozen: BTreeSet<Span>) {
+        (self.left_frozen, self.is_listed) = (frozen, true);
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = (&Span, &Shelved<Label>)> {
+        self.usable.pieces.iter().chain(&self.frozen.pieces)
+    }
+
+    pub fn holds(&self, block: BlockId) -> bool {
+        let holds = |shelf: &Shelf<Label>| shelf.pieces.range(Span::all_of(block)).next().is_some();
+        holds(&self.usable) || holds(&self.frozen)
+    }
+
+    pub fn store(&mut self, env: &mut Env, span: Span, piece: Shelved<Label>) {
+        env.journal.put(Record::Reserve(self.channel, span), &piece);
+        self.usable.insert(span, piece);
+    }
+
+    pub fn erase(&mut self, env: &mut Env, span: Span) -> Option<Shelved<Label>> {
+        let piece = self.usable.remove(span).or_else(|| self.frozen.remove(span))?;
+        env.journal.delete(Record::Reserve(self.channel, span));
+        if self.is_listed && self.frozen.pieces.is_empty() {
+            self.list_frozen(env);
+        }
+        Some(piece)
+    }
+
+    /// The frozen pieces that the last run knew to be unspent.
+    pub fn frozen_since_start(&self) -> Vec<Span> {
+        let is_left_frozen =
+            |span: &Span| self.left_frozen.contains(span) && !planted::has(Bug::ForgetFrozen);
+        self.frozen.pieces.keys().copied().filter(|span| !is_left_frozen(span)).collect()
+    }
+
+    pub fn thaw(&mut self, env: &mut Env, spans: &[Span]) {
+        let before = self.frozen.bytes;
+        for &span in spans {
+            if let Some(piece) = self.frozen.remove(span) {
+                self.usable.insert(span, piece);
+            }
+        }
+        if self.is_listed && self.frozen.bytes < before {
+            self.list_frozen(env);
+        }
+    }
+
+    /// Keeps what is frozen now from being thawed by the witnesses of a later run.
+    pub fn list_frozen(&mut self, env: &mut Env) {
+        let was_listed = std::mem::replace(&mut self.is_listed, !self.frozen.pieces.is_empty());
+        if self.is_listed {
+            env.journal.put(Record::Frozen(self.channel), &self.frozen.spans());
+        } else if was_listed {
+            env.journal.delete(Record::Frozen(self.channel));
+        }
+    }
+}
