@@ -10,6 +10,7 @@ use keybraid_etsi::{Reply, Request};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, StatusReport, Update};
 use keybraid_node::config::{Edition, Editions, Revocations, SharedFile};
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::harness::*;
 
@@ -292,4 +293,66 @@ fn an_edit_by_hand_is_signed_unless_it_undoes_a_revocation() {
 
     edit(",\"revoked\":true", "").unwrap();
     run_in(dir, "admin --offline sync").fails(2, "undo the revocation of application \"alice\"");
+}
+
+#[tokio::test]
+async fn each_trail_says_who_made_each_change_even_one_made_while_its_node_was_down() {
+    let mut net = Running::start().await;
+    net.kill("east").await;
+    for change in ["revoke carol", "drain north", "renew --operator", "retire-link west south"] {
+        run_in(net.dir(), &format!("admin {change}")).fails(1, "node \"east\"");
+    }
+    net.revive("east");
+    until("east has caught up", async || net.report("east").await.revision.edition == 6).await;
+    // A restart enters nothing twice.
+    net.kill("west").await;
+    net.revive("west");
+    net.report("west").await;
+
+    let dir = net.dir().to_str().unwrap();
+    for node in ["east", "west"] {
+        let found = keybraid(&["audit", "query", "--json", "--dir", dir, "--node", node, "--events"]);
+        let events: Vec<Value> =
+            found.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        let by = |what: &str| {
+            let is_it =
+                |event: &&Value| event["details"]["what"].as_str().is_some_and(|is| is.starts_with(what));
+            let those: Vec<_> = events.iter().filter(is_it).collect();
+            assert_eq!(those.len(), 1, "{what} at {node}: {found:?}");
+            those[0]["by"].as_str().unwrap()
+        };
+        let first_key = by("enrol application \"carol\"");
+        assert!(first_key.starts_with("operator \"operator\""));
+        assert_eq!(
+            [by("revoke application \"carol\""), by("change node \"north\": drained")],
+            [first_key; 2]
+        );
+        assert_ne!(by("retire link \"south\" to \"west\""), first_key);
+    }
+}
+
+/// `east` is down when the operator is revoked, and then takes a change from that operator.
+#[tokio::test]
+async fn what_a_revoked_operator_slips_to_one_node_spreads_no_further_and_is_undone() {
+    let mut net = Running::start().await;
+    let (copy, [alice, bob]) = (net.copy(), ["alice", "bob"].map(|name| App::enrolled(net.dir(), name)));
+    net.kill("east").await;
+    for change in ["renew --operator".into(), format!("revoke-cert {}", copy.join("operator.pem").display())]
+    {
+        run_in(net.dir(), &format!("admin {change}")).fails(1, "node \"east\"");
+    }
+    for change in ["revoke alice", "revoke bob", "drain west"] {
+        run_in(&copy, &format!("admin --offline {change}")).succeeds();
+    }
+    for name in SharedFile::ALL.map(SharedFile::name).into_iter().chain(["edition.json"]) {
+        std::fs::copy(copy.join("edition").join(name), net.file("east", name)).unwrap();
+    }
+    net.revive("east");
+    until("east notices", async || net.has_alarm("east", AlarmKind::ConfigConflict).await).await;
+    assert!(is_admitted(&alice).await && !net.has_alarm("west", AlarmKind::ConfigConflict).await);
+
+    let pulled = run_in(net.dir(), "admin pull").succeeds();
+    assert!(pulled.stdout.contains("operator who is revoked"), "{pulled:?}");
+    assert!(is_admitted(&alice).await && is_admitted(&bob).await);
+    assert!(!net.has_alarm("east", AlarmKind::ConfigConflict).await);
 }

@@ -202,3 +202,26 @@ fn the_backup_restores_a_directory_that_can_be_changed() {
         keybraid(&["node", "--check", "--config", config.to_str().unwrap()]).succeeds();
     }
 }
+
+/// Nothing that the release wrote is signed, so only the revocations show which copy is the older.
+#[tokio::test]
+async fn an_older_copy_of_the_directory_cannot_undo_a_revocation_with_its_first_signature() {
+    let released = Released::unpack();
+    let (dir, older) = (released.path("operator"), released.path("older"));
+    copy_folder(&dir, &older);
+    let list = std::fs::read_to_string(older.join("applications.jsonl")).unwrap();
+    std::fs::write(older.join("applications.jsonl"), "").unwrap();
+    run_in(&older, "admin --offline sync").fails(2, "is empty");
+    std::fs::write(older.join("applications.jsonl"), list.replace(",\"revoked\":true", "")).unwrap();
+    let _running = (released.start("links", "links"), NODES.map(|node| released.start("node", node)));
+    for node in NODES {
+        released.status(node).await;
+    }
+
+    run_in(&older, "admin sync").fails(1, "undo the revocation of application \"mallory\"");
+    let on_east = std::fs::read_to_string(released.path("machines/east/applications.jsonl")).unwrap();
+    assert_eq!(on_east, list);
+    until("the newer copy takes over", async || released.run("admin pull").code == Some(0)).await;
+    run_in(&older, "admin pull").succeeds();
+    assert_eq!(std::fs::read_to_string(older.join("applications.jsonl")).unwrap(), list);
+}

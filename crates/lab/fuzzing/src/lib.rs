@@ -6,6 +6,7 @@ mod admin;
 mod certificates;
 mod cluster;
 mod edit;
+mod editions;
 mod files;
 mod http;
 mod protocol;
@@ -21,7 +22,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 27] = [
+pub const TARGETS: [Target; 29] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -29,6 +30,8 @@ pub const TARGETS: [Target; 27] = [
     storage::AUDIT_EXPORT,
     storage::AUDIT_QUERY,
     admin::ADMIN_UPDATE,
+    editions::EDITION,
+    editions::EDITION_ORDER,
     http::ETSI_REQUEST,
     http::SKIP_REQUEST,
     http::DEVICE_REPLY,

@@ -154,6 +154,11 @@ pub(crate) fn finish(root: &Path) -> Result<()> {
     }
     sync_folder(root)?;
     let plan: Vec<Planned> = files::read_json(&committed.join(PLAN))?;
+    anyhow::ensure!(
+        plan.iter().all(|step| files::descends(&step.path)),
+        "{} is damaged",
+        committed.display()
+    );
     for (Planned { path, remove }, n) in plan.iter().zip(0..) {
         let (path, place) = (root.join(path), committed.join(format!("{n}")));
         // Whether its place is taken says whether a step is done.

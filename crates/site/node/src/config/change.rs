@@ -19,7 +19,7 @@ pub enum Refused {
     #[error("{0:#}")]
     Invalid(anyhow::Error),
     /// The writer has missed a change.
-    #[error("{0:#}; {CATCH_UP}")]
+    #[error("{0:#}")]
     Stale(anyhow::Error),
     /// The update would be taken with these files, given by their digests.
     #[error("the node has no signed copy of {}; run `keybraid admin sync`", names(.0))]
@@ -106,7 +106,10 @@ fn advance(
     check_follows(&new, old).map_err(Refused::Invalid)?;
     // Unsigned files have no order, so what they revoke is the only sign of which are newer.
     if old.editions.in_force.is_none() && !is_reload {
-        old.listed.check_kept_by(&new.listed).map_err(Refused::Stale)?;
+        let remedy = "use the directory that made the node's last change, or revoke these again";
+        old.listed
+            .check_kept_by(&new.listed)
+            .map_err(|cause| Refused::Stale(anyhow!("{cause}; {remedy}")))?;
     }
     files.extend(new.editions.replacements(&settings_path.with_file_name("")));
     Ok((new, files))
@@ -123,13 +126,20 @@ fn check_against(
         return Err(Refused::Invalid(anyhow!("{edition} needs a later release of Keybraid on this node")));
     }
     if let Some(offered) = update.editions.first().filter(|offered| offered.id() != edition.id()) {
-        return Err(Refused::Stale(anyhow!("the node has {edition}, which {offered} does not follow")));
+        return Err(Refused::Stale(anyhow!(
+            "the node has {edition}, which {offered} does not follow; {CATCH_UP}"
+        )));
     }
     let mut lacking = BTreeMap::new();
     for file in SharedFile::ALL {
         match update.file_mut(file) {
             Some(text) if edition.has(file, text) => {}
-            Some(_) => return Err(Refused::Stale(anyhow!("this is not the {} of {edition}", file.name()))),
+            Some(_) => {
+                return Err(Refused::Stale(anyhow!(
+                    "this is not the {} of {edition}; {CATCH_UP}",
+                    file.name()
+                )));
+            }
             None if old.shared_file(settings_path, file, edition.digest(file)).is_some() => {}
             None => drop(lacking.insert(file, edition.digest(file).to_owned())),
         }

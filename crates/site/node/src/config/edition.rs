@@ -101,16 +101,22 @@ impl Edition {
         files: &BTreeMap<SharedFile, String>,
         revocations: Revocations,
     ) -> Result<Self> {
-        let mut history: Vec<(String, Change)> = Vec::new();
+        let (mut history, mut forgotten) = (Vec::<(String, Change)>::new(), 0);
         for (parent, place) in parents.iter().zip(0..) {
             let marked = |change: &Change| Change { lost: change.lost || place > 0, ..change.clone() };
-            history.extend(parent.changes().map(|(id, change)| (id.into(), marked(change))));
+            if place > 0 && parent.has_signer_in(&revocations) {
+                // It is named so that nodes let go of it. Its number and history may be made up.
+                let (number, what) = (parents[0].number(), vec!["(signed by a revoked operator)".into()]);
+                history.push((parent.id().into(), Change { number, what, ..marked(&parent.change) }));
+            } else {
+                history.extend(parent.changes().map(|(id, change)| (id.into(), marked(change))));
+                forgotten = forgotten.max(parent.forgotten);
+            }
         }
         // Both keep the first parent's copy of a change.
         history.sort_by(|a, b| (b.1.number, &b.0).cmp(&(a.1.number, &a.0)));
         history.dedup_by(|a, b| a.0 == b.0);
-        let dropped = history.get(MAX_HISTORY).map(|(_, change)| change.number);
-        let forgotten = parents.iter().map(|parent| parent.forgotten).chain(dropped).max().unwrap_or(0);
+        let forgotten = forgotten.max(history.get(MAX_HISTORY).map_or(0, |(_, change)| change.number));
         history.truncate(MAX_HISTORY);
         let mut bytes = 0;
         for (_, change) in &mut history {

@@ -1,0 +1,46 @@
+//! An edition's place in history, at the edges: a long history, and one that a revoked operator made up.
+
+use keybraid_node::config::{Edition, Revocations};
+use keybraid_tls::{Authority, Credentials, Role};
+
+fn operator(name: &str) -> Credentials {
+    Authority::create("test").unwrap().issue(Role::Operator, name, &[]).unwrap().credentials().unwrap()
+}
+
+fn after(parents: &[&Edition], signer: &Credentials, revocations: &Revocations) -> Edition {
+    let parents: Vec<Edition> = parents.iter().copied().cloned().collect();
+    Edition::sign(signer, &parents, vec!["x".repeat(500)], &Default::default(), revocations.clone()).unwrap()
+}
+
+#[test]
+fn an_edition_stays_small_and_still_follows_those_that_have_left_its_history() {
+    let (ann, none) = (operator("ann"), Revocations::default());
+    let first = after(&[], &ann, &none);
+    let mut last = first.clone();
+    for _ in 0..1100 {
+        last = after(&[&last], &ann, &none);
+    }
+    assert!(last.number() == 1101 && last.history.len() == 1000 && last.to_text().len() < 300_000);
+    assert!(last.supersedes(&first) && !first.follows(&last));
+
+    // A rival from that long ago cannot be told from an ancestor, but its revocations are not dropped.
+    let revoking = Revocations { nodes: ["north".into()].into(), ..Default::default() };
+    assert!(!last.supersedes(&after(&[&first], &ann, &revoking)));
+}
+
+#[test]
+fn settling_with_a_revoked_operators_edition_takes_nothing_from_it() {
+    let (ann, mallory, none) = (operator("ann"), operator("mallory"), Revocations::default());
+    let first = after(&[], &ann, &none);
+    let mut made_up = first.clone();
+    for _ in 0..20 {
+        made_up =
+            after(&[&made_up], &mallory, &Revocations { nodes: ["north".into()].into(), ..none.clone() });
+    }
+    let revoked = Revocations { certs: [mallory.identity.key_id.clone()].into(), ..none };
+    let second = after(&[&first], &ann, &revoked);
+
+    let settled = after(&[&second, &made_up], &ann, &revoked);
+    assert!(settled.supersedes(&made_up) && settled.supersedes(&second));
+    assert_eq!((settled.number(), settled.history.len()), (3, 3));
+}
