@@ -1,5 +1,9 @@
 //! What applications are promised about each key.
 
+mod quota;
+mod released;
+mod repeats;
+
 use keybraid_core::{Denied, Limits, MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
 

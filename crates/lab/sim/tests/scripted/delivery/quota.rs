@@ -1,0 +1,53 @@
+//! Whom uncollected keys hold up.
+
+use keybraid_core::{AlarmKind, Limits, Refusal, SECOND};
+use keybraid_sim::world::Delivery;
+
+use crate::net::*;
+
+fn with_quota(quota_keys: u32) -> Net {
+    Net::warm_with(THREE_PATHS, Limits { quota_keys, ..Limits::default() })
+}
+
+/// One master's pair with the slave of this number, which asks for batches of the smallest keys.
+fn to_slave(number: u32, node: keybraid_core::NodeId, count: u32) -> Pair {
+    let batch = |pair: Pair| pair.with(|request| (request.count, request.key_bytes) = (count, 2));
+    batch(Pair::new(number, A, node)).with(|request| request.master = "master".into())
+}
+
+#[test]
+fn a_dead_slave_holds_up_only_its_own_pair_and_an_alarm_names_it() {
+    let mut net = with_quota(10);
+    let dead = to_slave(0, B, 10);
+    let keys = net.ask(&dead).unwrap();
+    assert_eq!(refusal(&net.ask(&dead)), Some(Refusal::Quota));
+    net.rekey(&to_slave(1, B, 10));
+
+    let is_raised = |net: &Net| net.status(A).alarms.iter().any(|alarm| alarm.kind == AlarmKind::Quota);
+    net.wait(60 * SECOND);
+    let full = net.status(A).full_quotas;
+    assert!(is_raised(&net) && full.len() == 1 && full[0].slave == dead.request.slave, "{full:?}");
+    net.collect(&dead, &keys).unwrap();
+    net.within(4 * SECOND, |net| !is_raised(net));
+}
+
+#[test]
+fn a_key_stops_counting_the_moment_that_its_slave_has_it() {
+    for (node, delivery) in [(B, Delivery::Whole), (B, Delivery::Unconfirmed), (A, Delivery::Unconfirmed)] {
+        let (mut net, pair) = (with_quota(10), to_slave(0, node, 10));
+        for _ in 0..20 {
+            let keys = net.ask(&pair).unwrap();
+            net.collect_with(&pair, &keys, delivery).unwrap().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_master_with_many_dead_slaves_hoards_little_more_and_keeps_its_live_ones() {
+    let mut net = with_quota(1000);
+    let mut hoard = |number| std::iter::from_fn(|| net.ask(&to_slave(number, A, 100)).ok()).count();
+    assert_eq!(Vec::from_iter((0..12).map(&mut hoard)), [10, 10, 10, 10, 10, 10, 10, 10, 10, 10, 2, 2]);
+    for _ in 0..10 {
+        net.rekey(&to_slave(12, A, 128));
+    }
+}

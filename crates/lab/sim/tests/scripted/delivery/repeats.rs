@@ -1,0 +1,84 @@
+//! A slave that does not read its reply, and has no `Idempotency-Key`.
+
+use keybraid_core::{Denied, MILLISECOND, SECOND, Served};
+use keybraid_sim::world::{Delivery, DiskFate, Fault};
+
+use crate::net::*;
+
+/// A key whose one reply was written to the slave, and never read.
+fn unread() -> (Net, Pair, Served) {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
+    (net, pair, keys)
+}
+
+fn is_erased(net: &Net, keys: &Served) -> bool {
+    [A, B].iter().all(|node| !net.disk_holds(*node, keys.keys[0].1.expose()))
+}
+
+#[test]
+fn the_same_slave_may_ask_again_for_three_seconds_and_is_told_of_the_repeat() {
+    let (mut net, pair, keys) = unread();
+    net.wait(2900 * MILLISECOND);
+    let stranger = pair.clone().with(|request| request.slave = "stranger".into());
+    assert_eq!(net.collect(&stranger, &keys).unwrap_err(), Denied::WrongPair);
+    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn with_no_evidence_a_key_still_leaves_both_disks_in_time() {
+    let (mut net, pair, keys) = unread();
+    net.within(4 * SECOND, |net| is_erased(net, &keys));
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn the_time_starts_again_after_a_pause() {
+    for pause in [400 * MILLISECOND, 60 * SECOND] {
+        let (mut net, pair, keys) = unread();
+        net.wait(2500 * MILLISECOND);
+        let paused = net.begin(Fault::Pause(B));
+        net.wait(pause);
+        net.end(paused);
+        net.wait(2900 * MILLISECOND);
+        assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+    }
+}
+
+#[test]
+fn the_time_starts_again_after_a_restart_with_any_disk() {
+    for lose_disk in [false, true] {
+        let (mut net, pair, keys) = unread();
+        net.wait(2500 * MILLISECOND);
+        let down = net.kill(B, if lose_disk { DiskFate::Empty } else { DiskFate::Kept });
+        net.wait(20 * SECOND);
+        net.end(down);
+        net.wait(2900 * MILLISECOND);
+        assert!(net.collect_within(SECOND, &pair, &keys).possible_repeat);
+    }
+}
+
+#[test]
+fn a_restart_does_not_keep_a_key_that_was_handed_over_for_its_whole_lifetime() {
+    let (mut net, _, keys) = unread();
+    net.wait(SECOND);
+    net.restart(&[B], DiskFate::Kept);
+    net.within(5 * SECOND, |net| is_erased(net, &keys));
+}
+
+#[test]
+fn once_a_reply_with_a_token_is_read_only_that_token_gets_it_again() {
+    let (mut net, plain) = (Net::warm(), Pair::a_to_b());
+    let with = |token| plain.clone().with(|request| request.retry = Some([token; 16]));
+    let keys = net.rekey(&with(1));
+    for other in [plain.clone(), with(2)] {
+        assert_eq!(net.collect(&other, &keys).unwrap_err(), Denied::NotFound);
+    }
+    assert!(!net.collect(&with(1), &keys).unwrap().possible_repeat);
+
+    net.wait(2 * SECOND);
+    net.restart(&[B], DiskFate::Empty);
+    assert!(net.collect_within(5 * SECOND, &with(1), &keys).possible_repeat);
+}
