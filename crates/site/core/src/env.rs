@@ -22,6 +22,7 @@ pub(crate) struct Env {
     pub config: Config,
     pub now: Micros,
     pub unix_ms: u64,
+    pub started_at: Micros,
     /// When the node last ran after being held up, as by a pause.
     pub resumed_at: Micros,
     pub journal: Journal,
@@ -43,6 +44,7 @@ impl Env {
             config,
             now: now.micros,
             unix_ms: now.unix_ms,
+            started_at: now.micros,
             resumed_at: now.micros,
             journal: Journal::default(),
             out: Vec::new(),

@@ -21,6 +21,9 @@ const MAX_NEED_BYTES: u32 = 1 << 30;
 const JUST_HEARD: Micros = 200 * MILLISECOND;
 /// Otherwise it is asked, and gets this long to answer.
 const ANSWER_WITHIN: Micros = 40 * MILLISECOND;
+/// A node that has just started has its links back within this long, and is routed to meanwhile.
+const SETTLING: Micros = 150 * MILLISECOND;
+const ROUTE_AGAIN_AFTER: Micros = 2 * MILLISECOND;
 
 impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
@@ -42,6 +45,10 @@ impl Source {
             let bytes = keys * order.request.key_bytes;
             let refusal = match outcome {
                 _ if keys > 0 && only_one_path && order.request.refuse_single_path => Some(Refusal::Shortage),
+                Err(_) if is_settling(cx.env, &shared.channel) => {
+                    cx.env.wake_at(cx.env.now + ROUTE_AGAIN_AFTER);
+                    None
+                }
                 Err(Refusal::PeerUnreachable) if bytes > expected => {
                     explain_no_path(cx.env, &mut shared.channel, order.arrived())
                 }
@@ -104,6 +111,12 @@ impl Source {
         };
         self.waiting.iter().map(provide).collect()
     }
+}
+
+/// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
+fn is_settling(env: &Env, channel: &Channel) -> bool {
+    let greeted = channel.liveness.greeted.filter(|_| channel.is_open());
+    env.now < greeted.unwrap_or(env.started_at) + SETTLING
 }
 
 /// Why a request that came at `arrived` must be refused, now that routing has found no path. A
