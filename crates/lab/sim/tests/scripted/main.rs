@@ -1,5 +1,6 @@
 //! Each promise and recovery case as a short script, in virtual time.
 
+mod copies;
 mod crashes;
 mod delivery;
 mod erasure;
@@ -10,6 +11,7 @@ mod lies;
 mod net;
 mod operations;
 mod restoring;
+mod standbys;
 mod supply;
 mod tampering;
 mod witnesses;

@@ -65,6 +65,8 @@ impl Disk {
             && *key == Record::Position.key()
         {
             self.position = journal::decode(value.expose()).unwrap_or_default();
+        } else if !batch.writes.is_empty() {
+            self.position.commits = self.position.commits.max(1);
         }
         if let Some(records) = &mut self.records {
             apply(records, batch.writes.iter().cloned());

@@ -1,0 +1,79 @@
+//! Two processes run as one node.
+
+use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, Refusal, Role, SECOND};
+use keybraid_sim::world::{Fault, Partition};
+
+use crate::net::*;
+
+fn copy_of(node: NodeId, copy_is_left: bool) -> Fault {
+    Fault::SecondCopy { node, copy_is_left }
+}
+
+#[track_caller]
+fn assert_takes_in_key(net: &mut Net, node: NodeId) {
+    let before = net.status(node).links;
+    net.within(5 * SECOND, |net| {
+        let links = net.status(node).links;
+        links.iter().zip(&before).all(|(now, before)| now.usable && now.intake_bytes > before.intake_bytes)
+    });
+}
+
+#[test]
+fn whichever_copy_is_left_serves_again_by_itself() {
+    for (node, copy_is_left) in [A, R1, B].into_iter().flat_map(|node| [(node, false), (node, true)]) {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.rekey_for(SECOND, &pair);
+        let waiting = net.ask(&pair).unwrap();
+        let copy = net.begin(copy_of(node, copy_is_left));
+        net.wait(2 * SECOND);
+        net.end(copy);
+        net.wait(2 * SECOND);
+
+        assert!(net.status(node).ready);
+        assert!(net.status(node).alarms.iter().any(|alarm| alarm.kind == AlarmKind::SecondCopy));
+        assert_takes_in_key(&mut net, node);
+        net.collect_within(SECOND, &pair, &waiting);
+        net.rekey_for(2 * SECOND, &pair);
+    }
+}
+
+#[test]
+fn the_earlier_copy_stops_serving_and_says_so_for_as_long_as_the_later_one_runs() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    net.begin(copy_of(A, false));
+    for _ in 0..200 {
+        net.wait(50 * MILLISECOND);
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+        assert_eq!((net.status(A).machine.role, net.status(A).ready), (Role::Replaced, false));
+    }
+    assert!(net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
+    assert!(net.world().second_copy(A).unwrap().status().links.iter().all(|link| link.usable));
+}
+
+/// The original is never told to stop, so its sessions with that neighbour must open again.
+#[test]
+fn a_copy_that_only_one_neighbour_saw_leaves_no_link_stuck() {
+    let mut net = Net::warm();
+    let apart = net.begin(Fault::Partition(Partition::of(vec![A, R1])));
+    let copy = net.begin(copy_of(A, false));
+    net.wait(2 * SECOND);
+    assert_eq!(net.status(A).machine.role, Role::Active);
+    net.end(copy);
+    net.end(apart);
+    assert_takes_in_key(&mut net, A);
+    net.rekey_for(2 * SECOND, &Pair::a_to_b());
+}
+
+#[test]
+fn a_restart_is_not_taken_for_a_copy_although_the_clock_has_gone_back() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    net.begin(Fault::ClockJump { node: A, by_ms: -600_000 });
+    let crash = keybraid_sim::world::Crash { silent: true, ..Default::default() };
+    let kill = net.begin(Fault::Kill(A, crash));
+    net.end(kill);
+    net.wait(SECOND);
+    net.rekey_for(2 * SECOND, &pair);
+    assert!(!net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
+}

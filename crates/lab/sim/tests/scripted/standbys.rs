@@ -1,0 +1,245 @@
+//! Nodes with two machines. Unless a script says otherwise, every rekey must be served in time.
+
+use keybraid_core::{
+    AlarmKind, AlarmSubject, MILLISECOND, MachineId, MachineStatus, Micros, NodeId, Refusal, Role, SECOND,
+};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
+
+use crate::net::*;
+
+/// Standbys at both ends of the pair, and at one relay.
+fn covered() -> (Net, Pair) {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    [A, B, R1].into_iter().for_each(|node| net.world().add_standby(node));
+    net.rekey_for(2 * SECOND, &pair);
+    [A, B, R1].into_iter().for_each(|node| assert!(net.status(node).machine.covered));
+    (net, pair)
+}
+
+fn machine(net: &mut Net, id: MachineId) -> MachineStatus {
+    net.world().machine(id).expect("it is running").status().machine
+}
+
+fn kill(node: NodeId, disk: DiskFate, silent: bool) -> Fault {
+    Fault::Kill(node, Crash { disk, silent, ..Crash::default() })
+}
+
+fn machine_faults(node: NodeId, old_disk: DiskFate) -> Vec<Fault> {
+    vec![
+        kill(node, DiskFate::Kept, false),
+        kill(node, DiskFate::Kept, true),
+        kill(node, old_disk, true),
+        kill(node, DiskFate::Empty, false),
+        Fault::Pause(node),
+        Fault::DiskFull(node),
+        Fault::SlowDisk { node, sync_time: 2 * SECOND },
+        Fault::Cut(node, Cut::Everyone),
+    ]
+}
+
+/// Rekeys without a pause to speak of, so that some fall in every step of a takeover.
+#[track_caller]
+fn rekey_closely(net: &mut Net, time: Micros, pairs: &[&Pair]) {
+    let until = net.now() + time;
+    while net.now() < until {
+        pairs.iter().for_each(|pair| assert!(!net.rekey(pair).single_path));
+        net.wait(20 * MILLISECOND);
+    }
+}
+
+#[track_caller]
+fn assert_refused(net: &mut Net, id: MachineId, pair: &Pair) {
+    let call = net.world().call_machine(id, Request::Issue(pair.request.clone()), Delivery::Whole);
+    assert_eq!(refusal(&net.finish_asking(pair, call).unwrap()), Some(Refusal::CatchingUp));
+}
+
+#[test]
+fn no_rekey_is_missed_whichever_machine_fails_and_however() {
+    for (node, which) in
+        [A, B, R1].into_iter().flat_map(|node| [(node, Which::Active), (node, Which::Standby)])
+    {
+        let (mut net, pair) = covered();
+        let retrying = |number: u32, at: Micros| {
+            Pair::new(number, A, B).with(|it| it.retry = Some((u128::from(at)).to_le_bytes()))
+        };
+        let (local, old_disk) = (Pair::new(1, node, node), net.back_up());
+        for fault in machine_faults(node, old_disk) {
+            let waiting = [&pair, &local].map(|pair| (pair, net.ask(pair).unwrap()));
+            let (struck, fault) = (net.world().resolve(node, which), net.begin(fault.at(which)));
+            net.rekey(&retrying(2, net.now()));
+            rekey_closely(&mut net, SECOND, &[&pair]);
+            assert_eq!(machine(&mut net, struck.partner()).role, Role::Active);
+            waiting.iter().for_each(|(pair, keys)| drop(net.collect(pair, keys).unwrap()));
+            net.end(fault);
+            net.rekey_for(5 * SECOND, &pair);
+            assert!(machine(&mut net, struck).covered && machine(&mut net, struck).role == Role::Standby);
+        }
+        assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(node)));
+        assert!(!net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(node)));
+    }
+}
+
+#[test]
+fn a_quiet_hour_has_no_takeover() {
+    let (mut net, pair) = covered();
+    for _ in 0..360 {
+        net.wait(10 * SECOND);
+        net.rekey(&pair);
+        net.sent.clear();
+    }
+    assert!(
+        [A, B, R1].iter().all(|node| net.world().resolve(*node, Which::Active) == MachineId::first(*node))
+    );
+    assert!(!net.alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoCover));
+}
+
+#[test]
+fn a_handover_costs_no_miss_and_needs_no_witness() {
+    let (mut net, pair) = covered();
+    for node in [A, B, A, B] {
+        let before = net.world().resolve(node, Which::Active);
+        net.world().hand_over(node);
+        rekey_closely(&mut net, SECOND, &[&pair]);
+        assert_eq!(machine(&mut net, before).role, Role::Standby);
+    }
+    net.begin(Fault::Partition(Partition::of(vec![A])));
+    net.world().hand_over(A);
+    net.wait(10 * MILLISECOND);
+    assert_eq!(machine(&mut net, MachineId::first(A).partner()).role, Role::Active);
+}
+
+#[test]
+fn a_cut_between_the_two_machines_leaves_the_active_one_serving() {
+    let (mut net, pair) = covered();
+    net.begin(Fault::Cut(A, Cut::Partner));
+    rekey_closely(&mut net, SECOND, &[&pair]);
+    assert_eq!(machine(&mut net, MachineId::first(A)).role, Role::Active);
+    assert_refused(&mut net, MachineId::first(A).partner(), &pair);
+    net.wait(6 * SECOND);
+    assert!(net.was_raised(AlarmKind::NoCover, AlarmSubject::Node(A)));
+}
+
+#[test]
+fn a_machine_that_reaches_only_its_partner_gives_way() {
+    let (mut net, pair) = covered();
+    net.begin(Fault::Cut(A, Cut::OtherNodes).at(Which::Active));
+    net.wait(5 * SECOND);
+    assert_eq!(machine(&mut net, MachineId::first(A)).role, Role::Standby);
+    net.rekey_for(SECOND, &pair);
+}
+
+#[test]
+fn a_machine_that_was_replaced_issues_nothing_when_it_wakes() {
+    let (mut net, pair) = covered();
+    let faults =
+        [Fault::Pause(A), Fault::Cut(A, Cut::Everyone)].map(|fault| net.begin(fault.at(Which::Active)));
+    net.rekey_for(SECOND, &pair);
+    net.end(faults[0]);
+    assert_refused(&mut net, MachineId::first(A), &pair);
+}
+
+#[test]
+fn a_machine_that_is_behind_takes_over_only_on_an_operators_word() {
+    let (mut net, pair) = covered();
+    let standby = net.world().resolve(A, Which::Standby);
+    let away = net.begin(kill(A, DiskFate::Kept, false).at(Which::Standby));
+    net.rekey_for(10 * SECOND, &pair);
+    let waiting = net.ask(&pair).unwrap();
+    net.begin(kill(A, DiskFate::Kept, true).at(Which::Active));
+    net.end(away);
+    net.wait(10 * SECOND);
+    assert_refused(&mut net, standby, &pair);
+    assert!(net.was_raised(AlarmKind::NoActive, AlarmSubject::Node(A)));
+
+    net.world().take_over(standby);
+    net.wait(2 * SECOND);
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+    net.collect(&pair, &waiting).unwrap();
+    net.rekey_for(SECOND, &pair);
+}
+
+#[test]
+fn an_operators_word_is_ignored_while_the_partner_is_heard() {
+    let (mut net, pair) = covered();
+    net.world().take_over(MachineId::first(A).partner());
+    net.rekey_for(SECOND, &pair);
+    assert_eq!(machine(&mut net, MachineId::first(A).partner()).role, Role::Standby);
+}
+
+#[test]
+fn a_lone_machine_restarts_by_itself_with_any_disk() {
+    let (mut net, pair) = covered();
+    let old_disk = net.back_up();
+    net.begin(kill(A, DiskFate::Kept, false).at(Which::Standby));
+    for disk in [DiskFate::Kept, old_disk, DiskFate::Empty] {
+        net.rekey_for(SECOND, &pair);
+        let down = net.begin(kill(A, disk, false).at(Which::Active));
+        net.end(down);
+        net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+        net.wait(5 * SECOND);
+    }
+}
+
+#[test]
+fn when_both_machines_restart_the_later_disk_wins() {
+    for empty in [Which::Active, Which::Standby] {
+        let ((mut net, _), local) = (covered(), Pair::new(1, A, A));
+        let waiting = net.ask(&local).unwrap();
+        let kills =
+            [kill(A, DiskFate::Empty, true).at(empty), kill(A, DiskFate::Kept, true)].map(|it| net.begin(it));
+        kills.into_iter().for_each(|kill| net.end(kill));
+        net.wait(SECOND);
+        net.collect(&local, &waiting).unwrap();
+    }
+}
+
+#[test]
+fn witnesses_that_have_restarted_vote_only_once_both_machines_have_cleared_them() {
+    let (mut net, pair) = covered();
+    let witnesses = [R2, R3, R4].map(|node| net.kill(node, DiskFate::Kept));
+    let active = net.begin(kill(A, DiskFate::Kept, true).at(Which::Active));
+    witnesses.into_iter().for_each(|kill| net.end(kill));
+    net.wait(5 * SECOND);
+    assert_refused(&mut net, MachineId::first(A).partner(), &pair);
+
+    net.end(active);
+    net.within(5 * SECOND, |net| net.status(A).machine.covered);
+}
+
+#[test]
+fn a_standby_can_be_removed_and_another_added() {
+    let (mut net, pair) = covered();
+    let first = MachineId::first(A);
+    assert!(net.world().machine_disk(first).clone() == *net.world().machine_disk(first.partner()));
+    net.world().remove_standby(A);
+    net.rekey_for(6 * SECOND, &pair);
+    assert!(!net.status(A).machine.has_standby && net.status(A).alarms.is_empty());
+    net.world().add_standby(A);
+    net.rekey_for(2 * SECOND, &pair);
+    net.begin(kill(A, DiskFate::Kept, true).at(Which::Active));
+    net.rekey_for(SECOND, &pair);
+}
+
+#[test]
+fn a_second_copy_of_either_machine_waits_and_raises_an_alarm() {
+    for which in [Which::Active, Which::Standby] {
+        let (mut net, pair) = covered();
+        let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false }.at(which));
+        net.rekey_for(2 * SECOND, &pair);
+        assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Waiting);
+        assert!(net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
+        net.end(copy);
+        net.rekey_for(2 * SECOND, &pair);
+    }
+}
+
+#[test]
+fn a_collected_key_leaves_both_disks() {
+    let (mut net, pair) = covered();
+    let key = net.rekey(&pair).keys.remove(0).1;
+    net.wait(5 * SECOND);
+    for id in [A, B].map(MachineId::first).into_iter().flat_map(|id| [id, id.partner()]) {
+        let mut runs = net.world().machine_disk(id).values().flat_map(|record| record.expose().windows(8));
+        assert!(!runs.any(|run| *run == key.expose()[..8]));
+    }
+}
