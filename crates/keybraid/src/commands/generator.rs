@@ -21,14 +21,30 @@ pub struct ConductArgs {
     /// Take this many keys in each rekey. The history has the first ID, and a digest of them all
     #[arg(long, value_name = "KEYS", value_parser = clap::value_parser!(u32).range(1..=128))]
     batch: Option<u32>,
+    /// Send an Idempotency-Key with every call
+    #[arg(long)]
+    idempotent: bool,
+    /// Have the first pair ask for this size in one rekey of a hundred
+    #[arg(long, value_name = "BITS", value_parser = clap::value_parser!(u32).range(128..=8192))]
+    odd_size: Option<u32>,
     /// The generator's threads [default: enough for the scheduled load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
 }
 
 impl From<ConductArgs> for Conduct {
-    fn from(ConductArgs { handshake_per_call, cold, closed_loop, batch, threads }: ConductArgs) -> Self {
-        Self { handshake_per_call, cold, closed_loop, batch, threads: threads.map(usize::from) }
+    fn from(
+        ConductArgs { handshake_per_call, cold, closed_loop, batch, threads, idempotent, odd_size }: ConductArgs,
+    ) -> Self {
+        Self {
+            handshake_per_call,
+            cold,
+            closed_loop,
+            batch,
+            idempotent,
+            odd_bits: odd_size,
+            threads: threads.map(usize::from),
+        }
     }
 }
 

@@ -56,6 +56,7 @@ async fn a_reply_that_is_closed_on_unread_comes_again_marked() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl"]
 async fn a_second_fetch_by_curl_is_refused() {
     let net = Net::start(NETWORK).await;
     let (key, _) = net.pair().issue().await;

@@ -25,17 +25,27 @@ pub(super) struct TwoPaths {
     pub pairs: u32,
     pub rekeys_per_s: f64,
     pub key_bits: u32,
+    /// The size that half of the pairs use instead.
+    pub other_key_bits: Option<u32>,
     pub link_kbps: f64,
 }
 
 /// These links carry over 150,000 such keys a second.
-const SMALL_KEYS: TwoPaths =
-    TwoPaths { hops: 2, pairs: 256, rekeys_per_s: 50_000.0, key_bits: 256, link_kbps: 20_000.0 };
+const SMALL_KEYS: TwoPaths = TwoPaths {
+    hops: 2,
+    pairs: 256,
+    rekeys_per_s: 50_000.0,
+    key_bits: 256,
+    other_key_bits: None,
+    link_kbps: 20_000.0,
+};
 /// Asks for 92% of what these links make.
 const LARGE_KEYS: TwoPaths =
     TwoPaths { pairs: 1000, rekeys_per_s: 45_000.0, key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
 /// Each rekey is a batch.
 const BATCHES: TwoPaths = TwoPaths { pairs: 4, rekeys_per_s: 400.0, link_kbps: 200_000.0, ..SMALL_KEYS };
+/// So little that a wait shows what one rekey costs.
+const LIGHT: TwoPaths = TwoPaths { pairs: 4, rekeys_per_s: 400.0, ..SMALL_KEYS };
 
 const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> Case {
     Case {
@@ -55,7 +65,7 @@ const fn on_two_paths(name: &'static str, load: TwoPaths, options: &'static [&'s
     Case { name, workload: Workload::TwoPaths(load), duration_s: 20.0, options, sync_ms: None }
 }
 
-pub const CASES: [Case; 13] = [
+pub const CASES: [Case; 17] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -67,6 +77,10 @@ pub const CASES: [Case; 13] = [
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
     on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
     on_two_paths("large-keys", LARGE_KEYS, &[]),
+    on_two_paths("light", LIGHT, &[]),
+    on_two_paths("two-sizes", TwoPaths { other_key_bits: Some(512), ..LIGHT }, &[]),
+    on_two_paths("odd-size", LIGHT, &["--odd-size=512"]),
+    on_two_paths("idempotent", LIGHT, &["--idempotent"]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
 ];

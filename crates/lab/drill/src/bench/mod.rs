@@ -89,7 +89,7 @@ impl Bench {
 
 /// A ring, with the sites opposite each other.
 fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
-    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, link_kbps } = load;
+    let TwoPaths { hops, pairs, rekeys_per_s, key_bits, other_key_bits, link_kbps } = load;
     let node = |place: u16| match place % hops {
         0 => Node { name: SITES[usize::from(place / hops)].into(), ..Node::default() },
         _ => Node { name: format!("r{place}"), relay_only: true, ..Node::default() },
@@ -101,8 +101,14 @@ fn two_paths(load: TwoPaths, duration_s: f64) -> Scenario {
         key_bits,
         ..Traffic::new(NodeId(0), NodeId(hops), pairs)
     };
+    let traffic = match other_key_bits {
+        Some(other) => {
+            Vec::from([key_bits, other].map(|key_bits| Traffic { pairs: pairs / 2, key_bits, ..traffic }))
+        }
+        None => vec![traffic],
+    };
     let empty = Scenario::new(Network { name: format!("ring-{hops}"), nodes, links }, duration_s);
-    Scenario { traffic: vec![traffic], head_start_s: TWO_PATHS_HEAD_START_S, ..empty }
+    Scenario { traffic, head_start_s: TWO_PATHS_HEAD_START_S, ..empty }
 }
 
 fn build_slow_sync(scratch: &TempDir, sync_ms: u32) -> Result<PathBuf> {

@@ -48,6 +48,10 @@ pub struct Conduct {
     pub closed_loop: bool,
     /// Each rekey takes this many keys in one call, in place of one.
     pub batch: Option<u32>,
+    /// Every call has an `Idempotency-Key`.
+    pub idempotent: bool,
+    /// The first pair asks for keys of this many bits in one rekey of a hundred.
+    pub odd_bits: Option<u32>,
     /// By default, enough for the scheduled load.
     pub threads: Option<usize>,
 }
@@ -95,13 +99,7 @@ impl Generator {
                 [application(pair.master_name(), pair.from)?, application(pair.slave_name(), pair.to)?];
             let wrong_slave =
                 wrong_slaves.get(&pair.index).map(|other| application(other.slave_name(), other.to));
-            Ok(PairTask::new(
-                *pair,
-                conduct.batch.unwrap_or(1),
-                ends,
-                wrong_slave.transpose()?,
-                shared.clone(),
-            ))
+            Ok(PairTask::new(*pair, conduct, ends, wrong_slave.transpose()?, shared.clone()))
         };
         let waiting = pairs.iter().map(task).collect::<Result<_>>()?;
         let workers =

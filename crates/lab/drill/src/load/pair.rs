@@ -27,7 +27,7 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(20);
 
 pub(super) struct PairTask {
     pair: Pair,
-    batch: u32,
+    conduct: Conduct,
     /// A call borrows it, so that hanging up keeps a handshake that is under way.
     master: Mutex<Application>,
     /// A call takes it away, and leaves a twin in case it never comes back.
@@ -40,14 +40,14 @@ pub(super) struct PairTask {
 impl PairTask {
     pub fn new(
         pair: Pair,
-        batch: u32,
+        conduct: Conduct,
         [master, slave]: [Application; 2],
         wrong_slave: Option<Application>,
         shared: Arc<Shared>,
     ) -> Self {
         Self {
             pair,
-            batch,
+            conduct,
             master: master.into(),
             slave: slave.into(),
             wrong_slave: wrong_slave.map(Mutex::new),
@@ -70,9 +70,11 @@ impl PairTask {
 
     /// Returns once the last rekey has ended and the slave has every key.
     pub async fn run(&mut self, clock: Clock, closed_loop_until_s: Option<f64>) {
-        let Self { pair, batch, ref master, ref mut slave, ref wrong_slave, ref shared } = *self;
-        let (enc_keys, master_name) =
-            (Request::enc_keys(&pair.slave_name(), batch, pair.key_bits), pair.master_name());
+        let Self { pair, conduct, ref master, ref mut slave, ref wrong_slave, ref shared } = *self;
+        let (batch, master_name, mut rekeys) = (conduct.batch.unwrap_or(1), pair.master_name(), 0u64);
+        let enc_keys = |bits| Request::enc_keys(&pair.slave_name(), batch, bits);
+        let (usual, odd) =
+            (enc_keys(pair.key_bits), conduct.odd_bits.filter(|_| pair.index == 0).map(enc_keys));
         let mut script = Script::new(pair, closed_loop_until_s);
         let (mut issuing, mut collecting) = (pin!(Fuse::terminated()), FuturesUnordered::new());
         // By its first ID, each batch that the slave has yet to get.
@@ -107,10 +109,21 @@ impl PairTask {
             while let Some(step) = script.take_step() {
                 match step {
                     Step::Make(Call::Issue) => {
-                        issuing.set(async { master.lock().await.fetch(&enc_keys).await }.fuse());
+                        rekeys += 1;
+                        let request = odd.as_ref().filter(|_| rekeys % 100 == 0).unwrap_or(&usual);
+                        let named = conduct
+                            .idempotent
+                            .then(|| request.clone().with_idempotency_key(&rekeys.to_string()));
+                        issuing.set(
+                            async move { master.lock().await.fetch(named.as_ref().unwrap_or(request)).await }
+                                .fuse(),
+                        );
                     }
                     Step::Make(call @ (Call::Collect(id) | Call::Retry(id))) => {
-                        let request = Request::dec_keys(&master_name, &batches[&id]);
+                        let mut request = Request::dec_keys(&master_name, &batches[&id]);
+                        if conduct.idempotent {
+                            request = request.with_idempotency_key(&id.to_string());
+                        }
                         let (now_s, is_first) = (clock.now_s(), call == Call::Collect(id));
                         let prier = wrong_slave.as_ref().filter(|_| is_first && now_s >= next_probe_s);
                         next_probe_s = if prier.is_some() { now_s + PROBE_PERIOD_S } else { next_probe_s };
