@@ -53,12 +53,8 @@ impl Authority {
     pub fn from_pem(pem: Pem) -> Result<Self, Error> {
         let (all, _) = pem.chain_and_key()?;
         let chain: Vec<_> = all[0].lineage(&all).cloned().collect();
-        let may_sign = chain[0]
-            .parsed()
-            .key_usage()
-            .is_ok_and(|uses| uses.is_none_or(|uses| uses.value.key_cert_sign()));
-        if !(chain[0].is_ca() && may_sign) {
-            return Err(Error::invalid("the certificate is not a CA's, or may not sign certificates"));
+        if !chain[0].is_ca() {
+            return Err(Error::invalid("the certificate is not a CA's"));
         }
         let key = formats::private_key(&pem.key)?;
         let label = match key {
@@ -122,7 +118,7 @@ impl Authority {
         }
         // rcgen cannot write a name that has one kind of part twice, as in DC=org,DC=bank.
         let draft = params.signed_by(key, &Issuer::new(issuer, Unsigned(&self.key)))?;
-        let der = der::with_issuer(draft.der(), own.subject().as_raw(), |body| self.key.sign(body))?;
+        let der = der::with_issuer(draft.der(), &self.chain[0].subject, |body| self.key.sign(body))?;
 
         let between = self.chain.iter().filter(|ca| !ca.is_root()).cloned();
         let issued =

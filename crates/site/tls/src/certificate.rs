@@ -10,6 +10,8 @@ use x509_parser::prelude::{X509Certificate, X509Version, parse_x509_certificate}
 
 use crate::{Error, der, formats};
 
+/// Finding which signed which compares each with all the rest. A system's whole store has about 150.
+const MAX_IN_FILE: usize = 1000;
 const DAY_S: i64 = 86_400;
 const WARNING_S: i64 = 30 * DAY_S;
 
@@ -23,6 +25,9 @@ pub struct Certificate {
     pub key_id: String,
     /// The fingerprint that it would have with the other ECDSA signature that anyone can work out.
     twin: Option<String>,
+    /// In DER.
+    pub(crate) subject: Vec<u8>,
+    issuer: Vec<u8>,
     pub not_before_unix_s: i64,
     pub not_after_unix_s: i64,
 }
@@ -37,6 +42,8 @@ impl Certificate {
             twin: der::ecdsa_twin(der).as_deref().map(sha256_hex),
             not_before_unix_s: parsed.validity().not_before.timestamp(),
             not_after_unix_s: parsed.validity().not_after.timestamp(),
+            subject: parsed.subject().as_raw().into(),
+            issuer: parsed.issuer().as_raw().into(),
             der: der.to_vec().into(),
         })
     }
@@ -46,6 +53,9 @@ impl Certificate {
         let read = |der: Result<CertificateDer, _>| Self::from_der(&der.map_err(formats::damaged)?);
         let all: Vec<_> =
             CertificateDer::pem_slice_iter(pem.as_bytes()).map(read).collect::<Result<_, _>>()?;
+        if all.len() > MAX_IN_FILE {
+            return Err(Error::invalid(format!("a file may hold {MAX_IN_FILE} certificates at most")));
+        }
         if all.is_empty() { Err(formats::no_certificate(pem)) } else { Ok(all) }
     }
 
@@ -106,12 +116,11 @@ impl Certificate {
 
     /// Goes by names alone. A root is not its own issuer.
     pub(crate) fn names_as_issuer(&self, other: &Self) -> bool {
-        self.key_id != other.key_id && self.parsed().issuer() == other.parsed().subject() && !self.is_root()
+        self.issuer != self.subject && self.issuer == other.subject && self.key_id != other.key_id
     }
 
     pub(crate) fn is_root(&self) -> bool {
-        let parsed = self.parsed();
-        parsed.subject() == parsed.issuer()
+        self.subject == self.issuer
     }
 
     /// It, then its issuer if that is among `all`, and so on up.

@@ -59,6 +59,12 @@ impl Trust {
         let is_above = |ca: &Certificate| all.iter().any(|below| below.names_as_issuer(ca));
         let (above, trusted): (Vec<_>, Vec<_>) = all.iter().cloned().partition(is_above);
         all.iter().try_for_each(|ca| ca.check_dates(now_unix_s()))?;
+        let may_sign = |ca: &&Certificate| {
+            ca.parsed().key_usage().is_ok_and(|uses| uses.is_none_or(|uses| uses.value.key_cert_sign()))
+        };
+        if let Some(ca) = trusted.iter().find(|ca| ca.is_ca() && !may_sign(ca)) {
+            return Err(Error::invalid(format!("the key usage of {ca} does not let it sign certificates")));
+        }
         // A version 1 root has nowhere to say that it is a CA.
         match trusted.iter().find(|ca| !ca.is_ca() && (ca.require_version_3().is_ok() || !ca.is_root())) {
             Some(holder) => Err(Error::invalid(format!("{holder} is not a CA"))),

@@ -31,6 +31,7 @@ impl Issuer {
             Self::Outside(cert) => return Ok((None, named_in(cert)?)),
         };
         // Whatever keeps it from issuing should show now, and not once it is the only CA.
+        Trust::named_by(&authority.pem().cert).with_context(|| cert.display().to_string())?;
         for role in [Role::Operator, Role::Node] {
             authority.issue(role, "trial", &[]).with_context(|| cert.display().to_string())?;
         }
