@@ -251,6 +251,8 @@ pub enum AlarmKind {
     NoActive,
     /// Nothing can show that this node's disk is no restored copy, so its reserves wait for an operator.
     FrozenKey,
+    /// A certificate in use at this node expires soon. The daemon raises it.
+    CertificateExpiring,
 }
 
 /// A record's name in the store. It holds no secret.

@@ -212,8 +212,13 @@ async fn status_warns_before_a_callers_or_a_cas_certificate_expires() {
         write(bank.path(&format!("{name}.pem")), params.signed_by(&key, &ours).unwrap().pem()).unwrap();
         write(bank.path(&format!("{name}.key")), key.serialize_pem()).unwrap();
     };
-    let warns_of =
-        |name: &str| net.run("status --seconds 1").stdout.contains(&format!("CN={name}\" expires on"));
+    let warns_of = |name: &str| {
+        let status = net.run("status --seconds 1");
+        let warns = status.stdout.contains(&format!("CN={name}\" expires on"));
+        assert_eq!(status.stdout.contains("certificate-expiring"), warns, "{status:?}");
+        assert!(!warns || status.code == Some(1));
+        warns
+    };
 
     write_ageing("alice", IsCa::ExplicitNoCa);
     assert!(is_alice(net.dir(), bank.credentials("alice")).await && warns_of("alice"));

@@ -148,7 +148,9 @@ impl Coverage {
                 AlarmKind::RolledBack => Reached::AlarmRolledBack,
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
                 AlarmKind::Quota => Reached::AlarmQuota,
-                AlarmKind::ConfigConflict | AlarmKind::ConfigBehind => return,
+                AlarmKind::ConfigConflict | AlarmKind::ConfigBehind | AlarmKind::CertificateExpiring => {
+                    return;
+                }
                 AlarmKind::SecondCopy | AlarmKind::NoCover | AlarmKind::NoActive => return,
             }),
             _ => {}

@@ -9,7 +9,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keybraid_core::{Alarm, AlarmSubject};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject};
 use keybraid_https::{HttpError, StatusCode};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -31,6 +31,9 @@ impl Api {
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
         let expiring = self.due_callers.warnings(&self.config());
+        if !expiring.is_empty() {
+            report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
+        }
         Ok(StatusReport { api_connections: self.server.connections(), expiring, ..report })
     }
 
