@@ -60,6 +60,11 @@ mod planted {
     }
 
     #[test]
+    fn vouching_for_another_history() {
+        is_caught(Bug::OneLineage, &[PadReused, KeyBytesReused]);
+    }
+
+    #[test]
     fn skipping_authentication() {
         is_caught(Bug::SkipAuthentication, &[KeyMismatch, AlteredInTransit]);
     }

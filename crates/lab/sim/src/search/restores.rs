@@ -32,38 +32,38 @@ pub(super) fn draw(
     if rng.random_ratio(1, 3) {
         nodes.truncate(rng.random_range(2..nodes.len()));
     }
-    let spent_at = copied_at + pick(rng, &[1, 3, 5, 12]) * SECOND;
+    // A second copy is taken once the stamps are well past any that a restore of the first will reach.
+    let second_copy = rng.random_ratio(1, 4).then_some(copied_at + 12 * SECOND);
+    let drought_from = second_copy.unwrap_or(copied_at);
+    let spent_at = drought_from + rng.random_range(SECOND..6 * SECOND);
+    // A restart empties the working pools, so even light traffic must draw on the reserves.
+    faults.push(restart(master, drought_from + 100 * MILLISECOND));
     let disk = pick(rng, &[DiskFate::CopyFrom(copied_at), DiskFate::CopyFrom(copied_at), DiskFate::Kept]);
     let mut at = restore(faults, &nodes, spent_at, disk) + rng.random_range(0..2 * SECOND);
 
-    match rng.random_range(0..4) {
-        // Restored nodes that restart in turn must not come to vouch for one another.
-        0 | 1 => {
-            for &node in &all {
-                faults.push(Planned {
-                    at,
-                    lasts: 50 * MILLISECOND,
-                    fault: Fault::Kill(node, Crash::default()),
-                });
-                at += rng.random_range(100..600) * MILLISECOND;
-            }
+    if let Some(copied_at) = second_copy {
+        // Restored nodes must not vouch for a copy from the history that was abandoned.
+        let (neighbour, _) = pick(rng, network.topology().neighbours(master));
+        at = restore(faults, &[master, neighbour], at, DiskFate::CopyFrom(copied_at));
+    } else if rng.random_ratio(2, 3) {
+        // Nor come to vouch for one another by restarting in turn.
+        for &node in &all {
+            faults.push(restart(node, at));
+            at += rng.random_range(100..600) * MILLISECOND;
         }
-        // Nor for a later copy from the history that was abandoned.
-        2 => {
-            let (neighbour, _) = pick(rng, network.topology().neighbours(master));
-            let disk = DiskFate::CopyFrom(copied_at + (spent_at - copied_at) * 2 / 3);
-            at = restore(faults, &[master, neighbour], at, disk);
-        }
-        _ => {}
     }
     if rng.random_ratio(1, 3) {
         let may_be_copies = faults.iter().any(|planned| planned.fault.copies_a_disk());
         faults.push(Planned { at: at + SECOND, lasts: 1, fault: Fault::Thaw { discard: may_be_copies } });
     }
     // With no fresh key, nodes spend their reserves: before the restore, and again after it.
-    faults.push(Planned { at: copied_at, lasts: spent_at - copied_at, fault: Fault::DevicesDown });
+    faults.push(Planned { at: drought_from, lasts: spent_at - drought_from, fault: Fault::DevicesDown });
     faults.push(Planned { at: at + SECOND / 2, lasts: 4 * SECOND, fault: Fault::DevicesDown });
     faults.sort_by_key(|planned| planned.at);
+}
+
+fn restart(node: NodeId, at: Micros) -> Planned {
+    Planned { at, lasts: 50 * MILLISECOND, fault: Fault::Kill(node, Crash::default()) }
 }
 
 /// Returns when the nodes are back.

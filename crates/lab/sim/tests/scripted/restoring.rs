@@ -13,20 +13,19 @@ fn a_restore_that_cannot_be_read_is_asked_for_again() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let keys = net.ask(&pair).unwrap();
     net.restart(&[B], DiskFate::Empty);
-    let is_restore = |message: &Message| matches!(message, Message::Stock(StockMessage::Restore(_)));
-    let mut real = overhear(&mut net, |sent| {
-        envelope(sent).filter(|_| sent.packet.messages().iter().any(is_restore)).cloned()
+    let arrived = overhear(&mut net, |sent| {
+        sent.packet.messages().iter().find_map(|message| match message {
+            Message::Stock(StockMessage::Arrived(span, _)) if span.len == 32 => Some(*span),
+            _ => None,
+        })
     });
 
-    // This copy arrives first, so the real one is taken for a repeat.
-    let Body::Stream(segment) = &mut real.body else { unreachable!() };
-    let mut messages = std::mem::take(&mut segment.messages);
-    for message in &mut messages {
-        if let Message::Stock(StockMessage::Restore(binding)) = message {
-            binding.secret = !binding.secret;
-        }
-    }
-    lie(&mut net, (A, B), real, messages);
+    // This takes the place in the stream of A's own `Restore`, which is then taken for a repeat.
+    let mut from_a = net.sent.iter().rev().filter(|sent| sent.from == A).filter_map(envelope);
+    let last = from_a.find(|sealed| matches!(sealed.channel, ChannelId::Stock(_))).unwrap().clone();
+    let key = Cut { id: keys.keys[0].0.untagged(), spans: vec![arrived], single_path: false, paths: None };
+    let unreadable = Binding { secret: !last.secret, hidden_tag_key: [0; 16], keys: vec![key] };
+    lie(&mut net, (A, B), last, vec![Message::Stock(StockMessage::Restore(unreadable))]);
     net.collect_within(2 * SECOND, &pair, &keys);
 }
 
