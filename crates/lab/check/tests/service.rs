@@ -55,6 +55,7 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
         let link = |&peer: &u16| {
             let (peer, usable) = (NodeId(peer), true);
             LinkStatus {
+                full: false,
                 peer,
                 usable,
                 reserve_bytes: 50,

@@ -73,6 +73,9 @@ pub struct LinkStatus {
     pub reserve_bytes: u64,
     /// Both directions together.
     pub working_bytes: u64,
+    /// It holds nearly all the key that it may, so its leader takes less than the device could give.
+    #[serde(default)]
+    pub full: bool,
     /// Confirmed key taken from the device since this node started.
     pub intake_bytes: u64,
     /// Pad that this end has sent under since it started.

@@ -42,6 +42,7 @@ impl Ring {
         let total = |per_s: f64| (per_s * uptime_s).round() as u64;
         let cut = state.fault.map(|_| LinkEnds::new(NodeId(0), NodeId(1)));
         let link = |peer| LinkStatus {
+            full: false,
             peer,
             usable: true,
             reserve_bytes: 29_000,

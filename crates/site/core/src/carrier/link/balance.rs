@@ -142,6 +142,10 @@ impl Link {
         self.spec.bytes_per_s.clamp(MIN_IDLE_BYTES, MAX_IDLE_BYTES)
     }
 
+    pub(super) fn is_nearly_full(&self, env: &Env) -> bool {
+        u64::from(self.level(env)) >= self.reserve_limit(env) / 10 * 9
+    }
+
     fn reserve_limit(&self, env: &Env) -> u64 {
         let seconds = env.config.limits.reserve_s.max(MIN_RESERVE_SECONDS);
         u64::from(self.spec.bytes_per_s).saturating_mul(seconds).min(MAX_RESERVE)

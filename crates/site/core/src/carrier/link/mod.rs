@@ -53,6 +53,8 @@ pub(crate) struct Link {
     sending: Fading<SENDING_MEMORY_SECONDS>,
     next_gift: Micros,
     intake_bytes: u64,
+    /// At the last draw.
+    was_full: bool,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -73,6 +75,7 @@ impl Link {
             sending: Fading::default(),
             next_gift: 0,
             intake_bytes: 0,
+            was_full: false,
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -113,6 +116,7 @@ impl Link {
             usable: self.is_usable(now),
             reserve_bytes: self.pool.reserve_bytes(),
             working_bytes: self.pool.memory_bytes(),
+            full: self.was_full,
             intake_bytes: self.intake_bytes,
             sent_bytes: self.sent_bytes,
             received_bytes: self.received_bytes,
@@ -240,6 +244,7 @@ impl Link {
             self.intake.draw_seed(env, &self.channel);
         } else if self.is_usable(env.now) {
             let appetite = self.appetite(env);
+            self.was_full = self.is_nearly_full(env);
             self.intake.draw(env, &self.channel, appetite);
         }
     }
