@@ -10,31 +10,14 @@
 //! | was read, and had a retry token   | Its slave, with that token              | After [`LINGER`] |
 //! | was read, and had none            | Nobody                                  | At once          |
 
+use super::key::Handover;
 use super::linger::{LINGER, Lingering};
 use super::{Arrival, Ending, HeldKey, Issued, Ledger};
 use crate::env::Env;
 use crate::journal::Record;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, CollectRequest, KeyId, Micros, Progress, RetryToken, Served};
-
-/// What this run knows of the replies that held one key.
-#[derive(Default)]
-pub(crate) struct Handover {
-    /// The driver is writing one.
-    pub is_sending: bool,
-    pub was_written: bool,
-    /// When the slave's time to ask again began.
-    pub since: Option<Micros>,
-    pub is_read: bool,
-    token: Option<RetryToken>,
-}
-
-impl Handover {
-    pub fn is_retried_by(&self, request: &CollectRequest) -> bool {
-        self.token.is_some() && self.token == request.retry
-    }
-}
+use crate::{AuditEvent, CollectRequest, KeyId, Micros, Progress, Served};
 
 #[derive(Default)]
 pub(super) struct Handovers {

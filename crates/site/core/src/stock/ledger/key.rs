@@ -5,9 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::TagKey;
-use super::handover::Handover;
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::{AppName, AuditEntry, AuditEvent, KeyId, Micros, Path, RetryToken, Secret};
+use crate::{AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Secret};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredKey {
@@ -73,6 +72,24 @@ pub(crate) enum Arrival {
     Loaded,
     /// From the other node, after this one had lost it.
     Restored,
+}
+
+/// What this run knows of the replies that held one key.
+#[derive(Default)]
+pub(crate) struct Handover {
+    /// The driver is writing one.
+    pub is_sending: bool,
+    pub was_written: bool,
+    /// When the slave's time to ask again began.
+    pub since: Option<Micros>,
+    pub is_read: bool,
+    pub(super) token: Option<RetryToken>,
+}
+
+impl Handover {
+    pub fn is_retried_by(&self, request: &CollectRequest) -> bool {
+        self.token.is_some() && self.token == request.retry
+    }
 }
 
 pub(crate) struct HeldKey {
