@@ -32,6 +32,20 @@ enum Action {
     Change(Change),
     /// Bring the directory up to date from the nodes, and settle a race with another operator
     Pull,
+    /// Swap the roles of a node's two machines, and wait until both are in step again
+    HandOver {
+        node: String,
+        /// The machine that is to be active, NODE or NODE.standby [default: the one that is not]
+        #[arg(long, value_name = "MACHINE")]
+        to: Option<String>,
+    },
+    /// Vouch that a machine's partner has stopped, so that it serves without the witnesses' vote
+    ///
+    /// Switch the other machine off first. If it is in fact serving, the two can issue the same key.
+    TakeOver {
+        /// NODE, or NODE.standby
+        machine: String,
+    },
     /// Print the network as a file for `apply`. It holds no secret
     Export,
     /// List the directory's certificates. Exits with 1 if one expires soon, is invalid or is awaited
@@ -121,6 +135,15 @@ enum Change {
         #[arg(long)]
         relay_only: bool,
     },
+    /// Make a bundle for a node's second machine, NODE.standby. `up` starts it by itself
+    AddStandby {
+        node: String,
+        /// Its machine, in a network made by `bundle`
+        #[arg(long)]
+        host: Option<String>,
+    },
+    /// Hand over to a node's first machine, then stop its second and shut that out
+    RemoveStandby { node: String },
     /// Remove a node and its links for good
     RetireNode { name: String },
     /// Revoke and forget the link simulator on a dead machine. Its links go to others
@@ -131,6 +154,7 @@ enum Change {
     Undrain { node: String },
     /// Shut out a node's dead machine, and remake its bundle for a new one. `up` starts it by itself
     Replace {
+        /// NODE, or NODE.standby for its second machine
         node: String,
         /// The new machine [default: the same address]
         #[arg(long)]
@@ -152,6 +176,22 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             ensure!(!offline, "`pull` takes the configuration from running nodes");
             let deployment = pull::run(&dir).await?;
             return Ok(ExitCode::from(u8::from(!send(&deployment, &[]).await?)));
+        }
+        Action::HandOver { node, to } => {
+            let operator = Operator::open(&dir)?;
+            let node = operator.node_id(&node)?;
+            let to = match to {
+                Some(name) => operator.map.machine_named(&name)?,
+                None => operator.active(node).await?.partner(),
+            };
+            ensure!(to.node == node, "--to must name one of that node's own machines");
+            operator.hand_over(to).await?;
+            println!("{:?} is active.", operator.map.machine_name(to));
+        }
+        Action::TakeOver { machine } => {
+            let operator = Operator::open(&dir)?;
+            operator.take_over(operator.map.machine_named(&machine)?).await?;
+            println!("{machine:?} is active.");
         }
         Action::Export => {
             let deployment = Deployment::open(&dir)?;
@@ -192,8 +232,11 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
         None
     };
 
-    let simulators = deployment.simulator_folders();
+    let (simulators, paired) = (deployment.simulator_folders(), deployment.paired_nodes());
     let notes = edit(&mut deployment, change)?;
+    for node in deployment.unpaired(&paired).into_iter().filter(|_| !offline) {
+        Operator::open(dir)?.stop_standby(node).await.context("nothing was changed")?;
+    }
     match deployment.save() {
         Err(error) if error.is::<Unfinished>() => {
             eprintln!("not updated: {error:#}");
@@ -254,15 +297,19 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
             };
             let links: Vec<Link> = links.iter().map(link).collect::<Result<_>>()?;
             let at_km = at_km.try_into().unwrap_or_default();
-            deployment.add_node(&Node { name, at_km, relay_only, host, apps: Vec::new() }, &links)
+            deployment.add_node(&Node { name, at_km, relay_only, host, ..Node::default() }, &links)
         }
+        Change::AddStandby { node, host } => {
+            deployment.add_standby(deployment.node_id(&node)?, host.as_deref())
+        }
+        Change::RemoveStandby { node } => deployment.remove_standby(deployment.node_id(&node)?),
         Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
         Change::RetireSimulator { host } => deployment.retire_simulator(&host),
         Change::Apply(args) => args.edit(deployment),
         Change::Drain { node } => deployment.set_drained(&node, true),
         Change::Undrain { node } => deployment.set_drained(&node, false),
         Change::Replace { node, host } => {
-            let remade = deployment.replace_machine(deployment.node_id(&node)?, host)?;
+            let remade = deployment.replace_machine(deployment.machine_id(&node)?, host)?;
             let note = |folder: PathBuf| {
                 format!("Bundle of that machine's link simulator, which is revoked too: {}", folder.display())
             };

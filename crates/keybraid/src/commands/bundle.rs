@@ -1,7 +1,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use keybraid_cluster::{Deployment, Options, Placement};
 
 use super::setup::Setup;
@@ -14,7 +14,8 @@ pub struct Args {
     #[command(flatten)]
     setup: Setup,
 
-    /// Machines for the nodes that have no `host`, which are split evenly in the file's order
+    /// Machines for the nodes that have no `host`, which are split evenly in the file's order. A standby
+    /// with no `standby_host` goes on the machine after its node's
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     hosts: Vec<String>,
 
@@ -22,7 +23,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     link_hosts: Vec<String>,
 
-    /// Each machine's ports start here: three for a node, one for a link simulator
+    /// Each machine's ports start here: three for a node or a standby, one for a link simulator
     #[arg(long, default_value_t = 14014, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
 
@@ -41,6 +42,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     for (place, node) in homeless.into_iter().enumerate() {
         node.host = hosts.get(place * hosts.len() / count).cloned();
+    }
+    for node in network.nodes.iter_mut().filter(|node| node.standby && node.standby_host.is_none()) {
+        let own = hosts.iter().position(|host| Some(host) == node.host.as_ref());
+        let mut after = hosts.iter().cycle().skip(own.unwrap_or(0)).take(hosts.len());
+        node.standby_host = after.find(|host| Some(*host) != node.host.as_ref()).cloned();
+        ensure!(
+            node.standby_host.is_some(),
+            "the standby of {:?} needs a machine of its own: give more --hosts, or a `standby_host` in the network file",
+            node.name
+        );
     }
     let placement = Placement::Hosts { base_port, monitor_ip, simulator_hosts: link_hosts };
     let deployment = Deployment::create(&setup.dir, &network, Options { placement, ..options })?;

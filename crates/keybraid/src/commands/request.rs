@@ -49,8 +49,10 @@ fn for_node(config: &Path, kind: KeyKind) -> Result<String> {
     let beside = |path: &Path| config.with_file_name("").join(path);
     let settings = parse(config, NodeSettings::parse)?;
     let map = parse(&beside(&settings.map), NetworkMap::parse)?;
-    let own = map.nodes.iter().find(|node| node.name == settings.name).context("the map lacks this node")?;
-    let mut hosts = vec![host_of(own.url.trim_start_matches("https://")), host_of(&own.address)];
+    let machine = map.machine_named(&settings.name)?;
+    let own = &map.nodes[machine.node.index()];
+    let addresses = own.url_of(machine.side).into_iter().chain(own.address_of(machine.side));
+    let mut hosts = Vec::from_iter(addresses.map(|address| host_of(address.trim_start_matches("https://"))));
     hosts.dedup();
 
     let (key, next) = (beside(&settings.key), next_key_path(&beside(&settings.key)));

@@ -35,6 +35,9 @@ pub struct ScenarioArgs {
     /// Replace the scenario's head_start_s
     #[arg(long, value_name = "SECONDS", value_parser = within(0.0, 1e7))]
     head_start: Option<f64>,
+    /// Give a second machine to every node that is not relay_only
+    #[arg(long)]
+    standbys: bool,
 }
 
 impl ScenarioArgs {
@@ -43,6 +46,9 @@ impl ScenarioArgs {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.duration_s = self.duration.unwrap_or(scenario.duration_s);
         scenario.head_start_s = self.head_start.unwrap_or(scenario.head_start_s);
+        if self.standbys {
+            scenario.network.add_standbys();
+        }
         Ok(scenario)
     }
 }

@@ -22,6 +22,10 @@ pub struct Setup {
     #[arg(long, conflicts_with = "network")]
     scenario: Option<PathBuf>,
 
+    /// Give a second machine to every node that is not relay_only
+    #[arg(long)]
+    standbys: bool,
+
     #[command(flatten)]
     authority: OwnAuthority,
 
@@ -47,7 +51,7 @@ pub struct OwnAuthority {
 
 impl Setup {
     pub fn load(&self) -> Result<(Network, Options)> {
-        let (network, options) = match &self.scenario {
+        let (mut network, options) = match &self.scenario {
             Some(scenario) => {
                 let scenario = load_scenario(scenario)?;
                 let options = Options::for_scenario(&scenario);
@@ -55,6 +59,9 @@ impl Setup {
             }
             None => (load_network(&self.network.clone().unwrap_or_default())?, Options::default()),
         };
+        if self.standbys {
+            network.add_standbys();
+        }
         Ok((
             network,
             Options {

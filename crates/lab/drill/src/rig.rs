@@ -45,8 +45,11 @@ impl Rig {
         );
         let ports = settings.proxy.then(|| Ports::open(network.nodes.len())).transpose()?;
         let mut options = Options::for_scenario(scenario);
-        options.dial =
-            network.node_ids().zip(ports.as_ref().map_or(Ok(Vec::new()), Ports::addresses)?).collect();
+        options.dial = network
+            .node_ids()
+            .map(Into::into)
+            .zip(ports.as_ref().map_or(Ok(Vec::new()), Ports::addresses)?)
+            .collect();
         options.simulation.wait_for_start = true;
         options.simulation.record = Some(std::path::absolute(folder.path().join(LINK_RECORD))?);
         options.simulation.record_keys = settings.proxy;

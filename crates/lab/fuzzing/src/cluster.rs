@@ -91,7 +91,7 @@ fn edit_network_with(name: &str, contents: &[u8]) -> bool {
     let edited = Deployment::open(dir.path()).and_then(|mut deployment| {
         let node = Node { name: "c".into(), host: Some("a.example".into()), ..Node::default() };
         deployment.add_node(&node, &[Link::simulated(NodeId(1), NodeId(2), 1.0, 0.0)])?;
-        deployment.replace_machine(NodeId(0), None)?;
+        deployment.replace_machine(NodeId(0).into(), None)?;
         deployment.save()
     });
     if edited.is_err() {

@@ -145,7 +145,7 @@ impl State {
         }
         let is_control = request.uri().path() == control::PATH && request.method() == Method::POST;
         match (caller.role, is_control) {
-            (Role::Node, false) => self.serve_node(&caller.name, request),
+            (Role::Node, false) => self.serve_node(self.node_of(&caller.name), request),
             (Role::Operator, true) => serde_json::from_slice(request.body())
                 .map_err(anyhow::Error::from)
                 .and_then(|command| self.obey(command))
@@ -153,6 +153,12 @@ impl State {
                 .map_err(|cause| ApiError::bad_request(format!("{cause:#}"))),
             _ => Err(ApiError::unauthorized("only nodes draw key, and only operators POST to /control")),
         }
+    }
+
+    /// Both of a node's machines reach its devices.
+    fn node_of<'a>(&self, machine: &'a str) -> &'a str {
+        let is_a_node = || self.config.links.iter().any(|link| link.ends.iter().any(|end| end == machine));
+        machine.strip_suffix(".standby").filter(|_| !is_a_node()).unwrap_or(machine)
     }
 
     fn serve_node(&mut self, node: &str, request: &HttpRequest) -> Result<(Response, f64), ApiError> {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_core::{NodeId, NodeStatus};
+use keybraid_core::{MachineId, NodeId, NodeStatus, Role, Side};
 use keybraid_model::Network;
 use keybraid_node::config::NodeSettings;
 use rustix::process::Signal;
@@ -30,7 +30,7 @@ const STOP_GRACE: Duration = Duration::from_secs(3);
 pub struct Cluster {
     layout: Layout,
     program: PathBuf,
-    nodes: BTreeMap<NodeId, Member>,
+    machines: BTreeMap<MachineId, Member>,
     simulator: Option<Process>,
     claims: BTreeMap<u16, PortClaim>,
     _running: File,
@@ -38,7 +38,7 @@ pub struct Cluster {
 
 struct Member {
     name: String,
-    /// Changes when an operator replaces the node's machine.
+    /// Changes when an operator replaces the machine.
     replacements: u32,
     process: Process,
 }
@@ -65,8 +65,8 @@ impl Cluster {
             tracing::warn!("{dir} was made from a different network file, and resumes as it was");
         }
         let claims = deployment.claims.drain(..).map(|claim| (claim.port, claim)).collect();
-        let (program, nodes) = (program.into(), BTreeMap::new());
-        let mut cluster = Self { layout, program, nodes, simulator: None, claims, _running: running };
+        let (program, machines) = (program.into(), BTreeMap::new());
+        let mut cluster = Self { layout, program, machines, simulator: None, claims, _running: running };
         cluster.claim_ports(&deployment)?;
         Ok(cluster)
     }
@@ -99,22 +99,22 @@ impl Cluster {
         if self.simulator.is_none() && !deployment.inventory.simulators.is_empty() {
             self.restart_simulator()?;
         }
-        for ((node, record), id) in deployment.map.nodes.iter().zip(&deployment.inventory.nodes).zip(0..) {
-            let (id, replacements) = (NodeId(id), record.replacements);
-            if node.retired || self.nodes.get(&id).is_some_and(|old| old.replacements != replacements) {
-                self.nodes.remove(&id);
-            }
-            if !node.retired && !self.nodes.contains_key(&id) {
-                let process = Process::start(&self.program, self.layout.node(&node.name))?;
-                self.nodes.insert(id, Member { name: node.name.clone(), replacements, process });
+        let replacements = |id| (id, deployment.inventory.machine(id).replacements);
+        let wanted: BTreeMap<_, _> = deployment.map.machines().map(replacements).collect();
+        self.machines.retain(|id, member| wanted.get(id) == Some(&member.replacements));
+        for (id, replacements) in wanted {
+            if let Entry::Vacant(place) = self.machines.entry(id) {
+                let process = Process::start(&self.program, deployment.bundle(id))?;
+                place.insert(Member { name: deployment.map.machine_name(id), replacements, process });
             }
         }
         Ok(())
     }
 
-    /// Waits until every node can issue keys. Fails at once if a process ends.
+    /// Waits until every node can issue keys, and every standby is in step. Fails at once if a process ends.
     pub async fn wait_ready(&mut self, limit: Duration) -> Result<()> {
-        self.wait_until(limit, "ready", |_, status| status.ready).await
+        let is_ready = |_, status: &NodeStatus| status.ready && status.machine.role != Role::CatchingUp;
+        self.wait_until(limit, "ready", is_ready).await
     }
 
     /// Waits until every link holds enough key that a first request is not refused.
@@ -138,17 +138,17 @@ impl Cluster {
     ) -> Result<()> {
         let (operator, started) = (self.operator()?, Instant::now());
         // One node at a time: they get there together, and polling them all would slow them down.
-        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+        for id in self.machines.keys().copied().collect::<Vec<_>>() {
             loop {
-                let trouble = match operator.status(id).await {
-                    Ok(report) if holds(id, &report.status) => break,
+                let trouble = match operator.machine_status(id).await {
+                    Ok(report) if holds(id.node, &report.status) => break,
                     Ok(_) => String::new(),
                     Err(error) => format!(": {error:#}"),
                 };
                 if let Some(ended) = self.newly_ended().into_iter().next() {
                     bail!(ended);
                 }
-                let Member { name, process, .. } = &self.nodes[&id];
+                let Member { name, process, .. } = &self.machines[&id];
                 if started.elapsed() > limit {
                     bail!(
                         "node {name:?} is not {state} after {limit:.1?}{trouble}. {}",
@@ -169,17 +169,23 @@ impl Cluster {
     /// Writes `cluster.json`.
     pub fn publish(&self) -> Result<ClusterFile> {
         let deployment = Deployment::open(self.layout.root())?;
-        let mut nodes = BTreeMap::new();
-        for (id, Member { name, process, .. }) in &self.nodes {
+        let mut nodes = BTreeMap::<_, NodeEntry>::new();
+        for (id, Member { name, process, .. }) in &self.machines {
+            let node = &deployment.map.nodes[id.node.index()];
+            let Some(url) = node.url_of(id.side) else { continue };
             let entry = NodeEntry {
-                url: deployment.map.nodes[id.index()].url.clone(),
+                url: url.into(),
                 pid: process.pid(),
                 data: process.bundle.data(),
                 start: process.bundle.start_command(&self.program),
                 log: process.bundle.log(),
                 monitor: self.settings(name)?.monitor_listen.map(|address| format!("http://{address}")),
+                standby: None,
             };
-            nodes.insert(name.clone(), entry);
+            match (id.side, nodes.get_mut(&node.name)) {
+                (Side::Second, Some(first)) => first.standby = Some(entry.into()),
+                _ => drop(nodes.insert(name.clone(), entry)),
+            }
         }
         let links = self.simulator.as_ref().map(|process| SimulatorEntry {
             pid: process.pid(),
@@ -192,22 +198,20 @@ impl Cluster {
         Ok(file)
     }
 
-    /// A node's `node.toml`, which has the addresses that it really listens on.
+    /// A machine's `node.toml`, which has the addresses that it really listens on.
     pub fn settings(&self, name: &str) -> Result<NodeSettings> {
         files::parse(&self.layout.node(name).config(), NodeSettings::parse)
     }
 
-    fn process(&mut self, node: NodeId) -> Result<&mut Process> {
-        Ok(&mut self
-            .nodes
-            .get_mut(&node)
-            .with_context(|| format!("node {} was never started", node.0))?
-            .process)
+    fn process(&mut self, machine: impl Into<MachineId>) -> Result<&mut Process> {
+        let machine = machine.into();
+        let member = self.machines.get_mut(&machine);
+        Ok(&mut member.with_context(|| format!("{machine:?} was never started"))?.process)
     }
 
-    /// Of the node's latest process, which may have ended.
-    pub fn pid(&self, node: NodeId) -> Option<u32> {
-        self.nodes.get(&node).map(|member| member.process.pid())
+    /// Of the machine's latest process, which may have ended.
+    pub fn pid(&self, machine: impl Into<MachineId>) -> Option<u32> {
+        self.machines.get(&machine.into()).map(|member| member.process.pid())
     }
 
     pub fn simulator_pid(&self) -> Option<u32> {
@@ -215,15 +219,16 @@ impl Cluster {
     }
 
     /// SIGKILL. Returns once the process is gone.
-    pub fn kill(&mut self, node: NodeId) -> Result<()> {
-        self.process(node)?.kill()
+    pub fn kill(&mut self, machine: impl Into<MachineId>) -> Result<()> {
+        self.process(machine)?.kill()
     }
 
-    /// Kills the node if it runs, and starts it with whatever its data folder holds.
-    pub fn restart(&mut self, node: NodeId) -> Result<()> {
-        self.kill(node)?;
-        let bundle = self.process(node)?.bundle.clone();
-        *self.process(node)? = Process::start(&self.program, bundle)?;
+    /// Kills the machine if it runs, and starts it with whatever its data folder holds.
+    pub fn restart(&mut self, machine: impl Into<MachineId>) -> Result<()> {
+        let machine = machine.into();
+        self.kill(machine)?;
+        let bundle = self.process(machine)?.bundle.clone();
+        *self.process(machine)? = Process::start(&self.program, bundle)?;
         Ok(())
     }
 
@@ -233,16 +238,16 @@ impl Cluster {
         Ok(())
     }
 
-    pub fn pause(&mut self, node: NodeId) -> Result<()> {
-        self.process(node)?.signal(Signal::STOP)
+    pub fn pause(&mut self, machine: impl Into<MachineId>) -> Result<()> {
+        self.process(machine)?.signal(Signal::STOP)
     }
 
-    pub fn resume(&mut self, node: NodeId) -> Result<()> {
-        self.process(node)?.signal(Signal::CONT)
+    pub fn resume(&mut self, machine: impl Into<MachineId>) -> Result<()> {
+        self.process(machine)?.signal(Signal::CONT)
     }
 
     fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
-        self.nodes.values_mut().map(|member| &mut member.process).chain(&mut self.simulator)
+        self.machines.values_mut().map(|member| &mut member.process).chain(&mut self.simulator)
     }
 
     /// Asks every process to end, and kills those that do not.

@@ -31,6 +31,9 @@ pub struct NodeEntry {
     pub log: PathBuf,
     /// Plain HTTP: `/metrics`, `/healthz` and `/readyz`.
     pub monitor: Option<String>,
+    /// The node's second machine. The entries stay as they are when the two swap roles.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<Box<NodeEntry>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

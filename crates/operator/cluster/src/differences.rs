@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keybraid_node::config::{Application, MapLink, NetworkMap};
+use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -34,8 +34,17 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
             was if node.retired && !was.is_some_and(|was| was.retired) => {
                 Some(Difference::removal(format!("retire {subject}")))
             }
-            Some(was) => of_members(&subject, was, node),
+            Some(was) => {
+                of_members(&subject, &MapNode { standby: node.standby.clone(), ..was.clone() }, node)
+            }
             None => Some(Difference::new(format!("add {subject} at {}", node.address))),
+        });
+        let subject = format!("the standby of {subject}");
+        found.extend(match (old.nodes.get(place).and_then(|was| was.standby.as_ref()), &node.standby) {
+            (Some(was), Some(standby)) => of_members(&subject, was, standby),
+            (None, Some(standby)) => Some(Difference::new(format!("add {subject} at {}", standby.address))),
+            (Some(_), None) => Some(Difference::removal(format!("remove {subject}"))),
+            (None, None) => None,
         });
     }
     let (old_links, new_links) = (by_subject(&old.links), by_subject(&new.links));

@@ -24,10 +24,10 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     let edition = Editions::read(&layout.edition_folder())?.in_force;
     let digest = |file| (file, layout.saved_file(edition.as_ref(), file).map(|text| sha256_hex(&text)));
     let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
-    let reports = join_all(operator.node_ids().map(|id| operator.status(id))).await;
+    let reports = join_all(operator.map.machines().map(|id| operator.machine_status(id))).await;
     let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
-    for (node, report) in operator.node_ids().zip(reports) {
-        let name = &operator.map.nodes[node.index()].name;
+    for (machine, report) in operator.map.machines().zip(reports) {
+        let name = &operator.map.machine_name(machine);
         if let Some(cause) = report.ok().and_then(|report| expected.unlike(name, &report.revision)) {
             causes.entry(cause).or_default().push(format!("{name:?}"));
         }

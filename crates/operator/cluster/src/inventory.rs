@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result, ensure};
+use keybraid_core::{MachineId, Side};
 use keybraid_node::config::Fingerprint;
 use keybraid_tls::ServerName;
 use serde::{Deserialize, Serialize};
@@ -61,11 +62,20 @@ pub enum Placement {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NodeRecord {
-    pub host: String,
+    #[serde(flatten)]
+    pub first: MachineRecord,
     pub relay_only: bool,
-    /// How many times its machine has been replaced.
+    /// Of its latest standby. The map says whether it still has that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<MachineRecord>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MachineRecord {
+    pub host: String,
+    /// How many machines it has been before this one.
     pub replacements: u32,
-    /// Every certificate that its present machine has had.
+    /// Every certificate that the present one has had.
     pub certificates: Vec<Fingerprint>,
 }
 
@@ -77,9 +87,27 @@ impl Inventory {
         Ok(inventory)
     }
 
+    /// A second machine must have a record.
+    pub fn machine(&self, machine: MachineId) -> &MachineRecord {
+        let node = &self.nodes[machine.node.index()];
+        match machine.side {
+            Side::First => &node.first,
+            Side::Second => node.standby.as_ref().expect("checked when the directory was read"),
+        }
+    }
+
+    pub fn machine_mut(&mut self, machine: MachineId) -> &mut MachineRecord {
+        let node = &mut self.nodes[machine.node.index()];
+        match machine.side {
+            Side::First => &mut node.first,
+            Side::Second => node.standby.get_or_insert_default(),
+        }
+    }
+
     fn check(&self, layout: &Layout) -> Result<()> {
         ensure!(self.valid_days > 0, "`valid_days` must be at least 1");
-        self.nodes.iter().try_for_each(|node| check_host(&node.host))?;
+        let mut machines = self.nodes.iter().flat_map(|node| [&node.first].into_iter().chain(&node.standby));
+        machines.try_for_each(|machine| check_host(&machine.host))?;
         self.simulators.keys().try_for_each(|host| {
             let config = layout.simulator(host).config();
             ensure!(

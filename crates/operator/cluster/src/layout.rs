@@ -134,6 +134,7 @@ impl Layout {
         IdentityFiles::new(&self.applications_folder(), &stem(name))
     }
 
+    /// `name` is a machine's: a node's own, or `NODE.standby`.
     pub fn node(&self, name: &str) -> Bundle {
         Bundle { folder: self.root.join("nodes").join(stem(name)), command: "node" }
     }

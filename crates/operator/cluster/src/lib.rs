@@ -19,6 +19,7 @@ mod operator;
 mod ports;
 mod process;
 mod pull;
+mod roles;
 mod survey;
 mod sync;
 mod transaction;

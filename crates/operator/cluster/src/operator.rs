@@ -1,10 +1,13 @@
 //! Calls to a running network's nodes and link simulators, with the operator's identity.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::NodeId;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
 use keybraid_model::LinkFault;
@@ -23,7 +26,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(5);
 pub struct Operator {
     pub layout: Layout,
     pub map: NetworkMap,
-    pub(crate) nodes: Vec<Mutex<KeepAlive>>,
+    pub(crate) machines: BTreeMap<MachineId, Mutex<KeepAlive>>,
     pub(crate) simulators: Vec<RemoteSimulator>,
 }
 
@@ -49,15 +52,17 @@ impl Operator {
         let cas = Trust::load([layout.ca()])?;
         let trust = cas.without(&map.revoked_certs)?;
         let tls = api_client(&own, &trust, Role::Node)?;
-        let nodes =
-            map.nodes.iter().map(|node| Ok(KeepAlive::new(Endpoint::new(&node.url, tls.clone())?).into()));
+        let machines = map.machines().map(|machine| {
+            let url = map.nodes[machine.node.index()].url_of(machine.side).unwrap_or_default();
+            Ok((machine, KeepAlive::new(Endpoint::new(url, tls.clone())?).into()))
+        });
         let simulators = simulators.into_iter().map(|(host, url)| {
             // One on this very machine outlives a replaced node, and is sent its next certificate.
             let control = Control::new(&url, &own, if is_local { &cas } else { &trust })?;
             Ok(RemoteSimulator { host, url, control })
         });
         Ok(Self {
-            nodes: nodes.collect::<Result<_>>()?,
+            machines: machines.collect::<Result<_>>()?,
             simulators: simulators.collect::<Result<_>>()?,
             layout,
             map,
@@ -74,24 +79,60 @@ impl Operator {
         found.with_context(|| format!("there is no node named {name:?}"))
     }
 
-    pub async fn status(&self, node: NodeId) -> Result<StatusReport> {
-        Ok(self.call(node, &Request::get(STATUS_PATH)).await?.json()?)
+    pub fn machines_of(&self, node: NodeId) -> impl Iterator<Item = MachineId> + use<> {
+        self.map.nodes[node.index()].sides().map(move |side| MachineId { node, side })
     }
 
-    /// A request to the node's admin API, on a connection that is kept. Only a success is `Ok`.
+    /// That of the node's active machine, or if it has none, of one that answers.
+    pub async fn status(&self, node: NodeId) -> Result<StatusReport> {
+        let mut reports: FuturesUnordered<_> =
+            self.machines_of(node).map(|machine| self.machine_status(machine)).collect();
+        let mut best = Err(anyhow::anyhow!("the node has no machine"));
+        while let Some(report) = reports.next().await {
+            match report {
+                Ok(report) if report.status.machine.role == keybraid_core::Role::Active => return Ok(report),
+                report => best = best.or(report),
+            }
+        }
+        best
+    }
+
+    pub async fn machine_status(&self, machine: MachineId) -> Result<StatusReport> {
+        Ok(self.call_machine(machine, &Request::get(STATUS_PATH)).await?.json()?)
+    }
+
+    /// The machine whose report [`status`](Self::status) gives.
+    pub async fn active(&self, node: NodeId) -> Result<MachineId> {
+        match self.map.nodes[node.index()].standby {
+            None => Ok(MachineId::first(node)),
+            Some(_) => Ok(MachineId { node, side: self.status(node).await?.status.machine.side }),
+        }
+    }
+
+    /// A request to the node's [`active`](Self::active) machine.
     pub async fn call(&self, node: NodeId, request: &Request) -> Result<Reply> {
+        self.call_machine(self.active(node).await?, request).await
+    }
+
+    /// A request to the admin API, on a connection that is kept. Only a success is `Ok`.
+    pub async fn call_machine(&self, machine: MachineId, request: &Request) -> Result<Reply> {
         let exchange = async {
-            let send = async { self.nodes[node.index()].lock().await.send(request).await };
+            let connection = self.machines.get(&machine).context("it is not in service")?;
+            let send = async { connection.lock().await.send(request).await };
             let reply = tokio::time::timeout(CALL_LIMIT, send).await.ok().context("no answer")??;
             reply.success()?;
             anyhow::Ok(reply)
         };
-        exchange.await.with_context(|| self.describe(node))
+        exchange.await.with_context(|| self.describe(machine))
     }
 
-    pub(crate) fn describe(&self, node: NodeId) -> String {
-        let node = &self.map.nodes[node.index()];
-        format!("node {:?} at {}", node.name, node.url)
+    pub(crate) fn describe(&self, machine: MachineId) -> String {
+        let node = &self.map.nodes[machine.node.index()];
+        format!(
+            "node {:?} at {}",
+            node.machine_name(machine.side),
+            node.url_of(machine.side).unwrap_or("no URL")
+        )
     }
 
     /// None, if every link has real devices.

@@ -34,7 +34,7 @@ pub struct Pulled {
 pub async fn pull(mut deployment: Deployment) -> Result<(Deployment, Pulled)> {
     let operator = Operator::open(deployment.layout.root())?;
     let mut survey = operator.survey(false).await?;
-    if survey.silent.len() == operator.node_ids().count() {
+    if survey.silent.len() == operator.map.machines().count() {
         return Err(survey.silent.pop().context("there is no node")?.context("no node answers"));
     }
     let own = deployment.edition().cloned();
@@ -90,18 +90,21 @@ pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Chan
 async fn fetch(operator: &Operator, survey: &Survey, edition: &Edition) -> Result<Files> {
     ensure!(edition.format <= FORMAT, "{edition} needs a later release of Keybraid");
     let mut failure = anyhow!("no node that answers has it in force");
-    for &node in survey.holders.get(edition.id()).into_iter().flatten() {
-        let fetched = operator.call(node, &Request::get(CONFIGURATION_PATH)).await.and_then(|reply| {
-            let mut held: Update = reply.json()?;
-            let signed = |file: SharedFile| {
-                let text = held.file_mut(file).take().filter(|text| edition.has(file, text));
-                Ok((
-                    file,
-                    text.with_context(|| format!("{} lacks {}", operator.describe(node), file.name()))?,
-                ))
-            };
-            SharedFile::ALL.into_iter().map(signed).collect()
-        });
+    for &machine in survey.holders.get(edition.id()).into_iter().flatten() {
+        let fetched =
+            operator.call_machine(machine, &Request::get(CONFIGURATION_PATH)).await.and_then(|reply| {
+                let mut held: Update = reply.json()?;
+                let signed = |file: SharedFile| {
+                    let text = held.file_mut(file).take().filter(|text| edition.has(file, text));
+                    Ok((
+                        file,
+                        text.with_context(|| {
+                            format!("{} lacks {}", operator.describe(machine), file.name())
+                        })?,
+                    ))
+                };
+                SharedFile::ALL.into_iter().map(signed).collect()
+            });
         match fetched {
             Ok(files) => return Ok(files),
             Err(cause) => failure = cause,

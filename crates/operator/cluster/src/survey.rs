@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::EDITIONS_PATH;
 use keybraid_node::config::{EDITION_FILE, Edition, Editions, Revocations};
@@ -21,8 +21,8 @@ pub struct Survey {
     pub missed: Vec<Edition>,
     /// Likewise, but their signers are revoked.
     pub overruled: Vec<Edition>,
-    /// By an edition's ID, the nodes that have it in force.
-    pub(crate) holders: BTreeMap<String, Vec<NodeId>>,
+    /// By an edition's ID, the machines that have it in force.
+    pub(crate) holders: BTreeMap<String, Vec<MachineId>>,
     /// Why each node that did not answer did not.
     pub silent: Vec<anyhow::Error>,
 }
@@ -32,24 +32,24 @@ impl Operator {
     pub async fn survey(&self, offline: bool) -> Result<Survey> {
         let (own, mut survey) = (Editions::read(&self.layout.edition_folder())?, Survey::default());
         let mut found = Vec::new();
-        for node in self.node_ids() {
-            let path = self.layout.node(&self.map.nodes[node.index()].name).folder.join(EDITION_FILE);
+        for machine in self.map.machines() {
+            let path = self.layout.node(&self.map.machine_name(machine)).folder.join(EDITION_FILE);
             if !is_same_file(&path, &self.layout.edition_folder().join(EDITION_FILE)) {
                 found.extend(std::fs::read_to_string(path).ok().and_then(|text| Edition::parse(&text).ok()));
             }
         }
-        let asked = stream::iter(self.node_ids().filter(|_| !offline));
-        let reports = asked.map(async |node| (node, self.status(node).await)).buffered(NODES_AT_ONCE);
+        let asked = stream::iter(self.map.machines().filter(|_| !offline));
+        let reports = asked.map(async |id| (id, self.machine_status(id).await)).buffered(NODES_AT_ONCE);
         let mut known: HashSet<String> =
             own.in_force.iter().flat_map(Edition::changes).map(|(id, _)| id.into()).collect();
-        for (node, report) in reports.collect::<Vec<_>>().await {
+        for (machine, report) in reports.collect::<Vec<_>>().await {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
             let ids = report.revision.editions;
             if let Some(in_force) = ids.first().filter(|_| report.revision.edition > 0) {
-                survey.holders.entry(in_force.clone()).or_default().push(node);
+                survey.holders.entry(in_force.clone()).or_default().push(machine);
             }
             if !ids.iter().all(|id| known.contains(id)) {
-                let reply = self.call(node, &Request::get(EDITIONS_PATH)).await;
+                let reply = self.call_machine(machine, &Request::get(EDITIONS_PATH)).await;
                 let held: Vec<Edition> = reply.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
                 known.extend(held.iter().map(|edition| edition.id().into()));
                 found.extend(held);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use keybraid_etsi::{Request, StatusCode};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
 use keybraid_node::config::{Edition, Editions, NodeSettings, SharedFile, sha256_hex};
@@ -49,7 +49,7 @@ impl Shared {
 }
 
 impl Operator {
-    /// Gives one outcome for each process, leaving out the nodes named in `except`.
+    /// Gives one outcome for each process, leaving out the machines named in `except`.
     pub async fn sync(&self, except: &[String]) -> Result<Vec<Result<()>>> {
         let shared = Shared::read(&self.layout)?;
         let (_, ca) = &shared.files[&SharedFile::Ca];
@@ -57,10 +57,11 @@ impl Operator {
         let simulators = stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca));
         let mut outcomes: Vec<_> = simulators.buffered(NODES_AT_ONCE).collect().await;
 
-        let nodes = self.node_ids().filter(|id| !except.contains(&self.map.nodes[id.index()].name));
-        let updates = stream::iter(nodes).map(async |node| {
-            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_node(node, &shared));
-            update.await.ok().context("no answer").flatten().with_context(|| self.describe(node))
+        let machines =
+            self.map.machines().filter(|machine| !except.contains(&self.map.machine_name(*machine)));
+        let updates = stream::iter(machines).map(async |machine| {
+            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_machine(machine, &shared));
+            update.await.ok().context("no answer").flatten().with_context(|| self.describe(machine))
         });
         outcomes.extend(updates.buffer_unordered(NODES_AT_ONCE).collect::<Vec<_>>().await);
         Ok(outcomes)
@@ -80,9 +81,9 @@ impl Operator {
         simulator.control.revoke(self.map.revoked_certs.clone()).await
     }
 
-    async fn update_node(&self, node: NodeId, shared: &Shared) -> Result<()> {
-        let name = &self.map.nodes[node.index()].name;
-        let endpoint = self.nodes[node.index()].lock().await.endpoint.clone();
+    async fn update_machine(&self, machine: MachineId, shared: &Shared) -> Result<()> {
+        let name = &self.map.machine_name(machine);
+        let endpoint = self.machines[&machine].lock().await.endpoint.clone();
         let mut connection = endpoint.connect().await?;
         // The update may hold a private key, and a machine that was replaced may still be answering.
         let peer = connection.peer()?;

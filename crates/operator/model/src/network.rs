@@ -33,6 +33,10 @@ pub struct Node {
     pub relay_only: bool,
     /// The name or address of the node's own machine.
     pub host: Option<String>,
+    /// It has a second machine. In a file, `standby_host` implies this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standby: bool,
+    pub standby_host: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub apps: Vec<App>,
 }
@@ -107,6 +111,11 @@ impl Network {
         let named = |link: &Link| link.clone().with_ends(self.link_names(link));
         write_list(&mut text, "link", self.links.iter().flat_map(Link::parts).map(named));
         text
+    }
+
+    /// Gives a standby to every node that is not `relay_only`.
+    pub fn add_standbys(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.standby |= !node.relay_only);
     }
 
     pub fn node(&self, id: NodeId) -> &Node {
@@ -252,7 +261,8 @@ impl<'a> Names<'a> {
 }
 
 impl NetworkFile {
-    fn resolve(self, folder: &Path) -> Result<Network, Mistake> {
+    fn resolve(mut self, folder: &Path) -> Result<Network, Mistake> {
+        self.node.iter_mut().for_each(|node| node.standby |= node.standby_host.is_some());
         let most = usize::from(NodeId::MAX) + 1;
         require((1..=most).contains(&self.node.len()), "node", || {
             format!("a network has 1 to {most} nodes, not {}", self.node.len())
@@ -261,9 +271,11 @@ impl NetworkFile {
         each("node", &self.node, |node| {
             claim_name(&node.name, "node", &mut node_names)?;
             node.at_km.iter().try_for_each(|km| in_range("at_km", *km, -1e6..=1e6))?;
-            require(node.host.as_ref().is_none_or(|host| is_host(host)), "host", || {
-                "`host` must be a DNS name or an IP address, without a port".into()
-            })?;
+            for (key, host) in [("host", &node.host), ("standby_host", &node.standby_host)] {
+                require(host.as_ref().is_none_or(|host| is_host(host)), key, || {
+                    format!("`{key}` must be a DNS name or an IP address, without a port")
+                })?;
+            }
             require(!node.relay_only || node.apps.is_empty(), "apps", || {
                 format!("{:?} is `relay_only`, so it cannot have applications", node.name)
             })?;

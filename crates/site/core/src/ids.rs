@@ -18,6 +18,13 @@ impl NodeId {
     }
 }
 
+/// A node's number also stands for its first machine.
+impl From<NodeId> for crate::MachineId {
+    fn from(node: NodeId) -> Self {
+        Self::first(node)
+    }
+}
+
 /// A link's two nodes. The one with the lower number leads: it draws from the device and grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LinkEnds {

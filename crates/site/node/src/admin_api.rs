@@ -20,15 +20,23 @@ pub const EDITIONS_PATH: &str = "/admin/v1/editions";
 pub const AUDIT_PATH: &str = "/admin/v1/audit";
 /// `POST` an [`ExportQuery`](keybraid_store::ExportQuery): an [`ExportPage`](keybraid_store::ExportPage).
 pub const AUDIT_EXPORT_PATH: &str = "/admin/v1/audit/export";
+/// `POST`, like the next two, with no body: 200 at once, and the status shows what comes of it.
+/// The active machine gives way to its standby, if that is in step.
+pub const HAND_OVER_PATH: &str = "/admin/v1/hand-over";
+/// The operator's word that the node's other machine has stopped. It is ignored if that one is heard.
+pub const TAKE_OVER_PATH: &str = "/admin/v1/take-over";
+/// Like SIGTERM. Only a node's second machine obeys, before it is removed.
+pub const STOP_PATH: &str = "/admin/v1/stop";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
 pub const METRICS_PATH: &str = "/metrics";
 /// 200 while the node runs.
 pub const HEALTH_PATH: &str = "/healthz";
-/// 200 once the node can issue keys, and 503 until then.
+/// 200 while this machine can issue keys, itself or through its partner, and otherwise 503.
 pub const READY_PATH: &str = "/readyz";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatusReport {
+    /// The machine's: on a standby, `NODE.standby`.
     pub name: String,
     pub id: NodeId,
     /// Of the software.

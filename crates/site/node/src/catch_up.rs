@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -41,16 +41,16 @@ pub struct CatchUp {
 
 impl CatchUp {
     /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
-    pub async fn start(self, callers: mpsc::Receiver<(NodeId, Stream)>) {
+    pub async fn start(self, callers: mpsc::Receiver<(MachineId, Stream)>) {
         let (heard, has_heard) = oneshot::channel();
         tokio::spawn(self.clone().answer(callers));
         tokio::spawn(self.call(heard));
         let _ = has_heard.await;
     }
 
-    async fn answer(self, mut callers: mpsc::Receiver<(NodeId, Stream)>) {
+    async fn answer(self, mut callers: mpsc::Receiver<(MachineId, Stream)>) {
         // One exchange for each caller, so that none can crowd out the rest.
-        let mut exchanges = BTreeMap::<NodeId, tokio::task::JoinHandle<_>>::new();
+        let mut exchanges = BTreeMap::<MachineId, tokio::task::JoinHandle<_>>::new();
         while let Some((peer, mut stream)) = callers.recv().await {
             exchanges.retain(|_, exchange| !exchange.is_finished());
             if exchanges.len() < MAX_EXCHANGES {
@@ -101,19 +101,19 @@ impl CatchUp {
     }
 
     /// Returns the peer unless it should be called again.
-    async fn exchange_with(self, peer: NodeId) -> Option<NodeId> {
+    async fn exchange_with(self, peer: MachineId) -> Option<MachineId> {
         let exchange = async {
             let mut stream = dial_to_catch_up(self.current(), peer).await?;
             self.take(peer, &mut stream).await?;
             self.give(&mut stream).await
         };
-        let failed = |error: &_| tracing::debug!("cannot compare with node {}: {}", peer.0, explain(error));
+        let failed = |error: &_| tracing::debug!("cannot compare with {peer:?}: {}", explain(error));
         within(EXCHANGE_LIMIT, exchange).await.inspect_err(failed).ok().map(|()| peer)
     }
 
-    async fn take(&self, peer: NodeId, stream: &mut Stream) -> Result<()> {
+    async fn take(&self, peer: MachineId, stream: &mut Stream) -> Result<()> {
         let config = self.current();
-        let by = format!("node {:?}", config.name(peer));
+        let by = format!("node {:?}", config.machine_name(peer));
         // A node that lacks files claims to have nothing, so that it is offered everything.
         let is_behind = config.is_behind();
         send(stream, if is_behind { &[][..] } else { &config.revision.editions }).await?;

@@ -56,6 +56,11 @@ impl Store {
         self.folder.commit(&batch.writes, batch.audit.iter().map(Entry::Key).collect())
     }
 
+    /// Every record, as of the last commit.
+    pub fn records(&self) -> Result<Records, StoreError> {
+        self.folder.fold()?.database.records()
+    }
+
     /// Marks in the audit trail that this disk turned out to be an old copy, so entries are missing.
     pub fn note_rollback(&self) -> Result<(), StoreError> {
         self.folder.commit(&[], vec![Entry::RolledBack { unix_ms: unix_ms() }])

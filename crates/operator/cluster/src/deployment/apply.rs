@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{Device, Link, Network};
 use keybraid_node::config::sha256_hex;
 
@@ -49,12 +49,21 @@ impl Deployment {
                 ids.push(self.place_node(node)?);
                 continue;
             };
-            let (name, host) = (&node.name, self.host(id));
-            let stays = node.host.as_ref().is_none_or(|wanted| wanted == host);
-            ensure!(
-                stays || self.inventory.placement == Placement::Loopback,
-                "node {name:?} is on {host}; to give it another machine, use `replace --host` first"
-            );
+            match (self.has_standby(id), node.standby) {
+                (false, true) => self.place_standby(id, node.standby_host.as_deref())?,
+                (true, false) => self.remove_standby(id)?,
+                _ => {}
+            }
+            for (side, wanted) in self.map.nodes[id.index()].sides().zip([&node.host, &node.standby_host]) {
+                let machine = MachineId { node: id, side };
+                let (name, host) = (self.map.machine_name(machine), self.host(machine));
+                let stays = wanted.as_ref().is_none_or(|wanted| wanted == host);
+                ensure!(
+                    stays || self.inventory.placement == Placement::Loopback,
+                    "node {name:?} is on {host}; to give it another machine, use `replace --host` first"
+                );
+            }
+            let name = &node.name;
             self.map.nodes[id.index()].at_km = node.at_km;
             let was = std::mem::replace(&mut self.inventory.nodes[id.index()].relay_only, node.relay_only);
             if was != node.relay_only {

@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use keybraid_core::NodeId;
 use keybraid_model::check_name;
 use keybraid_tls::{Certificate, Identity, Pem, Role, now_unix_s, read_pem};
 use rayon::prelude::*;
@@ -38,7 +37,7 @@ impl Deployment {
         };
         let mut holders = Vec::from_iter(operator.then_some(Holder::Operator));
         for name in nodes {
-            holders.push(Holder::Node(self.node_id(&name)?));
+            holders.push(Holder::Node(self.machine_id(&name)?));
         }
         for name in applications {
             holders.push(Holder::Application(self.place(&name)?));
@@ -139,10 +138,6 @@ impl Deployment {
         Ok(all)
     }
 
-    pub(super) fn certify_node(&mut self, node: NodeId) -> Result<()> {
-        self.certify(&[Holder::Node(node)])
-    }
-
     pub(super) fn certify_simulator(&mut self, host: &str) -> Result<()> {
         self.certify(&[Holder::Simulator(host.into())])
     }
@@ -214,7 +209,7 @@ impl Deployment {
     /// A machine's certificates, to revoke when it is replaced, or the only ones an application may use.
     fn record_of(&mut self, holder: &Holder) -> Option<&mut Vec<String>> {
         match holder {
-            Holder::Node(node) => Some(&mut self.inventory.nodes[node.index()].certificates),
+            Holder::Node(machine) => Some(&mut self.inventory.machine_mut(*machine).certificates),
             Holder::Simulator(host) => {
                 Some(self.inventory.simulator_certificates.entry(host.clone()).or_default())
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId};
 use keybraid_links::{Config, LinkConfig};
 use keybraid_model::{Device, DeviceEnd, Link, Network, Node};
 use keybraid_node::config::{DeviceSettings, MapLink, NodeSettings};
@@ -16,11 +16,15 @@ impl Deployment {
     pub fn export(&self) -> Result<Network> {
         let in_service = self.nodes_in_service();
         let places: HashMap<NodeId, NodeId> = in_service.iter().copied().zip((0..).map(NodeId)).collect();
+        let host =
+            |machine| (self.inventory.placement != Placement::Loopback).then(|| self.host(machine).into());
         let node = |&id: &NodeId| Node {
             name: self.name(id).into(),
             at_km: self.map.nodes[id.index()].at_km,
             relay_only: self.inventory.nodes[id.index()].relay_only,
-            host: (self.inventory.placement != Placement::Loopback).then(|| self.host(id).into()),
+            host: host(MachineId::first(id)),
+            standby: self.has_standby(id),
+            standby_host: self.has_standby(id).then(|| host(MachineId::first(id).partner())).flatten(),
             apps: Vec::new(),
         };
         let (mut nodes, pairs): (Vec<Node>, _) = (in_service.iter().map(node).collect(), self.pair_names()?);

@@ -9,7 +9,7 @@ use keybraid_node::config::{
 };
 
 use super::Deployment;
-use crate::inventory::{LOCALHOST, NodeRecord};
+use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
 use crate::layout::PAIRS;
 
 impl Deployment {
@@ -117,6 +117,9 @@ impl Deployment {
         self.node_ids.insert(name.into(), self.next_node_id());
         let url = format!("https://{LOCALHOST}");
         self.map.nodes.push(MapNode { name: name.into(), url, retired: true, ..MapNode::default() });
-        self.inventory.nodes.push(NodeRecord { host: LOCALHOST.into(), ..NodeRecord::default() });
+        self.inventory.nodes.push(NodeRecord {
+            first: MachineRecord { host: LOCALHOST.into(), ..Default::default() },
+            ..Default::default()
+        });
     }
 }

@@ -1,7 +1,7 @@
 //! Those who hold a certificate, and where the directory keeps it.
 
 use anyhow::{Context, Result};
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use keybraid_tls::{Identity, Role, read_pem};
 
 use super::Deployment;
@@ -9,7 +9,7 @@ use crate::IdentityFiles;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Holder {
-    Node(NodeId),
+    Node(MachineId),
     /// The link simulator on this host.
     Simulator(String),
     /// Whoever uses this directory.
@@ -36,7 +36,7 @@ impl Deployment {
     /// Those without whom the network cannot run or be changed.
     pub(super) fn essential_holders(&self) -> Vec<Holder> {
         let simulators = self.inventory.simulators.keys().cloned().map(Holder::Simulator);
-        let nodes = self.nodes_in_service().into_iter().map(Holder::Node);
+        let nodes = self.map.machines().map(Holder::Node);
         [Holder::Operator].into_iter().chain(nodes).chain(simulators).collect()
     }
 
@@ -53,7 +53,7 @@ impl Deployment {
 
     pub(super) fn files_of(&self, holder: &Holder) -> IdentityFiles {
         match holder {
-            Holder::Node(node) => self.layout.node(self.name(*node)).identity(),
+            Holder::Node(machine) => self.bundle(*machine).identity(),
             Holder::Simulator(host) => self.layout.simulator(host).identity(),
             Holder::Operator => self.layout.operator(),
             Holder::Auditor(name) => self.layout.of_auditor(name).auditor(),
@@ -63,7 +63,7 @@ impl Deployment {
 
     pub(super) fn subject(&self, holder: &Holder) -> Subject {
         let (role, name, host) = match holder {
-            Holder::Node(node) => (Role::Node, self.name(*node).into(), Some(self.host(*node))),
+            Holder::Node(machine) => (Role::Node, self.map.machine_name(*machine), Some(self.host(*machine))),
             Holder::Simulator(host) => (Role::Device, "link simulator".into(), Some(host.as_str())),
             Holder::Operator => {
                 let present = self.certificate_of(holder).ok().flatten();

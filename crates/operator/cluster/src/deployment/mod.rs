@@ -16,6 +16,7 @@ mod records;
 mod requests;
 mod save;
 mod simulators;
+mod standbys;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
@@ -23,7 +24,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{App, Network, Scenario, normal_name};
 use keybraid_node::config::{Application, Editions, NetworkMap, NodeSettings, parse_directory, sha256_hex};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS};
@@ -31,7 +32,7 @@ use zeroize::Zeroizing;
 
 use crate::inventory::Inventory;
 use crate::ports::PortClaim;
-use crate::{Layout, Placement, files, transaction};
+use crate::{Bundle, Layout, Placement, files, transaction};
 pub use authorities::Issuer;
 pub use certificates::{Renewal, Standing};
 use holder::Holder;
@@ -47,8 +48,8 @@ pub struct Options {
     pub valid_days: u32,
     /// Further applications, whose identities go in the [`LoadKit`](crate::LoadKit).
     pub pair_apps: Vec<(NodeId, App)>,
-    /// Where other nodes dial a node, if not where it listens: a proxy's port for it.
-    pub dial: HashMap<NodeId, SocketAddr>,
+    /// Where other nodes dial a machine, if not where it listens: a proxy's port for it.
+    pub dial: HashMap<MachineId, SocketAddr>,
     /// The link simulators' settings. Their addresses, identities and links are filled in.
     pub simulation: keybraid_links::Config,
 }
@@ -108,7 +109,7 @@ pub struct Deployment {
 
 #[derive(Default)]
 struct Unsaved {
-    settings: BTreeMap<NodeId, NodeSettings>,
+    settings: BTreeMap<MachineId, NodeSettings>,
     simulators: BTreeMap<String, keybraid_links::Config>,
     /// Certificates and keys. Only applications' are not worth a sync each.
     files: Vec<(PathBuf, Zeroizing<String>, files::Durability)>,
@@ -148,8 +149,8 @@ impl Deployment {
         for node in &network.nodes {
             new.place_node(node)?;
         }
-        for (node, address) in options.dial {
-            new.map.nodes[node.index()].address = address.to_string();
+        for (machine, address) in options.dial {
+            *new.addresses_mut(machine).0 = address.to_string();
         }
         for link in &network.links {
             new.add_link(link)?;
@@ -180,6 +181,10 @@ impl Deployment {
         let map = files::parse(&layout.map(), NetworkMap::parse_known)?;
         let (known, listed) = (inventory.nodes.len(), map.nodes.len());
         anyhow::ensure!(known == listed, "inventory.json has {known} nodes but map.json has {listed}");
+        for (node, record) in map.nodes.iter().zip(&inventory.nodes) {
+            let is_known = node.standby.is_none() || record.standby.is_some();
+            anyhow::ensure!(is_known, "map.json gives {:?} a standby that inventory.json lacks", node.name);
+        }
         let directory = files::read(&layout.applications())?;
         let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();
         let applications = applications.with_context(|| layout.applications().display().to_string())?;
@@ -235,30 +240,42 @@ impl Deployment {
         Ok(id)
     }
 
-    /// Each node in service, with how often its machine was replaced.
+    /// A node's first machine by the node's name, or its second as `NODE.standby`.
+    pub fn machine_id(&self, name: &str) -> Result<MachineId> {
+        self.node_id(name).map(MachineId::first).or_else(|cause| self.map.machine_named(name).or(Err(cause)))
+    }
+
+    /// Each machine in service, with how often it was replaced.
     pub fn machines(&self) -> BTreeSet<(String, u32)> {
-        let machine =
-            |node: NodeId| (self.name(node).into(), self.inventory.nodes[node.index()].replacements);
-        self.nodes_in_service().into_iter().map(machine).collect()
+        let machine = |id| (self.map.machine_name(id), self.inventory.machine(id).replacements);
+        self.map.machines().map(machine).collect()
     }
 
     fn name(&self, node: NodeId) -> &str {
         &self.map.nodes[node.index()].name
     }
 
-    fn host(&self, node: NodeId) -> &str {
-        &self.inventory.nodes[node.index()].host
+    fn host(&self, machine: MachineId) -> &str {
+        &self.inventory.machine(machine).host
+    }
+
+    pub(crate) fn bundle(&self, machine: MachineId) -> Bundle {
+        self.layout.node(&self.map.machine_name(machine))
     }
 
     fn nodes_in_service(&self) -> Vec<NodeId> {
         self.map.nodes.iter().zip(0..).filter(|(node, _)| !node.retired).map(|(_, id)| NodeId(id)).collect()
     }
 
-    /// A node's settings, to be written at the next save.
+    /// A node's settings, to be written at the next save. Any standby's then follow them.
     fn settings(&mut self, node: NodeId) -> Result<&mut NodeSettings> {
+        self.machine_settings(MachineId::first(node))
+    }
+
+    fn machine_settings(&mut self, machine: MachineId) -> Result<&mut NodeSettings> {
         use std::collections::btree_map::Entry;
-        let path = self.layout.node(self.name(node)).config();
-        Ok(match self.unsaved.settings.entry(node) {
+        let path = self.bundle(machine).config();
+        Ok(match self.unsaved.settings.entry(machine) {
             Entry::Occupied(edited) => edited.into_mut(),
             Entry::Vacant(unread) => unread.insert(files::parse(&path, NodeSettings::parse)?),
         })

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_model::{Link, Node, check_name, normal_name};
 use keybraid_node::config::{MapNode, NodeSettings};
 
@@ -14,7 +14,7 @@ use crate::Placement;
 use crate::inventory::{LOCALHOST, NodeRecord, address, check_host};
 use crate::layout::{APPLICATIONS, CA, DATA, MAP, STORAGE_KEY};
 
-/// A node's three listening addresses.
+/// A machine's three listening addresses.
 struct Listeners {
     api: SocketAddr,
     peer: SocketAddr,
@@ -29,7 +29,7 @@ impl Deployment {
 
     /// A node comes with its first links, since its witnesses are found along them.
     pub fn add_node(&mut self, node: &Node, links: &[Link]) -> Result<()> {
-        node.host.iter().try_for_each(|host| self.check_may_use(host))?;
+        node.host.iter().chain(&node.standby_host).try_for_each(|host| self.check_may_use(host))?;
         let normal = normal_name(&node.name);
         let reads_alike = |other: &&String| **other != node.name && normal_name(other) == normal;
         if let Some(other) = self.node_ids.keys().find(reads_alike) {
@@ -48,15 +48,22 @@ impl Deployment {
         ensure!(node.at_km.iter().all(|km| km.is_finite()), "a node's place must be two numbers");
         let is_new = self.node_ids.insert(name.clone(), id).is_none();
         ensure!(is_new, "there is or was a node named {name:?}, and a name is never used again");
-        let host = match self.inventory.placement {
-            Placement::Loopback => LOCALHOST.into(),
-            Placement::Hosts { .. } => {
-                node.host.clone().with_context(|| format!("node {name:?} needs a host"))?
-            }
-        };
         self.map.nodes.push(MapNode { name: name.clone(), at_km: node.at_km, ..MapNode::default() });
         self.inventory.nodes.push(NodeRecord { relay_only: node.relay_only, ..NodeRecord::default() });
-        let listeners = self.move_to(id, host)?;
+        self.place_machine(MachineId::first(id), node.host.as_deref())?;
+        if node.standby {
+            self.place_standby(id, node.standby_host.as_deref())?;
+        }
+        Ok(id)
+    }
+
+    pub(super) fn place_machine(&mut self, machine: MachineId, host: Option<&str>) -> Result<()> {
+        let name = self.map.machine_name(machine);
+        let host = match self.inventory.placement {
+            Placement::Loopback => LOCALHOST,
+            Placement::Hosts { .. } => host.with_context(|| format!("{name:?} needs a host"))?,
+        };
+        let listeners = self.move_to(machine, host.into())?;
         let settings = NodeSettings {
             name,
             api_listen: listeners.api,
@@ -76,28 +83,46 @@ impl Deployment {
             dial: Default::default(),
             devices: Vec::new(),
         };
-        self.unsaved.settings.insert(id, settings);
-        self.certify_node(id)?;
-        Ok(id)
+        self.unsaved.settings.insert(machine, settings);
+        self.certify(&[Holder::Node(machine)])
     }
 
-    fn check_may_use(&self, host: &str) -> Result<()> {
+    pub(super) fn check_may_use(&self, host: &str) -> Result<()> {
         let on_loopback = self.inventory.placement == Placement::Loopback;
         ensure!(!on_loopback || host == LOCALHOST, "every node of this network runs on {LOCALHOST}");
         Ok(())
     }
 
-    /// Gives the node ports on `host`, and puts its addresses in the map.
-    fn move_to(&mut self, node: NodeId, host: String) -> Result<Listeners> {
+    /// Gives the machine ports on `host`, and puts its addresses in the map.
+    fn move_to(&mut self, machine: MachineId, host: String) -> Result<Listeners> {
         check_host(&host)?;
+        if self.inventory.placement != Placement::Loopback && self.has_standby(machine.node) {
+            let name = self.name(machine.node);
+            ensure!(
+                self.host(machine.partner()) != host,
+                "{name:?} and its standby cannot both be on {host}"
+            );
+        }
         let (api, peer, monitor) = (self.take_port(&host)?, self.take_port(&host)?, self.take_port(&host)?);
         let placement = &self.inventory.placement;
         let (ip, monitor) = (placement.listen_ip(&host), (placement.monitor_ip(&host), monitor).into());
-        let entry = &mut self.map.nodes[node.index()];
-        entry.url = format!("https://{}", address(&host, api));
-        entry.address = placement.dial_address(&host, peer);
-        self.inventory.nodes[node.index()].host = host;
+        let dialled = placement.dial_address(&host, peer);
+        let (for_nodes, url) = self.addresses_mut(machine);
+        (*for_nodes, *url) = (dialled, format!("https://{}", address(&host, api)));
+        self.inventory.machine_mut(machine).host = host;
         Ok(Listeners { api: (ip, api).into(), peer: (ip, peer).into(), monitor })
+    }
+
+    /// The machine's `address` and `url` in the map.
+    pub(super) fn addresses_mut(&mut self, machine: MachineId) -> (&mut String, &mut String) {
+        let node = &mut self.map.nodes[machine.node.index()];
+        match machine.side {
+            Side::First => (&mut node.address, &mut node.url),
+            Side::Second => {
+                let standby = node.standby.get_or_insert_default();
+                (&mut standby.address, &mut standby.url)
+            }
+        }
     }
 
     pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
@@ -116,20 +141,23 @@ impl Deployment {
         Ok(())
     }
 
-    /// Shuts the node's old machine out, with any link simulator on it,
+    /// Shuts an old machine out, with any link simulator on it,
     /// and makes its bundle ready for a new one with an empty disk.
     /// Returns the simulator's bundle, if that must be installed again.
-    pub fn replace_machine(&mut self, node: NodeId, new_host: Option<String>) -> Result<Option<PathBuf>> {
-        let old_host = self.host(node).to_owned();
-        if let Some(host) = new_host.filter(|host| host != self.host(node)) {
+    pub fn replace_machine(
+        &mut self,
+        machine: MachineId,
+        new_host: Option<String>,
+    ) -> Result<Option<PathBuf>> {
+        let old_host = self.host(machine).to_owned();
+        if let Some(host) = new_host.filter(|host| host != self.host(machine)) {
             self.check_may_use(&host)?;
-            let Listeners { api, peer, monitor } = self.move_to(node, host)?;
-            let settings = self.settings(node)?;
+            let Listeners { api, peer, monitor } = self.move_to(machine, host)?;
+            let settings = self.machine_settings(machine)?;
             (settings.api_listen, settings.peer_listen, settings.monitor_listen) = (api, peer, Some(monitor));
         }
-        self.shut_out(node)?;
-        self.inventory.nodes[node.index()].replacements += 1;
-        self.certify_node(node)?;
+        self.shut_out(machine)?;
+        self.certify(&[Holder::Node(machine)])?;
         if self.has_only_a_simulator(&old_host) {
             self.retire_simulator(&old_host)?;
         }
@@ -150,18 +178,22 @@ impl Deployment {
         for &(peer, _) in self.map.topology()?.neighbours(node) {
             self.retire_link(node, peer)?;
         }
+        if self.has_standby(node) {
+            self.remove_standby(node)?;
+        }
         self.map.nodes[node.index()].retired = true;
         // One that still has other nodes' links may well be running. If not, the operator retires it.
-        let host = self.host(node).to_owned();
+        let host = self.host(MachineId::first(node)).to_owned();
         if self.has_only_a_simulator(&host) && self.simulator(&host)?.links.is_empty() {
             self.retire_simulator(&host)?;
         }
-        self.shut_out(node)
+        self.shut_out(MachineId::first(node))
     }
 
     /// Revokes the machine's certificates, and drops our copy of the key to its disk.
-    fn shut_out(&mut self, node: NodeId) -> Result<()> {
-        self.unsaved.shut_out.push(self.layout.node(self.name(node)));
-        self.revoke_machine(&Holder::Node(node))
+    pub(super) fn shut_out(&mut self, machine: MachineId) -> Result<()> {
+        self.unsaved.shut_out.push(self.bundle(machine));
+        self.inventory.machine_mut(machine).replacements += 1;
+        self.revoke_machine(&Holder::Node(machine))
     }
 }

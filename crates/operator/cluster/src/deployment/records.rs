@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use keybraid_core::MachineId;
 use keybraid_node::config::NodeSettings;
 
 use super::Deployment;
@@ -38,6 +39,11 @@ impl Deployment {
                 listing.keys.extend(in_bundle(device.key));
             }
             listing.settings.push(path);
+            identities.push(bundle.identity());
+        }
+        for node in self.paired_nodes() {
+            let bundle = self.bundle(MachineId::first(node).partner());
+            listing.settings.push(bundle.config());
             identities.push(bundle.identity());
         }
         for bundle in self.inventory.simulators.keys().map(|host| layout.simulator(host)) {

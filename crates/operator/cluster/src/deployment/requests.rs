@@ -125,7 +125,7 @@ impl Deployment {
 
     fn holder_named(&self, role: Role, name: &str) -> Result<Holder> {
         Ok(match role {
-            Role::Node => Holder::Node(self.node_id(name)?),
+            Role::Node => Holder::Node(self.machine_id(name)?),
             Role::Operator => Holder::Operator,
             Role::Auditor if self.inventory.auditors.contains(name) => Holder::Auditor(name.into()),
             Role::Auditor => bail!("there is no auditor named {name:?}; `add-auditor` comes first"),
@@ -172,10 +172,10 @@ impl Deployment {
             None => self.unsaved.removals.push(files.key),
         }
         // Under `up`, a node that had no good certificate is started by this.
-        if let Holder::Node(node) = holder
+        if let Holder::Node(machine) = holder
             && self.certificate_of(holder)?.is_none_or(|old| old.is_revoked(&self.map.revoked_certs))
         {
-            self.inventory.nodes[node.index()].replacements += 1;
+            self.inventory.machine_mut(*machine).replacements += 1;
         }
         self.note(holder, &new.to_pem())?;
         self.unsaved.files.push((files.cert, new.to_pem().into(), Synced));

@@ -61,9 +61,10 @@ impl Deployment {
         for (path, text, durability) in &unsaved.files {
             change.write(path.clone(), text.clone(), *durability);
         }
-        for (node, settings) in &unsaved.settings {
-            change.update(layout.node(self.name(*node)).config(), &settings.to_text()?);
+        for (machine, settings) in &unsaved.settings {
+            change.update(self.bundle(*machine).config(), &settings.to_text()?);
         }
+        self.mirror_standbys(&mut change)?;
         for host in self.inventory.simulators.keys() {
             let (path, edited) = (layout.simulator(host).config(), unsaved.simulators.get(host).cloned());
             let mut settings = edited.map_or_else(|| keybraid_links::Config::load(&path), Ok)?;
@@ -163,15 +164,15 @@ impl Deployment {
         Ok(paths)
     }
 
-    /// Gives each bundle the files that they all share, and each node a storage key if it has none.
+    /// Gives each bundle the files that they all share, and each machine a storage key if it has none.
     fn complete_bundles(&self, change: &mut Transaction) -> Result<()> {
-        let (signed, nodes) = (self.layout.edition_folder(), self.nodes_in_service());
+        let (signed, machines) = (self.layout.edition_folder(), Vec::from_iter(self.map.machines()));
         let share = |change: &mut Transaction, names: &[&str], folder: &Path| {
             names.iter().for_each(|name| change.link(&signed.join(name), folder.join(name)));
         };
         let mut of_nodes = SharedFile::ALL.map(SharedFile::name).to_vec();
         of_nodes.extend(change.will_exist(&signed.join(EDITION_FILE)).then_some(EDITION_FILE));
-        let nodes = nodes.iter().map(|node| (self.host(*node), self.layout.node(self.name(*node))));
+        let nodes = machines.iter().map(|machine| (self.host(*machine), self.bundle(*machine)));
         for (_, bundle) in nodes.clone() {
             share(change, &of_nodes, &bundle.folder);
             if !change.will_exist(&bundle.storage_key()) {

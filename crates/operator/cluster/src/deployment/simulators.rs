@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
+use keybraid_core::MachineId;
 use keybraid_links::{Config, LinkConfig};
 use keybraid_model::Link;
 
@@ -54,7 +55,7 @@ impl Deployment {
     pub(super) fn has_only_a_simulator(&self, host: &str) -> bool {
         self.inventory.placement != Placement::Loopback
             && self.inventory.simulators.contains_key(host)
-            && self.nodes_in_service().into_iter().all(|node| self.host(node) != host)
+            && self.map.machines().all(|machine| self.host(machine) != host)
     }
 
     /// Gives the link to a simulator, and returns that one's URL.
@@ -74,7 +75,7 @@ impl Deployment {
             Placement::Hosts { simulator_hosts: hosts, .. } if !hosts.is_empty() => {
                 hosts[link.index.unwrap_or(0) as usize % hosts.len()].clone()
             }
-            _ => self.host(self.node_id(&link.ends[0])?).to_owned(),
+            _ => self.host(MachineId::first(self.node_id(&link.ends[0])?)).to_owned(),
         })
     }
 

@@ -3,8 +3,9 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use keybraid_core::{Event, Side};
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
-use keybraid_store::audit::Caller;
+use keybraid_store::audit::{self, Caller};
 use keybraid_store::{AuditReader, ExportQuery};
 use keybraid_tls::{Identity, Role};
 use serde::Serialize;
@@ -13,8 +14,8 @@ use tokio::task::spawn_blocking;
 
 use super::Api;
 use crate::admin_api::{
-    AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, EDITIONS_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH,
-    STATUS_PATH, Update,
+    AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH,
+    METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -59,6 +60,15 @@ impl Api {
                 }
                 Ok(response::json(StatusCode::OK, &revision.map_err(refusal)?))
             }
+            (&Method::POST, HAND_OVER_PATH) => {
+                self.obey(caller, "hand-over", || self.engine.tell(Event::HandOver)).await
+            }
+            (&Method::POST, TAKE_OVER_PATH) => {
+                self.obey(caller, "take-over", || self.engine.tell(Event::TakeOver)).await
+            }
+            (&Method::POST, STOP_PATH) if config.machines.side == Side::Second => {
+                self.obey(caller, "stop", || self.engine.stop()).await
+            }
             (&Method::GET, CONFIGURATION_PATH) => {
                 Ok(response::json(StatusCode::OK, &self.shared_configuration().await))
             }
@@ -71,6 +81,15 @@ impl Api {
             }
             _ => Err(HttpError::new(StatusCode::NOT_FOUND, "no such method and path")),
         }
+    }
+
+    /// The order is in the trail before it takes effect.
+    async fn obey(&self, caller: &Identity, kind: &str, act: impl FnOnce()) -> Result<Response, HttpError> {
+        let (trail, order) = (self.audit.clone(), audit::Event::new(kind, caller));
+        blocking(move || trail.record([order]).map_err(failed)).await?;
+        tracing::info!("{caller} ordered {kind}");
+        act();
+        Ok(response::json(StatusCode::OK, &()))
     }
 
     async fn read_audit<Query: DeserializeOwned + 'static, Page: Serialize + 'static>(

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{AlarmKind, AppName, NodeId};
+use keybraid_core::{AlarmKind, AppName, MachineId, Machines, NodeId, Side};
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 use tokio::sync::watch;
 
@@ -14,7 +14,7 @@ use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
 use super::index::DirectoryIndex;
-use super::map::{MapNode, NetworkMap};
+use super::map::{MapNode, NetworkMap, STANDBY_SUFFIX};
 use super::replace::Replacement;
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
@@ -28,6 +28,7 @@ pub type Current = watch::Receiver<Arc<Loaded>>;
 pub struct Loaded {
     pub settings: NodeSettings,
     pub core: keybraid_core::Config,
+    pub machines: Machines,
     pub directory: DirectoryIndex,
     pub revision: Revision,
     pub credentials: Credentials,
@@ -74,8 +75,14 @@ impl Loaded {
             let id = ids.get(name).copied();
             id.with_context(|| format!("{}: the map has no node called {name:?}", settings_path.display()))
         };
-        let id = id_of(&settings.name)?;
-        settings.dial.keys().try_for_each(|name| id_of(name).map(drop))?;
+        let machine_of = |name: &String| match find_standby(&map.nodes, &ids, name) {
+            Some(standby) => Ok(standby),
+            None => id_of(name).map(MachineId::first),
+        };
+        let MachineId { node: id, side } = machine_of(&settings.name)?;
+        settings.dial.keys().try_for_each(|name| machine_of(name).map(drop))?;
+        let paired = map.machines().filter(|machine| machine.side == Side::Second);
+        let machines = Machines { side, paired: Arc::new(paired.map(|machine| machine.node).collect()) };
         let mut witnesses = settings.witnesses.iter().map(id_of).collect::<Result<Vec<_>>>()?;
         let distinct = BTreeSet::from_iter(witnesses.iter().chain([&id])).len() == witnesses.len() + 1;
         ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());
@@ -149,6 +156,7 @@ impl Loaded {
             api_tls: keybraid_tls::api_server(&credentials, &trust)?,
             peer_tls: keybraid_tls::peer_server(&credentials, &trust)?,
             nodes: map.nodes,
+            machines,
             editions: Editions::default(),
             revoked: listed.clone(),
             listed,
@@ -218,14 +226,26 @@ impl Loaded {
         text.ok().filter(|text| sha256_hex(text) == digest)
     }
 
-    /// The nodes that it compares configurations with: those at the far ends of its links, and the two
-    /// beside it in the map, so that news gets round whatever the links are.
-    pub fn contacts(&self) -> BTreeSet<NodeId> {
+    /// The machines that it compares configurations with: its partner, those at the far ends of its
+    /// links, and those of the two nodes beside it in the map, so that news gets round whatever the links are.
+    pub fn contacts(&self) -> BTreeSet<MachineId> {
         let (me, count) = (self.core.id, self.nodes.len());
         let ring = (1..count).map(|step| NodeId(((me.index() + step) % count) as u16));
         let mut ring = ring.filter(|node| !self.nodes[node.index()].retired);
         let linked = self.core.topology.neighbours(me).iter().map(|(node, _)| *node);
-        linked.chain(ring.next()).chain(ring.next_back()).collect()
+        let nodes = linked.chain(ring.next()).chain(ring.next_back()).chain([me]);
+        nodes.flat_map(|node| self.other_machines(node)).collect()
+    }
+
+    pub fn me(&self) -> MachineId {
+        MachineId { node: self.core.id, side: self.machines.side }
+    }
+
+    /// The node's machines, without this one.
+    pub fn other_machines(&self, node: NodeId) -> impl Iterator<Item = MachineId> {
+        let entry = self.nodes.get(node.index()).filter(|entry| !entry.retired);
+        let machines = entry.into_iter().flat_map(MapNode::sides).map(move |side| MachineId { node, side });
+        machines.filter(|machine| *machine != self.me())
     }
 
     /// Checks that a running node can go from `old` to this.
@@ -260,9 +280,14 @@ impl Loaded {
         self.nodes.iter().map(|node| node.name.clone()).collect()
     }
 
-    pub fn dial_address(&self, node: NodeId) -> Option<&str> {
-        let node = self.nodes.get(node.index()).filter(|node| !node.retired)?;
-        Some(self.settings.dial.get(&node.name).unwrap_or(&node.address))
+    pub fn machine_name(&self, machine: MachineId) -> String {
+        self.nodes.get(machine.node.index()).map_or("unknown".into(), |node| node.machine_name(machine.side))
+    }
+
+    pub fn dial_address(&self, machine: MachineId) -> Option<&str> {
+        let node = self.nodes.get(machine.node.index()).filter(|node| !node.retired)?;
+        let address = node.address_of(machine.side)?;
+        Some(self.settings.dial.get(&node.machine_name(machine.side)).map_or(address, String::as_str))
     }
 
     pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
@@ -271,10 +296,12 @@ impl Loaded {
         Ok(())
     }
 
-    pub fn admit_node(&self, identity: &Identity) -> Result<NodeId> {
+    pub fn admit_node(&self, identity: &Identity) -> Result<MachineId> {
         self.admit(identity, Role::Node)?;
-        let id = self.ids.get(&*identity.name).copied();
-        id.filter(|id| *id != self.core.id && !self.revoked.nodes.contains(&*identity.name))
+        let first = self.ids.get(&*identity.name).copied().map(MachineId::first);
+        first
+            .or_else(|| find_standby(&self.nodes, &self.ids, &identity.name))
+            .filter(|machine| *machine != self.me() && !self.revoked.nodes.contains(self.name(machine.node)))
             .with_context(|| format!("{identity} is retired, or is not another node in the map"))
     }
 
@@ -301,4 +328,9 @@ impl Loaded {
         ensure!(accepted, "the certificate of {identity} is revoked");
         Ok(name)
     }
+}
+
+fn find_standby(nodes: &[MapNode], ids: &HashMap<String, NodeId>, name: &str) -> Option<MachineId> {
+    let node = *ids.get(name.strip_suffix(STANDBY_SUFFIX)?)?;
+    nodes[node.index()].standby.as_ref().map(|_| MachineId { node, side: Side::Second })
 }

@@ -3,10 +3,13 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{LinkEnds, LinkSpec, NodeId, Topology};
+use keybraid_core::{LinkEnds, LinkSpec, MachineId, NodeId, Side, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::text::{Fingerprint, is_default, parse_known, without_bom};
+
+/// A node's first machine has the node's name, and its second has that name with this ending.
+pub const STANDBY_SUFFIX: &str = ".standby";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NetworkMap {
@@ -35,6 +38,43 @@ pub struct MapNode {
     /// Has no links, and its certificate is refused.
     #[serde(default, skip_serializing_if = "is_default")]
     pub retired: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standby: Option<MapStandby>,
+}
+
+/// Where a node's second machine is. The members are as in [`MapNode`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MapStandby {
+    pub address: String,
+    pub url: String,
+}
+
+impl MapNode {
+    pub fn sides(&self) -> impl Iterator<Item = Side> + use<> {
+        [Side::First].into_iter().chain(self.standby.as_ref().map(|_| Side::Second))
+    }
+
+    /// The name in that machine's certificate, and of its bundle.
+    pub fn machine_name(&self, side: Side) -> String {
+        match side {
+            Side::First => self.name.clone(),
+            Side::Second => format!("{}{STANDBY_SUFFIX}", self.name),
+        }
+    }
+
+    pub fn address_of(&self, side: Side) -> Option<&str> {
+        match side {
+            Side::First => Some(&self.address),
+            Side::Second => Some(&self.standby.as_ref()?.address),
+        }
+    }
+
+    pub fn url_of(&self, side: Side) -> Option<&str> {
+        match side {
+            Side::First => Some(&self.url),
+            Side::Second => Some(&self.standby.as_ref()?.url),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,7 +106,27 @@ impl NetworkMap {
             let is_new = ids.insert(node.name.clone(), NodeId(id)).is_none();
             ensure!(is_new, "node {:?} is listed twice", node.name);
         }
+        for standby in self.machines().filter(|machine| machine.side == Side::Second) {
+            let name = self.machine_name(standby);
+            ensure!(!ids.contains_key(&name), "{name:?} names both a node and another node's standby");
+        }
         Ok(ids)
+    }
+
+    /// Those of the nodes that are not retired.
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
+        let in_service = self.nodes.iter().zip(0..).filter(|(node, _)| !node.retired);
+        in_service.flat_map(|(node, id)| node.sides().map(move |side| MachineId { node: NodeId(id), side }))
+    }
+
+    pub fn machine_name(&self, machine: MachineId) -> String {
+        self.nodes[machine.node.index()].machine_name(machine.side)
+    }
+
+    /// A linear search.
+    pub fn machine_named(&self, name: &str) -> Result<MachineId> {
+        let found = self.machines().find(|machine| self.machine_name(*machine) == name);
+        found.with_context(|| format!("there is no node or standby named {name:?}"))
     }
 
     pub fn topology(&self) -> Result<Topology> {

@@ -22,7 +22,7 @@ pub use editions::{ASIDE_FILE, EDITION_FILE, Editions};
 pub use index::{DirectoryIndex, Enrolment};
 pub(crate) use loaded::Current;
 pub use loaded::Loaded;
-pub use map::{MapLink, MapNode, NetworkMap};
+pub use map::{MapLink, MapNode, MapStandby, NetworkMap, STANDBY_SUFFIX};
 pub(crate) use replace::finish_replacing;
 pub use revocations::Revocations;
 pub use settings::{DeviceSettings, NodeSettings, ServerLimits};

@@ -15,7 +15,7 @@ use super::text::{is_default, without_bom};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
-    /// Its name in the map and in its certificate, and its KME ID.
+    /// The name in its certificate: the node's, which is its KME ID, or on a standby `NODE.standby`.
     pub name: String,
     /// HTTPS, for applications and operators.
     pub api_listen: SocketAddr,
@@ -42,7 +42,7 @@ pub struct NodeSettings {
     pub server: ServerLimits,
     #[serde(default, skip_serializing_if = "is_default")]
     pub audit: Retention,
-    /// By node name, a `host:port` to dial in place of the map's.
+    /// By machine name, a `host:port` to dial in place of the map's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<String, String>,
     /// At least one for each of this node's links.

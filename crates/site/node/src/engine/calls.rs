@@ -78,6 +78,10 @@ impl Calls {
         let _ = caller.send(answer);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn deadline(&self) -> Micros {
         self.waiting.first_key_value().map_or(Micros::MAX, |(_, oldest)| oldest.since + HARD_DEADLINE)
     }

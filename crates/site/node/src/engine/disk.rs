@@ -4,13 +4,15 @@ use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use keybraid_core::{Batch, Input};
-use keybraid_store::{Store, StoreError};
+use keybraid_store::{Store, StoreError, audit};
 
 use super::handle::{EngineHandle, Event};
 use crate::DiskFailure;
 
 pub enum Job {
     Commit(Batch),
+    Load,
+    Note(audit::Event),
     NoteRollback,
     NoteStop,
 }
@@ -26,6 +28,8 @@ impl Disk {
         let thread = thread::Builder::new().name("disk".into()).spawn(move || {
             let outcome = queue.into_iter().try_for_each(|job| match job {
                 Job::Commit(batch) => store.commit(&batch).map(|()| engine.input(Input::Synced)),
+                Job::Load => store.records().map(|all| engine.tell(keybraid_core::Event::Loaded(all))),
+                Job::Note(event) => store.audit().record([event]),
                 Job::NoteRollback => store.note_rollback(),
                 Job::NoteStop => store.note_stop(),
             });

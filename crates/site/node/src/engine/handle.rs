@@ -20,6 +20,7 @@ pub type Answer = Result<(Served, Option<Receipt>), Denied>;
 
 pub(super) enum Event {
     Input(Input),
+    Machine(keybraid_core::Event),
     Call(KeyRequest, oneshot::Sender<Answer>),
     StockBytes(NodeId, Grade, oneshot::Sender<u64>),
     Status(oneshot::Sender<StatusReport>),
@@ -49,6 +50,10 @@ impl EngineHandle {
         self.send(Event::Input(input));
     }
 
+    pub fn tell(&self, event: keybraid_core::Event) {
+        self.send(Event::Machine(event));
+    }
+
     pub async fn call(&self, call: KeyRequest) -> Answer {
         let answer = self.ask(|sender| Event::Call(call, sender)).await;
         answer.unwrap_or(Err(Denied::Refused(Refusal::Overloaded)))
@@ -63,7 +68,7 @@ impl EngineHandle {
         self.ask(Event::Status).await
     }
 
-    /// The engine refuses new calls, finishes those that it has, and returns.
+    /// The engine hands over to any standby, finishes the calls that it has, and returns.
     pub fn stop(&self) {
         self.send(Event::Stop);
     }

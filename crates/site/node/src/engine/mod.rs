@@ -14,7 +14,9 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use keybraid_core::{AlarmKind, Input, MILLISECOND, Micros, Node, Now, Output, SECOND};
+use keybraid_core::Event as MachineEvent;
+use keybraid_core::wire::Incarnation;
+use keybraid_core::{Action, AlarmKind, Input, MILLISECOND, Machine, Micros, Now, Output, Role, SECOND};
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -34,11 +36,14 @@ use crate::peers::{PeerEvent, PeerEvents, Peers};
 /// The most that a turn takes from each queue. A peer that sends faster is held back by TCP.
 const TURN_EVENTS: usize = 512;
 
-/// Long enough for the requests and shipments in flight to finish.
+/// Long enough for a handover, and for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
 
 pub struct Engine {
-    node: Node,
+    machine: Machine,
+    /// As they were after the last turn.
+    role: Role,
+    incarnation: Option<Incarnation>,
     started: Instant,
     config: watch::Sender<Arc<Loaded>>,
     handle: EngineHandle,
@@ -62,7 +67,9 @@ pub struct Inlets {
 impl Engine {
     pub fn start(config: Loaded, store: Store, records: Records) -> Result<(Self, Inlets)> {
         let started = Instant::now();
-        let node = Node::new(config.core.clone(), records, Box::<SystemEntropy>::default(), now(started))?;
+        let entropy = || Box::<SystemEntropy>::default() as _;
+        let machine =
+            Machine::new(config.core.clone(), config.machines.clone(), records, entropy, now(started))?;
         let (sender, events) = mpsc::unbounded_channel();
         let handle = EngineHandle(sender);
         let devices = Devices::new(&config, handle.clone());
@@ -74,7 +81,9 @@ impl Engine {
         let calls = Calls::default();
         Ok((
             Self {
-                node,
+                role: machine.role(),
+                incarnation: None,
+                machine,
                 started,
                 config,
                 handle,
@@ -93,8 +102,8 @@ impl Engine {
 
     /// Returns when it has been stopped, or if the disk fails.
     pub async fn run(mut self) -> Result<(), DiskFailure> {
-        let (mut events, mut peer_events, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-        self.withdraw_revoked(now(self.started));
+        let (mut events, mut peer_events, mut actions) = (Vec::new(), Vec::new(), Vec::new());
+        self.follow_role(now(self.started));
         let mut timer = pin!(sleep_until(self.started));
         loop {
             poll_fn(|context| {
@@ -109,25 +118,30 @@ impl Engine {
             .await;
             let now = now(self.started);
             for event in peer_events.drain(..) {
-                if let Some(input) = self.peers.handle(event) {
-                    self.node.handle(now, input);
+                if let Some(event) = self.peers.handle(event) {
+                    self.machine.handle(now, event);
                 }
             }
             for event in events.drain(..) {
                 self.take(now, event)?;
             }
-            self.node.poll(now, &mut outputs);
-            outputs.drain(..).for_each(|output| self.perform(now.micros, output));
+            self.machine.poll(now, &mut actions);
+            if self.follow_role(now) {
+                self.machine.poll(now, &mut actions);
+            }
+            actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.calls.refuse_overdue(now.micros);
 
-            let stop_at = self.stop_at.filter(|_| !self.committing).unwrap_or(Micros::MAX);
+            let stop_at = self.stop_at.filter(|_| !self.committing);
+            let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
+            let stop_at = stop_at.map_or(Micros::MAX, |at| at + lingers);
             if now.micros >= stop_at {
                 return self.finish();
             }
 
             // Moving a timer earlier costs a system call, and waking early only an empty turn.
             let wake_at =
-                self.node.wake_at().min(self.calls.deadline()).min(stop_at).min(now.micros + 60 * SECOND);
+                self.machine.wake_at().min(self.calls.deadline()).min(stop_at).min(now.micros + 60 * SECOND);
             let wake_at = self.started + Duration::from_micros(wake_at);
             if timer.is_elapsed() || wake_at < timer.deadline() {
                 timer.as_mut().reset(wake_at);
@@ -136,7 +150,7 @@ impl Engine {
     }
 
     fn finish(self) -> Result<(), DiskFailure> {
-        self.disk.submit(Job::Commit(self.node.stop()));
+        self.disk.submit(Job::Commit(self.machine.stop()));
         self.disk.close()
     }
 
@@ -144,49 +158,89 @@ impl Engine {
         match event {
             Event::Input(input) => {
                 self.committing &= !matches!(input, Input::Synced);
-                self.node.handle(now, input);
+                self.give(now, input);
             }
+            Event::Machine(event) => self.machine.handle(now, event),
             Event::Call(call, caller) => {
-                let limit = if self.stop_at.is_some() {
+                // One of two passes calls on to the end, so that nobody is refused.
+                let limit = if self.stop_at.is_some() && !self.has_partner() {
                     0
                 } else {
                     self.config.borrow().settings.server.requests_in_flight
                 };
                 if let Some(input) = self.calls.start(now.micros, call, caller, limit) {
-                    self.node.handle(now, input);
+                    self.give(now, input);
                 }
             }
             Event::StockBytes(node, grade, caller) => {
-                self.node.handle(now, Input::Expect { node, grade });
-                let _ = caller.send(self.node.stock_bytes(node, grade));
+                self.give(now, Input::Expect { node, grade });
+                let _ = caller.send(self.machine.stock_bytes(node, grade));
             }
             Event::Status(caller) => drop(caller.send(self.report())),
             Event::Reconfigure(config, caller) => {
                 self.peers.reconfigure(&config);
                 self.devices.reconfigure(&config);
-                self.node.handle(now, Input::Reconfigure(config.core.clone()));
+                self.give(now, Input::Reconfigure(config.core.clone()));
+                self.machine.handle(now, MachineEvent::Rearrange(config.machines.clone()));
                 self.config.send_replace(config);
                 self.withdraw_revoked(now);
                 let _ = caller.send(());
             }
             Event::DiskFailed(error) => return Err(error),
-            Event::Stop => self.stop_at = Some(now.micros + STOP_GRACE),
+            Event::Stop => {
+                self.machine.handle(now, MachineEvent::HandOver);
+                self.stop_at = Some(now.micros + STOP_GRACE);
+            }
         }
         Ok(())
     }
 
-    fn withdraw_revoked(&mut self, now: Now) {
+    fn give(&mut self, now: Now, input: Input) {
+        self.machine.handle(now, MachineEvent::Node(input));
+    }
+
+    fn has_partner(&self) -> bool {
         let config = self.config.borrow();
-        for application in self.node.owed_applications() {
+        config.machines.paired.contains(&config.core.id)
+    }
+
+    /// Returns whether the node has just started on this machine.
+    fn follow_role(&mut self, now: Now) -> bool {
+        let (role, incarnation) = (self.machine.role(), self.machine.incarnation());
+        if std::mem::replace(&mut self.role, role) != role {
+            self.note_role();
+        }
+        let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        if has_started {
+            self.withdraw_revoked(now);
+        }
+        has_started
+    }
+
+    fn withdraw_revoked(&mut self, now: Now) {
+        let config = self.config.borrow().clone();
+        for application in self.machine.node().map(|node| node.owed_applications()).unwrap_or_default() {
             if config.directory.find(&application).is_none() {
-                self.node.handle(now, Input::Revoked(application));
+                self.give(now, Input::Revoked(application));
             }
+        }
+    }
+
+    fn act(&mut self, now: Micros, action: Action) {
+        match action {
+            Action::Node(output) => self.perform(now, output),
+            Action::Send { to, line, bytes } => self.peers.send(to, line, &bytes),
+            Action::ToPartner { line, bytes } => {
+                let partner = self.config.borrow().me().partner();
+                self.peers.send(partner, line, bytes.expose());
+            }
+            Action::Load => self.disk.submit(Job::Load),
         }
     }
 
     fn perform(&mut self, now: Micros, output: Output) {
         match output {
-            Output::Send { to, bytes } => self.peers.send(to, &bytes),
+            Output::Send { .. } => unreachable!("a machine addresses its own messages"),
             Output::Commit(batch) => {
                 self.committing = true;
                 self.disk.submit(Job::Commit(batch));

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use keybraid_core::wire::PROTOCOL_VERSION;
 use keybraid_core::{Alarm, AlarmSubject, NodeId, Refusal};
+use keybraid_store::audit::Event;
 
-use super::Engine;
+use super::{Engine, Job};
 use crate::admin_api::StatusReport;
 use crate::metrics::word;
 
@@ -13,7 +14,7 @@ impl Engine {
     /// All but `api_connections` and `expiring`, which the engine does not see.
     pub(super) fn report(&self) -> StatusReport {
         let config = self.config.borrow();
-        let mut status = self.node.status();
+        let mut status = self.machine.status();
         if self.calls.overloaded > 0 {
             *status.counters.refusals.entry(Refusal::Overloaded).or_default() += self.calls.overloaded;
         }
@@ -43,6 +44,11 @@ impl Engine {
             api_connections: 0,
             peer_connections: self.peers.connection_count(),
         }
+    }
+
+    pub(super) fn note_role(&self) {
+        tracing::info!("this machine is now {}", word(self.role));
+        self.disk.submit(Job::Note(Event::new("role", "the node").with("role", word(self.role))));
     }
 
     pub(super) fn log_alarm(&self, alarm: Alarm, raised: bool) {

@@ -77,7 +77,7 @@ impl KeyService {
         let request = match ask {
             Ask::Supply => {
                 let supply = Supply {
-                    node: config.settings.name.clone(),
+                    node: config.name(config.core.id).into(),
                     peer_node: config.name(other.node).into(),
                     stock_bytes: self.engine.stock_bytes(other.node, grade).await,
                     quota_keys: config.core.limits.quota_keys,

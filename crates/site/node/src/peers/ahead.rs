@@ -3,13 +3,14 @@
 //! A first request for a destination would otherwise wait for a handshake, and many at once cost
 //! more than the keys that they ask for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId};
 use tokio::time::sleep;
 
 use super::{PeerEvent, PeerEvents};
-use crate::config::Current;
+use crate::config::{Current, Loaded};
 
 /// In a larger network a node talks to few of the others, and a connection to each costs megabytes.
 const MAX_NODES: usize = 100;
@@ -20,16 +21,22 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 
 pub async fn connect_ahead(config: Current, events: PeerEvents) {
     loop {
-        let others = {
-            let core = &config.borrow().core;
-            others(core.id, core.topology.node_slots())
-        };
-        for peer in others {
+        let wanted = wanted(&config.borrow());
+        for peer in wanted {
             sleep(BETWEEN_NODES).await;
             let _ = events.send(PeerEvent::Wanted(peer)).await;
         }
         sleep(BETWEEN_ROUNDS).await;
     }
+}
+
+/// Those that a takeover needs come first: the node's own, its witnesses' and its neighbours'.
+fn wanted(config: &Loaded) -> Vec<MachineId> {
+    let (core, mut seen) = (&config.core, BTreeSet::new());
+    let neighbours = core.topology.neighbours(core.id).iter().map(|(node, _)| *node);
+    let nodes = [core.id].into_iter().chain(core.witnesses.iter().copied()).chain(neighbours);
+    let nodes = nodes.chain(others(core.id, core.topology.node_slots())).filter(|node| seen.insert(*node));
+    nodes.flat_map(|node| config.other_machines(node)).collect()
 }
 
 /// Each node begins with the one after it, so that two seldom dial each other at once.

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keybraid_core::{MAX_MESSAGE_BYTES, NodeId};
+use keybraid_core::{Line, MAX_MESSAGE_BYTES, MachineId};
 use keybraid_tls::Identity;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
+use zeroize::Zeroize;
 
 use super::{PeerEvent, PeerEvents};
 use crate::framing::{push_frame, read_frame};
@@ -22,9 +23,44 @@ const KEPT_BUFFER_BYTES: usize = 16 << 10;
 const IDLE_CHECKS: u32 = 6;
 const IDLE_CHECK_EVERY: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+/// Messages, framed. Those between a node's own two machines hold key, and leave no copy behind.
+struct Frames {
+    bytes: Vec<u8>,
+    hold_key: bool,
+}
+
+impl Frames {
+    fn new(hold_key: bool) -> Self {
+        Self { bytes: Vec::new(), hold_key }
+    }
+
+    fn with_room_for(&mut self, more: usize) -> &mut Vec<u8> {
+        if self.hold_key && self.bytes.len() + more > self.bytes.capacity() {
+            let mut larger = Vec::with_capacity(2 * self.bytes.len() + more);
+            larger.extend(&self.bytes);
+            self.clear();
+            self.bytes = larger;
+        }
+        &mut self.bytes
+    }
+
+    fn clear(&mut self) {
+        if self.hold_key {
+            self.bytes[..].zeroize();
+        }
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BUFFER_BYTES);
+    }
+}
+
+impl Drop for Frames {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
 struct Queue {
-    frames: Mutex<Vec<u8>>,
+    frames: Mutex<Frames>,
     filled: Notify,
 }
 
@@ -34,17 +70,22 @@ pub struct Outbox(Arc<Queue>);
 
 pub struct Drain(Arc<Queue>);
 
-pub fn outbox() -> (Outbox, Drain) {
-    let queue = Arc::<Queue>::default();
-    (Outbox(queue.clone()), Drain(queue))
+impl Drain {
+    pub fn new(holds_key: bool) -> Self {
+        Self(Arc::new(Queue { frames: Frames::new(holds_key).into(), filled: Notify::new() }))
+    }
+
+    pub fn outbox(&self) -> Outbox {
+        Outbox(self.0.clone())
+    }
 }
 
 impl Outbox {
     /// Drops the message if the queue is full. The core sends again what matters.
     pub fn push(&self, message: &[u8]) {
         let mut frames = self.0.frames.lock().expect("never poisoned");
-        if frames.len() + message.len() <= MAX_QUEUED_BYTES {
-            push_frame(&mut frames, message);
+        if frames.bytes.len() + message.len() <= MAX_QUEUED_BYTES {
+            push_frame(frames.with_room_for(size_of::<u32>() + message.len()), message);
             drop(frames);
             self.0.filled.notify_one();
         }
@@ -56,21 +97,27 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.frames.lock().expect("never poisoned").is_empty()
+        self.0.frames.lock().expect("never poisoned").bytes.is_empty()
     }
 
     /// Moves what is queued here to the end of another queue.
     pub fn divert_to(&self, other: &Outbox) {
-        let frames = std::mem::take(&mut *self.0.frames.lock().expect("never poisoned"));
-        other.0.frames.lock().expect("never poisoned").extend(frames);
+        let mut frames = self.0.frames.lock().expect("never poisoned");
+        other
+            .0
+            .frames
+            .lock()
+            .expect("never poisoned")
+            .with_room_for(frames.bytes.len())
+            .extend(&frames.bytes);
+        frames.clear();
         other.0.filled.notify_one();
     }
 }
 
 /// The engine's handle on a connection. Dropping it closes the connection.
 pub struct Connection {
-    pub peer: NodeId,
-    pub serial: u64,
+    pub line: Line,
     pub identity: Identity,
     pub dialled: bool,
     pub opened: Instant,
@@ -81,18 +128,17 @@ pub struct Connection {
 /// Announces the connection, then carries messages both ways until it closes.
 pub async fn run(
     stream: impl AsyncRead + AsyncWrite,
-    peer: NodeId,
+    peer: MachineId,
     identity: Identity,
-    dialled_with: Option<Drain>,
+    Drain(queue): Drain,
+    dialled: bool,
     events: PeerEvents,
 ) {
     static SERIALS: AtomicU64 = AtomicU64::new(0);
-    let serial = SERIALS.fetch_add(1, Ordering::Relaxed);
-    let dialled = dialled_with.is_some();
-    let queue = dialled_with.map(|drain| drain.0).unwrap_or_default();
+    let line = Line { machine: peer, serial: SERIALS.fetch_add(1, Ordering::Relaxed) };
     let (_keep_open, dropped) = oneshot::channel();
     let (outbox, opened) = (Outbox(queue.clone()), Instant::now());
-    let connection = Connection { peer, serial, identity, dialled, opened, outbox, _keep_open };
+    let connection = Connection { line, identity, dialled, opened, outbox, _keep_open };
     let _ = events.send(PeerEvent::Opened(Box::new(connection))).await;
 
     let (reader, writer) = tokio::io::split(stream);
@@ -101,7 +147,7 @@ pub async fn run(
     let error = tokio::select! {
         biased;
         Err(error) = write_queued(writer, &queue, &used) => Some(error),
-        Err(error) = read_messages(reader, peer, &events, &used) => Some(error),
+        Err(error) = read_messages(reader, line, &events, &used) => Some(error),
         () = fall_idle(&used, &mut quiet_checks) => None,
         _ = dropped => None,
     };
@@ -110,7 +156,7 @@ pub async fn run(
         io::ErrorKind::UnexpectedEof => "it closed the connection".into(),
         _ => error.to_string(),
     });
-    let _ = events.send(PeerEvent::Closed { peer, serial, cause }).await;
+    let _ = events.send(PeerEvent::Closed { line, cause }).await;
 }
 
 async fn write_queued(
@@ -118,21 +164,20 @@ async fn write_queued(
     queue: &Queue,
     used: &AtomicBool,
 ) -> io::Result<Infallible> {
-    let mut frames = Vec::new();
+    let mut frames = Frames::new(queue.frames.lock().expect("never poisoned").hold_key);
     loop {
         queue.filled.notified().await;
         std::mem::swap(&mut frames, &mut queue.frames.lock().expect("never poisoned"));
         used.store(true, Ordering::Relaxed);
-        writer.write_all(&frames).await?;
+        writer.write_all(&frames.bytes).await?;
         writer.flush().await?;
         frames.clear();
-        frames.shrink_to(KEPT_BUFFER_BYTES);
     }
 }
 
 async fn read_messages(
     mut reader: impl AsyncRead + Unpin,
-    from: NodeId,
+    from: Line,
     events: &PeerEvents,
     used: &AtomicBool,
 ) -> io::Result<Infallible> {
@@ -162,7 +207,14 @@ mod tests {
         let authority = keybraid_tls::Authority::create("test").unwrap();
         let identity = Identity::from_pem(&authority.pem().cert).unwrap();
         let ((near, far), (events, mut announced)) = (tokio::io::duplex(64), mpsc::channel(1));
-        tokio::spawn(run(near, NodeId(1), identity, None, events));
+        tokio::spawn(run(
+            near,
+            MachineId::first(keybraid_core::NodeId(1)),
+            identity,
+            Drain::new(true),
+            false,
+            events,
+        ));
         let Some(PeerEvent::Opened(accepted)) = announced.recv().await else { panic!("it did not open") };
         (accepted, announced, far)
     }
@@ -182,7 +234,7 @@ mod tests {
     #[tokio::test]
     async fn diverted_messages_leave_once_and_ahead_of_later_ones() {
         let (accepted, _events, mut far) = accept().await;
-        let (waiting, _dialling) = outbox();
+        let waiting = Drain::new(true).outbox();
         waiting.push(b"first");
         waiting.divert_to(&accepted.outbox);
         assert_eq!(read_frame(&mut far).await.unwrap(), b"first");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::{Identity, ServerName, peer_client};
@@ -37,10 +37,10 @@ const RETRY_REJECTED: Duration = Duration::from_millis(500);
 
 pub type Stream = TlsStream<TcpStream>;
 /// Takes the connections that are for comparing configurations, not for the core's messages.
-pub type CatchUpCallers = mpsc::Sender<(NodeId, Stream)>;
+pub type CatchUpCallers = mpsc::Sender<(MachineId, Stream)>;
 
 pub async fn dial(
-    peer: NodeId,
+    peer: MachineId,
     not_before: Option<Instant>,
     drain: Drain,
     names: Names,
@@ -57,7 +57,7 @@ pub async fn dial(
         Ok(socket) => {
             match Box::pin(within(HANDSHAKE_LIMIT, handshake_out(socket, config, peer, None))).await {
                 Ok((stream, _, identity)) => {
-                    return connection::run(stream, peer, identity, Some(drain), events).await;
+                    return connection::run(stream, peer, identity, drain, true, events).await;
                 }
                 Err(error) => (error, RETRY_REJECTED),
             }
@@ -66,7 +66,7 @@ pub async fn dial(
     let _ = events.send(PeerEvent::DialFailed { peer, cause: explain(&error), retry_after }).await;
 }
 
-pub async fn dial_to_catch_up(config: Arc<Loaded>, peer: NodeId) -> Result<Stream> {
+pub async fn dial_to_catch_up(config: Arc<Loaded>, peer: MachineId) -> Result<Stream> {
     let socket = connect(&config, &Names::default(), peer).await?;
     let handshake = handshake_out(socket, config, peer, Some(CATCH_UP_PROTOCOL));
     let (stream, ..) = within(HANDSHAKE_LIMIT, handshake).await?;
@@ -85,6 +85,7 @@ pub async fn accept_peers(
     loop {
         let (socket, address) = accept(&listener, &log).await;
         let (config, events, log) = (config.borrow().clone(), events.clone(), log.clone());
+        let own_node = config.core.id;
         let handshake = Box::pin(handshakes.admit(handshake_in(socket, config)));
         let (catch_up, audit) = (catch_up.clone(), audit.clone());
         tokio::spawn(async move {
@@ -92,7 +93,10 @@ pub async fn accept_peers(
                 Ok((stream, peer, _)) if is_for_catching_up(&stream) => {
                     drop(catch_up.try_send((peer, stream)))
                 }
-                Ok((stream, peer, identity)) => connection::run(stream, peer, identity, None, events).await,
+                Ok((stream, peer, identity)) => {
+                    let drain = Drain::new(peer.node == own_node);
+                    connection::run(stream, peer, identity, drain, false, events).await;
+                }
                 Err(error) => {
                     let why = explain(&error);
                     audit.refused(Caller::Stranger(address.ip()), format!("as a node: {why}"));
@@ -103,10 +107,10 @@ pub async fn accept_peers(
     }
 }
 
-type Established = (Stream, NodeId, Identity);
+type Established = (Stream, MachineId, Identity);
 
 /// Each of the peer's addresses gets the whole time limit, and DNS takes none of it.
-async fn connect(config: &Loaded, names: &Names, peer: NodeId) -> Result<TcpStream> {
+async fn connect(config: &Loaded, names: &Names, peer: MachineId) -> Result<TcpStream> {
     let name = config.dial_address(peer).context("it is retired, or not in the map")?;
     let mut failures = Vec::new();
     for address in names.resolve(name).await? {
@@ -122,11 +126,11 @@ async fn connect(config: &Loaded, names: &Names, peer: NodeId) -> Result<TcpStre
 async fn handshake_out(
     socket: TcpStream,
     config: Arc<Loaded>,
-    peer: NodeId,
+    peer: MachineId,
     protocol: Option<&[u8]>,
 ) -> Result<Established> {
     tune(&socket)?;
-    let mut tls = peer_client(&config.credentials, &config.trust, config.name(peer))?;
+    let mut tls = peer_client(&config.credentials, &config.trust, &config.machine_name(peer))?;
     Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.map(Vec::from));
     let connector = TlsConnector::from(tls);
     // The certificate is checked against the node's name, so the host's does not matter.

@@ -1,4 +1,4 @@
-//! Connections to other nodes: dialled ahead of need or when there is something to send, used in
+//! Connections to other machines: dialled ahead of need or when there is something to send, used in
 //! both directions, and closed when idle.
 
 mod ahead;
@@ -9,13 +9,13 @@ mod names;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use keybraid_core::{Input, NodeId};
+use keybraid_core::{Event, Line, MachineId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 pub use ahead::connect_ahead;
 pub use connection::Connection;
-use connection::{Outbox, outbox};
+use connection::{Drain, Outbox};
 pub use establish::{Stream, accept_peers, dial_to_catch_up};
 use names::Names;
 
@@ -29,23 +29,22 @@ const CROSSED_WITHIN: Duration = Duration::from_secs(1);
 const MAX_CONNECTIONS_PER_PEER: usize = 3;
 
 pub enum PeerEvent {
-    /// A connection to this node should be open, though there is nothing to send.
-    Wanted(NodeId),
+    /// A connection to this machine should be open, though there is nothing to send.
+    Wanted(MachineId),
     /// Certificates may have expired between these two Unix times.
     Sweep(i64, i64),
     Opened(Box<Connection>),
     Message {
-        from: NodeId,
+        from: Line,
         bytes: Vec<u8>,
     },
     /// `cause` is `None` if the connection was idle, when its end says nothing about the peer.
     Closed {
-        peer: NodeId,
-        serial: u64,
+        line: Line,
         cause: Option<String>,
     },
     DialFailed {
-        peer: NodeId,
+        peer: MachineId,
         cause: String,
         retry_after: Duration,
     },
@@ -63,7 +62,7 @@ struct Peer {
 }
 
 pub struct Peers {
-    peers: HashMap<NodeId, Peer>,
+    peers: HashMap<MachineId, Peer>,
     config: Current,
     events: PeerEvents,
     names: Names,
@@ -86,18 +85,24 @@ impl Peers {
         self.peers.values().map(|peer| peer.connections.len()).sum()
     }
 
-    pub fn send(&mut self, to: NodeId, message: &[u8]) {
-        self.outbox(to).push(message);
+    /// On the connection with this serial number, if that is still open.
+    pub fn send(&mut self, to: MachineId, serial: Option<u64>, message: &[u8]) {
+        let find = |serial| self.peers.get(&to)?.connections.iter().find(|open| open.line.serial == serial);
+        match serial.and_then(find) {
+            Some(connection) => connection.outbox.push(message),
+            None => self.outbox(to).push(message),
+        }
     }
 
     /// Dials if there is no connection.
-    fn outbox(&mut self, to: NodeId) -> &Outbox {
+    fn outbox(&mut self, to: MachineId) -> &Outbox {
         let peer = self.peers.entry(to).or_default();
         if let Some(connection) = peer.connections.last() {
             return &connection.outbox;
         }
         peer.dialling.get_or_insert_with(|| {
-            let (outbox, drain) = outbox();
+            let drain = Drain::new(to.node == self.config.borrow().core.id);
+            let outbox = drain.outbox();
             let (config, events) = (self.config.clone(), self.events.clone());
             tokio::spawn(establish::dial(
                 to,
@@ -112,7 +117,7 @@ impl Peers {
     }
 
     /// Returns what the core should hear of the event.
-    pub fn handle(&mut self, event: PeerEvent) -> Option<Input> {
+    pub fn handle(&mut self, event: PeerEvent) -> Option<Event> {
         match event {
             PeerEvent::Wanted(peer) => {
                 self.outbox(peer).keep_open();
@@ -125,12 +130,12 @@ impl Peers {
                 }
                 None
             }
-            PeerEvent::Message { from, bytes } => Some(Input::Message { from, bytes }),
+            PeerEvent::Message { from, bytes } => Some(Event::Message { from, bytes }),
             PeerEvent::Opened(connection) => self.opened(*connection),
-            PeerEvent::Closed { peer, serial, cause } => {
-                let connections = &mut self.peers.get_mut(&peer)?.connections;
-                connections.remove(connections.iter().position(|open| open.serial == serial)?);
-                self.lost(peer, cause)
+            PeerEvent::Closed { line, cause } => {
+                let connections = &mut self.peers.get_mut(&line.machine)?.connections;
+                connections.remove(connections.iter().position(|open| open.line == line)?);
+                self.lost(line.machine, cause)
             }
             PeerEvent::DialFailed { peer, cause, retry_after } => {
                 let state = self.peers.get_mut(&peer)?;
@@ -142,8 +147,9 @@ impl Peers {
         }
     }
 
-    fn opened(&mut self, connection: Connection) -> Option<Input> {
-        let (id, config) = (connection.peer, self.config.borrow());
+    fn opened(&mut self, connection: Connection) -> Option<Event> {
+        let (line, config) = (connection.line, self.config.borrow());
+        let id = line.machine;
         let peer = self.peers.entry(id).or_default();
         if connection.dialled {
             peer.dialling = None;
@@ -154,8 +160,8 @@ impl Peers {
         if let Some(waiting) = &peer.dialling {
             waiting.divert_to(&connection.outbox);
         }
-        // When dials cross, both ends settle on the lower node's, and the other falls idle.
-        let by_lower = |connection: &Connection| connection.dialled == (config.core.id < id);
+        // When dials cross, both ends settle on the lower machine's, and the other falls idle.
+        let by_lower = |connection: &Connection| connection.dialled == (config.me() < id);
         let crossed = peer.connections.last().is_some_and(|last| {
             by_lower(last) && !by_lower(&connection) && last.opened.elapsed() < CROSSED_WITHIN
         });
@@ -163,17 +169,14 @@ impl Peers {
         if peer.connections.len() > MAX_CONNECTIONS_PER_PEER {
             peer.connections.remove(0);
         }
-        Some(Input::Connected(id))
+        Some(Event::Connected(line))
     }
 
-    fn lost(&mut self, id: NodeId, cause: Option<String>) -> Option<Input> {
-        self.log.warn(format!("connection to node {:?}: {}", self.config.borrow().name(id), cause?));
+    fn lost(&mut self, id: MachineId, cause: Option<String>) -> Option<Event> {
+        self.log.warn(format!("connection to node {:?}: {}", self.config.borrow().machine_name(id), cause?));
         // If there is another connection, what was sent on the lost one has to go again on that.
-        Some(if self.peers[&id].connections.is_empty() {
-            Input::Disconnected(id)
-        } else {
-            Input::Connected(id)
-        })
+        let remaining = self.peers[&id].connections.last();
+        Some(remaining.map_or(Event::Disconnected(id), |open| Event::Connected(open.line)))
     }
 
     /// Call before `new` is in force. Closes each connection whose certificate it does not accept.

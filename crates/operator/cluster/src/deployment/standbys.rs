@@ -1,0 +1,83 @@
+//! Giving a node a second machine, and taking it away.
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::{MachineId, NodeId, Side};
+use keybraid_node::config::NodeSettings;
+
+use super::Deployment;
+use super::holder::Holder;
+use crate::files;
+use crate::transaction::Transaction;
+
+fn standby_of(node: NodeId) -> MachineId {
+    MachineId { node, side: Side::Second }
+}
+
+impl Deployment {
+    pub(super) fn has_standby(&self, node: NodeId) -> bool {
+        self.map.nodes[node.index()].standby.is_some()
+    }
+
+    pub fn add_standby(&mut self, node: NodeId, host: Option<&str>) -> Result<()> {
+        let name = self.name(node);
+        ensure!(!self.has_standby(node), "{name:?} has a standby already");
+        host.into_iter().try_for_each(|host| self.check_may_use(host))?;
+        self.place_standby(node, host)
+    }
+
+    pub(super) fn place_standby(&mut self, node: NodeId, host: Option<&str>) -> Result<()> {
+        self.addresses_mut(standby_of(node));
+        self.map.ids()?;
+        self.place_machine(standby_of(node), host)
+    }
+
+    /// The standby must have stopped before this is saved: see [`Operator::stop_standby`](crate::Operator::stop_standby).
+    pub fn remove_standby(&mut self, node: NodeId) -> Result<()> {
+        ensure!(self.has_standby(node), "{:?} has no standby", self.name(node));
+        let standby = standby_of(node);
+        let request = self.request_files(&Holder::Node(standby));
+        self.shut_out(standby)?;
+        self.unsaved.settings.remove(&standby);
+        self.unsaved.removals.extend([self.bundle(standby).folder, request.cert, request.key]);
+        self.map.nodes[node.index()].standby = None;
+        Ok(())
+    }
+
+    /// The nodes in service that have a standby.
+    pub fn paired_nodes(&self) -> Vec<NodeId> {
+        self.map
+            .machines()
+            .filter(|machine| machine.side == Side::Second)
+            .map(|standby| standby.node)
+            .collect()
+    }
+
+    /// Those of `nodes` that carry on without a standby.
+    pub fn unpaired(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let carries_on = |node: &&NodeId| !self.map.nodes[node.index()].retired && !self.has_standby(**node);
+        nodes.iter().filter(carries_on).copied().collect()
+    }
+
+    /// A standby must act as its node would, so all but its name, addresses and files follow the node's.
+    pub(super) fn mirror_standbys(&self, change: &mut Transaction) -> Result<()> {
+        for node in self.paired_nodes() {
+            let [from, to] = [MachineId::first(node), standby_of(node)].map(|machine| self.bundle(machine));
+            let read = |path: std::path::PathBuf| {
+                let text = change.read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                NodeSettings::parse(&text).with_context(|| path.display().to_string())
+            };
+            let (first, own) = (read(from.config())?, read(to.config())?);
+            for device in &first.devices {
+                for path in [&device.ca, &device.cert, &device.key].into_iter().flatten() {
+                    if files::descends(path) && change.will_exist(&from.folder.join(path)) {
+                        change.link(&from.folder.join(path), to.folder.join(path));
+                    }
+                }
+            }
+            let NodeSettings { witnesses, limits, server, audit, devices, .. } = first;
+            let mirrored = NodeSettings { witnesses, limits, server, audit, devices, ..own };
+            change.update(to.config(), &mirrored.to_text()?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Changing which of a node's two machines is the active one.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_core::{MachineId, NodeId, NodeStatus, Role};
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::{HAND_OVER_PATH, STOP_PATH, TAKE_OVER_PATH};
+use tokio::time::{Instant, sleep};
+
+use crate::Operator;
+
+/// A change of role takes a fraction of a second, and a standby that is catching up a little longer.
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+impl Operator {
+    /// Makes this machine the active one, with its partner's consent. Returns once both are in step again.
+    pub async fn hand_over(&self, to: MachineId) -> Result<()> {
+        self.require_standby(to.node)?;
+        if self.machine_status(to).await?.status.machine.role == Role::Active {
+            return Ok(());
+        }
+        self.wait_for(to, "in step", |status| status.machine.role == Role::Standby).await?;
+        self.order(to.partner(), HAND_OVER_PATH).await?;
+        self.wait_for(to, "active", is_serving).await?;
+        self.wait_for(to.partner(), "in step", |status| status.machine.role == Role::Standby).await
+    }
+
+    /// The operator's word that this machine's partner has stopped, and will stay so or start afresh.
+    pub async fn take_over(&self, machine: MachineId) -> Result<()> {
+        self.require_standby(machine.node)?;
+        if self.machine_status(machine.partner()).await.is_ok() {
+            bail!("{} is running; stop it first", self.describe(machine.partner()));
+        }
+        self.order(machine, TAKE_OVER_PATH).await?;
+        self.wait_for(machine, "active", |status| status.machine.role == Role::Active).await
+    }
+
+    /// Returns once the first machine serves on its own. Were the second still running when the first
+    /// forgot it, each would take the other for dead.
+    pub async fn stop_standby(&self, node: NodeId) -> Result<()> {
+        let (first, second) = (MachineId::first(node), MachineId::first(node).partner());
+        let name = self.map.machine_name(first);
+        self.machine_status(first)
+            .await
+            .with_context(|| format!("{name:?} must run, so `replace` it first"))?;
+        if self.machine_status(second).await.is_ok() {
+            self.hand_over(first).await?;
+            self.order(second, STOP_PATH).await?;
+        }
+        let is_alone = |status: &NodeStatus| status.machine.role == Role::Active && !status.machine.covered;
+        self.wait_for(first, "serving on its own", is_alone).await?;
+        let deadline = Instant::now() + PATIENCE;
+        while self.machine_status(second).await.is_ok() {
+            ensure!(Instant::now() < deadline, "{} has not stopped", self.describe(second));
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn require_standby(&self, node: NodeId) -> Result<()> {
+        let node = &self.map.nodes[node.index()];
+        node.standby.as_ref().map(drop).with_context(|| format!("{:?} has no standby", node.name))
+    }
+
+    async fn order(&self, machine: MachineId, path: &str) -> Result<()> {
+        self.call_machine(machine, &Request::post(path, Vec::new())).await.map(drop)
+    }
+
+    async fn wait_for(&self, machine: MachineId, state: &str, holds: fn(&NodeStatus) -> bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !holds(&self.machine_status(machine).await?.status) {
+            ensure!(
+                Instant::now() < deadline,
+                "{} is not {state} after {PATIENCE:?}",
+                self.describe(machine)
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+fn is_serving(status: &NodeStatus) -> bool {
+    status.machine.role == Role::Active && status.ready
+}
