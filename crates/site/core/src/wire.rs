@@ -317,6 +317,8 @@ pub enum StockMessage {
     Collected(Vec<KeyId>),
     /// Ends the answer to a `Recount`.
     Recounted,
+    /// Like `Bind`, but each new ID, the second, takes the place of a bound key that was never issued.
+    Renumber(Vec<(KeyId, KeyId)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -93,6 +93,9 @@ impl Wire {
                 StockMessage::Bind(binding) => {
                     binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut)));
                 }
+                StockMessage::Renumber(moves) => {
+                    moves.iter().for_each(|&ids| report(self.stocks.renumber(stock, ids)))
+                }
                 StockMessage::Restore(binding) => {
                     binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut).map(drop)));
                 }

@@ -88,6 +88,22 @@ impl Stocks {
         }
     }
 
+    /// The old ID then stands for nothing, so a master that got it too is found out.
+    pub fn renumber(&mut self, stock: StockId, (old, new): (KeyId, KeyId)) -> Result<(), Breach> {
+        let seen = &mut self.stocks.entry(stock).or_default().seen;
+        match self.bound.remove(&old).map(|key| self.bound.insert(new, key)) {
+            Some(None) => {
+                seen.add((old, new));
+                Ok(())
+            }
+            Some(Some(_)) => Err((Kind::RepeatedId, format!("bound two keys to {new}"))),
+            None if seen.has((old, new)) => Ok(()),
+            None => {
+                Err((Kind::KeyBytesReused, format!("renumbered {old}, which is issued or was never bound")))
+            }
+        }
+    }
+
     /// Uses up a key's bytes. Returns `None` if it was sent before.
     pub fn cut(&mut self, id: StockId, cut: &Cut) -> Result<Option<CutKey>, Breach> {
         let Stock { shipments, seen } = self.stocks.entry(id).or_default();

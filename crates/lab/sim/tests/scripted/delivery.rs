@@ -3,6 +3,7 @@
 mod quota;
 mod released;
 mod repeats;
+mod sizes;
 
 use keybraid_core::{Denied, Limits, MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};

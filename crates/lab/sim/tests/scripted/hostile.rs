@@ -201,14 +201,12 @@ fn keys_that_the_destination_could_not_bind_cost_no_request() {
     net.rekey(&pair);
 }
 
-/// A pair that mixes sizes leaves key unbound in the source's working pool.
+/// A pair that never repeats a size leaves key unbound in the source's working pool.
 #[test]
 fn a_destination_cannot_crash_the_source_by_discarding_its_stock() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    let other_size = pair.clone().with(|request| request.key_bytes = 24);
-    for _ in 0..10 {
-        net.rekey_for(100 * MILLISECOND, &pair);
-        net.rekey_for(100 * MILLISECOND, &other_size);
+    for key_bytes in 20..40 {
+        net.rekey_for(100 * MILLISECOND, &pair.clone().with(|request| request.key_bytes = key_bytes));
     }
     let report = overhear(&mut net, |sent| {
         let in_stock = |sealed: &&Envelope| matches!(sealed.channel, ChannelId::Stock(_));

@@ -132,7 +132,8 @@ fn size_bound(message: &Message) -> usize {
             | PoolMessage::Discard(spans),
         ) => PER_ITEM * spans.len(),
         Message::Stock(StockMessage::Ledger { held, missing, .. }) => PER_ITEM * (held.len() + missing.len()),
-        Message::Stock(StockMessage::Finished(ids)) => PER_ITEM * ids.len(),
+        Message::Stock(StockMessage::Finished(ids) | StockMessage::Collected(ids)) => PER_ITEM * ids.len(),
+        Message::Stock(StockMessage::Renumber(moves)) => 2 * PER_ITEM * moves.len(),
         Message::Stock(StockMessage::Bind(binding) | StockMessage::Restore(binding)) => {
             binding.keys.iter().map(|cut| PER_ITEM * (1 + cut.spans.len())).sum()
         }

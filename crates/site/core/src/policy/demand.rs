@@ -2,6 +2,7 @@
 //!
 //! Stock cannot be moved to another destination, so it is kept to seconds of demand.
 
+use super::sizes::{DEFAULT_KEY_BYTES, Sizes};
 use crate::decay::Fading;
 use crate::env::UNISSUED_LIFETIME;
 use crate::{Micros, SECOND};
@@ -20,9 +21,7 @@ pub(crate) const MAX_LOT: u32 = 128 << 10;
 /// So many keys in under a second are a stream, not one burst.
 const FLOOD_KEYS: f64 = 512.0;
 const MAX_LOW: f64 = (4 << 20) as f64;
-/// The size that ETSI `status` announces, and that most applications ask for.
-const DEFAULT_KEY_BYTES: u32 = 32;
-/// After sizes have varied, this many requests of one size make it worth binding ahead again.
+/// After sizes have varied, this many requests of one size make it the usual one again.
 const STEADY_REQUESTS: u32 = 32;
 /// `status` calls before the first request are taken as this many pairs at most, or as many as the
 /// node's slowest link gives a key in a sixteenth of a second.
@@ -50,6 +49,7 @@ struct Request {
 
 #[derive(Default)]
 pub(crate) struct Demand {
+    pub sizes: Sizes,
     bytes: Fading<MEMORY_SECONDS>,
     keys: Fading<MEMORY_SECONDS>,
     /// Shows that a pair which asks only every few minutes does come back.
@@ -59,7 +59,6 @@ pub(crate) struct Demand {
     spell_began: Micros,
     last: Option<Request>,
     until_steady: u32,
-    unpredictable_until: Micros,
     hinted_bytes: u32,
     hinted_at: Micros,
 }
@@ -75,6 +74,7 @@ impl Demand {
         }
         self.last = Some(Request { at: now, count, key_bytes });
         self.hinted_bytes = 0;
+        self.sizes.asked(count, key_bytes);
         self.bytes.add(now, count * key_bytes);
         self.bytes_ever.add(now, count * key_bytes);
         self.keys.add(now, count);
@@ -114,7 +114,7 @@ impl Demand {
         self.served.per_second(now) as u32
     }
 
-    pub fn last_key_bytes(&self) -> u32 {
+    fn last_key_bytes(&self) -> u32 {
         self.last.map_or(DEFAULT_KEY_BYTES, |last| last.key_bytes)
     }
 
@@ -125,15 +125,9 @@ impl Demand {
         }
     }
 
-    /// Whether more requests like the last are likely soon.
+    /// Whether more requests are likely soon.
     pub fn is_predictable(&self, now: Micros) -> bool {
-        self.until_steady == 0
-            && now >= self.unpredictable_until
-            && self.low_water(now) + self.hinted_bytes(now) > 0
-    }
-
-    pub fn stop_binding_ahead(&mut self, now: Micros) {
-        self.unpredictable_until = now + UNISSUED_LIFETIME;
+        self.low_water(now) + self.hinted_bytes(now) > 0
     }
 
     /// Nothing is kept ahead for a destination until it has been asked for more than once.

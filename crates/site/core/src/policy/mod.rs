@@ -5,6 +5,7 @@ pub(crate) mod demand;
 mod paths;
 mod price;
 mod router;
+pub(crate) mod sizes;
 
 use router::Router;
 

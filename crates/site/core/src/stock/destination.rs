@@ -36,6 +36,25 @@ impl Destination {
         self.unconfirmed.push_back(common.ledger.bind(env, shared.id, keys, last));
     }
 
+    pub fn on_renumber(
+        &mut self,
+        env: &mut Env,
+        common: &mut Common,
+        shared: &mut Shared,
+        moves: Vec<(KeyId, KeyId)>,
+    ) {
+        let Some(&(_, last)) = moves.last() else { return };
+        common.lender.on_bind(shared.id, last);
+        let mut keys = Vec::new();
+        for (old, new) in moves {
+            match common.ledger.unbind(env, shared.id, old) {
+                Some(stored) if common.ledger.is_vacant(shared.id, new) => keys.push((new, stored)),
+                _ => shared.send(StockMessage::Finished(vec![new])),
+            }
+        }
+        self.unconfirmed.push_back(common.ledger.bind(env, shared.id, keys, last));
+    }
+
     pub fn on_borrow(&self, common: &mut Common, shared: &mut Shared) {
         let highest = common.ledger.account(shared.id).complete_to;
         shared.send(StockMessage::Lent(common.lender.lend(shared.id, highest)));

@@ -179,13 +179,16 @@ impl End {
             }
             (StockMessage::Recounted, _) => self.ledger_sync.on_recounted(),
             (StockMessage::Bind(keys), Role::Destination(end)) => end.on_bind(env, common, shared, keys),
+            (StockMessage::Renumber(moves), Role::Destination(end)) => {
+                end.on_renumber(env, common, shared, moves)
+            }
             (StockMessage::Borrow, Role::Destination(end)) => end.on_borrow(common, shared),
             (StockMessage::Bound(id), Role::Source(end)) => end.on_bound(id),
             (StockMessage::Lent(first), Role::Source(end)) => {
                 end.loan.on_lent(&mut common.serials, shared.id.destination, first)
             }
             // These are for the other end.
-            (StockMessage::Bind(_) | StockMessage::Borrow, Role::Source(_))
+            (StockMessage::Bind(_) | StockMessage::Renumber(_) | StockMessage::Borrow, Role::Source(_))
             | (StockMessage::Bound(_) | StockMessage::Lent(_), Role::Destination(_)) => {}
         }
     }

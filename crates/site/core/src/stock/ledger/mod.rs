@@ -118,6 +118,17 @@ impl Ledger {
         env.journal.once_durable(value)
     }
 
+    /// Takes out a key that this run bound and nobody has had, so that it can be bound under a new ID.
+    pub fn unbind(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> Option<StoredKey> {
+        let is_unused = |held: &&HeldKey| {
+            !held.may_be_issued() && !held.handover.is_sending && !held.handover.was_written
+        };
+        self.get(stock, untagged).filter(is_unused)?;
+        env.journal.delete(Record::Key(stock, untagged));
+        self.account(stock).store_watermark(env, stock, untagged);
+        self.remove(env, stock, untagged).map(|held| held.stored)
+    }
+
     /// Enters a key, or just its ID, that this node had lost.
     pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
         env.journal.put(Record::Key(stock, untagged), &stored);

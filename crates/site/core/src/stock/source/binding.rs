@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Source;
+use super::ready::ReadyKeys;
 use super::supply::Need;
 use crate::channel::Channel;
 use crate::env::Env;
@@ -15,6 +16,8 @@ const MAX_AHEAD: u32 = 32_768;
 const BATCH: u32 = 512;
 /// Follows a whole batch, so that requests are not held up at either node while a large lot is bound.
 const PAUSE: Micros = 3 * MILLISECOND;
+/// So many seconds of demand are renumbered at a time, for pairs that have overtaken the ready keys.
+const RENUMBERED_S: f64 = 0.02;
 /// Keeps sums of bytes far from overflowing.
 const MAX_NEED_BYTES: u32 = 1 << 30;
 /// With no path for key, a destination that spoke this recently is taken to be up.
@@ -29,6 +32,9 @@ impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
     /// nothing is coming for.
     pub(super) fn provide_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
+        if is_in_step {
+            self.renumber_for_waiting(cx, shared);
+        }
         let mut lacking = self.bind_for_waiting(cx, shared, is_in_step);
         let mut need = Need::default();
         for (order, keys) in self.waiting.iter().zip(&lacking) {
@@ -65,27 +71,60 @@ impl Source {
         }
     }
 
-    /// While requests are all of one size, whole lots are bound as soon as they arrive.
+    /// Lots are bound as soon as they arrive, shared between the usual sizes as their requests are.
     pub(super) fn provide_ahead(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let now = cx.env.now;
-        let key_bytes = self.supply.demand.last_key_bytes();
-        if self.supply.demand.is_predictable(now)
-            && self.bind_paused_until.is_none()
-            && self.ready.count(key_bytes) + BATCH <= MAX_AHEAD
-            && cx.common.serials.has(shared.id.destination, BATCH)
-        {
-            let allow_single = self.supply.second_path.is_given_up(now) && now >= self.picky_until;
-            let next = || self.supply.lots.cut(key_bytes, allow_single);
-            let keys: Vec<_> = std::iter::from_fn(next).take(BATCH as usize).collect();
-            if keys.len() == BATCH as usize {
-                self.bind_paused_until = Some(now + PAUSE);
-                cx.env.wake_at(now + PAUSE);
-            }
-            if !keys.is_empty() {
-                self.ready.bind(cx.env, cx.common, shared, key_bytes, keys);
+        let (now, demand) = (cx.env.now, &self.supply.demand);
+        let window = |key_bytes: u32| {
+            ((demand.per_second(now) * RENUMBERED_S) as u32 / key_bytes).clamp(BATCH / 4, BATCH)
+        };
+        self.ready.renumber_ahead(cx, shared, window);
+
+        let sizes = demand.sizes.usual();
+        let bound = |ready: &ReadyKeys| sizes.iter().map(|&(size, _)| size * ready.count(size)).sum::<u32>();
+        if self.supply.lots.bytes() > 0 && demand.is_predictable(now) {
+            let stock = f64::from(self.supply.lots.bytes() + bound(&self.ready));
+            for &(key_bytes, share) in &sizes {
+                self.bind_ahead(cx, shared, key_bytes, (share * stock) as u32 / key_bytes);
             }
         }
-        self.supply.top_up(cx, shared, key_bytes * self.ready.count(key_bytes));
+        // The stock is as low as the size that will run out first.
+        let lasts =
+            |&(size, share): &(u32, f64)| (f64::from(size * (self.ready.count(size) + 1)) / share) as u32;
+        self.supply.top_up(cx, shared, sizes.iter().map(lasts).fold(bound(&self.ready), u32::min));
+    }
+
+    fn bind_ahead(&mut self, cx: &mut Context, shared: &mut Shared, key_bytes: u32, target: u32) {
+        let (now, count) = (cx.env.now, self.ready.count(key_bytes));
+        if self.bind_paused_until.is_some()
+            || count + BATCH > MAX_AHEAD
+            || !cx.common.serials.has(shared.id.destination, BATCH)
+        {
+            return;
+        }
+        let allow_single = self.supply.second_path.is_given_up(now) && now >= self.picky_until;
+        let next = || self.supply.lots.cut(key_bytes, allow_single);
+        let keys: Vec<_> =
+            std::iter::from_fn(next).take(target.saturating_sub(count).min(BATCH) as usize).collect();
+        if keys.len() == BATCH as usize {
+            self.bind_paused_until = Some(now + PAUSE);
+            cx.env.wake_at(now + PAUSE);
+        }
+        if !keys.is_empty() {
+            self.ready.bind(cx.env, cx.common, shared, key_bytes, keys);
+        }
+    }
+
+    /// Makes the keys that waiting requests have overtaken fit for them again.
+    fn renumber_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let mut wanted_by_size: BTreeMap<u32, u32> = BTreeMap::new();
+        for Order { request, .. } in &self.waiting {
+            let last = cx.common.ledger.pairs.last_issued(request);
+            if self.ready.is_overtaken(request.key_bytes, last) {
+                let wanted = wanted_by_size.entry(request.key_bytes).or_default();
+                *wanted = (*wanted + request.count).min(BATCH);
+                self.ready.renumber_past(cx, shared, request.key_bytes, last, *wanted);
+            }
+        }
     }
 
     /// Returns, for each waiting request, how many of its keys could not be bound.

@@ -111,7 +111,8 @@ impl Source {
         if order.request.refuse_single_path {
             self.picky_until = now + UNISSUED_LIFETIME;
         }
-        self.waiting.push_back(order);
+        // One that was put off comes with an earlier deadline, and only the first is watched.
+        self.waiting.insert(self.waiting.partition_point(|other| other.deadline <= order.deadline), order);
     }
 
     /// The old session's stock is gone at the other end, or in doubt there.
@@ -185,20 +186,15 @@ impl Source {
                 continue;
             }
             let last = common.ledger.pairs.last_issued(request);
-            // Its slave has moved here, and every key bound for it would be discarded.
+            // Its slave has moved here, and every key bound for it would be too old.
             if common.serials.is_above_loan(request.slave_node, last.serial()) {
                 common.refuse(&order, Refusal::CatchingUp);
                 continue;
             }
-            // A pair that mixes sizes or grades can overtake the keys that were bound ahead.
-            if self.ready.is_overtaken(request.key_bytes, last) {
-                self.supply.demand.stop_binding_ahead(now);
-            }
             let wants_two_paths = request.refuse_single_path || self.supply.second_path.is_found();
-            let unfit =
-                |key: &ReadyKey| key.id <= last || key.is_stale(now) || (key.single_path && wants_two_paths);
+            let unfit = |key: &ReadyKey| key.is_stale(now) || (key.single_path && wants_two_paths);
             let Some(keys) =
-                self.ready.take(env, &mut common.ledger, (request.key_bytes, request.count), unfit)
+                self.ready.take(env, &mut common.ledger, (request.key_bytes, request.count), last, unfit)
             else {
                 self.waiting.push_back(order);
                 continue;

@@ -1,12 +1,16 @@
 //! The keys of a stock that are bound at both nodes ahead of any request, so that `enc_keys` can
 //! be answered from memory.
+//!
+//! A pair's IDs increase, so one that takes a newer key of another size or grade has **overtaken**
+//! the keys that were ready. They stay for other pairs, and some are renumbered for that one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::stock::context::Common;
+use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
@@ -20,10 +24,27 @@ struct Bind {
     keys: Pending<Vec<ReadyKey>>,
 }
 
+/// Each key that is issued pays for renumbering this many ahead of need, up to a limit.
+const CREDIT_PER_KEY: u32 = 2;
+const MAX_CREDIT: u32 = 1024;
+
+#[derive(Default)]
+struct OfSize {
+    keys: BTreeMap<KeyId, ReadyKey>,
+    credit: u32,
+    /// The last key of a pair that has just been found to be past the oldest of these.
+    overtaken_to: Option<KeyId>,
+}
+
+impl OfSize {
+    fn is_overtaken(&self, last: KeyId) -> bool {
+        self.keys.first_key_value().is_some_and(|(oldest, _)| *oldest <= last)
+    }
+}
+
 pub(in crate::stock) struct ReadyKeys {
     stock: StockId,
-    /// By key size, oldest first.
-    by_size: BTreeMap<u32, VecDeque<ReadyKey>>,
+    by_size: BTreeMap<u32, OfSize>,
     binding: VecDeque<Bind>,
     /// The destination holds every key up to this one durably.
     confirmed: KeyId,
@@ -38,11 +59,11 @@ impl ReadyKeys {
     pub fn count(&self, key_bytes: u32) -> u32 {
         let binding =
             self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).map(|bind| bind.ids.len());
-        (self.by_size.get(&key_bytes).map_or(0, VecDeque::len) + binding.sum::<usize>()) as u32
+        (self.by_size.get(&key_bytes).map_or(0, |ready| ready.keys.len()) + binding.sum::<usize>()) as u32
     }
 
     pub fn bytes(&self) -> u64 {
-        self.by_size.iter().map(|(key_bytes, keys)| u64::from(*key_bytes) * keys.len() as u64).sum()
+        self.by_size.iter().map(|(key_bytes, ready)| u64::from(*key_bytes) * ready.keys.len() as u64).sum()
     }
 
     pub fn is_binding(&self) -> bool {
@@ -91,52 +112,140 @@ impl ReadyKeys {
     pub fn advance(&mut self, env: &Env) {
         while let Some(bind) = self.binding.pop_front_if(|bind| bind.ids.last() <= Some(&self.confirmed)) {
             match env.journal.release(bind.keys) {
-                Ok(keys) => self.by_size.entry(bind.key_bytes).or_default().extend(keys),
+                Ok(keys) => self
+                    .by_size
+                    .entry(bind.key_bytes)
+                    .or_default()
+                    .keys
+                    .extend(keys.into_iter().map(|key| (key.id, key))),
                 Err(keys) => return self.binding.push_front(Bind { keys, ..bind }),
             }
         }
     }
 
-    /// Whether the next key of this size is too old for a pair whose last key was `last`.
-    pub fn is_overtaken(&self, key_bytes: u32, last: KeyId) -> bool {
-        self.by_size.get(&key_bytes).and_then(VecDeque::front).is_some_and(|key| key.id <= last)
-    }
-
-    /// The oldest `count` ready keys of this size, if there are that many. Any among them that are
-    /// `unfit` are discarded first.
+    /// The oldest `count` ready keys of this size that come after `last`, if there are that many. Any
+    /// among them that are `unfit` are discarded first.
     pub fn take(
         &mut self,
         env: &mut Env,
         ledger: &mut Ledger,
         (key_bytes, count): (u32, u32),
+        mut last: KeyId,
         unfit: impl Fn(&ReadyKey) -> bool,
     ) -> Option<Vec<ReadyKey>> {
-        let (keys, count) = (self.by_size.get_mut(&key_bytes)?, count as usize);
-        let mut fit = 0;
-        while fit < count {
-            let key = keys.get(fit)?;
+        let ready = self.by_size.get_mut(&key_bytes)?;
+        let mut fit = Vec::with_capacity(count as usize);
+        while fit.len() < count as usize {
+            let (_, key) = ready.keys.range((Excluded(last), Unbounded)).next()?;
+            last = key.id;
             // The destination reports as finished any key that it could not bind.
-            if unfit(key) || ledger.get(self.stock, key.id).is_none() {
-                ledger.finish(env, self.stock, keys.remove(fit)?.id, Ending::Unused);
+            if unfit(key) || ledger.get(self.stock, last).is_none() {
+                ready.keys.remove(&last);
+                ledger.finish(env, self.stock, last, Ending::Unused);
             } else {
-                fit += 1;
+                fit.push(last);
             }
         }
-        Some(keys.drain(..count).collect())
+        let keys = fit.iter().filter_map(|id| ready.keys.remove(id)).collect();
+        ready.credit = (ready.credit + CREDIT_PER_KEY * count).min(MAX_CREDIT);
+        if ready.is_overtaken(last) {
+            ready.overtaken_to = ready.overtaken_to.max(Some(last));
+        }
+        Some(keys)
+    }
+
+    /// Whether any ready key of this size is too old for a pair whose last key was `last`.
+    pub fn is_overtaken(&self, key_bytes: u32, last: KeyId) -> bool {
+        self.by_size.get(&key_bytes).is_some_and(|ready| ready.is_overtaken(last))
+    }
+
+    /// Renumbers overtaken keys until `wanted` of this size come after `last`, or none is left.
+    pub fn renumber_past(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        key_bytes: u32,
+        last: KeyId,
+        wanted: u32,
+    ) {
+        let lacking = wanted - self.count_after(key_bytes, last, wanted);
+        self.renumber(cx, shared, key_bytes, last, lacking);
+        self.by_size
+            .entry(key_bytes)
+            .and_modify(|ready| ready.overtaken_to = ready.overtaken_to.max(Some(last)));
+    }
+
+    /// Keeps some keys in front of the pairs that have overtaken: as many as `window` gives for
+    /// their size, if credit allows.
+    pub fn renumber_ahead(&mut self, cx: &mut Context, shared: &mut Shared, window: impl Fn(u32) -> u32) {
+        while let Some((key_bytes, last, credit)) = (self.by_size.iter_mut())
+            .find_map(|(key_bytes, ready)| Some((*key_bytes, ready.overtaken_to.take()?, ready.credit)))
+        {
+            let window = window(key_bytes);
+            let left = self.count_after(key_bytes, last, window);
+            // Half stay ready, since other pairs could not have a key while it is being renumbered.
+            let wanted = window.min((self.count(key_bytes) - left).div_ceil(2));
+            if left <= 1 || (left < window / 4 && wanted <= credit) {
+                let spent = self.renumber(cx, shared, key_bytes, last, wanted.min(credit));
+                self.by_size.entry(key_bytes).and_modify(|ready| ready.credit -= spent);
+            }
+        }
+    }
+
+    /// Keys of this size after `last`, ready or about to be, counted no further than `most`.
+    fn count_after(&self, key_bytes: u32, last: KeyId, most: u32) -> u32 {
+        let ready = self
+            .by_size
+            .get(&key_bytes)
+            .into_iter()
+            .flat_map(|ready| ready.keys.range((Excluded(last), Unbounded)));
+        let binding =
+            self.binding.iter().filter(|bind| bind.key_bytes == key_bytes).flat_map(|bind| &bind.ids);
+        ready.map(|(id, _)| id).chain(binding.filter(|id| **id > last)).take(most as usize).count() as u32
+    }
+
+    /// Binds again, under new IDs, up to `most` of the oldest keys that do not come after `last`.
+    fn renumber(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        key_bytes: u32,
+        last: KeyId,
+        most: u32,
+    ) -> u32 {
+        let (stock, Common { ledger, serials, .. }) = (self.stock, &mut *cx.common);
+        let ready = self.by_size.get_mut(&key_bytes).filter(|_| serials.has(stock.destination, most));
+        let overtaken = ready.into_iter().flat_map(|ready| ready.keys.extract_if(..=last, |_, _| true));
+        let (mut moves, mut stored, mut keys) = (Vec::new(), Vec::new(), Vec::new());
+        for (old, key) in overtaken.take(most as usize) {
+            let Some(unbound) = ledger.unbind(cx.env, stock, old) else { continue };
+            let id = KeyId::new(serials.take(stock.destination), stock.source, stock.grade);
+            moves.push((old, id));
+            stored.push((id, unbound));
+            keys.push(ReadyKey { id, bound_at: cx.env.now, ..key });
+        }
+        let ids: Vec<_> = keys.iter().map(|key| key.id).collect();
+        let count = ids.len() as u32;
+        if count > 0 {
+            shared.send(StockMessage::Renumber(moves));
+            self.binding.push_back(Bind { key_bytes, ids, keys: ledger.bind(cx.env, stock, stored, keys) });
+        }
+        count
     }
 
     pub fn expire(&mut self, env: &mut Env, ledger: &mut Ledger) {
-        for keys in self.by_size.values_mut() {
-            while let Some(key) = keys.pop_front_if(|key| key.is_stale(env.now)) {
-                ledger.finish(env, self.stock, key.id, Ending::Unused);
+        for ready in self.by_size.values_mut() {
+            while let Some(oldest) = ready.keys.first_entry().filter(|oldest| oldest.get().is_stale(env.now))
+            {
+                ledger.finish(env, self.stock, oldest.remove().id, Ending::Unused);
             }
         }
-        self.by_size.retain(|_, keys| !keys.is_empty());
+        self.by_size.retain(|_, ready| !ready.keys.is_empty());
     }
 
     pub fn discard_all(&mut self, env: &mut Env, ledger: &mut Ledger) {
         let Self { stock, by_size, binding, .. } = std::mem::replace(self, Self::new(self.stock));
-        let ready = by_size.into_values().flatten().map(|key| key.id);
+        let ready = by_size.into_values().flat_map(|ready| ready.keys.into_keys());
         for id in ready.chain(binding.into_iter().flat_map(|bind| bind.ids)) {
             ledger.finish(env, stock, id, Ending::Unused);
         }
