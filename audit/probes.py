@@ -42,12 +42,11 @@ async def quota(rig: Rig, sabotaged: bool) -> Broken:
         yield "a batch passed the quota"
     else:
         held.append(await rig.key("alice", "bob"))
-    if (await rig.enc("alice", "dave")).note != "quota":
-        yield "another slave got round the quota"
+    if (await rig.enc("alice", "dave")).status != 200:
+        yield "one pair's quota stopped its master's other pair"
     if (await rig.enc("carol", "dave")).status != 200:
         yield "one master's quota stopped another"
     await rig.dec("bob", "alice", held[0])
-    await asyncio.sleep(LAG_S)
     if (await rig.enc("alice", "bob")).status != 200:
         yield "a collected key still counts"
 

@@ -174,7 +174,7 @@ class Player:
         for turn in range(self.job.turns):
             due = self.job.start + phase + turn
             style = chance.choices(list(STYLES), list(STYLES.values()))[0]
-            careful = pair.number % 2 == 0 or style in ("retried", "hung-up")
+            careful = pair.number % 2 == 0 or style == "retried"
             # Pairs share their tokens' values, which nodes must keep apart.
             token = (
                 f"{self.job.start:.0f}-{turn}" if careful and style != "raced" else ""

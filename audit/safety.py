@@ -17,6 +17,7 @@ UUID_V8 = re.compile(
 REASONS = {"shortage", "peer_unreachable", "catching_up", "quota", "overloaded"}
 FINAL_REFUSALS = {"enc": [], "dec": [400], "again": [400], "steal": [400, 401]}
 RETRY_WITHIN_S = 3.0
+TIMER_LAG_S = 0.5
 CHUNK = 8
 
 
@@ -68,9 +69,15 @@ def check_loss(calls: list[Call], pair: Pair, excuses: Excuses) -> str:
     unheard = [c for c in tries if c.status <= BROKEN]
     if unheard and tries[-1].status == 400:
         first, last = unheard[0], tries[-1]
-        if not first.token or last.end > first.start + RETRY_WITHIN_S:
-            return "allowed: reply lost, and no exact retry in 3 s"
+        if last.end > first.start + RETRY_WITHIN_S:
+            return "allowed: reply lost, and no retry in 3 s"
     return "lost"
+
+
+def lacked_evidence(first: Call, second: Call) -> bool:
+    """Whether the node may not have known by then that the first reply was read."""
+    is_prompt = second.start < first.end + RETRY_WITHIN_S + TIMER_LAG_S
+    return is_prompt and second.opened != first.opened
 
 
 def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str]:
@@ -90,8 +97,10 @@ def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str
     if len(got) > 1 and not (got[0].token and got[0].token == got[1].token):
         if not any("possible_repeat" in c.note for c in got):
             yield "delivered-twice"
-        elif calls[0].style == "raced" or excuses.pair(
-            pair, calls[0].start, calls[-1].end
+        elif (
+            calls[0].style == "raced"
+            or lacked_evidence(got[0], got[1])
+            or excuses.pair(pair, calls[0].start, calls[-1].end)
         ):
             yield "allowed: repeat marked as possible"
         else:
