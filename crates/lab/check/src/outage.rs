@@ -74,11 +74,26 @@ impl Outage {
 impl Outages {
     pub fn of(scenario: &Scenario) -> Self {
         let mut all = Self::default();
+        // A takeover is a restart with a kept disk, which excuses no rekey.
         for fault in &scenario.faults {
+            if let Some((node, _)) =
+                fault.kind.target().filter(|(node, _)| scenario.network.node(*node).standby)
+            {
+                let (at_s, loses_from_s) = (fault.at_s, f64::INFINITY);
+                all.crashes.push(Crash {
+                    node,
+                    at_s,
+                    loses_from_s,
+                    unnoticed_until_s: at_s,
+                    restorable_s: at_s,
+                });
+            }
+        }
+        for fault in &scenario.uncovered_faults() {
             let (from_s, to_s) = (fault.at_s, fault.end_s());
             let (kind, grace_s) = match fault.kind {
-                FaultKind::Link { .. } => continue,
-                FaultKind::NodeKill { node, disk } => {
+                FaultKind::Link { .. } | FaultKind::MachineIsolate { .. } => continue,
+                FaultKind::NodeKill { node, disk, .. } => {
                     let (loses_from_s, grace_s) = match disk {
                         Disk::Kept => (f64::INFINITY, GRACE_S),
                         Disk::Old | Disk::Empty => (f64::NEG_INFINITY, LOST_DISK_GRACE_S),
@@ -93,7 +108,7 @@ impl Outages {
                     });
                     (OutageKind::Down { node, silent: true }, grace_s)
                 }
-                FaultKind::NodePause { node } => (OutageKind::Down { node, silent: true }, GRACE_S),
+                FaultKind::NodePause { node, .. } => (OutageKind::Down { node, silent: true }, GRACE_S),
                 FaultKind::Partition { ref nodes } => (OutageKind::CutOff(nodes.clone()), GRACE_S),
             };
             all.spans.push(Outage { kind, from_s, to_s, grace_s });

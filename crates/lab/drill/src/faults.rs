@@ -73,7 +73,9 @@ impl Injector {
         let is_dead = |node| {
             active().any(|kind| matches!(kind, FaultKind::NodeKill { node: dead, .. } if *dead == node))
         };
-        let is_paused = |node| active().any(|kind| *kind == FaultKind::NodePause { node });
+        let is_paused = |node| {
+            active().any(|kind| matches!(kind, FaultKind::NodePause { node: paused, .. } if *paused == node))
+        };
 
         match (stage, &fault.kind) {
             (Stage::CopyDisk, &FaultKind::NodeKill { node, .. }) => {
@@ -81,7 +83,7 @@ impl Injector {
                 set_paused(rig, node, is_paused(node))?;
             }
             (Stage::Begin, &FaultKind::NodeKill { node, .. }) => rig.kill(node)?,
-            (Stage::End, &FaultKind::NodeKill { node, disk }) => {
+            (Stage::End, &FaultKind::NodeKill { node, disk, .. }) => {
                 if disk != Disk::Kept {
                     let image = self.old_disks.remove(&index).unwrap_or_default();
                     image.restore(&rig.data_folders[node.index()]).context("cannot replace a node's disk")?;
@@ -92,8 +94,13 @@ impl Injector {
                     return Ok(Some(node));
                 }
             }
-            (_, &FaultKind::NodePause { node }) => set_paused(rig, node, is_paused(node))?,
-            (_, FaultKind::Partition { .. } | FaultKind::Link { fault: LinkFault::Corrupt, .. }) => {
+            (_, &FaultKind::NodePause { node, .. }) => set_paused(rig, node, is_paused(node))?,
+            (
+                _,
+                FaultKind::Partition { .. }
+                | FaultKind::MachineIsolate { .. }
+                | FaultKind::Link { fault: LinkFault::Corrupt, .. },
+            ) => {
                 rig.proxy
                     .as_ref()
                     .context("this fault needs the proxy")?
@@ -114,6 +121,7 @@ fn interference<'a>(scenario: &Scenario, active: impl Iterator<Item = &'a FaultK
     let mut interference = Interference::default();
     for kind in active {
         match kind {
+            FaultKind::MachineIsolate { node } => interference.partitions.push(vec![*node]),
             FaultKind::Partition { nodes } => interference.partitions.push(nodes.clone()),
             FaultKind::Link { link, fault: LinkFault::Corrupt } => {
                 interference.corrupted.push(scenario.network.links[*link].link_ends());

@@ -26,8 +26,14 @@ pub enum FaultKind {
     NodeKill {
         node: NodeId,
         disk: Disk,
+        machine: Target,
     },
     NodePause {
+        node: NodeId,
+        machine: Target,
+    },
+    /// The active machine is cut off from all other machines, but applications still reach it.
+    MachineIsolate {
         node: NodeId,
     },
     /// Traffic between these nodes and all others vanishes.
@@ -57,6 +63,16 @@ pub enum Disk {
     Empty,
 }
 
+/// Which of a node's machines a fault strikes, by its role when the fault begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Target {
+    #[default]
+    Active,
+    Standby,
+    Both,
+}
+
 impl Fault {
     /// Infinite if the fault lasts to the end.
     pub fn end_s(&self) -> f64 {
@@ -69,12 +85,22 @@ impl Fault {
 }
 
 impl FaultKind {
+    /// The machines that it stops or cuts off, if it is a fault of one node.
+    pub fn target(&self) -> Option<(NodeId, Target)> {
+        match *self {
+            Self::NodeKill { node, machine, .. } | Self::NodePause { node, machine } => Some((node, machine)),
+            Self::MachineIsolate { node } => Some((node, Target::Active)),
+            Self::Link { .. } | Self::Partition { .. } => None,
+        }
+    }
+
     /// As written in a file.
     pub fn name(&self) -> &'static str {
         match self {
             Self::Link { fault, .. } => fault.name(),
             Self::NodeKill { .. } => "node-kill",
             Self::NodePause { .. } => "node-pause",
+            Self::MachineIsolate { .. } => "machine-isolate",
             Self::Partition { .. } => "partition",
         }
     }
@@ -83,7 +109,9 @@ impl FaultKind {
     pub fn describe(&self, network: &Network) -> String {
         let nodes = match self {
             Self::Link { link, .. } => &network.links[*link].ends[..],
-            Self::NodeKill { node, .. } | Self::NodePause { node } => std::slice::from_ref(node),
+            Self::NodeKill { node, .. } | Self::NodePause { node, .. } | Self::MachineIsolate { node } => {
+                std::slice::from_ref(node)
+            }
             Self::Partition { nodes } => nodes,
         };
         let (shown, more) = nodes.split_at(nodes.len().min(4));
@@ -139,6 +167,7 @@ pub(crate) struct FaultEntry {
     nodes: Option<Vec<String>>,
     factor: Option<f64>,
     disk: Option<Disk>,
+    machine: Option<Target>,
     for_s: Option<f64>,
 }
 
@@ -146,17 +175,20 @@ impl FaultEntry {
     pub fn of(fault: &Fault, network: &Network) -> Self {
         let name = |node: &NodeId| network.node(*node).name.clone();
         let (at_s, for_s, kind) = (fault.at_s, fault.for_s, fault.kind.name().into());
-        let entry = Self { at_s, for_s, kind, ..Self::default() };
+        let machine = fault.kind.target().map(|(_, machine)| machine).filter(|machine| !is_default(machine));
+        let entry = Self { at_s, for_s, kind, machine, ..Self::default() };
         match &fault.kind {
             FaultKind::Link { link, fault } => Self {
                 link: Some(network.links[*link].ends.iter().map(name).collect()),
                 factor: matches!(fault, LinkFault::Slow(_)).then(|| fault.yield_factor()),
                 ..entry
             },
-            FaultKind::NodeKill { node, disk } => {
+            FaultKind::NodeKill { node, disk, .. } => {
                 Self { node: Some(name(node)), disk: Some(*disk).filter(|disk| !is_default(disk)), ..entry }
             }
-            FaultKind::NodePause { node } => Self { node: Some(name(node)), ..entry },
+            FaultKind::NodePause { node, .. } | FaultKind::MachineIsolate { node } => {
+                Self { node: Some(name(node)), ..entry }
+            }
             FaultKind::Partition { nodes } => Self { nodes: Some(nodes.iter().map(name).collect()), ..entry },
         }
     }
@@ -171,6 +203,7 @@ impl FaultEntry {
             ("nodes", self.nodes.is_some()),
             ("factor", self.factor.is_some()),
             ("disk", self.disk.is_some()),
+            ("machine", self.machine.is_some()),
         ];
         for (key, given) in left_over {
             require(!given, key, || format!("a {} fault has no `{key}`", self.kind))?;
@@ -183,10 +216,15 @@ impl FaultEntry {
         let missing = |key| Mistake::at(key, format!("a {} fault needs `{key}`", self.kind));
         let mut node = || names.id("node", &self.node.take().ok_or_else(|| missing("node"))?);
         match self.kind.as_str() {
-            "node-kill" => {
-                Ok(FaultKind::NodeKill { node: node()?, disk: self.disk.take().unwrap_or_default() })
+            "node-kill" => Ok(FaultKind::NodeKill {
+                node: node()?,
+                disk: self.disk.take().unwrap_or_default(),
+                machine: self.machine.take().unwrap_or_default(),
+            }),
+            "node-pause" => {
+                Ok(FaultKind::NodePause { node: node()?, machine: self.machine.take().unwrap_or_default() })
             }
-            "node-pause" => Ok(FaultKind::NodePause { node: node()? }),
+            "machine-isolate" => Ok(FaultKind::MachineIsolate { node: node()? }),
             "partition" => {
                 let nodes =
                     self.nodes.take().filter(|nodes| !nodes.is_empty()).ok_or_else(|| missing("nodes"))?;
@@ -196,7 +234,8 @@ impl FaultEntry {
             kind => {
                 let all = LinkFault::all(1.0);
                 let mut fault = all.into_iter().find(|fault| fault.name() == kind).ok_or_else(|| {
-                    let known = all.map(LinkFault::name).join(", ") + ", node-kill, node-pause, partition";
+                    let known = all.map(LinkFault::name).join(", ")
+                        + ", node-kill, node-pause, machine-isolate, partition";
                     Mistake::at("kind", format!("unknown kind {kind:?}, expected one of {known}"))
                 })?;
                 if let LinkFault::Slow(factor) = &mut fault {

@@ -5,6 +5,7 @@
 //! from the start of the cluster.
 
 mod builtin;
+mod cover;
 mod device;
 mod fault;
 mod link_yield;
@@ -19,7 +20,7 @@ mod write;
 
 pub use builtin::scenario_names as builtin_scenarios;
 pub use device::{Device, DeviceEnd};
-pub use fault::{Disk, Fault, FaultKind, LinkFault};
+pub use fault::{Disk, Fault, FaultKind, LinkFault, Target};
 pub use link_yield::LinkYield;
 pub use names::{check_name, from_cell, normal_name, to_cell};
 pub use network::{App, Link, Network, Node};

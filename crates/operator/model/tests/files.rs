@@ -62,7 +62,10 @@ fn fields_and_defaults_are_read() {
     assert_eq!((burst_s, head_start_s), (0.1, 0.0));
     assert_eq!((traffic[0].bits_per_s(), traffic[1].bits_per_s()), (512.0, 1024.0));
     assert_eq!(faults[0].kind, FaultKind::Link { link: 1, fault: LinkFault::Slow(0.5) });
-    assert_eq!(faults[1].kind, FaultKind::NodeKill { node: NodeId(1), disk: Disk::Old });
+    assert_eq!(
+        faults[1].kind,
+        FaultKind::NodeKill { node: NodeId(1), disk: Disk::Old, machine: Default::default() }
+    );
     assert_eq!((faults[0].end_s(), faults[1].end_s()), (3.0, f64::INFINITY));
 }
 

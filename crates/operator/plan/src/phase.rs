@@ -37,13 +37,14 @@ impl<'a> Phase<'a> {
         let mut failed = vec![false; network.nodes.len()];
         // For each node, the partitions that it is inside.
         let mut sides = vec![Vec::new(); network.nodes.len()];
-        for (index, fault) in scenario.faults.iter().enumerate().filter(|(_, fault)| fault.is_active(from_s))
+        for (index, fault) in
+            scenario.uncovered_faults().iter().enumerate().filter(|(_, fault)| fault.is_active(from_s))
         {
             match &fault.kind {
                 FaultKind::Link { link, fault } => capacities[*link].1 *= fault.supply_factor(),
-                FaultKind::NodeKill { node, .. } | FaultKind::NodePause { node } => {
-                    failed[node.index()] = true
-                }
+                FaultKind::NodeKill { node, .. }
+                | FaultKind::NodePause { node, .. }
+                | FaultKind::MachineIsolate { node } => failed[node.index()] = true,
                 FaultKind::Partition { nodes } => {
                     nodes.iter().for_each(|node| sides[node.index()].push(index))
                 }

@@ -39,7 +39,7 @@ pub(crate) fn schedule(
             Trouble::Cut => vec![FaultKind::Link { link: trunk, fault: LinkFault::Cut }],
             Trouble::Slow => vec![FaultKind::Link { link, fault: LinkFault::Slow(0.2) }],
             Trouble::Kill => busy_relays(layout, loads)
-                .map(|node| FaultKind::NodeKill { node, disk: Disk::Kept })
+                .map(|node| FaultKind::NodeKill { node, disk: Disk::Kept, machine: Default::default() })
                 .collect(),
             Trouble::Isolate => vec![FaultKind::Partition { nodes: island(layout, rng) }],
         };

@@ -9,13 +9,15 @@ use std::path::PathBuf;
 
 use keybraid_check::{Checker, LATE_MS, Options, Report, ViolationKind};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
-use keybraid_model::{Disk, FaultKind, Scenario};
+use keybraid_model::{Disk, FaultKind, Scenario, Target};
 use serde::Serialize;
 
 pub use self::levels::Levels;
 use self::pairs::Pairs;
 pub use self::traffic::{Traffic, TrafficSummary};
-use crate::world::{Crash, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, World};
+use crate::world::{
+    Crash, Cut, DEFAULT_SYNC, DiskFate, Fault, Noise, Notice, Partition, Trace, Which, World,
+};
 use crate::{micros, seconds};
 
 /// How old the copy is that a node restarts from, if its disk is `old`.
@@ -135,7 +137,7 @@ fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: M
         let at = origin + micros(planned.at_s) + 1;
         let fault = match planned.kind.clone() {
             FaultKind::Link { link, fault } => Fault::Link { link, fault },
-            FaultKind::NodeKill { node, disk } => {
+            FaultKind::NodeKill { node, disk, .. } => {
                 let disk = match disk {
                     Disk::Kept => DiskFate::Kept,
                     Disk::Old => DiskFate::CopyFrom(at.saturating_sub(OLD_DISK_AGE)),
@@ -143,8 +145,15 @@ fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: M
                 };
                 Fault::Kill(node, Crash { disk, ..Crash::default() })
             }
-            FaultKind::NodePause { node } => Fault::Pause(node),
+            FaultKind::NodePause { node, .. } => Fault::Pause(node),
+            FaultKind::MachineIsolate { node } => Fault::Cut(node, Cut::Everyone),
             FaultKind::Partition { nodes } => Fault::Partition(Partition::of(nodes)),
+        };
+        let fault = match planned.kind.target() {
+            Some((node, Target::Standby)) if !world.has_standby(node) => continue,
+            Some((_, Target::Active)) => fault.at(Which::Active),
+            Some((_, Target::Standby)) => fault.at(Which::Standby),
+            Some((_, Target::Both)) | None => fault,
         };
         world.plan(at, planned.for_s.map_or(Micros::MAX, micros).min(healed - at), fault);
     }

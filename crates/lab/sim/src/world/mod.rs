@@ -136,7 +136,7 @@ impl World {
             notices: VecDeque::new(),
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
-            paired: Arc::default(),
+            paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),
             last_active: vec![Side::First; network.nodes.len()],
             devices: (0..network.links.len()).map(|link| Device::new(scenario, link)).collect(),
             topology,
