@@ -272,3 +272,27 @@ fn no_name_reaches_a_csv_file_as_a_formula() {
     }
     bank.sh(&format!("{KEYBRAID} check run.toml a.csv"));
 }
+
+#[tokio::test]
+async fn a_whole_chain_and_a_fingerprint_as_the_first_release_stored_them() {
+    let bank = Bank::new();
+    let own = keybraid_cluster::IdentityFiles { cert: bank.path("chain.pem"), key: bank.path("issuing.key") };
+    let options =
+        keybraid_cluster::Options { issuer: keybraid_cluster::Issuer::Own(own), ..Default::default() };
+    let net = Net::start_with(SMALL, options).await;
+    let leaked = net.layout().application("alice").read().unwrap();
+    let mut map = net.cluster.operator().unwrap().map;
+    map.revoked_certs.insert(leaked.credentials().unwrap().identity.fingerprint);
+    keybraid_tls::replace_file(&net.layout().map(), &map.to_text()).unwrap();
+    keybraid_tls::replace_file(&net.layout().ca(), &bank.sh("cat chain.pem")).unwrap();
+    assert!(is_alice(net.dir(), twin_of(&leaked)).await);
+    net.run("admin renew --app alice").succeeds();
+    assert!(!is_alice(net.dir(), twin_of(&leaked)).await);
+
+    let stray = bank.caller("stray", "sibling", "/CN=alice", "");
+    assert!(is_alice(net.dir(), stray.clone()).await);
+    assert!(net.run("admin certs").stdout.contains("run `drop-old-cas`"));
+    net.run("admin drop-old-cas").succeeds();
+    net.run("admin certs").succeeds();
+    assert!(!is_alice(net.dir(), stray).await);
+}

@@ -124,7 +124,15 @@ impl Deployment {
             expires_unix_s: Some(ending.not_after_unix_s),
             warning: fault.or_else(|| ending.warning(now)),
         };
-        let mut all: Vec<_> = trust.certificates().map(|ca| standing(format!("CA {ca}"), ca, None)).collect();
+        // 0.1.0 trusted the whole of a chain.
+        let chain = self.issuer_certificates()?;
+        let is_unasked = |ca: &Certificate| {
+            let is_above = chain.contains(ca) && ca != Certificate::lowest(&chain);
+            is_above && trust.authorities().contains(ca) && !self.inventory.lasting_cas.contains(&ca.key_id)
+        };
+        let too_wide = "is above the CA that issues, and all that it signs is trusted; run `drop-old-cas`";
+        let of_ca = |ca| standing(format!("CA {ca}"), ca, is_unasked(ca).then(|| too_wide.into()));
+        let mut all: Vec<_> = trust.certificates().map(of_ca).collect();
         for holder in self.holders() {
             let (name, request) = (self.describe(&holder), self.request_files(&holder).cert);
             if let Some(own) = self.certificate_of(&holder)? {
