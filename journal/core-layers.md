@@ -19,8 +19,8 @@ byte for byte the same after the split, at the first try.
 ## What it cost
 
 The split alone took the core from 9,237 lines to 9,549: narrow interfaces need more signatures than one shared object does, and the
-crate's page gained an example. Merging the failure detectors and the two ways to ship a secret took back about 130. The aim of a core
-no longer than before was missed by about 2%, before any feature was added.
+crate's page gained an example. Merging the failure detectors and the two ways to ship a secret took back 35. So the aim of a core
+no longer than before was missed by 3%, before any feature was added.
 
 A stock's own steps still share a `Context` of three references, because a step that ships needs the clock, the carrier and the ledger at once.
 

@@ -48,6 +48,14 @@ enum Action {
     },
     /// Print the network as a file for `apply`. It holds no secret
     Export,
+    /// Release key that is frozen because the nodes cannot tell their disks from restored copies
+    ///
+    /// Without --discard, you vouch that no node's disk is a restored copy. If one is, key is used twice.
+    Thaw {
+        /// Drop the frozen key instead. This is always safe: use it after a restore, or if unsure
+        #[arg(long)]
+        discard: bool,
+    },
     /// List the directory's certificates. Exits with 1 if one expires soon, is invalid or is awaited
     Certs {
         /// Print one JSON array
@@ -148,6 +156,11 @@ enum Change {
     RetireNode { name: String },
     /// Revoke and forget the link simulator on a dead machine. Its links go to others
     RetireSimulator { host: String },
+    /// Give nodes new witnesses in place of retired ones, and of those named. It thaws nothing
+    ReplaceWitnesses {
+        /// Nodes that will not come back
+        gone: Vec<String>,
+    },
     /// Route around a node, ahead of maintenance
     Drain { node: String },
     /// Route through a drained node again
@@ -197,6 +210,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             let deployment = Deployment::open(&dir)?;
             pull::check_is_current(&deployment, offline).await?;
             print!("{}", deployment.export()?.to_toml());
+        }
+        Action::Thaw { discard } => {
+            ensure!(!offline, "`thaw` speaks to running nodes");
+            return super::thaw::run(&dir, discard).await;
         }
         Action::Certs { json } => return certificates::list(&dir, json),
         Action::Backup { file } => {
@@ -306,6 +323,7 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
         Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
         Change::RetireSimulator { host } => deployment.retire_simulator(&host),
         Change::Apply(args) => args.edit(deployment),
+        Change::ReplaceWitnesses { gone } => return deployment.replace_witnesses(&gone),
         Change::Drain { node } => deployment.set_drained(&node, true),
         Change::Undrain { node } => deployment.set_drained(&node, false),
         Change::Replace { node, host } => {

@@ -27,5 +27,6 @@ pub mod search;
 mod setup;
 pub mod simulate;
 pub mod status;
+mod thaw;
 mod trace;
 pub mod up;

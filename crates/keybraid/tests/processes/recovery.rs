@@ -31,7 +31,7 @@ async fn a_key_can_be_collected_once_while_the_masters_node_is_down() {
 }
 
 #[tokio::test]
-async fn restarting_every_node_at_once_keeps_the_reserves() {
+async fn restarting_every_node_at_once_keeps_the_reserves_for_an_operator_to_thaw() {
     let mut net = Net::start(&ring(4, 200.0)).await;
     let (nodes, mut pair) = (["n0", "n1", "n2", "n3"], net.pair());
     let (waiting, _) = pair.issue().await;
@@ -47,7 +47,62 @@ async fn restarting_every_node_at_once_keeps_the_reserves() {
     nodes.iter().for_each(|node| net.restart(node));
 
     pair.collect(&waiting).await;
+    until("`status` says what to do", async || {
+        net.run("status --seconds 1").stdout.contains("thaw --discard")
+    })
+    .await;
+    assert!(pair.try_issue().await.is_err(), "there is no key but the frozen");
+    net.run("admin thaw").succeeds();
     rekey_until_all_have_relayed(&net, &mut pair, &["n0", "n1", "n3"]).await;
+}
+
+#[tokio::test]
+async fn restoring_every_disk_gives_out_no_key_twice() {
+    let mut net = Net::start(&ring(4, 200.0)).await;
+    let (nodes, links) = (["n0", "n1", "n2", "n3"], ["n0 n1", "n1 n2", "n2 n3", "n3 n0"]);
+    for node in nodes {
+        let has_reserves =
+            async || net.status(node).await.links.iter().all(|link| link.reserve_bytes > 50_000);
+        until("every link has a reserve", has_reserves).await;
+    }
+    links.iter().for_each(|link| _ = net.run(&format!("fault link-cut {link}")).succeeds());
+    let folders = nodes.map(|node| (net.layout().node(node).data(), net.dir().join(format!("copy-{node}"))));
+    nodes.iter().for_each(|node| net.cluster.pause(net.id(node)).unwrap());
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    folders.iter().for_each(|(data, copy)| copy_folder(data, copy));
+    nodes.iter().for_each(|node| net.cluster.resume(net.id(node)).unwrap());
+    rekey_until_all_have_relayed(&net, &mut net.pair(), &["n0", "n1", "n3"]).await;
+
+    nodes.iter().for_each(|node| net.kill(node));
+    for (data, copy) in folders {
+        std::fs::remove_dir_all(&data).unwrap();
+        std::fs::rename(copy, data).unwrap();
+    }
+    nodes.iter().for_each(|node| net.restart(node));
+    until("the key is frozen", async || {
+        net.status("n0").await.alarms.iter().any(|alarm| alarm.kind == AlarmKind::FrozenKey)
+    })
+    .await;
+    assert!(net.pair().try_issue().await.is_err(), "the only pad is what may have been spent");
+    assert!(net.run("admin thaw --discard").succeeds().stdout.contains("Discarded"));
+    for node in nodes {
+        until("the frozen key is gone", async || net.status(node).await.frozen_bytes == 0).await;
+        assert!(net.status(node).await.links.iter().all(|link| link.sent_bytes == 0));
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_witnesses_are_gone_serves_again_with_new_ones() {
+    // On this ring, n0's witnesses are n1, n2, n3, n6 and n7.
+    let mut net = Net::start(&ring(8, 40.0)).await;
+    ["n2", "n3", "n6"].iter().for_each(|node| net.kill(node));
+    net.restart("n0");
+    let advised = async || net.run("status --seconds 1").stdout.contains("replace-witnesses");
+    until("`status` says what to do", advised).await;
+    assert!(!net.status("n0").await.ready);
+
+    assert!(net.run("admin replace-witnesses n2 n3 n6").stdout.contains(r#""n0" are now"#));
+    until("n0 is ready", async || net.status("n0").await.ready).await;
 }
 
 #[tokio::test]

@@ -127,6 +127,7 @@ async fn the_network_comes_up_with_nothing_lost() {
     let released = Released::unpack();
     // No link simulator runs yet, so every new key is relayed under the old reserves.
     let _nodes = NODES.map(|node| released.start("node", node));
+    until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
 
     let waiting = released.json("waiting.jsonl");
     for key in &waiting {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
@@ -21,6 +21,7 @@ use crate::{Layout, Placement, files, transaction};
 
 /// A paused node accepts a connection and then says nothing.
 const CALL_LIMIT: Duration = Duration::from_secs(5);
+const NODES_AT_ONCE: usize = 128;
 
 /// Knows the network as it was when opened. Open another once [`Layout::last_edit`] has changed.
 pub struct Operator {
@@ -99,6 +100,12 @@ impl Operator {
 
     pub async fn machine_status(&self, machine: MachineId) -> Result<StatusReport> {
         Ok(self.call_machine(machine, &Request::get(STATUS_PATH)).await?.json()?)
+    }
+
+    /// Asks every machine, many at a time.
+    pub async fn statuses(&self) -> Vec<(MachineId, Result<StatusReport>)> {
+        let asked = stream::iter(self.map.machines()).map(async |id| (id, self.machine_status(id).await));
+        asked.buffered(NODES_AT_ONCE).collect().await
     }
 
     /// The machine whose report [`status`](Self::status) gives.

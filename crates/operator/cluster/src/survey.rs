@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
-use futures_util::{StreamExt, stream};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::EDITIONS_PATH;
@@ -12,8 +11,6 @@ use keybraid_tls::Trust;
 
 use crate::Operator;
 use crate::transaction::is_same_file;
-
-const NODES_AT_ONCE: usize = 128;
 
 #[derive(Default)]
 pub struct Survey {
@@ -38,11 +35,10 @@ impl Operator {
                 found.extend(std::fs::read_to_string(path).ok().and_then(|text| Edition::parse(&text).ok()));
             }
         }
-        let asked = stream::iter(self.map.machines().filter(|_| !offline));
-        let reports = asked.map(async |id| (id, self.machine_status(id).await)).buffered(NODES_AT_ONCE);
+        let reports = if offline { Vec::new() } else { self.statuses().await };
         let mut known: HashSet<String> =
             own.in_force.iter().flat_map(Edition::changes).map(|(id, _)| id.into()).collect();
-        for (machine, report) in reports.collect::<Vec<_>>().await {
+        for (machine, report) in reports {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
             let ids = report.revision.editions;
             if let Some(in_force) = ids.first().filter(|_| report.revision.edition > 0) {

@@ -77,6 +77,8 @@ pub struct NodeView {
     pub refused_per_s: f64,
     pub stock_bytes: u64,
     pub uncollected_keys: u64,
+    pub frozen_bytes: u64,
+    pub silent_witnesses: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -200,6 +202,8 @@ impl NodeView {
             issued_per_s: rate(|report| report.status.counters.keys_issued),
             refused_per_s: rate(|report| report.status.counters.refusals.values().sum()),
             stock_bytes: stocks.map(|stock| stock.reserve_bytes + stock.working_bytes).sum(),
+            frozen_bytes: status.map_or(0, |status| status.frozen_bytes),
+            silent_witnesses: status.map_or(Vec::new(), |status| status.silent_witnesses.clone()),
             uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
         }
     }

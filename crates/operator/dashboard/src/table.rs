@@ -1,7 +1,9 @@
 //! An overview as text.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
+use keybraid_core::AlarmKind;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -48,11 +50,34 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         let (about, by) = (printable(&alarm.about.join(" - ")), printable(&alarm.raised_by.join(", ")));
         writeln!(out, "{}\t{about}\t{by}", word(alarm.kind))?;
     }
+    advice(overview, &mut out)?;
     if !overview.expiring.is_empty() {
         writeln!(out, "\nCERTIFICATES TO RENEW")?;
         overview.expiring.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;
     }
     out.flush()
+}
+
+/// What to do about the alarms that wait for an operator.
+fn advice(Overview { alarms, nodes, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
+    let is_raised = |kind| alarms.iter().any(|alarm| alarm.kind == kind);
+    if is_raised(AlarmKind::FrozenKey) {
+        let frozen = kilobytes(nodes.iter().map(|node| node.frozen_bytes).sum());
+        writeln!(
+            out,
+            "\n{frozen:.1} kB of stored key is frozen, since the nodes cannot tell their disks from restored copies."
+        )?;
+        writeln!(out, "If any disk was restored, or you are unsure, run `keybraid admin thaw --discard`.")?;
+        writeln!(out, "If none was, run `keybraid admin thaw`.")?;
+    }
+    if is_raised(AlarmKind::NoWitnesses) {
+        let silent: BTreeSet<_> = nodes.iter().flat_map(|node| &node.silent_witnesses).collect();
+        let names: Vec<_> =
+            silent.iter().filter_map(|id| Some(printable(&nodes.get(id.index())?.name))).collect();
+        writeln!(out, "\nThese witnesses do not answer: {}.", names.join(", "))?;
+        writeln!(out, "Name any that will not come back to `keybraid admin replace-witnesses`.")?;
+    }
+    Ok(())
 }
 
 fn summary(Overview { name, totals, nodes, links, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {

@@ -58,17 +58,21 @@ impl Topology {
     /// The witnesses for a new node: those fewest hops away, which a partition is least likely to
     /// part from it. Four are cut to three, since a quorum of four is no safer.
     pub fn choose_witnesses(&self, node: NodeId) -> Vec<NodeId> {
-        let mut found = vec![node];
-        let mut frontier = VecDeque::from([node]);
+        self.choose_witnesses_except(node, &[])
+    }
+
+    /// The same, passing over nodes that are `gone`.
+    pub fn choose_witnesses_except(&self, node: NodeId, gone: &[NodeId]) -> Vec<NodeId> {
+        let (mut found, mut seen, mut frontier) =
+            (Vec::new(), BTreeSet::from([node]), VecDeque::from([node]));
         while let Some(next) = frontier.pop_front() {
             for &(peer, _) in self.neighbours(next) {
-                if found.len() <= MAX_WITNESSES && !found.contains(&peer) {
-                    found.push(peer);
+                if found.len() < MAX_WITNESSES && seen.insert(peer) {
+                    found.extend(Some(peer).filter(|peer| !gone.contains(peer)));
                     frontier.push_back(peer);
                 }
             }
         }
-        found.remove(0);
         if found.len() == 4 {
             found.pop();
         }

@@ -16,6 +16,8 @@ pub const STATUS_PATH: &str = "/admin/v1/status";
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
 /// `GET`: the node's [`Edition`](crate::config::Edition)s, the one in force first.
 pub const EDITIONS_PATH: &str = "/admin/v1/editions";
+/// `POST` a [`Thaw`]: the bytes that were frozen, or 409 if the node has restarted since `run`.
+pub const THAW_PATH: &str = "/admin/v1/thaw";
 /// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditPage`](keybraid_store::AuditPage).
 pub const AUDIT_PATH: &str = "/admin/v1/audit";
 /// `POST` an [`ExportQuery`](keybraid_store::ExportQuery): an [`ExportPage`](keybraid_store::ExportPage).
@@ -33,6 +35,16 @@ pub const METRICS_PATH: &str = "/metrics";
 pub const HEALTH_PATH: &str = "/healthz";
 /// 200 while this machine can issue keys, itself or through its partner, and otherwise 503.
 pub const READY_PATH: &str = "/readyz";
+
+/// An operator's word on the disk that one run of a node started from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Thaw {
+    /// From the node's status.
+    pub run: u64,
+    /// Drop the frozen key, rather than say that the disk is no restored copy.
+    pub discard: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatusReport {

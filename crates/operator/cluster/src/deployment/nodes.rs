@@ -134,6 +134,27 @@ impl Deployment {
         Ok(())
     }
 
+    /// Chooses afresh for every node with a witness that is retired or `gone`. Returns a line for each.
+    pub fn replace_witnesses(&mut self, gone: &[String]) -> Result<Vec<String>> {
+        let gone = gone.iter().map(|name| self.node_id(name)).collect::<Result<Vec<_>>>()?;
+        let nodes = (0..self.next_node_id().0).map(NodeId);
+        let (gone, left): (Vec<_>, Vec<_>) =
+            nodes.partition(|node| gone.contains(node) || self.map.nodes[node.index()].retired);
+        let gone_names: Vec<_> = gone.iter().map(|node| self.name(*node).to_owned()).collect();
+        let (topology, mut lines) = (self.map.topology()?, Vec::new());
+        for node in left {
+            let chosen = topology.choose_witnesses_except(node, &gone);
+            let names: Vec<String> = chosen.into_iter().map(|id| self.name(id).into()).collect();
+            let line = format!("The witnesses of {:?} are now {names:?}.", self.name(node));
+            let witnesses = &mut self.settings(node)?.witnesses;
+            if witnesses.iter().any(|witness| gone_names.contains(witness)) {
+                *witnesses = names;
+                lines.push(line);
+            }
+        }
+        Ok(lines)
+    }
+
     /// A drained node relays for others only where there is no other way.
     pub fn set_drained(&mut self, name: &str, drained: bool) -> Result<()> {
         let node = self.node_id(name)?;

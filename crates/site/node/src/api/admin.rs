@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use keybraid_core::{Event, Side};
+use keybraid_core::{Event, Input, Side};
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
 use keybraid_store::audit::{self, Caller};
 use keybraid_store::{AuditReader, ExportQuery};
@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use super::Api;
 use crate::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH,
-    METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, Update,
+    METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, THAW_PATH, Thaw, Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -69,6 +69,9 @@ impl Api {
             (&Method::POST, STOP_PATH) if config.machines.side == Side::Second => {
                 self.obey(caller, "stop", || self.engine.stop()).await
             }
+            (&Method::POST, THAW_PATH) => {
+                Ok(response::json(StatusCode::OK, &self.thaw(json_body(&request)?, caller).await?))
+            }
             (&Method::GET, CONFIGURATION_PATH) => {
                 Ok(response::json(StatusCode::OK, &self.shared_configuration().await))
             }
@@ -90,6 +93,16 @@ impl Api {
         tracing::info!("{caller} ordered {kind}");
         act();
         Ok(response::json(StatusCode::OK, &()))
+    }
+
+    async fn thaw(&self, Thaw { run, discard }: Thaw, caller: &Identity) -> Result<u64, HttpError> {
+        let status = self.status().await?.status;
+        if status.run != run {
+            return Err(HttpError::new(StatusCode::CONFLICT, "the node has restarted since that run"));
+        }
+        let kind = if discard { "discarded-frozen-key" } else { "thawed" };
+        self.obey(caller, kind, || self.engine.input(Input::Thaw { run, discard })).await?;
+        Ok(status.frozen_bytes)
     }
 
     async fn read_audit<Query: DeserializeOwned + 'static, Page: Serialize + 'static>(

@@ -1,0 +1,46 @@
+//! `keybraid admin thaw`: an operator's word on key that the nodes cannot vouch for themselves.
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use keybraid_cluster::Operator;
+use keybraid_core::AlarmKind;
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::{THAW_PATH, Thaw};
+
+pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
+    let operator = Operator::open(dir)?;
+    let (mut frozen, mut failures) = (Vec::new(), Vec::new());
+    for (machine, report) in operator.statuses().await {
+        match report {
+            Err(cause) => failures.push(cause),
+            Ok(report)
+                if !discard
+                    && report.status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::RolledBack) =>
+            {
+                bail!(
+                    "nothing was thawed: {:?} started from an old or empty disk, so others may be copies too. \
+                     `thaw --discard` is always safe",
+                    report.name
+                )
+            }
+            Ok(report) if report.status.frozen_bytes > 0 => frozen.push((machine, report.status.run)),
+            Ok(_) => {}
+        }
+    }
+    let (mut bytes, mut nodes) = (0, 0);
+    for (machine, run) in frozen {
+        match operator
+            .call_machine(machine, &Request::post(THAW_PATH, serde_json::to_vec(&Thaw { run, discard })?))
+            .await
+        {
+            Ok(reply) => (bytes, nodes) = (bytes + reply.json::<u64>()?, nodes + 1),
+            Err(cause) => failures.push(cause),
+        }
+    }
+    failures.iter().for_each(|failure| eprintln!("not reached: {failure:#}"));
+    let done = if discard { "Discarded" } else { "Thawed" };
+    println!("{done} {:.1} kB of frozen key at {nodes} nodes.", bytes as f64 / 1000.0);
+    Ok(ExitCode::from(u8::from(!failures.is_empty())))
+}
