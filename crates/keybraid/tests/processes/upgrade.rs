@@ -86,8 +86,8 @@ fn values(text: &str) -> Vec<Value> {
     serde_json::Deserializer::from_str(text).into_iter().map(Result::unwrap).collect()
 }
 
-fn reserves(status: &Value, of: &str) -> Vec<u64> {
-    status[of].as_array().unwrap().iter().map(|each| each["reserve_bytes"].as_u64().unwrap()).collect()
+fn bytes(status: &Value, of: &str, field: &str) -> Vec<u64> {
+    status[of].as_array().unwrap().iter().map(|each| each[field].as_u64().unwrap()).collect()
 }
 
 /// Otherwise the tests below would not notice a change to one of them.
@@ -112,10 +112,14 @@ async fn each_node_alone_finds_the_reserves_keys_and_trail_that_the_release_did(
             let _alone = released.start("node", node);
             let (then, now) =
                 (&released.json(&format!("found/{node}-status.json"))[0], released.status(node).await);
-            assert!(reserves(then, "links").iter().all(|bytes| *bytes > 0));
-            assert_eq!(reserves(then, "stocks").iter().any(|bytes| *bytes > 0), node == "west");
-            assert_eq!(reserves(&now, "links"), reserves(then, "links"), "{node}");
-            assert_eq!(reserves(&now, "stocks"), reserves(then, "stocks"), "{node}");
+            assert!(bytes(then, "links", "reserve_bytes").iter().all(|bytes| *bytes > 0));
+            assert_eq!(bytes(then, "stocks", "reserve_bytes").iter().any(|bytes| *bytes > 0), node == "west");
+            assert_eq!(bytes(&now, "links", "frozen_bytes"), bytes(then, "links", "reserve_bytes"), "{node}");
+            assert_eq!(
+                bytes(&now, "stocks", "frozen_bytes"),
+                bytes(then, "stocks", "reserve_bytes"),
+                "{node}"
+            );
             assert_eq!(now["uncollected_keys"], then["uncollected_keys"], "{node}");
             released.assert_trail_kept(node);
         }

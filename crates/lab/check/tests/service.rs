@@ -55,6 +55,7 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
         let link = |&peer: &u16| {
             let (peer, usable) = (NodeId(peer), true);
             LinkStatus {
+                frozen_bytes: 0,
                 full: false,
                 peer,
                 usable,

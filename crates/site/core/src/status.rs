@@ -71,6 +71,8 @@ pub struct LinkStatus {
     /// In session, answering and not quarantined.
     pub usable: bool,
     pub reserve_bytes: u64,
+    /// On disk beside the reserve, and not to be used until it thaws.
+    pub frozen_bytes: u64,
     /// Both directions together.
     pub working_bytes: u64,
     /// It holds nearly all the key that it may, so its leader takes less than the device could give.
@@ -89,6 +91,8 @@ pub struct StockStatus {
     pub destination: NodeId,
     pub grade: Grade,
     pub reserve_bytes: u64,
+    /// On disk beside the reserve, and not to be used until it thaws.
+    pub frozen_bytes: u64,
     pub working_bytes: u64,
     pub demand_bytes_per_s: f64,
     /// The latest shipment's paths, with the bytes that each carried.

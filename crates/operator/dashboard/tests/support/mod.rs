@@ -42,6 +42,7 @@ impl Ring {
         let total = |per_s: f64| (per_s * uptime_s).round() as u64;
         let cut = state.fault.map(|_| LinkEnds::new(NodeId(0), NodeId(1)));
         let link = |peer| LinkStatus {
+            frozen_bytes: 0,
             full: false,
             peer,
             usable: true,
@@ -52,6 +53,7 @@ impl Ring {
             received_bytes: total(250.0),
         };
         let stock = StockStatus {
+            frozen_bytes: 0,
             destination: self.after(id, 2),
             grade: Grade::default(),
             reserve_bytes: 300,

@@ -92,9 +92,8 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
         self.reserve.usable.bytes
     }
 
-    /// Counted only at the leader, which is where a thaw begins.
-    pub fn frozen_bytes(&self, channel: &Channel) -> u64 {
-        if channel.leads { self.reserve.frozen.bytes } else { 0 }
+    pub fn frozen_bytes(&self) -> u64 {
+        self.reserve.frozen.bytes
     }
 
     /// The working pool, with the grants that are on their way to it.

@@ -226,7 +226,7 @@ impl End {
     }
 
     pub fn frozen_bytes(&self) -> u64 {
-        self.shared.pool.frozen_bytes(&self.shared.channel)
+        self.source().map_or(0, |_| self.shared.pool.frozen_bytes())
     }
 
     pub fn is_shipping(&self) -> bool {

@@ -106,8 +106,9 @@ impl Link {
         self.is_active = true;
     }
 
+    /// Counted only at the leader, where a thaw begins.
     pub fn frozen_bytes(&self) -> u64 {
-        self.pool.frozen_bytes(&self.channel)
+        if self.leads() { self.pool.frozen_bytes() } else { 0 }
     }
 
     pub fn status(&self, now: Micros) -> LinkStatus {
@@ -115,6 +116,7 @@ impl Link {
             peer: self.channel.peer,
             usable: self.is_usable(now),
             reserve_bytes: self.pool.reserve_bytes(),
+            frozen_bytes: self.pool.frozen_bytes(),
             working_bytes: self.pool.memory_bytes(),
             full: self.was_full,
             intake_bytes: self.intake_bytes,

@@ -66,6 +66,7 @@ impl Source {
             destination: shared.id.destination,
             grade: shared.id.grade,
             reserve_bytes: shared.pool.reserve_bytes(),
+            frozen_bytes: shared.pool.frozen_bytes(),
             working_bytes: shared.pool.memory_bytes() + self.ready.bytes(),
             demand_bytes_per_s: self.supply.demand.per_second(now),
             paths: shared.shipping.last_paths.clone(),
