@@ -1,8 +1,11 @@
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
+use keybraid_cluster::{Measured, Operator, measure};
 use keybraid_core::Limits;
+use keybraid_model::Scenario;
 use keybraid_plan::{Options, Plan};
 
 use super::scenario::{load_scenario, write_if_asked};
@@ -11,7 +14,14 @@ use super::scenario::{load_scenario, write_if_asked};
 #[derive(clap::Args)]
 pub struct Args {
     /// A scenario file, or the name of a built-in one such as `steady`
-    scenario: PathBuf,
+    #[arg(required_unless_present = "dir", conflicts_with = "dir")]
+    scenario: Option<PathBuf>,
+    /// Plan a running network instead, on its measured traffic and link rates
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// How long to measure it for
+    #[arg(long, default_value_t = 20, requires = "dir", value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
     /// Multiply every rekey rate by this
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     load: f64,
@@ -30,11 +40,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let scenario = load_scenario(&args.scenario)?.with_load(args.load)?;
+    let scenario = match (&args.scenario, &args.dir) {
+        (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds))?,
+        (file, None) => load_scenario(file.as_ref().expect("one of the two is required"))?,
+    };
+    let scenario = scenario.with_load(args.load)?;
     let plan =
         Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
     write_if_asked(&args.html, |path| std::fs::write(path, plan.html()))?;
     std::io::stdout().write_all(output.as_bytes())?;
     Ok(ExitCode::SUCCESS)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn measured(dir: &Path, period: Duration) -> anyhow::Result<Scenario> {
+    let Measured { scenario, notes } = measure(&Operator::open(dir)?, period).await?;
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    Ok(scenario)
 }

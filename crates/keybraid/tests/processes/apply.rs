@@ -1,4 +1,4 @@
-//! A network file as the one source of truth: `apply`, `export` and drift.
+//! A network file as the one source of truth: `apply`, `export`, drift, and `plan` on a running network.
 
 use std::path::Path;
 
@@ -107,4 +107,24 @@ fn links_with_real_devices_survive_an_export() {
     let text = net.run("admin --offline export").succeeds().stdout;
     assert!(!text.contains("PRIVATE KEY") && apply(&text).starts_with("Changes: 0."), "{text}");
     assert!(apply(&text.replace("sae-north", "other")).starts_with("! replace the devices of link"));
+}
+
+#[tokio::test]
+async fn plan_sizes_a_running_network_from_what_it_measures() {
+    let net = Net::start(SMALL).await;
+    let plan =
+        || -> Value { serde_json::from_str(&net.run("plan --seconds 2 --json").succeeds().stdout).unwrap() };
+    assert_eq!(plan()["phases"][0]["demand_kbps"], 0.0);
+    net.run("fault link-cut west north").succeeds();
+    let mut pair = net.pair();
+    let measured = eventually(async || {
+        for _ in 0..10 {
+            pair.rekey().await;
+        }
+        Some(plan()).filter(|plan| plan["links"] == 3).ok_or("the cut link still yields key")
+    })
+    .await;
+    let phase = &measured["phases"][0];
+    assert!(phase["demand_kbps"].as_f64() > Some(0.0) && phase["supply"].as_f64() > Some(0.0), "{phase}");
+    assert!(phase["bottleneck"].to_string().contains("south"), "{phase}");
 }

@@ -1,0 +1,115 @@
+//! A running network as a scenario: the key that its links really yield, and what its applications ask for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, NodeId};
+use keybraid_model::{Link, Network, Node, Scenario, Traffic};
+use keybraid_node::admin_api::StatusReport;
+use keybraid_node::config::{MapNode, NetworkMap};
+
+use crate::Operator;
+
+/// Each stock's demand is a fading average, which is read this often.
+const SAMPLE_EVERY: Duration = Duration::from_secs(2);
+/// Less than a key in a quarter of an hour is what is left of pairs that have stopped.
+const LEAST_REKEY_HZ: f64 = 0.001;
+
+pub struct Measured {
+    pub scenario: Scenario,
+    /// What could not be measured, and what was taken in its place.
+    pub notes: Vec<String>,
+}
+
+/// The answer of each node that gave one.
+type Sample = BTreeMap<NodeId, StatusReport>;
+
+pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> {
+    let sample = async || -> Sample {
+        let answers = operator.node_ids().map(async |node| Some((node, operator.status(node).await.ok()?)));
+        join_all(answers).await.into_iter().flatten().collect()
+    };
+    let first = Some(sample().await).filter(|first| !first.is_empty()).context("no node answers")?;
+    let rounds = period.div_duration_f64(SAMPLE_EVERY).ceil().max(1.0) as u32;
+    let (mut last, mut demand) = (Sample::new(), BTreeMap::<_, f64>::new());
+    for _ in 0..rounds {
+        tokio::time::sleep(period / rounds).await;
+        last = sample().await;
+        for (node, report) in &last {
+            for stock in &report.status.stocks {
+                let key = (*node, stock.destination, stock.grade.priority, stock.grade.shielded);
+                *demand.entry(key).or_default() += stock.demand_bytes_per_s / f64::from(rounds);
+            }
+        }
+    }
+
+    let map = &operator.map;
+    let silent = operator.node_ids().filter(|node| !last.contains_key(node));
+    let left_out =
+        |node: NodeId| format!("node {:?} does not answer, and is left out", map.nodes[node.index()].name);
+    let mut notes = silent.map(left_out).collect();
+    let node = |entry: &MapNode| Node { name: entry.name.clone(), at_km: entry.at_km, ..Node::default() };
+    let (nodes, links) = (map.nodes.iter().map(node).collect(), links(map, &first, &last, &mut notes)?);
+    let mut scenario = Scenario::new(Network { name: map.name.clone(), nodes, links }, period.as_secs_f64());
+    for ((from, to, priority, shielded), bytes_per_s) in demand {
+        // Nodes count bytes, not pairs, so this is the number of pairs that would rekey once a second.
+        let keys_per_s = bytes_per_s / 32.0;
+        let pairs = keys_per_s.round().max(1.0);
+        if keys_per_s >= LEAST_REKEY_HZ && last.contains_key(&from) && last.contains_key(&to) {
+            let rekey_hz = keys_per_s / pairs;
+            scenario.traffic.push(Traffic {
+                rekey_hz,
+                priority,
+                shielded,
+                ..Traffic::new(from, to, pairs as u32)
+            });
+        }
+    }
+    Ok(Measured { scenario, notes })
+}
+
+fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String>) -> Result<Vec<Link>> {
+    let (mut links, mut unmeasured) = (Vec::new(), 0);
+    for spec in map.topology()?.links() {
+        let LinkEnds { leader, follower } = spec.ends;
+        if !last.contains_key(&leader) || !last.contains_key(&follower) {
+            continue;
+        }
+        let bytes_per_s = yield_of(spec.ends, first, last).unwrap_or_else(|| {
+            unmeasured += 1;
+            spec.bytes_per_s.into()
+        });
+        if bytes_per_s > 0.0 {
+            links.push(Link::simulated(leader, follower, bytes_per_s / 125.0, 0.0));
+        } else {
+            let [a, b] = [leader, follower].map(|end| &map.nodes[end.index()].name);
+            notes.push(format!("link {a:?} to {b:?} yields no key, and is left out"));
+        }
+    }
+    if unmeasured > 0 {
+        notes.push(format!(
+            "links that count at their nominal rate, being full or just restarted: {unmeasured}"
+        ));
+    }
+    Ok(links)
+}
+
+/// In bytes a second. `None` if the node did not take all that the link could have given.
+fn yield_of(ends: LinkEnds, first: &Sample, last: &Sample) -> Option<f64> {
+    let is_dry = last[&ends.leader].status.alarms.iter().any(|alarm| {
+        alarm.about == AlarmSubject::Link(ends)
+            && matches!(alarm.kind, AlarmKind::NoKey | AlarmKind::Eavesdropping)
+    });
+    if is_dry {
+        return Some(0.0);
+    }
+    let read = |sample: &Sample| {
+        let report = sample.get(&ends.leader)?;
+        let link = report.status.links.iter().find(|link| link.peer == ends.follower && !link.full)?;
+        Some((report.uptime_s, link.intake_bytes))
+    };
+    let ((then_s, then), (now_s, now)) = (read(first)?, read(last)?);
+    (now_s > then_s).then_some(now.checked_sub(then)? as f64 / (now_s - then_s))
+}
