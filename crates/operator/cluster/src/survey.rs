@@ -12,6 +12,9 @@ use keybraid_tls::Trust;
 use crate::Operator;
 use crate::transaction::is_same_file;
 
+/// A node holds one edition for each side in a race.
+const MAX_FROM_A_NODE: usize = 16;
+
 #[derive(Default)]
 pub struct Survey {
     /// The directory's own edition does not follow these, and none of them follows another.
@@ -28,6 +31,7 @@ impl Operator {
     /// Looks in the bundles, which nodes under `up` write to, and unless `offline` asks every node.
     pub async fn survey(&self, offline: bool) -> Result<Survey> {
         let (own, mut survey) = (Editions::read(&self.layout.edition_folder())?, Survey::default());
+        let trust = Trust::load([self.layout.ca()])?.without(&self.map.revoked_certs)?;
         let mut found = Vec::new();
         for machine in self.map.machines() {
             let path = self.layout.node(&self.map.machine_name(machine)).folder.join(EDITION_FILE);
@@ -46,13 +50,19 @@ impl Operator {
             }
             if !ids.iter().all(|id| known.contains(id)) {
                 let reply = self.call_machine(machine, &Request::get(EDITIONS_PATH)).await;
-                let held: Vec<Edition> = reply.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
-                known.extend(held.iter().map(|edition| edition.id().into()));
+                let mut held: Vec<Edition> =
+                    reply.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
+                held.truncate(MAX_FROM_A_NODE);
+                // Or one node could hide an edition, by offering it first with a spoilt certificate.
+                known.extend(
+                    held.iter()
+                        .filter(|edition| edition.is_signed_under(&trust))
+                        .map(|edition| edition.id().into()),
+                );
                 found.extend(held);
             }
         }
 
-        let trust = Trust::load([self.layout.ca()])?.without(&self.map.revoked_certs)?;
         let mut revoked = Revocations { certs: self.map.revoked_certs.clone(), ..Default::default() };
         found.retain(|edition| edition.has_signer_in(&revoked) || edition.is_signed_under(&trust));
         let believed: Vec<_> = found.iter().filter(|edition| !edition.has_signer_in(&revoked)).collect();
