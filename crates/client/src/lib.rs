@@ -2,6 +2,7 @@
 //!
 //! Every call carries an `Idempotency-Key` and is retried until its deadline, so a lost reply or a
 //! restarting node neither wastes a key nor leaves the two applications with different ones.
+//! Given both URLs of a node that has a standby, it uses whichever machine answers.
 //!
 //! ```no_run
 //! # async fn rekey() -> Result<(), keybraid_client::Error> {
@@ -20,7 +21,7 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request, StatusCode, extension};
+use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode, extension};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -95,13 +96,14 @@ impl Default for Want {
 
 /// Tasks can share one. Each call in progress has a connection of its own, which is then kept.
 pub struct Client {
-    endpoint: Endpoint,
+    site: Site,
     deadline: Duration,
-    idle: Mutex<Vec<Connection>>,
+    idle: Mutex<Vec<Site>>,
 }
 
 impl Client {
-    /// Reads the PEM files. It does not connect until the first call.
+    /// Reads the PEM files. It does not connect until the first call. For a node with a standby, `url` is
+    /// both machines' URLs with a comma between.
     pub fn open(
         url: &str,
         ca: impl AsRef<Path>,
@@ -112,8 +114,8 @@ impl Client {
     }
 
     pub fn new(url: &str, own: &Credentials, trust: &Trust) -> Result<Self, Error> {
-        let endpoint = Endpoint::new(url, api_client(own, trust, Role::Node)?)?;
-        Ok(Self { endpoint, deadline: DEFAULT_DEADLINE, idle: Mutex::default() })
+        let site = Site::new(url, api_client(own, trust, Role::Node)?)?;
+        Ok(Self { site, deadline: DEFAULT_DEADLINE, idle: Mutex::default() })
     }
 
     /// How long a call may take, retries included. The default is 5 s.
@@ -173,21 +175,17 @@ impl Client {
     }
 
     async fn attempt(&self, request: &Request) -> Result<Reply, ClientError> {
-        let kept = self.idle().pop();
-        let mut connection = match kept {
-            Some(connection) => connection,
-            None => self.endpoint.connect().await?,
-        };
+        let mut site = self.idle().pop().unwrap_or_else(|| self.site.twin());
         // If this one is dead, so most likely are the others.
-        let reply = connection.send(request).await.inspect_err(|_| self.idle().clear())?;
-        if connection.is_reusable() && self.idle().len() < MAX_IDLE_CONNECTIONS {
-            self.idle().push(connection);
+        let reply = site.send(request).await.inspect_err(|_| self.idle().clear())?;
+        if self.idle().len() < MAX_IDLE_CONNECTIONS {
+            self.idle().push(site);
         }
         reply.success()?;
         Ok(reply)
     }
 
-    fn idle(&self) -> std::sync::MutexGuard<'_, Vec<Connection>> {
+    fn idle(&self) -> std::sync::MutexGuard<'_, Vec<Site>> {
         self.idle.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 }

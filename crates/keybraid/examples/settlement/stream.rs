@@ -8,7 +8,7 @@ use keybraid_client::{Client, Key, Uuid};
 
 #[derive(clap::Args)]
 pub struct Application {
-    /// The address of this application's Keybraid node
+    /// The address of this application's Keybraid node, or of both its machines with a comma between
     #[arg(long)]
     url: String,
     #[arg(long)]

@@ -12,15 +12,25 @@ use super::interrupt::until_interrupted;
 
 const HEAD_START_S: f64 = 20.0;
 const CUT_S: f64 = 20.0;
+const KILL_S: f64 = 40.0;
 const DURATION_S: f64 = 60.0;
 const ROW_S: f64 = 4.0;
 
-/// Run Tidewater on real processes at full load, and cut its busiest link. It takes 90 s
+/// Run Tidewater on real processes at full load, cut its busiest link, and kill a machine at its busiest site. It takes 90 s
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Give a second machine to every node that is not relay_only [default: only to the busiest]
+    #[arg(long)]
+    standbys: bool,
+}
 
-pub fn run(_: Args) -> Result<ExitCode> {
-    let steady = Scenario::load("steady")?;
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut steady = Scenario::load("steady")?;
+    let (busiest, _) = busiest_site(&steady);
+    steady.network.nodes[busiest.index()].standby = true;
+    if args.standbys {
+        steady.network.add_standbys();
+    }
     let scenario =
         Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
     let outcome = until_interrupted(show(scenario))?;
@@ -30,6 +40,7 @@ pub fn run(_: Args) -> Result<ExitCode> {
 
 async fn show(scenario: Scenario) -> Result<DrillReport> {
     let (network, pairs) = (scenario.network.clone(), scenario.pairs());
+    let (site, site_pairs) = busiest_site(&scenario);
     println!(
         "Tidewater Clearing has {} nodes, joined by {} links that each make a few kbit/s of shared secret bits.\n\
          {} pairs of applications each need a fresh AES-256 key every second. Nodes relay every key over\n\
@@ -58,6 +69,12 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
     drill.operator().start_fault([a, b], LinkFault::Cut, None).await?;
     let before = *drill.counts();
     table.cut = Some(link);
+    table.follow(&mut drill, KILL_S).await?;
+    let name = &network.node(site).name;
+    println!(
+        "\nThe busiest site is {name}, with one end of {site_pairs} pairs. Killing its active machine now.\n"
+    );
+    let (survivor, before_kill) = (drill.kill_active(site).await?.partner(), *drill.counts());
     // The audit trail is written a moment after a key is served, so the very last key would not do.
     table.follow(&mut drill, DURATION_S - ROW_S).await?;
     let rekey = drill.last_served().context("no rekey was served")?;
@@ -65,6 +82,15 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
 
     let (asked, served) = (drill.counts().asked - before.asked, drill.counts().served - before.served);
     println!("\nSince the cut, {served} of {asked} rekeys were served within 200 ms.");
+    let report = drill.operator().machine_status(survivor).await?;
+    let (asked, served) =
+        (drill.counts().asked - before_kill.asked, drill.counts().served - before_kill.served);
+    println!(
+        "Since the kill, {served} of {asked} were. The site's other machine, {}, is {}, and has issued {} keys.",
+        report.name,
+        keybraid_dashboard::word(report.status.machine.role),
+        report.status.counters.keys_issued
+    );
     let pair = pairs[rekey.pair as usize];
     let query = AuditQuery { id: rekey.key_id, ..AuditQuery::default() };
     let page: AuditPage = drill
@@ -81,6 +107,13 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
         println!("    {}", names.join(" -> "));
     }
     drill.finish().await
+}
+
+/// The node at which most pairs have an end, and how many do.
+fn busiest_site(scenario: &Scenario) -> (NodeId, usize) {
+    let pairs = scenario.pairs();
+    let count = |node| (node, pairs.iter().filter(|pair| [pair.from, pair.to].contains(&node)).count());
+    scenario.network.node_ids().map(count).max_by_key(|(_, count)| *count).expect("a network has a node")
 }
 
 /// The link that has carried the most pad, and how many bytes that was.

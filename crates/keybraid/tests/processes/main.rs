@@ -22,6 +22,7 @@ mod planning;
 mod recovery;
 mod relay;
 mod skip;
+mod standbys;
 mod topology;
 mod up;
 mod upgrade;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keybraid_check::{Options, Rekey, RekeyCounts, ViolationKind};
 use keybraid_cluster::{LoadKit, Operator};
-use keybraid_core::{NodeId, NodeStatus};
+use keybraid_core::{MachineId, NodeId, NodeStatus};
 use keybraid_model::Scenario;
 use tokio::time::Instant;
 
@@ -37,7 +37,7 @@ pub struct Settings {
     /// Puts the proxy between the nodes. Partitions, corruption and the checks of pad all need it.
     pub proxy: bool,
     pub conduct: Conduct,
-    /// Nodes, by name, that run on these cores only. A restart undoes this.
+    /// Machines, by name, that run on these cores only. A restart undoes this.
     pub pins: Vec<(String, Vec<usize>)>,
 }
 
@@ -124,6 +124,12 @@ impl Drill {
 
     pub fn operator(&self) -> &Operator {
         &self.rig.operator
+    }
+
+    /// Kills a node's active machine for good, outside the scenario. Returns which that was.
+    pub async fn kill_active(&mut self, node: NodeId) -> Result<MachineId> {
+        let machine = self.rig.active(node).await;
+        self.rig.kill(machine).map(|()| machine)
     }
 
     pub fn dir(&self) -> &Path {

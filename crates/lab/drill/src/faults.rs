@@ -1,11 +1,11 @@
 //! Injects a scenario's faults from outside the nodes.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keybraid_core::NodeId;
-use keybraid_model::{Disk, FaultKind, LinkFault, Scenario};
+use keybraid_core::{MachineId, NodeId};
+use keybraid_model::{Disk, FaultKind, LinkFault, Scenario, Target};
 
 use crate::folder::DiskImage;
 use crate::proxy::Interference;
@@ -30,11 +30,12 @@ struct Step {
     fault: usize,
 }
 
-/// Faults may overlap, so a node or a link recovers only when the last of its faults ends.
+/// Faults may overlap, so a machine or a link recovers only when the last of its faults ends.
 pub(crate) struct Injector {
     steps: VecDeque<Step>,
-    active: BTreeSet<usize>,
-    old_disks: HashMap<usize, DiskImage>,
+    /// Each fault in force, with the machines that it struck.
+    active: BTreeMap<usize, Vec<MachineId>>,
+    old_disks: HashMap<(usize, MachineId), DiskImage>,
 }
 
 impl Injector {
@@ -52,7 +53,7 @@ impl Injector {
             }
         }
         steps.sort_by(|a, b| (a.at_s, a.stage).partial_cmp(&(b.at_s, b.stage)).expect("times are numbers"));
-        Self { steps: steps.into(), active: BTreeSet::new(), old_disks: HashMap::new() }
+        Self { steps: steps.into(), active: BTreeMap::new(), old_disks: HashMap::new() }
     }
 
     /// Infinite when nothing is left to do.
@@ -60,41 +61,56 @@ impl Injector {
         self.steps.front().map_or(f64::INFINITY, |step| step.at_s)
     }
 
-    /// Takes the next step. Returns the node that it restarted, if any.
+    /// Takes the next step. Returns the node that it restarted, unless a standby had stood in for that.
     pub async fn step(&mut self, scenario: &Scenario, rig: &mut Rig) -> Result<Option<NodeId>> {
         let Some(Step { stage, fault: index, .. }) = self.steps.pop_front() else { return Ok(None) };
         let fault = &scenario.faults[index];
-        match stage {
-            Stage::CopyDisk => {}
-            Stage::Begin => drop(self.active.insert(index)),
-            Stage::End => drop(self.active.remove(&index)),
-        }
-        let active = || self.active.iter().map(|index| &scenario.faults[*index].kind);
-        let is_dead = |node| {
-            active().any(|kind| matches!(kind, FaultKind::NodeKill { node: dead, .. } if *dead == node))
+        let struck = match (stage, fault.kind.target()) {
+            // Which machine will be the active one is not known yet.
+            (Stage::CopyDisk, Some((node, _))) => machines(rig, node, Target::Both).await,
+            (Stage::Begin, Some((node, target))) => machines(rig, node, target).await,
+            _ => self.active.remove(&index).unwrap_or_default(),
         };
-        let is_paused = |node| {
-            active().any(|kind| matches!(kind, FaultKind::NodePause { node: paused, .. } if *paused == node))
+        if stage == Stage::Begin {
+            self.active.insert(index, struck.clone());
+        }
+        let active =
+            || self.active.iter().map(|(index, struck)| (&scenario.faults[*index].kind, &struck[..]));
+        let is_under =
+            |name: &str, machine| active().any(|(kind, on)| kind.name() == name && on.contains(&machine));
+        let restore_pause = |rig: &mut Rig, machine| match is_under("node-pause", machine) {
+            true => rig.cluster.pause(machine),
+            false => rig.cluster.resume(machine),
         };
 
         match (stage, &fault.kind) {
-            (Stage::CopyDisk, &FaultKind::NodeKill { node, .. }) => {
-                self.old_disks.insert(index, copy_disk(rig, node).await?);
-                set_paused(rig, node, is_paused(node))?;
+            (Stage::CopyDisk, _) => {
+                for machine in struck {
+                    self.old_disks.insert((index, machine), copy_disk(rig, machine).await?);
+                    restore_pause(rig, machine)?;
+                }
             }
-            (Stage::Begin, &FaultKind::NodeKill { node, .. }) => rig.kill(node)?,
+            (Stage::Begin, FaultKind::NodeKill { .. }) => {
+                struck.into_iter().try_for_each(|id| rig.kill(id))?
+            }
             (Stage::End, &FaultKind::NodeKill { node, disk, .. }) => {
-                if disk != Disk::Kept {
-                    let image = self.old_disks.remove(&index).unwrap_or_default();
-                    image.restore(&rig.data_folders[node.index()]).context("cannot replace a node's disk")?;
+                let mut restarted = 0;
+                for machine in struck {
+                    if disk != Disk::Kept {
+                        let image = self.old_disks.remove(&(index, machine)).unwrap_or_default();
+                        image.restore(&rig.data_folder(machine)).context("cannot replace a node's disk")?;
+                    }
+                    if !is_under("node-kill", machine) {
+                        rig.cluster.restart(machine)?;
+                        restore_pause(rig, machine)?;
+                        restarted += 1;
+                    }
                 }
-                if !is_dead(node) {
-                    rig.cluster.restart(node)?;
-                    set_paused(rig, node, is_paused(node))?;
-                    return Ok(Some(node));
-                }
+                return Ok((restarted == rig.operator.machines_of(node).count()).then_some(node));
             }
-            (_, &FaultKind::NodePause { node, .. }) => set_paused(rig, node, is_paused(node))?,
+            (_, FaultKind::NodePause { .. }) => {
+                struck.into_iter().try_for_each(|id| restore_pause(rig, id))?
+            }
             (
                 _,
                 FaultKind::Partition { .. }
@@ -117,11 +133,23 @@ impl Injector {
     }
 }
 
-fn interference<'a>(scenario: &Scenario, active: impl Iterator<Item = &'a FaultKind>) -> Interference {
+async fn machines(rig: &Rig, node: NodeId, target: Target) -> Vec<MachineId> {
+    let all = rig.operator.machines_of(node);
+    if target == Target::Both {
+        return all.collect();
+    }
+    let active = rig.active(node).await;
+    all.filter(|machine| (*machine == active) == (target == Target::Active)).collect()
+}
+
+fn interference<'a>(
+    scenario: &Scenario,
+    active: impl Iterator<Item = (&'a FaultKind, &'a [MachineId])>,
+) -> Interference {
     let mut interference = Interference::default();
-    for kind in active {
+    for (kind, struck) in active {
         match kind {
-            FaultKind::MachineIsolate { node } => interference.partitions.push(vec![*node]),
+            FaultKind::MachineIsolate { .. } => interference.isolated.extend(struck),
             FaultKind::Partition { nodes } => interference.partitions.push(nodes.clone()),
             FaultKind::Link { link, fault: LinkFault::Corrupt } => {
                 interference.corrupted.push(scenario.network.links[*link].link_ends());
@@ -132,17 +160,13 @@ fn interference<'a>(scenario: &Scenario, active: impl Iterator<Item = &'a FaultK
     interference
 }
 
-fn set_paused(rig: &mut Rig, node: NodeId, paused: bool) -> Result<()> {
-    if paused { rig.cluster.pause(node) } else { rig.cluster.resume(node) }
-}
-
-/// Leaves the node paused. A copy of files that are being written is not a state the disk was ever in.
-async fn copy_disk(rig: &mut Rig, node: NodeId) -> Result<DiskImage> {
-    rig.cluster.pause(node)?;
-    while rig.cluster.pid(node).is_some_and(is_running) {
+/// Leaves the machine paused. A copy of files that are being written is not a state the disk was ever in.
+async fn copy_disk(rig: &mut Rig, machine: MachineId) -> Result<DiskImage> {
+    rig.cluster.pause(machine)?;
+    while rig.cluster.pid(machine).is_some_and(is_running) {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    DiskImage::of(&rig.data_folders[node.index()]).context("cannot copy a node's disk")
+    DiskImage::of(&rig.data_folder(machine)).context("cannot copy a node's disk")
 }
 
 #[cfg(test)]

@@ -20,6 +20,10 @@ pub(crate) enum Event {
         to: NodeId,
         bytes: Vec<u8>,
     },
+    Takeover {
+        at: Instant,
+        machine: String,
+    },
     Status {
         at: Instant,
         node: NodeId,

@@ -1,13 +1,14 @@
 //! Sits between the nodes with their own certificates, as someone who has broken TLS would. It
-//! records every packet, and loses or alters those that a fault calls for.
+//! records every packet, and loses or alters those that a fault calls for. What passes between a
+//! node's own two machines holds key, and is not recorded.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
-use keybraid_core::{LinkEnds, NodeId};
+use keybraid_core::{LinkEnds, MachineId, NodeId};
 use keybraid_node::framing::{CATCH_UP_PROTOCOL, agree_version, push_frame, read_frame};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
@@ -28,34 +29,37 @@ const MAX_THREADS: usize = 4;
 pub(crate) struct Interference {
     /// Each group is cut off from all other nodes.
     pub partitions: Vec<Vec<NodeId>>,
+    /// Each is cut off from all other machines.
+    pub isolated: Vec<MachineId>,
     pub corrupted: Vec<LinkEnds>,
 }
 
 impl Interference {
-    fn separates(&self, a: NodeId, b: NodeId) -> bool {
-        self.partitions.iter().any(|group| group.contains(&a) != group.contains(&b))
+    fn separates(&self, a: MachineId, b: MachineId) -> bool {
+        self.partitions.iter().any(|group| group.contains(&a.node) != group.contains(&b.node))
+            || self.isolated.iter().any(|machine| [a, b].contains(machine))
     }
 }
 
-/// A node, as the proxy needs it to pose as that node and to reach it.
+/// A machine, as the proxy needs it to pose as that one and to reach it.
 pub(crate) struct Peer {
     pub credentials: Credentials,
     pub listen: SocketAddr,
 }
 
-/// One port for each node, opened before the nodes are told where to dial.
-pub(crate) struct Ports(Vec<std::net::TcpListener>);
+/// One port for each machine, opened before the nodes are told where to dial.
+pub(crate) struct Ports(BTreeMap<MachineId, std::net::TcpListener>);
 
 impl Ports {
-    pub fn open(nodes: usize) -> std::io::Result<Self> {
-        (0..nodes)
-            .map(|_| std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))
+    pub fn open(machines: impl Iterator<Item = MachineId>) -> std::io::Result<Self> {
+        machines
+            .map(|machine| Ok((machine, std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)))
             .collect::<Result<_, _>>()
             .map(Self)
     }
 
-    pub fn addresses(&self) -> std::io::Result<Vec<SocketAddr>> {
-        self.0.iter().map(std::net::TcpListener::local_addr).collect()
+    pub fn addresses(&self) -> std::io::Result<HashMap<MachineId, SocketAddr>> {
+        self.0.iter().map(|(machine, port)| Ok((*machine, port.local_addr()?))).collect()
     }
 }
 
@@ -65,31 +69,31 @@ pub(crate) struct Proxy {
 }
 
 struct Shared {
-    peers: Vec<Peer>,
-    ids: HashMap<Arc<str>, NodeId>,
+    peers: HashMap<MachineId, Peer>,
+    ids: HashMap<Arc<str>, MachineId>,
     trust: Trust,
     interference: watch::Receiver<Interference>,
     journal: Journal,
 }
 
 impl Proxy {
-    /// `peers` is in the order of the nodes' numbers.
-    pub fn start(ports: Ports, peers: Vec<Peer>, trust: Trust, journal: Journal) -> Result<Self> {
+    pub fn start(
+        ports: Ports,
+        peers: HashMap<MachineId, Peer>,
+        trust: Trust,
+        journal: Journal,
+    ) -> Result<Self> {
         let threads = (cores() / CORES_PER_THREAD).clamp(1, MAX_THREADS);
         let workers: Vec<_> = (0..threads).map(|_| Workers::new("proxy", 1)).collect::<Result<_, _>>()?;
-        let ids = peers
-            .iter()
-            .zip(0..)
-            .map(|(peer, id)| (peer.credentials.identity.name.clone(), NodeId(id)))
-            .collect();
+        let ids =
+            peers.iter().map(|(machine, peer)| (peer.credentials.identity.name.clone(), *machine)).collect();
         let (sender, interference) = watch::channel(Interference::default());
         let shared = Arc::new(Shared { peers, ids, trust, interference, journal });
-        for ((listener, node), workers) in ports.0.into_iter().zip(0..).zip(workers.iter().cycle()) {
+        for ((machine, listener), workers) in ports.0.into_iter().zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
-            let mut tls =
-                keybraid_tls::peer_server(&shared.peers[usize::from(node)].credentials, &shared.trust)?;
+            let mut tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
             Arc::make_mut(&mut tls).alpn_protocols.push(CATCH_UP_PROTOCOL.into());
-            let accepting = shared.clone().accept(listener, tls.into(), NodeId(node));
+            let accepting = shared.clone().accept(listener, tls.into(), machine);
             workers.spawn(async {
                 accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))
             });
@@ -107,17 +111,17 @@ impl Shared {
         self: Arc<Self>,
         listener: std::net::TcpListener,
         tls: TlsAcceptor,
-        node: NodeId,
+        machine: MachineId,
     ) -> Result<()> {
         let listener = TcpListener::from_std(listener)?;
         loop {
             // A connection's error just closes it, which is how its other end learns of a death.
-            tokio::spawn(self.clone().bridge(listener.accept().await?.0, tls.clone(), node));
+            tokio::spawn(self.clone().bridge(listener.accept().await?.0, tls.clone(), machine));
         }
     }
 
-    async fn bridge(self: Arc<Self>, near: TcpStream, tls: TlsAcceptor, callee: NodeId) -> Result<()> {
-        let Peer { credentials, listen } = &self.peers[callee.index()];
+    async fn bridge(self: Arc<Self>, near: TcpStream, tls: TlsAcceptor, callee: MachineId) -> Result<()> {
+        let Peer { credentials, listen } = &self.peers[&callee];
         let far = TcpStream::connect(listen).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
@@ -125,7 +129,7 @@ impl Shared {
         let dialler = *self.ids.get(&Identity::of_peer(near.get_ref().1)?.name).context("unknown dialler")?;
         self.joined(dialler, callee).await?;
 
-        let posing = &self.peers[dialler.index()].credentials;
+        let posing = &self.peers[&dialler].credentials;
         let mut tls = keybraid_tls::peer_client(posing, &self.trust, &credentials.identity.name)?;
         let protocol = near.get_ref().1.alpn_protocol().map(Vec::from);
         Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.clone());
@@ -148,7 +152,7 @@ impl Shared {
         ended
     }
 
-    async fn joined(&self, a: NodeId, b: NodeId) -> Result<()> {
+    async fn joined(&self, a: MachineId, b: MachineId) -> Result<()> {
         self.interference.clone().wait_for(|interference| !interference.separates(a, b)).await?;
         Ok(())
     }
@@ -157,14 +161,16 @@ impl Shared {
         &self,
         input: impl AsyncRead + Unpin,
         mut output: impl AsyncWrite + Unpin,
-        from: NodeId,
-        to: NodeId,
+        from: MachineId,
+        to: MachineId,
     ) -> Result<()> {
         let (mut input, mut batch) = (BufReader::with_capacity(READ_BUFFER_BYTES, input), Vec::new());
         loop {
             let bytes = read_frame(&mut input).await?;
             self.pass(&bytes, from, to, &mut batch);
-            self.journal.push(Event::Packet { at: Instant::now(), from, to, bytes });
+            if from.node != to.node {
+                self.journal.push(Event::Packet { at: Instant::now(), from: from.node, to: to.node, bytes });
+            }
             if input.buffer().is_empty() {
                 output.write_all(&batch).await?;
                 output.flush().await?;
@@ -173,10 +179,12 @@ impl Shared {
         }
     }
 
-    fn pass(&self, bytes: &[u8], from: NodeId, to: NodeId, batch: &mut Vec<u8>) {
+    fn pass(&self, bytes: &[u8], from: MachineId, to: MachineId, batch: &mut Vec<u8>) {
         let interference = self.interference.borrow();
         if !interference.separates(from, to) {
-            let altered = interference.corrupted.contains(&LinkEnds::new(from, to)).then(|| corrupt(bytes));
+            let is_corrupted =
+                from.node != to.node && interference.corrupted.contains(&LinkEnds::new(from.node, to.node));
+            let altered = is_corrupted.then(|| corrupt(bytes));
             push_frame(batch, altered.flatten().as_deref().unwrap_or(bytes));
         }
     }

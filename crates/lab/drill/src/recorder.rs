@@ -12,7 +12,7 @@ use keybraid_model::{Pair, Scenario};
 use crate::clock::Clock;
 use crate::journal::Event;
 use crate::load::Tally;
-use crate::{DrillReport, Resources, Restart};
+use crate::{DrillReport, Resources, Restart, Takeover};
 
 /// How often the journal is read. Short, so that no batch keeps a core from the nodes for long.
 pub(crate) const RECORD_PERIOD_S: f64 = 0.05;
@@ -26,6 +26,7 @@ pub(crate) struct Recorder {
     pairs: Vec<Pair>,
     tally: Tally,
     restarts: Vec<(NodeId, Restart)>,
+    takeovers: Vec<Takeover>,
 }
 
 impl Recorder {
@@ -40,6 +41,7 @@ impl Recorder {
             pairs: scenario.pairs(),
             tally: Tally::new(),
             restarts,
+            takeovers: Vec::new(),
         })
     }
 
@@ -58,6 +60,9 @@ impl Recorder {
                 Event::WrongSlave { at_s, id, handed_over } => self.checker.wrong_pair(at_s, id, handed_over),
                 Event::Packet { at, from, to, bytes } => {
                     self.checker.packet(clock.time_of(at), from, to, &bytes)
+                }
+                Event::Takeover { at, machine } => {
+                    self.takeovers.push(Takeover { machine, seen_s: clock.time_of(at) })
                 }
                 Event::Status { at, node, status } => self.status(clock.time_of(at), node, *status),
             }
@@ -92,6 +97,12 @@ impl Recorder {
         let generator = self.tally.finish(threads);
         generator.warning().into_iter().for_each(|warning| self.checker.note(warning));
         let restarts = self.restarts.into_iter().map(|(_, restart)| restart).collect();
-        Ok(DrillReport { report: self.checker.finish(end_s)?, generator, restarts, resources })
+        Ok(DrillReport {
+            report: self.checker.finish(end_s)?,
+            generator,
+            restarts,
+            takeovers: self.takeovers,
+            resources,
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use serde::Serialize;
 use sysinfo::{CpuRefreshKind, Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
 
@@ -30,7 +30,7 @@ pub struct Resources {
     /// The drill's own process, which also holds the checker and any proxy.
     pub generator: Usage,
     pub node_cores: Spread,
-    /// Each node's highest resident size.
+    /// Each machine's highest resident size.
     pub node_memory_mb: Spread,
     pub samples: Vec<Sample>,
 }
@@ -57,7 +57,7 @@ pub struct Sample {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Part {
-    Node(NodeId),
+    Machine(MachineId),
     LinkSimulator,
     Generator,
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::{Cluster, Operator, Options};
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId, Role};
 use keybraid_model::{Network, Scenario};
 use keybraid_tls::Trust;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use crate::Settings;
 use crate::folder::Folder;
@@ -20,6 +20,8 @@ use crate::resources::{Meter, Part};
 
 const READY_PATIENCE: Duration = Duration::from_secs(60);
 const STATUS_PERIOD: Duration = Duration::from_secs(1);
+/// A machine that takes longer to give its status is not the one that serves.
+const ROLE_PATIENCE: Duration = Duration::from_millis(500);
 const LINK_RECORD: &str = "link-record.jsonl";
 
 /// The fields are dropped in order, so the folder outlives the processes that write to it.
@@ -28,8 +30,6 @@ pub(crate) struct Rig {
     pub operator: Arc<Operator>,
     pub proxy: Option<Proxy>,
     pub meter: Meter,
-    /// By node.
-    pub data_folders: Vec<PathBuf>,
     _watchers: JoinSet<()>,
     pub folder: Folder,
 }
@@ -43,35 +43,39 @@ impl Rig {
             is_simulated,
             "a drill needs simulated links; use `keybraid load` on a network with real devices"
         );
-        let ports = settings.proxy.then(|| Ports::open(network.nodes.len())).transpose()?;
+        let ports = settings.proxy.then(|| Ports::open(machines(network))).transpose()?;
         let mut options = Options::for_scenario(scenario);
-        options.dial = network
-            .node_ids()
-            .map(Into::into)
-            .zip(ports.as_ref().map_or(Ok(Vec::new()), Ports::addresses)?)
-            .collect();
+        options.dial = ports.as_ref().map(Ports::addresses).transpose()?.unwrap_or_default();
         options.simulation.wait_for_start = true;
         options.simulation.record = Some(std::path::absolute(folder.path().join(LINK_RECORD))?);
         options.simulation.record_keys = settings.proxy;
 
         let mut cluster = Cluster::prepare(&settings.program, folder.path(), network, options)?;
-        let proxy = ports.map(|ports| start_proxy(ports, &cluster, network, journal)).transpose()?;
+        let operator = Arc::new(cluster.operator()?);
+        let proxy = ports.map(|ports| start_proxy(ports, &cluster, journal)).transpose()?;
         cluster.start()?;
         cluster.wait_ready(READY_PATIENCE).await?;
         cluster.publish()?;
         for (name, cores) in &settings.pins {
-            let pid = network.node_id(name).and_then(|node| cluster.pid(node));
+            let pid = operator.map.machine_named(name).ok().and_then(|machine| cluster.pid(machine));
             let pid = pid.with_context(|| format!("there is no node named {name:?}"))?;
             crate::pin::pin_process(pid, cores)
                 .with_context(|| format!("cannot pin {name:?} to cores {cores:?}"))?;
         }
 
-        let operator = Arc::new(cluster.operator()?);
-        let watch = |node| watch(operator.clone(), node, network.nodes.len(), journal.clone());
-        let _watchers = network.node_ids().map(watch).collect();
-        let data_folders =
-            network.nodes.iter().map(|node| cluster.layout().node(&node.name).data()).collect();
-        Ok(Self { cluster, operator, proxy, meter: Meter::default(), data_folders, _watchers, folder })
+        let watch = |machine| watch(operator.clone(), machine, network.nodes.len(), journal.clone());
+        let _watchers = machines(network).map(watch).collect();
+        Ok(Self { cluster, operator, proxy, meter: Meter::default(), _watchers, folder })
+    }
+
+    pub fn data_folder(&self, machine: MachineId) -> PathBuf {
+        self.cluster.layout().node(&self.operator.map.machine_name(machine)).data()
+    }
+
+    /// The first machine, if neither answers.
+    pub async fn active(&self, node: NodeId) -> MachineId {
+        let active = timeout(ROLE_PATIENCE, self.operator.active(node)).await;
+        active.ok().and_then(Result::ok).unwrap_or(node.into())
     }
 
     pub fn link_record(&self) -> PathBuf {
@@ -92,39 +96,58 @@ impl Rig {
     }
 
     pub fn sample(&mut self, at_s: f64) {
-        let nodes = self.operator.node_ids().map(|node| (Part::Node(node), self.cluster.pid(node)));
+        let nodes = self.operator.map.machines().map(|id| (Part::Machine(id), self.cluster.pid(id)));
         let others = [
             (Part::LinkSimulator, self.cluster.simulator_pid()),
             (Part::Generator, Some(std::process::id())),
         ];
         let processes: Vec<_> = nodes.chain(others).filter_map(|(part, pid)| Some((part, pid?))).collect();
-        self.meter.sample(at_s, &processes, &self.data_folders);
+        let folders: Vec<_> = self.operator.map.machines().map(|machine| self.data_folder(machine)).collect();
+        self.meter.sample(at_s, &processes, &folders);
     }
 
-    pub fn kill(&mut self, node: NodeId) -> Result<()> {
-        self.meter.read(self.cluster.pid(node).map(|pid| (Part::Node(node), pid)).as_slice());
-        self.cluster.kill(node)
+    pub fn kill(&mut self, machine: MachineId) -> Result<()> {
+        self.meter.read(self.cluster.pid(machine).map(|pid| (Part::Machine(machine), pid)).as_slice());
+        self.cluster.kill(machine)
     }
 }
 
-fn start_proxy(ports: Ports, cluster: &Cluster, network: &Network, journal: &Journal) -> Result<Proxy> {
-    let peer = |node: &keybraid_model::Node| {
-        let credentials = cluster.layout().node(&node.name).identity().read()?.credentials()?;
-        Ok(Peer { credentials, listen: cluster.settings(&node.name)?.peer_listen })
+fn machines(network: &Network) -> impl Iterator<Item = MachineId> {
+    network.node_ids().map(MachineId::first).flat_map(|first| {
+        [first].into_iter().chain(network.node(first.node).standby.then(|| first.partner()))
+    })
+}
+
+fn start_proxy(ports: Ports, cluster: &Cluster, journal: &Journal) -> Result<Proxy> {
+    let map = cluster.operator()?.map;
+    let peer = |machine| {
+        let name = map.machine_name(machine);
+        let credentials = cluster.layout().node(&name).identity().read()?.credentials()?;
+        Ok((machine, Peer { credentials, listen: cluster.settings(&name)?.peer_listen }))
     };
-    let peers = network.nodes.iter().map(peer).collect::<Result<_>>()?;
+    let peers = map.machines().map(peer).collect::<Result<_>>()?;
     Proxy::start(ports, peers, Trust::load([cluster.layout().ca()])?, journal.clone())
 }
 
-/// Asks one node for its status, and so its alarms, out of step with the others.
-async fn watch(operator: Arc<Operator>, node: NodeId, nodes: usize, journal: Journal) {
-    let phase = STATUS_PERIOD.mul_f64(node.index() as f64 / nodes as f64);
+/// Asks one machine for its status, and so its alarms, out of step with other nodes'.
+async fn watch(operator: Arc<Operator>, machine: MachineId, nodes: usize, journal: Journal) {
+    let phase = STATUS_PERIOD.mul_f64(machine.node.index() as f64 / nodes as f64);
     let mut ticks = interval_at(Instant::now() + phase, STATUS_PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (mut takeovers, mut uptime_s) = (None, 0.0);
     loop {
         ticks.tick().await;
-        if let Ok(report) = operator.status(node).await {
-            journal.push(Event::Status { at: Instant::now(), node, status: Box::new(report.status) });
+        let Ok(report) = operator.machine_status(machine).await else { continue };
+        let (at, own) = (Instant::now(), report.status.machine);
+        // A new process counts from nothing.
+        if std::mem::replace(&mut uptime_s, report.uptime_s) > report.uptime_s {
+            takeovers = Some(0);
+        }
+        for _ in takeovers.replace(own.takeovers).unwrap_or(own.takeovers)..own.takeovers {
+            journal.push(Event::Takeover { at, machine: report.name.clone() });
+        }
+        if own.role == Role::Active || !own.has_standby {
+            journal.push(Event::Status { at, node: machine.node, status: Box::new(report.status) });
         }
     }
 }

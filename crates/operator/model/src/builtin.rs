@@ -8,7 +8,7 @@ macro_rules! tidewater {
     };
 }
 
-const SCENARIOS: [(&str, &str); 8] = [
+const SCENARIOS: [(&str, &str); 9] = [
     ("steady", tidewater!("steady")),
     ("busy-link-dies", tidewater!("busy-link-dies")),
     ("crashes", tidewater!("crashes")),
@@ -16,6 +16,7 @@ const SCENARIOS: [(&str, &str); 8] = [
     ("saturation", tidewater!("saturation")),
     ("shortage", tidewater!("shortage")),
     ("slow-links", tidewater!("slow-links")),
+    ("takeovers", tidewater!("takeovers")),
     ("tampering", tidewater!("tampering")),
 ];
 

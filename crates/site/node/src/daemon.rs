@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keybraid_https::listen;
-use keybraid_store::{Records, Store, StoreError};
+use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use zeroize::Zeroizing;
@@ -28,11 +28,6 @@ const MAX_THREADS: usize = 4;
 /// Nodes that have called to compare configurations. Any more must call again.
 const WAITING_CALLERS: usize = 32;
 
-/// A running node stopped because it could not make a write durable.
-#[derive(Debug, thiserror::Error)]
-#[error("stopping, since a write could not be made durable: {0}")]
-pub struct DiskFailure(pub(crate) StoreError);
-
 /// Reads and checks a node's configuration without starting it.
 pub fn check(settings_path: &Path) -> Result<()> {
     let config = Loaded::read(&absolute(settings_path)?)?;
@@ -40,7 +35,7 @@ pub fn check(settings_path: &Path) -> Result<()> {
     config.check_follows(&config)
 }
 
-/// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`]. `data` overrides its data folder.
+/// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`](crate::DiskFailure). `data` overrides its data folder.
 pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     // Opening the store takes a while, and until it is caught, SIGHUP ends the process.
     let hung_up = Arc::new(AtomicBool::new(false));

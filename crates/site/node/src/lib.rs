@@ -1,4 +1,4 @@
-//! The Keybraid daemon: [`keybraid_core::Node`] on real sockets, a real disk and the system's randomness.
+//! The Keybraid daemon: [`keybraid_core::Machine`] on real sockets, a real disk and the system's randomness.
 //!
 //! The `engine` owns the core. The `key_service` brings it requests, which reach the node through
 //! `api`. `peers` brings it messages and `devices` link key, and [`run`] joins them up.
@@ -23,4 +23,5 @@ mod peers;
 mod reconfigure;
 pub mod skip;
 
-pub use daemon::{DiskFailure, check, run};
+pub use daemon::{check, run};
+pub use engine::DiskFailure;

@@ -1,11 +1,8 @@
-//! One application's connection to its node.
-
-use std::io;
+//! One application's connections to its node.
 
 use keybraid_check::Digest;
 use keybraid_core::KeyId;
-use keybraid_etsi::{ClientError, Connection, Endpoint, Reply, Request};
-use tokio::task::JoinHandle;
+use keybraid_etsi::{ClientError, Reply, Request, Site};
 
 /// What a history records of a key. A batch counts as one long key.
 pub(super) struct Fetched {
@@ -16,44 +13,33 @@ pub(super) struct Fetched {
 }
 
 pub(super) struct Application {
-    endpoint: Endpoint,
+    site: Site,
     keep_alive: bool,
-    open: Option<Connection>,
-    /// Outlives a call that is abandoned. Otherwise a paused node would wake to a queue of dead
-    /// handshakes, one for each rekey that fell due meanwhile.
-    opening: Option<JoinHandle<Result<Connection, ClientError>>>,
 }
 
 impl Application {
-    pub fn new(endpoint: Endpoint, keep_alive: bool) -> Self {
-        Self { endpoint, keep_alive, open: None, opening: None }
+    pub fn new(site: Site, keep_alive: bool) -> Self {
+        Self { site, keep_alive }
     }
 
     /// The same identity, with no connection yet.
     pub fn twin(&self) -> Self {
-        Self::new(self.endpoint.clone(), self.keep_alive)
+        Self::new(self.site.twin(), self.keep_alive)
     }
 
     pub async fn connect(&mut self) -> Result<(), ClientError> {
-        if self.keep_alive && self.open.is_none() {
-            self.open = Some(self.new_connection().await?);
+        if self.keep_alive && !self.site.is_connected() {
+            Box::pin(self.site.connect()).await
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 
-    /// Like any HTTP client, this tries once more if a kept connection turns out to have closed.
     pub async fn call(&mut self, request: &Request) -> Result<Reply, ClientError> {
-        if !self.keep_alive {
-            return Box::pin(self.endpoint.send(request)).await;
+        match self.keep_alive {
+            true => self.site.send(request).await,
+            false => Box::pin(async { self.site.twin().send(request).await }).await,
         }
-        if let Some(connection) = self.open.take() {
-            match self.call_on(connection, request).await {
-                Err(ClientError::Io(_)) => {}
-                answer => return answer,
-            }
-        }
-        let connection = self.new_connection().await?;
-        self.call_on(connection, request).await
     }
 
     /// A call whose reply must hold keys.
@@ -65,23 +51,5 @@ impl Application {
         }
         let keys: Vec<_> = container.keys.iter().map(|key| key.bytes.expose()).collect();
         Ok(Fetched { ids, digest: Digest::of(&keys.concat()), single_path: container.extension.single_path })
-    }
-
-    async fn call_on(&mut self, mut connection: Connection, request: &Request) -> Result<Reply, ClientError> {
-        let reply = connection.send(request).await?;
-        self.open = connection.is_reusable().then_some(connection);
-        Ok(reply)
-    }
-
-    async fn new_connection(&mut self) -> Result<Connection, ClientError> {
-        // An attempt that ended while nobody waited may have met a process that is gone by now.
-        self.opening.take_if(|opening| opening.is_finished());
-        let opening = self.opening.get_or_insert_with(|| {
-            let endpoint = self.endpoint.clone();
-            tokio::spawn(async move { endpoint.connect().await })
-        });
-        let opened = opening.await;
-        self.opening = None;
-        opened.map_err(io::Error::other)?
     }
 }

@@ -12,8 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::LoadKit;
 use keybraid_core::NodeId;
-use keybraid_etsi::Endpoint;
+use keybraid_etsi::Site;
 use keybraid_model::{Network, Pair};
+use keybraid_node::config::MapNode;
 use keybraid_tls::Role;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -78,7 +79,8 @@ impl Generator {
         journal: Journal,
     ) -> Result<Self> {
         let (files, _) = rlimit::Resource::NOFILE.get()?;
-        let needed = 2 * pairs.len() as u64 + SPARE_FILES;
+        let machines = kit.map.nodes.iter().map(|node| node.sides().count()).max().unwrap_or(1);
+        let needed = (2 * machines * pairs.len()) as u64 + SPARE_FILES;
         ensure!(
             needed <= files,
             "{} pairs need {needed} open files, and the limit is {files}: raise it, or share the pairs among \
@@ -86,12 +88,14 @@ impl Generator {
             pairs.len()
         );
 
-        let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, &node.url)).collect();
+        let both =
+            |node: &MapNode| Vec::from_iter(node.sides().filter_map(|side| node.url_of(side))).join(",");
+        let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, both(node))).collect();
         let application = |name: String, node: NodeId| -> Result<Application> {
             let node = &network.node(node).name;
             let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
-            Ok(Application::new(Endpoint::new(url, tls)?, !conduct.handshake_per_call))
+            Ok(Application::new(Site::new(url, tls)?, !conduct.handshake_per_call))
         };
         let (shared, wrong_slaves) = (Arc::new(Shared { journal }), wrong_slaves(pairs));
         let task = |pair: &Pair| {

@@ -5,6 +5,7 @@
 
 mod reply;
 mod request;
+mod site;
 mod words;
 
 use std::io;
@@ -22,6 +23,7 @@ use tokio_rustls::client::TlsStream;
 use crate::ApiError;
 pub use reply::Reply;
 pub use request::Request;
+pub use site::Site;
 
 /// Left alone, the kernel spaces its tries up to a minute apart, and so finds a machine that has come
 /// back long after a fresh dial would.

@@ -7,7 +7,11 @@ use keybraid_core::{Batch, Input};
 use keybraid_store::{Store, StoreError, audit};
 
 use super::handle::{EngineHandle, Event};
-use crate::DiskFailure;
+
+/// A running node stopped because it could not make a write durable.
+#[derive(Debug, thiserror::Error)]
+#[error("stopping, since a write could not be made durable: {0}")]
+pub struct DiskFailure(StoreError);
 
 pub enum Job {
     Commit(Batch),

@@ -22,12 +22,12 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use calls::Calls;
+pub use disk::DiskFailure;
 use disk::{Disk, Job};
 use handle::Event;
 pub use handle::{EngineHandle, KeyRequest};
 pub use receipt::Receipt;
 
-use crate::DiskFailure;
 use crate::config::{Current, Loaded};
 use crate::devices::Devices;
 use crate::entropy::SystemEntropy;

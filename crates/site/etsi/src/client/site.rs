@@ -1,0 +1,199 @@
+//! An application's connections to its node's one or two machines, and the choice between them.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use keybraid_tls::ClientConfig;
+use keybraid_types::Refusal;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
+
+use super::{ClientError, Connection, Endpoint, Reply, Request};
+
+/// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
+const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
+/// Once one machine has said no, the other has this long to say yes. A running one answers sooner.
+const SECOND_OPINION_LIMIT: Duration = Duration::from_millis(200);
+const REDIAL_SPARE_EVERY: Duration = Duration::from_secs(1);
+
+type Outcome = Result<Reply, ClientError>;
+
+/// Makes one call at a time, on connections that it keeps. A request may be served twice: once more
+/// if a kept connection has closed, and by both machines if one is slow.
+pub struct Site {
+    first: Machine,
+    second: Option<Box<Machine>>,
+    /// Whichever answered last is asked first. Twins share this.
+    prefers_second: Arc<AtomicBool>,
+}
+
+struct Machine {
+    endpoint: Endpoint,
+    open: Option<Connection>,
+    /// Outlives a call that is abandoned. Otherwise a paused machine would wake to a queue of dead
+    /// handshakes, one for each call made meanwhile.
+    opening: Option<JoinHandle<Result<Connection, ClientError>>>,
+    redial_at: Instant,
+}
+
+impl Site {
+    /// `urls` is one URL, or a node's two with a comma between.
+    pub fn new(urls: &str, tls: Arc<ClientConfig>) -> Result<Self, ClientError> {
+        let mut machines =
+            urls.split(',').map(|url| Endpoint::new(url.trim(), tls.clone()).map(Machine::new));
+        match (machines.next().transpose()?, machines.next().transpose()?, machines.next()) {
+            (Some(first), second, None) => {
+                Ok(Self { first, second: second.map(Box::new), prefers_second: Arc::default() })
+            }
+            _ => Err(ClientError::Address(urls.into())),
+        }
+    }
+
+    /// The same machines, with no connection yet.
+    pub fn twin(&self) -> Self {
+        let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
+        let second = self.second.as_deref().map(twin).map(Box::new);
+        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone() }
+    }
+
+    /// Connects to each machine ahead of need, and returns when one has answered.
+    pub async fn connect(&mut self) -> Result<(), ClientError> {
+        let Some(second) = &mut self.second else { return self.first.connect().await };
+        let (mut first, mut second) = (pin!(self.first.connect()), pin!(second.connect()));
+        tokio::select! {
+            Ok(()) = &mut first => {}
+            Ok(()) = &mut second => {}
+            else => return Err(io::Error::other("neither machine can be reached").into()),
+        }
+        Ok(())
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.first.open.is_some() || self.second.as_ref().is_some_and(|second| second.open.is_some())
+    }
+
+    /// Any status is an `Ok`, as in [`Connection::send`].
+    pub async fn send(&mut self, request: &Request) -> Outcome {
+        let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
+        let preferred = self.prefers_second.load(Ordering::Relaxed);
+        let (usual, spare) = if preferred { (second, &mut self.first) } else { (&mut self.first, second) };
+        if usual.open.is_some() {
+            spare.keep_warm();
+        }
+        let (outcome, by_spare) = Box::pin(ask(usual, spare, request)).await;
+        if by_spare {
+            self.prefers_second.store(!preferred, Ordering::Relaxed);
+        }
+        outcome
+    }
+}
+
+/// Also returns whether the outcome is the spare's. The loser's call is dropped, which closes its
+/// connection, so that its node knows that any key in that reply went unread.
+async fn ask(usual: &mut Machine, spare: &mut Machine, request: &Request) -> (Outcome, bool) {
+    let mut usual = pin!(usual.send(request));
+    let early = match timeout(ASK_OTHER_AFTER, &mut usual).await {
+        Ok(Ok(reply)) if !is_unable(&reply) => return (Ok(reply), false),
+        early => early.ok(),
+    };
+    let mut spare = Box::pin(spare.send(request));
+    let (earlier, by_spare) = match early {
+        Some(outcome) => (outcome, false),
+        None => tokio::select! {
+            outcome = &mut usual => (outcome, false),
+            outcome = &mut spare => (outcome, true),
+        },
+    };
+    let later = async { if by_spare { usual.await } else { spare.await } };
+    let later = match &earlier {
+        Ok(reply) if is_final(reply) => None,
+        // "Not found" may mean only that the other machine's reply holds the key.
+        Ok(_) => timeout(SECOND_OPINION_LIMIT, later).await.ok(),
+        Err(_) => Some(later.await),
+    };
+    let rank =
+        |outcome: &Outcome| outcome.as_ref().ok().map(|reply| (reply.status.is_success(), !is_unable(reply)));
+    match later.filter(|later| rank(later) > rank(&earlier)) {
+        Some(later) => (later, !by_spare),
+        None => (earlier, by_spare),
+    }
+}
+
+fn refusal(reply: &Reply) -> Option<Refusal> {
+    reply.success().err()?.reason
+}
+
+/// The trouble is this machine's own, so its partner may do better.
+fn is_unable(reply: &Reply) -> bool {
+    matches!(refusal(reply), Some(Refusal::CatchingUp | Refusal::Overloaded))
+}
+
+fn is_final(reply: &Reply) -> bool {
+    reply.status.is_success() || matches!(refusal(reply), Some(Refusal::Shortage | Refusal::Quota))
+}
+
+impl Machine {
+    fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, open: None, opening: None, redial_at: Instant::now() }
+    }
+
+    fn dial(&mut self) -> &mut JoinHandle<Result<Connection, ClientError>> {
+        let endpoint = &self.endpoint;
+        self.opening.get_or_insert_with(|| {
+            let endpoint = endpoint.clone();
+            tokio::spawn(async move { endpoint.connect().await })
+        })
+    }
+
+    /// So that a takeover does not begin with every application's handshake.
+    fn keep_warm(&mut self) {
+        self.collect_dial();
+        if self.open.is_none() && Instant::now() >= self.redial_at {
+            self.redial_at = Instant::now() + REDIAL_SPARE_EVERY;
+            self.dial();
+        }
+    }
+
+    /// A dial that failed while nobody waited says nothing about the machine as it is now.
+    fn collect_dial(&mut self) {
+        if let Some(ended) = self.opening.take_if(|opening| opening.is_finished()) {
+            self.open = futures_util::FutureExt::now_or_never(tokio::task::unconstrained(ended))
+                .and_then(|dialled| dialled.ok()?.ok());
+        }
+    }
+
+    async fn connect(&mut self) -> Result<(), ClientError> {
+        self.collect_dial();
+        if self.open.is_none() {
+            let dialled = self.dial().await;
+            self.opening = None;
+            self.open = Some(dialled.map_err(io::Error::other)??);
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, request: &Request) -> Outcome {
+        self.collect_dial();
+        let mut is_kept = self.open.is_some();
+        loop {
+            self.connect().await?;
+            let mut connection = self.open.take().expect("just connected");
+            match connection.send(request).await {
+                Err(ClientError::Io(_)) if std::mem::take(&mut is_kept) => {}
+                outcome => {
+                    self.open = connection.is_reusable().then_some(connection);
+                    return outcome;
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.opening.iter().for_each(JoinHandle::abort);
+    }
+}
