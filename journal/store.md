@@ -45,6 +45,31 @@ fell over when they did not. These two ran side by side.
 
 Packs also hide record names, and let one digest show a lost or stale row. They cost an index of names in memory.
 
+## A stall once a second
+
+Four clients taking 128-key batches on 200 Mbit/s links waited 190 ms once a second, and were refused. The journal passed
+its 32 MB limit within the second, and the commit that crossed it ran the fold itself. Now a full journal only wakes the
+folding thread. One 10 s run each, on a shared machine:
+
+| Fold early at | Batches | Refused | Longest wait (ms) | Median node (MB) |
+|---|---|---|---|---|
+| As it was | 14,257 | 40 | 192 | 338 |
+| 100 MB, so nearly never | 14,693 | 0 | 33 | 276 |
+| 8 MB | 18,458 | 0 | 9.5 | 159 |
+| 2 MB | 17,894 | 0 | 9.5 | 117 |
+
+4 MB was kept. On a quiet 32-core AMD EPYC, four alternating runs of 20 s, with the newer generator for both:
+
+| | `57f07a3` | `e7df923` |
+|---|---|---|
+| Refused | 48 to 68 | 0 |
+| Longest served wait (ms) | 138 to 165 | 14.5 to 20.7 |
+| Median wait (ms) | 2.2 to 2.5 | 3.0 to 3.1 |
+| Batches served | 24,793 to 25,329 | 24,402 to 25,179 |
+
+The median rose because the clients no longer spend a fifth of their time stalled, during which the nodes bound keys ahead; that
+is a guess, and was not measured. The later commit also stores each key's paths, among other changes.
+
 ## A precaution that was dropped
 
 Both of those versions put a page of filler before each value, to push it onto overflow pages, for fear that

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use keybraid_core::MachineId;
 use keybraid_etsi::{Key, Request};
 use keybraid_node::admin_api::STATUS_PATH;
 use keybraid_tls::{Authority, Role};
@@ -111,6 +112,28 @@ async fn either_node_alone_says_who_got_a_key_and_over_which_relays() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_key_issued_while_a_machine_was_away_is_found_once_on_the_other() {
+    let mut net =
+        Net::start(&SMALL.replace("apps = [\"alice\"]", "apps = [\"alice\"], standby = true")).await;
+    let (saved, mut pair, first) = (Scratch::new(), net.pair(), MachineId::first(net.id("west")));
+    let issued = |net: &Net| lines(&query(net, "--node west").stdout).len();
+    pair.rekey().await;
+    until("it is recorded", async || issued(&net) == 1).await;
+    net.cluster.kill(first.partner()).unwrap();
+    pair.rekey().await;
+    until("it is recorded", async || issued(&net) == 2).await;
+    net.cluster.restart(first.partner()).unwrap();
+    net.cluster.wait_ready(PATIENCE).await.unwrap();
+    net.run("admin hand-over west").succeeds();
+    assert_eq!(issued(&net), 2);
+
+    let [west, standby] = ["west", "west.standby"].map(|machine| export(&net, machine, saved.path()));
+    assert_eq!(lines(&audit(&format!("query --json --export {standby} {west}")).succeeds().stdout).len(), 2);
+    let alone = audit(&format!("query --json --export {standby}")).succeeds();
+    assert!(alone.stderr.contains("no export from the machine \"west\""), "{alone:?}");
 }
 
 #[tokio::test]

@@ -207,7 +207,7 @@ fn signed_export(store: &Store, authority: &Authority, role: Role) -> Vec<Block>
     while let Some(from) = next {
         let start = blocks.first().map(|block| block.first);
         let mut page = store.audit().export(&ExportQuery { from, start }).unwrap();
-        page.attest(start, vec!["west".into()], &node).unwrap();
+        page.attest(start, vec!["west".into()], None, &node).unwrap();
         blocks.extend(page.blocks);
         next = page.next;
     }

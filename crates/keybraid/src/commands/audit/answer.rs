@@ -1,10 +1,10 @@
 //! Prints what a search finds, and then where it may have missed something.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 
 use anyhow::Result;
-use keybraid_core::{AuditEntry, NodeId};
+use keybraid_core::{AuditEntry, KeyId, NodeId};
 use keybraid_dashboard::{printable, word};
 use keybraid_store::AuditPage;
 use keybraid_store::audit::{Event, Gap, GapCause};
@@ -17,17 +17,27 @@ pub struct Answer<Out> {
     json: bool,
     /// How many there were of each cause at each node, and the time of the last.
     gaps: BTreeMap<(GapCause, String), (usize, u64)>,
+    /// The entries printed so far, if one may come from both of a node's machines.
+    printed: Option<HashSet<(u64, u8, KeyId)>>,
 }
 
 impl<Out: Write> Answer<Out> {
     pub fn new(out: Out, json: bool) -> Self {
-        Self { out, json, gaps: BTreeMap::new() }
+        Self { out, json, gaps: BTreeMap::new(), printed: None }
+    }
+
+    /// Whether the entries that follow may repeat one another. Each is printed once.
+    pub fn expect_copies(&mut self, expected: bool) {
+        self.printed = expected.then(HashSet::new);
     }
 
     /// `names` has every node's, by number.
     pub fn add(&mut self, node: &str, names: &[String], page: AuditPage) -> Result<()> {
         for (number, entry) in page.entries {
-            self.print_key(node, names, number, entry)?;
+            let identity = (entry.unix_ms, entry.event as u8, entry.id);
+            if self.printed.as_mut().is_none_or(|printed| printed.insert(identity)) {
+                self.print_key(node, names, number, entry)?;
+            }
         }
         for (number, event) in page.events {
             self.print_event(node, number, event)?;

@@ -114,8 +114,11 @@ pub fn verify(exports: &[PathBuf], signers: &Signers, out: &mut impl Write) -> R
             Ok(writeln!(out, "{}", printable(&format!("{place}: {finding}")))?)
         };
         let vouched = Export::open(path)?.check(&policy, |block| verifier.check(block), report)?;
-        for Signed { by, unix_ms, .. } in vouched.signed {
-            writeln!(out, "{}: signed by {by} at {}", path.display(), time_of(unix_ms))?;
+        for Signed { by, attestation } in vouched.signed {
+            writeln!(out, "{}: signed by {by} at {}", path.display(), time_of(attestation.unix_ms))?;
+            if let Some(partner) = attestation.partner {
+                writeln!(out, "The node's other machine, {partner:?}, has a trail of its own.")?;
+            }
         }
         vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
     }

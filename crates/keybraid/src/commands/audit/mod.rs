@@ -32,7 +32,7 @@ enum Action {
         /// The network's directory, from `up` or `bundle`
         #[arg(long)]
         dir: PathBuf,
-        /// The node whose trail it is
+        /// The node whose trail it is. Its standby, NAME.standby, has another
         #[arg(long)]
         node: String,
         /// Start with the block that holds this entry
@@ -71,10 +71,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 async fn export(dir: &Path, node: &str, from: u64, out: &mut impl Write) -> Result<()> {
     let operator = Operator::open(dir)?;
-    let (node, mut next, mut start) = (operator.node_id(node)?, Some(from), None);
+    let (machine, mut next, mut start) = (operator.map.machine_named(node)?, Some(from), None);
     while let Some(from) = next {
         let request = Request::post(AUDIT_EXPORT_PATH, serde_json::to_vec(&ExportQuery { from, start })?);
-        let page: ExportPage = operator.call(node, &request).await?.json()?;
+        let page: ExportPage = operator.call_machine(machine, &request).await?.json()?;
         for block in &page.blocks {
             writeln!(out, "{}", serde_json::to_string(block)?)?;
         }

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::Operator;
-use keybraid_core::{KeyId, NodeId};
+use keybraid_core::{KeyId, MachineId};
 use keybraid_dashboard::printable;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::AUDIT_PATH;
@@ -81,16 +81,19 @@ impl Query {
         let named = self.node.iter().map(|name| operator.node_id(name)).collect::<Result<Vec<_>>>()?;
         let (names, mut all_answered) = (names_in(operator), true);
         for node in if named.is_empty() { operator.node_ids().collect() } else { named.clone() } {
-            let mut next = Some(0);
-            while let Some(from) = next.take() {
-                match self.page(operator, node, from).await {
-                    Ok(page) => {
-                        next = page.next;
-                        answer.add(&names[node.index()], &names, page)?;
-                    }
-                    Err(error) => {
-                        eprintln!("warning: entries may be missing: {error:#}");
-                        all_answered = false;
+            answer.expect_copies(operator.machines_of(node).count() > 1);
+            for machine in operator.machines_of(node) {
+                let (name, mut next) = (operator.map.machine_name(machine), Some(0));
+                while let Some(from) = next.take() {
+                    match self.page(operator, machine, from).await {
+                        Ok(page) => {
+                            next = page.next;
+                            answer.add(&name, &names, page)?;
+                        }
+                        Err(error) => {
+                            eprintln!("warning: entries may be missing: {error:#}");
+                            all_answered = false;
+                        }
                     }
                 }
             }
@@ -101,9 +104,9 @@ impl Query {
         Ok(all_answered)
     }
 
-    async fn page(&self, operator: &Operator, node: NodeId, from: u64) -> Result<AuditPage> {
+    async fn page(&self, operator: &Operator, machine: MachineId, from: u64) -> Result<AuditPage> {
         let request = Request::post(AUDIT_PATH, serde_json::to_vec(&self.filters(from))?);
-        Ok(operator.call(node, &request).await?.json()?)
+        Ok(operator.call_machine(machine, &request).await?.json()?)
     }
 
     /// Checks every file before it prints anything from one.
@@ -111,7 +114,7 @@ impl Query {
         let policy = self.signers.policy(operator.map(|operator| operator.layout.ca()))?;
         let mut exports = self.export.iter().map(|path| Export::open(path)).collect::<Result<Vec<_>>>()?;
         let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), true);
-        let mut names = operator.map(names_in).unwrap_or_default();
+        let mut signed = Vec::new();
         for export in &mut exports {
             let check_chain = |block: &Block| trails.entry(block.trail).or_default().check(block);
             let vouched = export.check(&policy, check_chain, |finding, place| {
@@ -125,11 +128,19 @@ impl Query {
                 Ok(())
             })?;
             vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
-            // A node keeps its number and name for good, so the longest list is the latest.
-            let lists = vouched.signed.into_iter().map(|signed| signed.names);
-            names = lists.chain([names]).max_by_key(Vec::len).unwrap_or_default();
+            signed.extend(vouched.signed);
             export.rewind()?;
         }
+        let partners: BTreeSet<_> =
+            signed.iter().filter_map(|each| each.attestation.partner.as_deref()).collect();
+        for partner in partners.iter().filter(|partner| signed.iter().all(|each| *each.by.name != ***partner))
+        {
+            eprintln!("warning: entries may be missing: there is no export from the machine {partner:?}");
+        }
+        answer.expect_copies(!partners.is_empty());
+        // A node keeps its number and name for good, so the longest list is the latest.
+        let lists = signed.into_iter().map(|each| each.attestation.names).chain(operator.map(names_in));
+        let names = lists.max_by_key(Vec::len).unwrap_or_default();
 
         let (filters, mut seen) = (self.filters(0), BTreeSet::new());
         for export in &exports {

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use keybraid_core::MachineId;
 use keybraid_core::{Event, Input, Side};
 use keybraid_https::{HttpError, HttpRequest, Method, Response, StatusCode, response};
 use keybraid_store::audit::{self, Caller};
@@ -46,7 +47,10 @@ impl Api {
             (&Method::POST, AUDIT_EXPORT_PATH) => {
                 let export = move |audit: &AuditReader, query: &ExportQuery| {
                     let mut page = audit.export(query)?;
-                    page.attest(query.start, config.names(), &config.credentials)?;
+                    let own = MachineId { node: config.core.id, side: config.machines.side };
+                    let partner = config.machines.paired.contains(&own.node).then(|| own.partner());
+                    let partner = partner.map(|machine| config.machine_name(machine));
+                    page.attest(query.start, config.names(), partner, &config.credentials)?;
                     Ok(page)
                 };
                 self.read_audit(request, export).await

@@ -19,11 +19,13 @@ pub struct Attestation {
     pub unix_ms: u64,
     /// Every node's name, by the number that paths give it.
     pub names: Vec<String>,
+    /// The node's other machine. Each has a trail, which lacks what the other did while it was away.
+    pub partner: Option<String>,
     pub signature: Signature,
 }
 
-fn document(last: &Block, start: u64, unix_ms: u64, names: &[String]) -> Vec<u8> {
-    let signed = (last.trail, start, last.end(), last.hash.0, &last.node, unix_ms, names);
+fn document(last: &Block, start: u64, unix_ms: u64, names: &[String], partner: &Option<String>) -> Vec<u8> {
+    let signed = (last.trail, start, last.end(), last.hash.0, &last.node, unix_ms, names, partner);
     serde_json::to_vec(&signed).expect("plain data serialises")
 }
 
@@ -34,14 +36,15 @@ impl ExportPage {
         &mut self,
         start: Option<u64>,
         names: Vec<String>,
+        partner: Option<String>,
         node: &Credentials,
     ) -> Result<(), keybraid_tls::Error> {
         self.blocks.iter_mut().for_each(|block| block.node = Some(node.identity.name.to_string()));
         let start = start.or(self.blocks.first().map(|block| block.first));
         if let (None, Some(start), Some(last)) = (self.next, start, self.blocks.last_mut()) {
             let unix_ms = crate::unix_ms();
-            let signature = node.sign(PURPOSE, &document(last, start, unix_ms, &names))?;
-            last.attestation = Some(Attestation { start, unix_ms, names, signature });
+            let signature = node.sign(PURPOSE, &document(last, start, unix_ms, &names, &partner))?;
+            last.attestation = Some(Attestation { start, unix_ms, names, partner, signature });
         }
         Ok(())
     }
@@ -50,8 +53,7 @@ impl ExportPage {
 /// An export whose signature holds.
 pub struct Signed {
     pub by: Identity,
-    pub unix_ms: u64,
-    pub names: Vec<String>,
+    pub attestation: Attestation,
 }
 
 /// The lines since the last signature.
@@ -98,11 +100,7 @@ impl<'a> Signatures<'a> {
             Err(cause) => Some(Finding::BadSignature { cause }),
             Ok(_) if !run.is_whole || run.start != attestation.start => Some(Finding::NotAsSigned),
             Ok(by) => {
-                self.signed.push(Signed {
-                    by,
-                    unix_ms: attestation.unix_ms,
-                    names: attestation.names.clone(),
-                });
+                self.signed.push(Signed { by, attestation: attestation.clone() });
                 None
             }
         }
@@ -123,8 +121,8 @@ impl<'a> Signatures<'a> {
     }
 
     fn signer(&self, last: &Block, attestation: &Attestation) -> Result<Identity, String> {
-        let Attestation { start, unix_ms, names, signature } = attestation;
-        let signer = signature.verify(PURPOSE, &document(last, *start, *unix_ms, names));
+        let Attestation { start, unix_ms, names, partner, signature } = attestation;
+        let signer = signature.verify(PURPOSE, &document(last, *start, *unix_ms, names, partner));
         let signer = signer.map_err(|cause| cause.to_string())?;
         if signer.role != Role::Node || Some(&*signer.name) != last.node.as_deref() {
             return Err(format!("{signer} signed it, and only the node itself may"));

@@ -1,0 +1,43 @@
+# A trail that outlives a node, and exports that cannot be rewritten
+
+## The problem
+
+In 0.1.0 only the master's node knew a key's paths, and wrote them up to half a second after replying. A crash or a lost
+disk there left no answer, and a query did not say so. An export was a bare hash chain, which anyone could recompute.
+
+## Paths
+
+| Option | Verdict |
+|---|---|
+| Sync the entry before replying | Puts a sync in every wait, and does nothing for a lost disk |
+| One entry for each bind, at both nodes | Cheapest, but every search becomes a join with an entry up to ten minutes older |
+| Send the paths with the bind, and store them with the key | Kept. Either node's entry is whole. A key repeats its neighbour's paths for one byte on the wire. |
+
+Only the last was built. Working it through showed a second hole: a key that is shipped again after a lost disk passes
+further relays, which nothing recorded. The sender now records that as it ships, since the relays see the key even if the
+shipment never arrives.
+
+What remains is a key that was issued in the half second before a crash and never collected. The slave's node holds
+it but was never told the pair. The query reports the crash.
+
+## Gaps
+
+A restart is recorded when the node comes back, which may be days after the entries that it lost. A search by time would
+skip that block, and so would the byte scan for an ID. Blocks with a gap therefore have an earliest time of 0, and are always
+decoded. Marking the old blocks is the migration to format 3: 0.34 s for 856,000 entries. A stop in good order is now recorded, or
+every upgrade would look like a crash and the warnings would be ignored.
+
+## Signatures
+
+The node signs an export when it is made, not each block as it is written: that costs nothing while serving, and a stored signature
+would prove no more, since the same node holds the key. A header and a trailer line would have broken scripts that take each
+line as a block, so the node's name is on every line and the signature on the last.
+
+Unsigned exports of 0.1.0 must still verify, so a forger could strip the signature and claim to be one. That cannot be told from the
+file. With `--ca`, unsigned exports therefore fail unless asked for.
+
+## Growing
+
+Hashes cover the postcard form of the entries, so no entry can gain a field. Events have a kind and details in plain text, which
+needs no new format. Anything more for each key, such as its share on each path, needs a new variant at the end of `Entry`.
+A node's two machines fold at different moments, so their blocks differ: each has its own trail, and a search merges them.
