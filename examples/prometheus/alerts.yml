@@ -35,7 +35,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} raised {{ $labels.kind }} about {{ $labels.peer }}" }
       - alert: KeybraidAlarm
-        expr: keybraid_alarm{kind=~"no-key|peer-down|single-path|shortage|quota|no-witnesses|frozen-key"} == 1
+        expr: keybraid_alarm{kind!~"eavesdropping|divergence|bad-frame|rolled-back"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} raised {{ $labels.kind }} about {{ $labels.peer }}" }

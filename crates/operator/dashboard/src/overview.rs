@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use keybraid_core::{AlarmKind, AlarmSubject, Grade, NodeId, Path, Refusal};
+use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, Grade, NodeId, Path, Refusal};
 use keybraid_node::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 use keybraid_node::config::{MapLink, MapNode, NetworkMap};
 use serde::Serialize;
@@ -22,6 +22,8 @@ pub struct Overview {
     pub alarms: Vec<AlarmView>,
     /// The certificates behind any `certificate-expiring` alarm.
     pub expiring: BTreeSet<String>,
+    /// The pairs behind any `quota` alarm.
+    pub full_quotas: Vec<FullQuota>,
     /// In the order of their numbers.
     pub nodes: Vec<NodeView>,
     pub links: Vec<LinkView>,
@@ -159,7 +161,19 @@ impl Overview {
         let totals = Totals::new(&links, &routes, readings);
         let expiring =
             readings.iter().filter_map(Readings::latest).flat_map(|report| report.expiring.clone()).collect();
-        Ok(Self { name: map.name.clone(), expiring, simulated, totals, alarms, nodes, links, routes })
+        let statuses = readings.iter().filter_map(Readings::latest).map(|report| &report.status);
+        let full_quotas = statuses.flat_map(|status| status.full_quotas.clone()).collect();
+        Ok(Self {
+            name: map.name.clone(),
+            full_quotas,
+            expiring,
+            simulated,
+            totals,
+            alarms,
+            nodes,
+            links,
+            routes,
+        })
     }
 
     /// Every node in service answers and can issue keys, and there is no alarm.

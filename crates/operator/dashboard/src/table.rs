@@ -51,6 +51,18 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         writeln!(out, "{}\t{about}\t{by}", word(alarm.kind))?;
     }
     advice(overview, &mut out)?;
+    if !overview.full_quotas.is_empty() {
+        writeln!(out, "\nMASTER AT ITS QUOTA\tSLAVE\tUNCOLLECTED")?;
+        for pair in &overview.full_quotas {
+            writeln!(
+                out,
+                "{}\t{}\t{}",
+                printable(&pair.master),
+                printable(&pair.slave),
+                pair.uncollected_keys
+            )?;
+        }
+    }
     if !overview.expiring.is_empty() {
         writeln!(out, "\nCERTIFICATES TO RENEW")?;
         overview.expiring.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use keybraid_core::Refusal;
+use keybraid_core::{AlarmKind, Refusal};
 use keybraid_etsi::Connection;
 
 use super::*;
@@ -77,12 +77,12 @@ async fn a_dead_slave_costs_only_its_own_pair_and_nothing_once_revoked() {
     assert_eq!(send(&alice, &to_sam).await.success().unwrap_err().reason, Some(Refusal::Quota));
     net.pair().rekey().await;
     let status = net.run("status").stdout;
-    assert!(status.contains("quota"), "{status}");
+    assert!(status.contains("quota") && status.contains("sam"), "{status}");
 
     net.run("admin revoke sam").succeeds();
     until("its keys and the alarm are gone", async || {
         let west = net.status("west").await;
-        west.uncollected_keys == 0 && west.alarms.iter().all(|alarm| format!("{:?}", alarm.kind) != "Quota")
+        west.uncollected_keys == 0 && west.alarms.iter().all(|alarm| alarm.kind != AlarmKind::Quota)
     })
     .await;
 }
