@@ -2,8 +2,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
+use anyhow::{Context, anyhow};
 use indicatif::{ProgressBar, ProgressStyle};
-use keybraid_core::SECOND;
+use keybraid_core::{SECOND, Tuning};
 use keybraid_sim::micros;
 use keybraid_sim::scenario::{Settings, simulate};
 use keybraid_sim::world::Noise;
@@ -19,6 +20,9 @@ pub struct Args {
     /// How long a disk sync takes
     #[arg(long, default_value_t = 0.5, value_name = "MS", value_parser = within(0.001, 10_000.0))]
     sync_ms: f64,
+    /// Change one of routing's tuning values at every node. A wrong name lists them all
+    #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',', value_parser = tuning_value)]
+    tune: Vec<(String, f32)>,
     #[command(flatten)]
     noise: NoiseArgs,
     #[command(flatten)]
@@ -61,10 +65,20 @@ struct FileArgs {
     levels_every: f64,
 }
 
+fn tuning_value(text: &str) -> anyhow::Result<(String, f32)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.trim().into(), value.trim().parse()?))
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let scenario = args.run.scenario.load()?;
     let (files, NoiseArgs { loss, duplicate, reorder, replay, forge }) = (args.files, args.noise);
+    let mut tuning = Tuning::default();
+    for (name, value) in &args.tune {
+        tuning.set(name, *value).map_err(|cause| anyhow!("--tune: {cause}"))?;
+    }
     let settings = Settings {
+        tuning,
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
         history: args.run.history,

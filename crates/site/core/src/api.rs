@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ids::StockId;
-use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Topology};
+use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Topology, Tuning};
 
 /// No message between nodes is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -47,11 +47,14 @@ pub struct Limits {
     pub reserve_s: u64,
     /// Reserve key older than this is discarded.
     pub reserve_age_s: u64,
+    #[serde(skip)]
+    pub tuning: Tuning,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { key_lifetime_s: 3600, quota_keys: 10_000, reserve_s: 600, reserve_age_s: 86_400 }
+        let tuning = Tuning::default();
+        Self { key_lifetime_s: 3600, quota_keys: 10_000, reserve_s: 600, reserve_age_s: 86_400, tuning }
     }
 }
 

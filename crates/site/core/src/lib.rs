@@ -68,6 +68,7 @@ mod service;
 mod status;
 mod stock;
 mod topology;
+mod tuning;
 pub mod wire;
 mod witness;
 
@@ -77,4 +78,5 @@ pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
 pub use node::Node;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};
+pub use tuning::Tuning;
 pub use wire::Side;

@@ -11,7 +11,7 @@ use link::{Encrypted, Incoming, Link, SpentKeys};
 
 use crate::env::Env;
 use crate::levels::{Levels, News};
-use crate::policy::admission;
+use crate::policy;
 use crate::wire::{Booking, Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Ticket};
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
@@ -153,7 +153,7 @@ impl Carrier {
         let level = link.as_ref().map_or(0, |link| link.level(env));
         let left = level.checked_sub(booking.bytes);
         match link.zip(left) {
-            Some((link, left)) if left >= admission::floor(&link.spec, booking.claim) => {
+            Some((link, left)) if left >= policy::floor(&link.spec, booking.claim) => {
                 booking.levels.push(left);
                 link.book(env.now, booking);
             }

@@ -21,9 +21,6 @@ const DOUBLINGS: f32 = 4.0;
 const DETOUR_SECONDS: f32 = 4.0;
 /// The share at which it leaves all of that.
 const HEAVY_DETOUR: f32 = 1.0 / 8.0;
-/// A shipment ahead of need leaves this much more. Thin supply then stays in the links, where any
-/// request can use it, and stocks refill only once a shortage is well over.
-const HEADROOM_SECONDS: f32 = 3.0;
 
 /// The seconds of key that a class must leave.
 struct Band {
@@ -43,7 +40,7 @@ const BULK: Band = Band { bottom: 2.5, top: 7.5 };
 /// A link below this is as good as empty.
 const EMPTY_SECONDS: f32 = 0.3;
 /// No floor is higher than this.
-const PLENTY_SECONDS: f32 = BULK.top + DETOUR_SECONDS + HEADROOM_SECONDS;
+const PLENTY_SECONDS: f32 = BULK.top + DETOUR_SECONDS + 10.0;
 
 /// The bytes that a shipment with this claim must leave on the link.
 pub(crate) fn floor(link: &LinkSpec, claim: Claim) -> u32 {
@@ -67,10 +64,6 @@ pub(super) fn as_detour(mut claim: Claim) -> Claim {
     claim
 }
 
-pub(super) fn headroom(link: &LinkSpec) -> u32 {
-    seconds(link, HEADROOM_SECONDS)
-}
-
 pub(super) fn empty(link: &LinkSpec) -> u32 {
     seconds(link, EMPTY_SECONDS)
 }
@@ -79,6 +72,6 @@ pub(super) fn plenty(link: &LinkSpec) -> u32 {
     seconds(link, PLENTY_SECONDS)
 }
 
-fn seconds(link: &LinkSpec, seconds: f32) -> u32 {
+pub(super) fn seconds(link: &LinkSpec, seconds: f32) -> u32 {
     (seconds * link.bytes_per_s.min(FASTEST) as f32) as u32
 }

@@ -5,18 +5,9 @@
 use super::sizes::{DEFAULT_KEY_BYTES, Sizes};
 use crate::decay::Fading;
 use crate::env::UNISSUED_LIFETIME;
-use crate::{Micros, SECOND};
+use crate::{Micros, SECOND, Tuning};
 
 const MEMORY_SECONDS: u64 = 10;
-/// A stock is topped up when it falls below this many seconds of demand.
-const LOW_SECONDS: f64 = 2.0;
-/// A shipment holds up to this many seconds of demand, to spread its messages, syncs and check value.
-const LOT_SECONDS: f64 = 20.0;
-/// Large enough for those costs not to matter, small enough to follow levels.
-const USUAL_LOT: f64 = 2048.0;
-/// A shipment of this size spends under 1% on its check value.
-const WORTHWHILE_LOT: f64 = 128.0;
-const RESERVE_SECONDS: f64 = 4.0;
 pub(crate) const MAX_LOT: u32 = 128 << 10;
 /// So many keys in under a second are a stream, not one burst.
 const FLOOD_KEYS: f64 = 512.0;
@@ -25,20 +16,7 @@ const MAX_LOW: f64 = (4 << 20) as f64;
 const STEADY_REQUESTS: u32 = 32;
 /// `status` calls before the first request are taken as this many pairs at most, or as many as the
 /// node's slowest link gives a key in a sixteenth of a second.
-pub(crate) const MAX_HINTED_BYTES: u32 = 64 * DEFAULT_KEY_BYTES;
-
-/// The bytes of key that a shipment may hold. Routing chooses between them.
-#[derive(Clone, Copy)]
-pub(crate) struct Size {
-    pub least: u32,
-    pub most: u32,
-}
-
-impl Size {
-    pub fn exactly(bytes: u32) -> Self {
-        Self { least: bytes, most: bytes }
-    }
-}
+pub(super) const MAX_HINTED_BYTES: u32 = 64 * DEFAULT_KEY_BYTES;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -53,7 +31,7 @@ pub(crate) struct Demand {
     bytes: Fading<MEMORY_SECONDS>,
     keys: Fading<MEMORY_SECONDS>,
     /// Shows that a pair which asks only every few minutes does come back.
-    bytes_ever: Fading<1200>,
+    pub(super) bytes_ever: Fading<1200>,
     served: Fading<MEMORY_SECONDS>,
     /// When the current spell of requests began.
     spell_began: Micros,
@@ -127,30 +105,25 @@ impl Demand {
 
     /// Whether more requests are likely soon.
     pub fn is_predictable(&self, now: Micros) -> bool {
-        self.low_water(now) + self.hinted_bytes(now) > 0
+        self.is_repeated(now) || self.hinted_bytes(now) > 0
     }
 
     /// Nothing is kept ahead for a destination until it has been asked for more than once.
-    pub fn low_water(&self, now: Micros) -> u32 {
-        let last = self.last.map_or(0.0, |last| f64::from(last.count * last.key_bytes));
-        match self.bytes.total(now) > 1.5 * last {
-            true => (LOW_SECONDS * self.per_second(now)).clamp(last, MAX_LOW) as u32,
-            false => 0,
-        }
+    pub fn low_water(&self, tuning: &Tuning, now: Micros) -> u32 {
+        let bytes = (f64::from(tuning.low_stock_s) * self.per_second(now)).clamp(self.last_bytes(), MAX_LOW);
+        if self.is_repeated(now) { bytes as u32 } else { 0 }
     }
 
-    /// The smallest shipment worth making ahead of need, and the largest.
-    pub fn lot(&self, now: Micros) -> Size {
-        let rate = self.per_second(now);
-        let habitual = (self.bytes_ever.total(now) / 2.0).min(WORTHWHILE_LOT);
-        let most = (LOT_SECONDS * rate).min(USUAL_LOT).max(rate / 4.0).max(habitual).min(MAX_LOT.into());
-        Size { least: (rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32, most: most as u32 }
+    fn is_repeated(&self, now: Micros) -> bool {
+        self.bytes.total(now) > 1.5 * self.last_bytes()
     }
 
-    /// The bytes to keep on disk.
-    pub fn reserve(&self, now: Micros) -> u32 {
-        let established = self.spell_length() >= MEMORY_SECONDS * SECOND;
-        if established { (RESERVE_SECONDS * self.per_second(now)).min(MAX_LOT.into()) as u32 } else { 0 }
+    fn last_bytes(&self) -> f64 {
+        self.last.map_or(0.0, |last| f64::from(last.count * last.key_bytes))
+    }
+
+    pub(super) fn is_established(&self) -> bool {
+        self.spell_length() >= MEMORY_SECONDS * SECOND
     }
 
     fn spell_length(&self) -> Micros {

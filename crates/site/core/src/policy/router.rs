@@ -1,11 +1,12 @@
 //! Turns one query into a route.
 
 use super::paths::{self, Cost, Hop, Pair, SharedRelay};
-use super::{Query, Route, THIN_LANE, admission};
+use super::{admission, lots::Size};
+use crate::env::Env;
 use crate::levels::{Levels, Quote};
 use crate::planted::{self, Bug};
 use crate::wire::Claim;
-use crate::{Micros, NodeId, Path, Refusal, SECOND};
+use crate::{MIN_KEY_BYTES, Micros, NodeId, Path, Refusal, SECOND, Tuning};
 
 /// An older level may since have risen, so it is no reason to refuse without trying.
 const TRUSTED_FOR: Micros = SECOND;
@@ -13,27 +14,56 @@ const TRUSTED_FOR: Micros = SECOND;
 const SHUNNED: f32 = 1.0;
 /// Worse still is a link that was too low when it was last heard of.
 const PROBABLY_TOO_LOW: f32 = 2.0 * SHUNNED;
-/// The second lane avoids the first one's relays unless that costs this fraction more.
-const OVERLAP_COST: f32 = 0.1;
+/// The second lane carries at least one byte in this many.
+pub(crate) const THIN_LANE: u32 = 32;
 /// Its share falls with this power of its price, so only a near tie earns it more than that.
 const SECOND_SHARE_FALLOFF: i32 = 32;
 /// A shipment takes at most this fraction of its thinnest link's spare key beyond what it must.
 const SPARE_FRACTION: u32 = 8;
-/// Over a path that holds this many seconds of key, a lot is one second of demand. Lots grow with
-/// the square of the holding, so that stocks do not hoard while pools are thin.
-const THIN_SECONDS: f32 = 10.0;
 /// Pools of fast links are capped in bytes, so their seconds are counted at this rate.
 const FAST_BYTES_PER_S: u32 = 128 << 10;
 
-pub(super) struct Router<'a> {
-    pub levels: &'a Levels,
-    pub query: &'a Query<'a>,
-    pub from: NodeId,
-    pub now: Micros,
+/// What a stock asks of the router.
+pub(crate) struct Query<'a> {
+    pub to: NodeId,
+    pub claim: Claim,
+    pub shielded: bool,
+    pub size: Size,
+    /// The bytes that go with the key.
+    pub overhead: u32,
+    /// The usual size of a key.
+    pub key_bytes: u32,
+    /// The keys that requests are waiting for, or `None` if it goes ahead of need.
+    pub awaited: Option<u32>,
+    pub avoid: &'a [NodeId],
+}
+
+pub(crate) struct Route {
+    pub first: Path,
+    pub second: Option<Path>,
+    /// The query's claim, marked if the route is a detour.
+    pub claim: Claim,
+    /// Of key, and how many of those take the second path.
+    pub bytes: u32,
+    pub second_bytes: u32,
+    /// The least that any link of the first path holds, in seconds of its rate.
+    pub seconds_held: u32,
+}
+
+pub(crate) fn route(env: &Env, levels: &Levels, query: &Query) -> Result<Route, Refusal> {
+    Router { tuning: &env.config.limits.tuning, levels, query, from: env.me(), now: env.now }.route()
+}
+
+struct Router<'a> {
+    tuning: &'a Tuning,
+    levels: &'a Levels,
+    query: &'a Query<'a>,
+    from: NodeId,
+    now: Micros,
 }
 
 impl Router<'_> {
-    pub fn route(&self) -> Result<Route, Refusal> {
+    fn route(&self) -> Result<Route, Refusal> {
         let (first, claim) = self.first_path()?;
         let (first, second) = self.add_second_path(first, claim);
         let mut bytes = self.affordable(&first, claim);
@@ -47,21 +77,41 @@ impl Router<'_> {
             }
             _ => {}
         }
+        let Query { size, overhead, key_bytes, awaited, .. } = *self.query;
+        // Whole keys, so that no scrap is left to wait for the next shipment, and a byte for each lane.
+        let bytes = ((bytes - overhead) / key_bytes * key_bytes).max(size.least);
+        let bytes = if bytes == 1 { MIN_KEY_BYTES } else { bytes };
+        // One byte for each key that this lot will serve, and more if the second path is cheap.
+        let thin = match bytes <= 2 * awaited.unwrap_or(0) {
+            true => bytes / 2,
+            false => bytes.div_ceil(key_bytes.min(THIN_LANE)),
+        };
+        let second_bytes = thin.max((bytes as f32 * second_share) as u32).min(bytes / 2);
         let seconds_held = self.seconds_held(&first);
-        let (first, second) = (Path::from(first), second.map(Path::from));
-        Ok(Route { first, second, claim, bytes, second_share, seconds_held })
+        Ok(Route {
+            first: first.into(),
+            second: second.map(Path::from),
+            claim,
+            bytes,
+            second_bytes,
+            seconds_held,
+        })
+    }
+
+    fn least(&self) -> u32 {
+        self.query.size.least + self.query.overhead
     }
 
     /// The cheapest path if the claim is good for it, or else a detour, on a detour's terms.
     fn first_path(&self) -> Result<(Vec<NodeId>, Claim), Refusal> {
-        let Query { claim, least, .. } = *self.query;
+        let (claim, least) = (self.query.claim, self.least());
         if let Some(path) = self.cheapest(|hop| self.cost_unless_exhausted(hop))
             && self.hops(&path).all(|hop| self.cost_if_admitted(hop, claim, least).is_some())
         {
             return Ok((path, claim));
         }
         // Only a waiting request is worth the extra key that a detour burns.
-        if self.query.is_ahead {
+        if self.query.awaited.is_none() {
             return Err(Refusal::Shortage);
         }
         let claim = admission::as_detour(claim);
@@ -77,10 +127,10 @@ impl Router<'_> {
             return (first, None);
         }
         let (claim, bytes, shared_relay) = if self.query.shielded {
-            (claim, self.query.least, SharedRelay::Forbidden)
+            (claim, self.least(), SharedRelay::Forbidden)
         } else {
             let bytes = self.affordable(&first, claim).div_ceil(THIN_LANE);
-            (Claim::Essential, bytes, SharedRelay::Costs(OVERLAP_COST * self.price(&first)))
+            (Claim::Essential, bytes, SharedRelay::Costs(self.tuning.overlap_cost * self.price(&first)))
         };
         let cost = |hop| self.cost_if_admitted(hop, claim, bytes);
         match paths::disjoint_pair(&self.levels.topology, &first, shared_relay, cost) {
@@ -115,7 +165,7 @@ impl Router<'_> {
     /// between bursts is, or every dry spell would drain the links around it.
     fn cost_unless_exhausted(&self, hop: Hop) -> Option<f32> {
         let quote = self.quote(hop)?;
-        let is_empty = quote.level < self.query.least + admission::empty(quote.spec);
+        let is_empty = quote.level < self.least() + admission::empty(quote.spec);
         let expects_key = quote.burst.bridge > 0;
         (!is_empty || expects_key).then(|| self.cost(hop, quote))
     }
@@ -137,7 +187,11 @@ impl Router<'_> {
     /// The link's own floor, and what a source leaves beyond that of its own accord.
     fn floor(&self, quote: Quote, claim: Claim) -> u32 {
         let Claim::Share { is_detour, .. } = claim else { return 0 };
-        let headroom = if self.query.is_ahead { admission::headroom(quote.spec) } else { 0 };
+        let headroom = if self.query.awaited.is_none() {
+            admission::seconds(quote.spec, self.tuning.headroom_s)
+        } else {
+            0
+        };
         let bridge = if is_detour { quote.burst.bridge } else { 0 };
         (admission::floor(quote.spec, claim) + headroom).saturating_add(bridge)
     }
@@ -173,8 +227,11 @@ impl Router<'_> {
 
     /// The most that the query should take.
     fn affordable(&self, path: &[NodeId], claim: Claim) -> u32 {
-        let lot_seconds = (self.seconds_held(path) as f32 / THIN_SECONDS).powi(2);
-        let prudent = self.query.demand.map_or(u32::MAX, |demand| (demand * lot_seconds) as u32);
-        (self.spare(path, claim) / SPARE_FRACTION).min(prudent).clamp(self.query.least, self.query.most)
+        let lot_seconds = (self.seconds_held(path) as f32 / self.tuning.thin_s).powi(2);
+        let prudent = self.query.size.guessed_from.map_or(u32::MAX, |demand| (demand * lot_seconds) as u32);
+        (self.spare(path, claim) / SPARE_FRACTION)
+            .min(prudent)
+            .min(self.query.size.most + self.query.overhead)
+            .max(self.least())
     }
 }

@@ -8,7 +8,7 @@ use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment};
 use crate::env::Env;
-use crate::policy::{self, Query, Route, THIN_LANE};
+use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, Cut, Message, PoolMessage, StockMessage};
 use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Secret};
 
@@ -93,17 +93,18 @@ impl Restoring {
         let held = |id: &KeyId| Some((*id, cx.common.ledger.get(shared.id, *id)?.stored.key.as_ref()?));
         let mut unsent = self.owed.difference(&on_their_way).filter_map(held).peekable();
         let (_, first_key) = unsent.peek()?;
+        let least = first_key.len() as u32 + payload::overhead(shared.id, false);
         let query = Query {
             to: shared.channel.peer,
             claim: Claim::Essential,
             shielded: shared.id.grade.shielded,
-            least: first_key.len() as u32 + payload::overhead(shared.id, false),
-            most: SHIPMENT_BYTES,
-            demand: None,
-            is_ahead: false,
+            size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
+            overhead: 0,
+            key_bytes: 1,
+            awaited: Some(0),
             avoid: &shared.shipping.suspects(cx.env.now),
         };
-        let route = policy::route(cx.carrier.levels(), cx.env.me(), &query, cx.env.now).ok()?;
+        let route = policy::route(cx.env, cx.carrier.levels(), &query).ok()?;
         let contents = load(unsent, route.bytes as usize);
         note_paths(cx.env, &contents, &route);
         shared.ship(cx.env, cx.carrier, route, contents);

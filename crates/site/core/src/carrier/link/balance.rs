@@ -1,34 +1,15 @@
 //! Keeps each direction of a link supplied, so that frames seldom wait for a disk.
 
 use super::Link;
-use super::intake::Appetite;
 use crate::env::Env;
+use crate::policy::pools::{self, Appetite};
 use crate::wire::{LinkMessage, Message};
-use crate::{MILLISECOND, Micros, SECOND};
+use crate::{MILLISECOND, Micros};
 
-/// Each direction aims to hold this many seconds of what it has been sending. A crash loses it.
-const SECONDS_IN_HAND: f64 = 2.0;
-/// An idle direction holds a second of the link's rate, ready for a reroute, within these bounds.
-const MIN_IDLE_BYTES: u32 = 512;
-const MAX_IDLE_BYTES: u32 = 128 << 10;
 /// Ends that disagree about the pool would otherwise hand pad back and forth without pause.
 const GIFT_PAUSE: Micros = 10 * MILLISECOND;
 /// Less than this is not worth a record on disk.
 const MIN_SHELVED_BYTES: u32 = 512;
-const MIN_RESERVE_SECONDS: u64 = 10;
-/// Bounds on memory, for fast links.
-const MAX_TARGET: u32 = 4 << 20;
-const MAX_RESERVE: u64 = 16 << 20;
-const MAX_DRAW: u32 = 1 << 20;
-/// Each draw costs a request to the device at both ends, and a sync.
-const MIN_DRAW_PAUSE: Micros = 100 * MILLISECOND;
-const MAX_DRAW_PAUSE: Micros = 2 * SECOND;
-/// A link that would overfill a draw in that time pauses less, down to this.
-const FASTEST_DRAW_PAUSE: Micros = 2 * MILLISECOND;
-/// Blocks of at least this size keep the digest's cost under 0.4%.
-const WORTHWHILE_DRAW: u32 = 1024;
-/// A link that is nearly dry cannot wait for that much.
-const HURRIED_DRAW: u32 = 128;
 
 /// The pad that one direction, or both, would have in the working pool.
 #[derive(Clone, Copy)]
@@ -48,30 +29,13 @@ impl Wants {
 impl Link {
     /// The spare pad that this end would like to hold.
     pub(super) fn target(&self, now: Micros) -> u32 {
-        let busy = (self.sending.per_second(now) * SECONDS_IN_HAND) as u32;
-        busy.clamp(self.idle_target(), MAX_TARGET)
+        pools::working_target(&self.spec, self.sending.per_second(now))
     }
 
-    /// A thin pool is topped up often, and a full one only enough to turn it over.
     pub(super) fn appetite(&self, env: &Env) -> Appetite {
-        let level = self.level(env);
-        let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
-        let room = (self.reserve_limit(env) + targets).saturating_sub(level.into());
-        if room < WORTHWHILE_DRAW.into() {
-            return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE, is_punctual: false };
-        }
-        let batch = match level < WORTHWHILE_DRAW / 2 {
-            true => HURRIED_DRAW,
-            false => (level / 4).clamp(WORTHWHILE_DRAW, MAX_DRAW),
-        };
-        let time_to_make = |bytes: u32| u64::from(bytes) * SECOND / u64::from(self.spec.bytes_per_s.max(1));
-        // Half a draw, so that a backlog shrinks.
-        let keeps_up = time_to_make(MAX_DRAW / 2).max(FASTEST_DRAW_PAUSE);
-        Appetite {
-            max_bytes: room.min(MAX_DRAW.into()) as u32,
-            pause: time_to_make(batch).clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE).min(keeps_up),
-            is_punctual: keeps_up < 2 * MIN_DRAW_PAUSE,
-        }
+        let (level, targets) =
+            (self.level(env), u64::from(self.target(env.now)) + u64::from(self.peer_beat.target));
+        pools::appetite(&self.spec, level, (self.reserve_limit(env) + targets).saturating_sub(level.into()))
     }
 
     /// Shares the working pool between the directions, and at the leader keeps it near its target.
@@ -127,7 +91,7 @@ impl Link {
         }
         let mut surplus = self.outbound.bytes() - (high_water - ours.target) as u32;
         // A grant takes whole pieces, so they are kept to about two seconds of key.
-        let piece = 2 * self.idle_target();
+        let piece = 2 * pools::working_target(&self.spec, 0.0);
         while surplus >= MIN_SHELVED_BYTES
             && let Some(span) = self.outbound.take_newest(surplus.min(piece))
         {
@@ -138,16 +102,11 @@ impl Link {
         self.pool.trim(env, &mut self.channel, limit);
     }
 
-    fn idle_target(&self) -> u32 {
-        self.spec.bytes_per_s.clamp(MIN_IDLE_BYTES, MAX_IDLE_BYTES)
-    }
-
     pub(super) fn is_nearly_full(&self, env: &Env) -> bool {
         u64::from(self.level(env)) >= self.reserve_limit(env) / 10 * 9
     }
 
     fn reserve_limit(&self, env: &Env) -> u64 {
-        let seconds = env.config.limits.reserve_s.max(MIN_RESERVE_SECONDS);
-        u64::from(self.spec.bytes_per_s).saturating_mul(seconds).min(MAX_RESERVE)
+        pools::reserve_limit(&self.spec, &env.config.limits)
     }
 }

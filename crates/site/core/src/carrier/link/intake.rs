@@ -10,6 +10,7 @@ use super::spent::SpentKeys;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::Pending;
+use crate::policy::pools::Appetite;
 use crate::wire::{BlockId, Confirmation, HMAC_SECRET_BYTES, LinkMessage, Message, Offer, Packet, RunId};
 use crate::{
     AlarmKind, AlarmSubject, DeviceKey, DeviceState, LinkEnds, MILLISECOND, Micros, Output, SECOND, Secret,
@@ -29,14 +30,6 @@ const SEED_POLL: Micros = 50 * MILLISECOND;
 /// many times larger, up to the limit.
 const FLUSH_GROWTH: u32 = 8;
 const MAX_FLUSH: u32 = 1 << 20;
-
-/// How much the leader should draw, and how long after the last draw.
-pub(super) struct Appetite {
-    pub max_bytes: u32,
-    pub pause: Micros,
-    /// The link is too fast to wait for the next tick.
-    pub is_punctual: bool,
-}
 
 #[derive(Default)]
 enum Step {

@@ -2,20 +2,17 @@
 
 use super::second_path::SecondPath;
 use crate::env::Env;
-use crate::policy::demand::{Demand, MAX_LOT, Size};
-use crate::policy::{self, Query, Route, THIN_LANE};
+use crate::policy::{self, Demand, Query, Route, Size};
 use crate::stock::context::Context;
 use crate::stock::lots::Lots;
 use crate::stock::payload;
 use crate::stock::shared::Shared;
 use crate::stock::shipping::{Contents, Purpose};
 use crate::wire::Claim;
-use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, Refusal, SECOND};
+use crate::{MILLISECOND, Micros, Refusal, SECOND};
 
 /// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
 const MAX_DECLINES: u32 = 6;
-/// A large request is met by several shipments, so that it can use several paths.
-pub(super) const LARGEST_MINIMUM: u32 = 1024;
 /// How long a request waits for the reserve before key is shipped as well.
 const GRANT_PATIENCE: Micros = 40 * MILLISECOND;
 /// A secret is replaced after this long, once its cost is small beside the key shipped under it.
@@ -27,12 +24,6 @@ const SECRET_BYTES_SHIPPED: u64 = 8 << 10;
 pub(super) struct Need {
     pub bytes: u32,
     pub keys: u32,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Urgency {
-    Awaited,
-    Ahead,
 }
 
 #[derive(Default)]
@@ -113,49 +104,37 @@ impl Supply {
         short: u32,
         keys: u32,
     ) -> Result<Route, Refusal> {
-        let lot = self.demand.lot(cx.env.now);
-        // With enough bytes in hand, what is missing is a second lane: a byte or two a key.
-        let lacking = if short > 0 { short } else { 2 * keys };
-        let least = lacking.min(LARGEST_MINIMUM.max(lot.most));
-        let worthwhile =
-            Size { least: least.max(lot.least), most: short.clamp(lot.most, MAX_LOT).max(least) };
-        let was_declined = self.declines > 0;
-        let mut route = self.route(cx, shared, worthwhile, Urgency::Awaited);
-        if route.is_err() && least < lot.least && !was_declined {
-            route = self.route(cx, shared, Size::exactly(least), Urgency::Awaited);
-        }
+        let (worthwhile, bare) =
+            self.demand.for_requests(&cx.env.config.limits.tuning, cx.env.now, short, keys);
+        let bare = bare.filter(|_| self.declines == 0);
+        let route = (self.route(cx, shared, worthwhile, Some(keys)))
+            .or_else(|refusal| self.route(cx, shared, bare.ok_or(refusal)?, Some(keys)));
         route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
     }
 
-    /// The route's `bytes` is of key alone, without the block's overhead.
     pub fn route(
         &mut self,
         cx: &Context,
         shared: &Shared,
         size: Size,
-        urgency: Urgency,
+        awaited: Option<u32>,
     ) -> Result<Route, Refusal> {
         let now = cx.env.now;
         if self.declines >= MAX_DECLINES {
             self.declines = 0;
             return Err(Refusal::Shortage);
         }
-        let overhead = payload::overhead(shared.id, self.wants_secret(shared, now));
         let query = Query {
             to: shared.id.destination,
             claim: self.claim(cx, shared),
             shielded: shared.id.grade.shielded,
-            least: size.least + overhead,
-            most: size.most.max(size.least) + overhead,
-            // Anything more than the usual lot, or with no request yet, is not a guess from demand.
-            demand: (size.most <= self.demand.lot(now).most).then(|| self.demand.per_second(now) as f32),
-            is_ahead: urgency == Urgency::Ahead,
+            size,
+            overhead: payload::overhead(shared.id, self.wants_secret(shared, now)),
+            key_bytes: self.demand.usual_key_bytes(now),
+            awaited,
             avoid: &shared.shipping.suspects(now),
         };
-        let mut route = policy::route(cx.carrier.levels(), cx.env.me(), &query, now)?;
-        route.bytes -= overhead;
-        // Whole keys, so that no scrap is left to wait for the next shipment.
-        route.bytes = (route.bytes - route.bytes % self.demand.usual_key_bytes(now)).max(size.least);
+        let route = policy::route(cx.env, cx.carrier.levels(), &query)?;
         self.second_path.on_routed(now, route.second.is_some());
         Ok(route)
     }
@@ -168,15 +147,7 @@ impl Supply {
         purpose: Purpose,
         keys_waiting: u32,
     ) {
-        let now = cx.env.now;
-        // One byte could not take both lanes.
-        let bytes = if route.bytes == 1 { MIN_KEY_BYTES } else { route.bytes };
-        // One byte for each key that this lot will serve, and more if the second path is cheap.
-        let least_second = match bytes <= 2 * keys_waiting {
-            true => bytes / 2,
-            false => bytes.div_ceil(self.demand.usual_key_bytes(now).min(THIN_LANE)),
-        };
-        let second_bytes = least_second.max((bytes as f32 * route.second_share) as u32).min(bytes / 2);
+        let (now, bytes, second_bytes) = (cx.env.now, route.bytes, route.second_bytes);
         let has_secret = self.wants_secret(shared, now);
         if has_secret {
             (self.secret_born, self.shipped_under_secret) = (now, 0);

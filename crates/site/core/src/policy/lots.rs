@@ -1,0 +1,85 @@
+//! How much a stock asks for in one shipment, and when key is worth shipping ahead of need.
+
+use super::Demand;
+use super::demand::{MAX_HINTED_BYTES, MAX_LOT};
+use crate::{Micros, Tuning};
+
+/// A shipment of this size spends under 1% on its check value.
+const WORTHWHILE_LOT: f64 = 128.0;
+/// A large request is met by several shipments, so that it can use several paths.
+const LARGEST_MINIMUM: u32 = 1024;
+/// Every expected pair gets one key before any gets more. Then each gets a number in this range,
+/// so that stocks which start together run low at different times.
+const HINTED_KEYS: std::ops::Range<u32> = 4..20;
+
+/// The bytes of key that a shipment may hold. Routing chooses between the two.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Size {
+    pub least: u32,
+    pub most: u32,
+    /// The stock's bytes a second, if `most` is only a guess at what will be needed.
+    pub guessed_from: Option<f32>,
+    /// It is worth shipping only if every link on its path holds this many seconds of its rate.
+    pub rich_s: u32,
+}
+
+impl Demand {
+    /// For requests that lack `short` bytes: a lot of a worthwhile size, and then any smaller one to try.
+    pub fn for_requests(&self, tuning: &Tuning, now: Micros, short: u32, keys: u32) -> (Size, Option<Size>) {
+        let lot = self.lot(tuning, now);
+        // With enough bytes in hand, what is missing is a second lane: a byte or two a key.
+        let least = if short > 0 { short } else { 2 * keys }.min(LARGEST_MINIMUM.max(lot.most));
+        let worthwhile =
+            self.size(tuning, now, least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
+        (worthwhile, (least < lot.least).then(|| self.size(tuning, now, least, least)))
+    }
+
+    /// For a stock that has run low.
+    pub fn for_top_up(&self, tuning: &Tuning, now: Micros, random: u32) -> Size {
+        let lot = self.lot(tuning, now);
+        // Stocks that start together must not go on shipping in step.
+        Size { most: lot.most - random % (lot.most / 2 + 1), ..lot }
+    }
+
+    /// Whether a stock that holds this much has less than `status` calls have earned it.
+    pub fn lacks_hinted(&self, now: Micros, held: u64) -> bool {
+        held < u64::from(HINTED_KEYS.start * self.hinted_bytes(now))
+    }
+
+    /// For such a stock.
+    pub fn for_hints(&self, tuning: &Tuning, now: Micros, held: u32, random: impl FnOnce() -> u32) -> Size {
+        let hinted = self.hinted_bytes(now);
+        let (bytes, rich_s) = if held < hinted {
+            (hinted - held, 4)
+        } else {
+            let keys = HINTED_KEYS.start + random() % HINTED_KEYS.len() as u32;
+            let largest = if hinted > MAX_HINTED_BYTES { MAX_LOT } else { 2 * LARGEST_MINIMUM };
+            ((keys * hinted - held).min(largest), 10)
+        };
+        Size { rich_s, ..self.size(tuning, now, bytes, bytes) }
+    }
+
+    /// For a reserve that holds this much, if that is under half of what it should.
+    pub fn for_reserve(&self, tuning: &Tuning, now: Micros, held: u64) -> Option<Size> {
+        let most = (f64::from(tuning.stock_reserve_s) * self.per_second(now)).min(MAX_LOT.into()) as u32;
+        let least = WORTHWHILE_LOT as u32 / 2;
+        (self.is_established() && most >= least && 2 * held < u64::from(most))
+            .then(|| Size { rich_s: 30, ..self.size(tuning, now, least, most) })
+    }
+
+    /// The smallest shipment worth making ahead of need, and the largest.
+    fn lot(&self, tuning: &Tuning, now: Micros) -> Size {
+        let rate = self.per_second(now);
+        let habitual = (self.bytes_ever.total(now) / 2.0).min(WORTHWHILE_LOT);
+        let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
+        let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());
+        let least = (rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32;
+        Size { least, most: most as u32, guessed_from: Some(rate as f32), rich_s: 0 }
+    }
+
+    /// Anything more than the usual lot is not a guess from demand.
+    fn size(&self, tuning: &Tuning, now: Micros, least: u32, most: u32) -> Size {
+        let lot = self.lot(tuning, now);
+        Size { least, most, guessed_from: lot.guessed_from.filter(|_| most <= lot.most), rich_s: 0 }
+    }
+}

@@ -1,0 +1,53 @@
+//! How much key a link keeps in memory and on disk, and how eagerly it draws more.
+
+use crate::{Limits, LinkSpec, MILLISECOND, Micros, SECOND};
+
+/// Each direction aims to hold this many seconds of what it has been sending. A crash loses it.
+const SECONDS_IN_HAND: f64 = 2.0;
+/// Bounds on memory, for fast links.
+const MAX_TARGET: u32 = 4 << 20;
+const MAX_RESERVE: u64 = 16 << 20;
+const MAX_DRAW: u32 = 1 << 20;
+/// Each draw costs a request to the device at both ends, and a sync.
+const MIN_DRAW_PAUSE: Micros = 100 * MILLISECOND;
+const MAX_DRAW_PAUSE: Micros = 2 * SECOND;
+/// Blocks of at least this size keep the digest's cost under 0.4%.
+const WORTHWHILE_DRAW: u32 = 1024;
+
+/// How much the leader should draw, and how long after the last draw.
+pub(crate) struct Appetite {
+    pub max_bytes: u32,
+    pub pause: Micros,
+    /// The link is too fast to wait for the next tick.
+    pub is_punctual: bool,
+}
+
+/// The spare pad for a direction that sends so many bytes a second. An idle one holds a second of
+/// the link's rate, ready for a reroute.
+pub(crate) fn working_target(link: &LinkSpec, sending: f64) -> u32 {
+    ((sending * SECONDS_IN_HAND) as u32).clamp(link.bytes_per_s.clamp(512, 128 << 10), MAX_TARGET)
+}
+
+pub(crate) fn reserve_limit(link: &LinkSpec, limits: &Limits) -> u64 {
+    u64::from(link.bytes_per_s).saturating_mul(limits.reserve_s.max(10)).min(MAX_RESERVE)
+}
+
+/// A thin pool is topped up often, and one with no `room` only enough to turn it over.
+pub(crate) fn appetite(link: &LinkSpec, level: u32, room: u64) -> Appetite {
+    if room < WORTHWHILE_DRAW.into() {
+        return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE, is_punctual: false };
+    }
+    // A link that is nearly dry cannot wait for a worthwhile block.
+    let batch = match level < WORTHWHILE_DRAW / 2 {
+        true => WORTHWHILE_DRAW / 8,
+        false => (level / 4).clamp(WORTHWHILE_DRAW, MAX_DRAW),
+    };
+    let time_to_make = |bytes: u32| u64::from(bytes) * SECOND / u64::from(link.bytes_per_s.max(1));
+    // A link that would overfill a draw pauses for half of one, so that a backlog shrinks.
+    let keeps_up = time_to_make(MAX_DRAW / 2).max(2 * MILLISECOND);
+    Appetite {
+        max_bytes: room.min(MAX_DRAW.into()) as u32,
+        pause: time_to_make(batch).clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE).min(keeps_up),
+        is_punctual: keeps_up < 2 * MIN_DRAW_PAUSE,
+    }
+}
