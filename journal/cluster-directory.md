@@ -18,8 +18,8 @@ A new network is an empty one to which every node, link and application is added
 same `sync` as making a change.
 
 The costs: any enrolment sends the whole application directory (4.2 MB for 100,000 names) to every node,
-a node that was down stays out of date until the operator runs `sync`, and the operator's directory holds
-a copy of every private key.
+a node that was down stayed out of date until the operator ran `sync` ([since mended](signed-editions.md)), and the operator's
+directory holds a copy of every private key.
 
 ## Size
 
@@ -68,7 +68,8 @@ backup must leave nothing behind. No input made anything panic, but three broke 
 The fuzzer did not find that a change could name one file for two uses, and so overwrite the map or the storage key. That
 takes a whole file name in the right place. Reading the code did, and a process test covers it.
 
-A crash or a full disk between the map and the inventory still leaves them at odds after `add-node`. Restore a backup.
+A crash or a full disk between the map and the inventory still left them at odds after `add-node`, until saving became
+[one transaction](signed-editions.md#all-or-nothing).
 
 ## An application is declared twice
 
