@@ -83,3 +83,21 @@ a seed that took 7 s to fetch was always gone when it arrived. Unanswered seeds 
 
 A link drew at most 1 MiB, at most every 100 ms, and only when something else woke it. That is 84 Mbit/s at best. The
 pause is now at most the time in which the link makes half a draw, with a timer of its own where that is under a tick.
+
+That was half of it. With 256 clients asking for 8,192-bit keys over two paths of 200 Mbit/s links, in three alternating
+runs of 15 s on a quiet 32-core machine:
+
+| Commit | Mbit/s of key on each link | Median wait | Refused |
+|---|---|---|---|
+| `57f07a3` | 69 to 82 | 9 to 11 ms | 6% to 18% |
+| `8f83527`: draws keep up, and secrets are wiped in blocks | 114 to 123 | 9 ms | None |
+| `44d9c88`: lots keep up too | 184 to 190 | 5 ms | None |
+
+After the first fix the engine looked like the limit, but was only about half busy, much of that in going over requests
+that waited. Lots shipped ahead were spaced 10 ms apart and hold at most 128 KiB, so above about 10 MB/s every request
+waited for a shipment of its own. The spacing now shrinks with demand.
+
+What is left looks like CPU: each end node keeps 3.4 of its 4 threads' cores busy. With batches of 64 keys, on a development
+build, the links' whole rate was used. A fixed load of 45,000 single keys a second from 1,000 pairs, with each end node
+pinned to 4 cores, is more than the nodes serve, and its queue grows until nearly every rekey is late. So the benchmark's case is a
+closed loop.

@@ -39,9 +39,8 @@ const SMALL_KEYS: TwoPaths = TwoPaths {
     other_key_bits: None,
     link_kbps: 20_000.0,
 };
-/// Asks for 92% of what these links make.
-const LARGE_KEYS: TwoPaths =
-    TwoPaths { pairs: 1000, rekeys_per_s: 45_000.0, key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
+/// These links carry 48,800 such keys a second.
+const LARGE_KEYS: TwoPaths = TwoPaths { key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
 /// Each rekey is a batch.
 const BATCHES: TwoPaths = TwoPaths { pairs: 4, rekeys_per_s: 400.0, link_kbps: 200_000.0, ..SMALL_KEYS };
 /// So little that a wait shows what one rekey costs.
@@ -76,7 +75,7 @@ pub const CASES: [Case; 17] = [
     two_paths("flat-out-2-hops", 2, 256, &["--closed-loop"]),
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
     on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
-    on_two_paths("large-keys", LARGE_KEYS, &[]),
+    on_two_paths("large-keys", LARGE_KEYS, &["--closed-loop"]),
     on_two_paths("light", LIGHT, &[]),
     on_two_paths("two-sizes", TwoPaths { other_key_bits: Some(512), ..LIGHT }, &[]),
     on_two_paths("odd-size", LIGHT, &["--odd-size=512"]),
