@@ -181,11 +181,29 @@ async fn the_network_comes_up_with_nothing_lost() {
 }
 
 #[test]
-fn the_export_verifies() {
+fn the_export_verifies_and_can_be_searched() {
     let released = Released::unpack();
     let verdict = keybraid(&["audit", "verify", released.path("west.jsonl").to_str().unwrap()]).succeeds();
     let last = released.json("west.jsonl").pop().unwrap();
     assert!(verdict.stdout.contains(last["hash"].as_str().unwrap()), "{verdict:?}");
+
+    // It is not signed, so with a CA it must be asked for.
+    let (export, dir) = (released.path("west.jsonl"), released.path("operator"));
+    let query = ["audit", "query", "--export", export.to_str().unwrap(), "--dir", dir.to_str().unwrap()];
+    keybraid(&query).fails(2, "--allow-unsigned");
+    let found = keybraid(&[&query[..], &["--allow-unsigned"]].concat()).succeeds().stdout;
+    assert!(found.contains("alice -> bob  256 bits  via west > "), "{found}");
+}
+
+#[tokio::test]
+async fn a_search_that_matches_nothing_still_names_the_old_trails_restart() {
+    let released = Released::unpack();
+    let _west = released.start("node", "west");
+    released.status("west").await;
+    let dir = released.path("operator");
+    let query = ["audit", "query", "--node", "west", "--master", "nobody", "--dir", dir.to_str().unwrap()];
+    let warnings = keybraid(&query).succeeds().stderr;
+    assert!(warnings.contains("2 times"), "the other is this start: {warnings}");
 }
 
 #[test]
