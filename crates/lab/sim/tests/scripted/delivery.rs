@@ -5,7 +5,7 @@ mod released;
 mod repeats;
 mod sizes;
 
-use keybraid_core::{Denied, Limits, MILLISECOND, Refusal, SECOND};
+use keybraid_core::{CollectRequest, Denied, Limits, MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
 
 use crate::net::*;
@@ -154,4 +154,18 @@ fn a_request_refused_for_a_slow_disk_costs_no_quota() {
     net.end(slow);
     net.wait(SECOND);
     net.rekey(&pair);
+}
+
+#[test]
+fn a_slave_that_guesses_at_ids_is_held_back_and_its_other_pairs_are_not() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let others = net.ask(&Pair::new(1, A, B)).unwrap();
+    let (ids, slave) = (vec![others.keys[0].0], pair.request.slave.clone());
+    let guess = CollectRequest { master: "accomplice".into(), slave, ids, retry: None };
+    let started = net.now();
+    let tries = (0..3000).map(|_| net.call(B, Request::Collect(guess.clone()), Delivery::Whole));
+    let answered = tries.filter(|reply| matches!(reply, Some(Err(Denied::WrongPair)))).count() as u64;
+    assert!((1000..=1001 + 10 * (net.now() - started).div_ceil(SECOND)).contains(&answered), "{answered}");
+    net.rekey(&pair);
+    net.collect(&Pair::new(1, A, B), &others).unwrap();
 }

@@ -174,6 +174,9 @@ impl Channel {
     }
 
     pub fn flush(&mut self, env: &mut Env, beat: Option<Beat>) {
+        if self.session.as_ref().is_some_and(|session| session.stream.is_overfull()) {
+            self.start_afresh(env);
+        }
         while let Some(session) = &mut self.session
             && let Some(segment) = session.stream.next_segment(env.now, beat)
         {
@@ -229,6 +232,7 @@ impl Channel {
             (Body::Proof { challenge }, None) if challenge == self.challenge => {
                 self.challenge = env.random();
                 if self.replaced_runs.contains(&envelope.from_run) {
+                    // This run of the peer has outlived the second copy that replaced it.
                     self.start_afresh(env);
                     return Received::Nothing;
                 }
@@ -247,8 +251,7 @@ impl Channel {
         }
     }
 
-    /// A run of the peer has outlived the second copy that replaced it. It still has its end of the
-    /// old session, which it will give up only for a new run.
+    /// Ends the session. The peer will give up its end only for a new run.
     fn start_afresh(&mut self, env: &mut Env) {
         (self.run, self.session) = (env.random(), None);
         self.replaced_runs.clear();

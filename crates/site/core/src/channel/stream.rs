@@ -11,6 +11,8 @@ const ACK_DELAY: Micros = 4 * SECOND;
 const PROBE_AFTER: Micros = 5 * SECOND;
 /// Every segment behind a lost one shows the same gap. One probe is enough for them all.
 const PROBE_SPACING: Micros = 20 * MILLISECOND;
+/// Far more than any peer that is listening leaves unacknowledged.
+pub(super) const MAX_UNACKNOWLEDGED: usize = 1 << 18;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -54,6 +56,10 @@ impl Stream {
             self.waiting_since = Some(now);
             self.probe(now);
         }
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.unacknowledged.len() > MAX_UNACKNOWLEDGED
     }
 
     pub fn has_output(&self) -> bool {

@@ -82,3 +82,19 @@ fn a_session_outlives_the_peer_forgetting_its_secret() {
     talk(&mut ends);
     assert_eq!(ends[1].received, 1);
 }
+
+#[test]
+fn a_peer_that_never_acknowledges_loses_its_session() {
+    let mut ends = [end(0), end(1)];
+    ends.iter_mut().for_each(|end| end.channel.install_secret(&mut end.env, 1, &[1; 16]));
+    talk(&mut ends);
+    let End { env, channel, .. } = &mut ends[0];
+    (0..=stream::MAX_UNACKNOWLEDGED).for_each(|_| channel.send(Message::Pool(PoolMessage::Granted)));
+    channel.flush(env, None);
+    assert!(!channel.is_open());
+
+    talk(&mut ends);
+    ends[0].channel.send(Message::Pool(PoolMessage::Granted));
+    talk(&mut ends);
+    assert_eq!(ends[1].received, 1);
+}

@@ -1,6 +1,7 @@
 //! `dec_keys`: hands over a request's keys if all are ready.
 
 use super::deferred::Deferred;
+use super::guesses::Guesses;
 use crate::env::{Env, REQUEST_DEADLINE};
 use crate::stock::{Finding, Stocks};
 use crate::{CollectRequest, Denied, MILLISECOND, Micros, Output, Refusal, RequestId};
@@ -18,6 +19,7 @@ struct Call {
 #[derive(Default)]
 pub(crate) struct Slaves {
     deferred: Deferred<Call>,
+    guesses: Guesses,
 }
 
 impl Slaves {
@@ -33,6 +35,9 @@ impl Slaves {
 
     fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, call: Call) {
         let Call { id, ref request, arrived } = call;
+        if self.guesses.are_too_many(env.now, request) {
+            return env.refuse(id, Refusal::Overloaded);
+        }
         let (mut denied, mut unsure) = (None, None);
         for key in &request.ids {
             match stocks.find(env, request, *key) {
@@ -47,7 +52,10 @@ impl Slaves {
         }
         let reply = match (denied, unsure) {
             (Some(Denied::NotFound), _) => stocks.replay_delivered(env, request).ok_or(Denied::NotFound),
-            (Some(denied), _) => Err(denied),
+            (Some(denied), _) => {
+                self.guesses.on_wrong(env.now, request);
+                Err(denied)
+            }
             (None, Some(refusal)) => {
                 return self.deferred.push(env, (id, arrived + REQUEST_DEADLINE), call, refusal);
             }

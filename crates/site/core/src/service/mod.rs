@@ -2,6 +2,7 @@
 
 mod collect;
 mod deferred;
+mod guesses;
 mod issue;
 mod replies;
 

@@ -63,8 +63,7 @@ impl LedgerSync {
             let is_here = |id: &KeyId| ledger.get(shared.id, *id).is_some();
             return self.restoring.owed.extend(missing.into_iter().filter(is_here));
         };
-        theirs.held.extend(held);
-        theirs.missing.extend(missing);
+        theirs.add(ledger.account(shared.id), held, missing);
         let Some(complete_to) = complete_to else { return };
         self.restoring.owed =
             ledger.reconcile(env, shared.id, Listing { complete_to, ..std::mem::take(theirs) });

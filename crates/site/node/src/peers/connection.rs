@@ -9,7 +9,7 @@ use std::time::Duration;
 use keybraid_core::{Line, MAX_MESSAGE_BYTES, MachineId};
 use keybraid_tls::Identity;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 use zeroize::Zeroize;
 
@@ -17,6 +17,8 @@ use super::{PeerEvent, PeerEvents};
 use crate::framing::{push_frame, read_frame};
 
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// Room for messages that the engine has yet to take. Connections wait for it in turn.
+static UNREAD_BYTES: Semaphore = Semaphore::const_new(4 * MAX_MESSAGE_BYTES);
 /// A buffer that a burst made larger than this is freed.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
 /// A connection is closed after this many quiet checks in a row.
@@ -184,7 +186,8 @@ async fn read_messages(
     loop {
         let bytes = read_frame(&mut reader).await?;
         used.store(true, Ordering::Relaxed);
-        events.send(PeerEvent::Message { from, bytes }).await.map_err(io::Error::other)?;
+        let room = UNREAD_BYTES.acquire_many(bytes.len() as u32).await.map_err(io::Error::other)?;
+        events.send(PeerEvent::Message { from, bytes, _room: room }).await.map_err(io::Error::other)?;
     }
 }
 
@@ -229,6 +232,16 @@ mod tests {
         assert!(events.try_recv().is_err());
         assert!(matches!(events.recv().await, Some(PeerEvent::Closed { cause: None, .. })));
         assert_eq!(read_frame(&mut far).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_floods_is_read_no_faster_than_the_engine_takes_its_messages() {
+        let (mut flood, (events, unread)) = (Vec::new(), mpsc::channel(512));
+        (0..6).for_each(|_| push_frame(&mut flood, &vec![0; MAX_MESSAGE_BYTES]));
+        let from = Line { machine: MachineId::first(keybraid_core::NodeId(1)), serial: 0 };
+        let used = AtomicBool::new(false);
+        let _ = tokio::time::timeout(IDLE_CHECK_EVERY, read_messages(&flood[..], from, &events, &used)).await;
+        assert!(unread.len() <= 4);
     }
 
     #[tokio::test]

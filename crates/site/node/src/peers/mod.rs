@@ -37,6 +37,7 @@ pub enum PeerEvent {
     Message {
         from: Line,
         bytes: Vec<u8>,
+        _room: tokio::sync::SemaphorePermit<'static>,
     },
     /// `cause` is `None` if the connection was idle, when its end says nothing about the peer.
     Closed {
@@ -130,7 +131,7 @@ impl Peers {
                 }
                 None
             }
-            PeerEvent::Message { from, bytes } => Some(Event::Message { from, bytes }),
+            PeerEvent::Message { from, bytes, .. } => Some(Event::Message { from, bytes }),
             PeerEvent::Opened(connection) => self.opened(*connection),
             PeerEvent::Closed { line, cause } => {
                 let connections = &mut self.peers.get_mut(&line.machine)?.connections;

@@ -9,12 +9,14 @@
 
 use std::collections::BTreeSet;
 
-use super::{Ending, HeldKey, Ledger, StoredKey};
+use super::{Account, Ending, HeldKey, Ledger, StoredKey};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{StockId, StockMessage};
 
 const IDS_PER_MESSAGE: usize = 16_384;
+/// The most keys of one stock that a node waits to be sent again. It bounds what a lying peer can cost.
+const MAX_AWAITED: usize = 1 << 22;
 
 /// The other node's unfinished keys.
 #[derive(Default)]
@@ -23,6 +25,20 @@ pub(crate) struct Listing {
     pub missing: BTreeSet<KeyId>,
     /// Any key up to this one that is in neither set is finished.
     pub complete_to: KeyId,
+}
+
+impl Listing {
+    /// Takes one part. Of the keys that the other node has lost, only those held here matter.
+    pub fn add(&mut self, ours: &Account, held: Vec<KeyId>, missing: Vec<KeyId>) {
+        for id in held {
+            if ours.entries.contains_key(&id)
+                || self.held.len() + 2 * ours.missing < ours.entries.len() + MAX_AWAITED
+            {
+                self.held.insert(id);
+            }
+        }
+        self.missing.extend(missing.into_iter().filter(|id| ours.entries.contains_key(id)));
+    }
 }
 
 impl Ledger {
@@ -73,5 +89,19 @@ impl Ledger {
         account.store_watermark(env, stock, theirs.complete_to);
         account.is_caught_up = true;
         owed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_without_end_takes_bounded_memory() {
+        let ids =
+            || (0..2 * MAX_AWAITED as u128).map(|number| KeyId(uuid::Uuid::from_u128(number))).collect();
+        let mut listing = Listing::default();
+        listing.add(&Account::default(), ids(), ids());
+        assert_eq!((listing.held.len(), listing.missing.len()), (MAX_AWAITED, 0));
     }
 }
