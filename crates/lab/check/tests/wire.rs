@@ -137,7 +137,7 @@ impl Script {
     /// Binds these ranges of block 7 as key `number`.
     fn bind(&mut self, number: u128, ranges: &[(u32, u32)]) {
         let spans = ranges.iter().map(|&(offset, len)| Span { block: 7, offset, len }).collect();
-        let keys = vec![Cut { id: id(number), spans, single_path: false, paths: None }];
+        let keys = vec![KeySpans { id: id(number), spans, single_path: false, paths: None }];
         let binding = Binding { secret: 0, hidden_tag_key: [0; 16], keys };
         self.send(0, 3, ChannelId::Stock(self.stock), Message::Stock(StockMessage::Bind(binding)));
     }

@@ -121,11 +121,6 @@ impl KeyId {
         self.with_tag(0)
     }
 
-    #[doc(hidden)]
-    pub fn slot(self) -> Self {
-        self.untagged()
-    }
-
     pub(crate) fn with_tag(self, tag: u64) -> Self {
         Self(Uuid::from_u128(self.0.as_u128() >> TAG_BITS << TAG_BITS | low(tag.into(), TAG_BITS)))
     }

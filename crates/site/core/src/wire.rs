@@ -328,12 +328,12 @@ pub struct Binding {
     pub secret: SecretId,
     /// Makes the tags in these keys' IDs.
     pub hidden_tag_key: [u8; 16],
-    pub keys: Vec<Cut>,
+    pub keys: Vec<KeySpans>,
 }
 
 /// A key: these spans of shipped blocks, joined in order. `id` is [untagged](KeyId::untagged).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cut {
+pub struct KeySpans {
     pub id: KeyId,
     pub spans: Vec<Span>,
     pub single_path: bool,
@@ -342,7 +342,7 @@ pub struct Cut {
 }
 
 impl Binding {
-    pub fn keys_with_paths(&self) -> impl Iterator<Item = (&Cut, Arc<[Path]>)> {
+    pub fn keys_with_paths(&self) -> impl Iterator<Item = (&KeySpans, Arc<[Path]>)> {
         self.keys.iter().scan(Arc::default(), |paths, key| {
             *paths = key.paths.clone().unwrap_or_else(|| std::mem::take(paths));
             Some((key, paths.clone()))

@@ -5,14 +5,14 @@ use std::hash::{BuildHasher, Hash};
 use keybraid_core::wire::{BlockId, Span};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-pub(crate) struct Block {
+pub(crate) struct KnownBytes {
     bytes: Vec<u8>,
     unused: Ranges,
     /// The unused bytes that the nodes still hold. Only the account of link bits depends on this.
     held: Ranges,
 }
 
-impl Block {
+impl KnownBytes {
     /// The first `header` bytes have another purpose, so they start out used.
     pub fn new(bytes: Vec<u8>, header: u32) -> Self {
         let len = bytes.len() as u32;
@@ -129,7 +129,7 @@ mod tests {
 
         #[test]
         fn a_block_agrees_with_a_flag_per_byte(spans in prop::collection::vec((0..70u32, 1..12u32), 0..20)) {
-            let mut block = Block::new((0..64).collect(), 8);
+            let mut block = KnownBytes::new((0..64).collect(), 8);
             let mut unused: Vec<bool> = (0..90).map(|at| (8..64).contains(&at)).collect();
             for (offset, len) in spans {
                 let flags = &mut unused[offset as usize..][..len as usize];

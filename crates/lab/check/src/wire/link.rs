@@ -7,14 +7,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use uuid::Uuid;
 
 use super::Breach;
-use super::block::{Block, Holdings, Seen};
+use super::block::{Holdings, KnownBytes, Seen};
 use crate::ViolationKind as Kind;
 
 #[derive(Default)]
 pub(crate) struct Link {
     /// Handed out and not yet offered, and whether each diverged.
     device_keys: FxHashMap<Uuid, (Box<[u8]>, bool)>,
-    blocks: FxHashMap<BlockId, Block>,
+    blocks: FxHashMap<BlockId, KnownBytes>,
     diverged_blocks: FxHashSet<BlockId>,
     /// The device keys of each of `blocks`.
     offers: FxHashMap<BlockId, Vec<Uuid>>,
@@ -59,7 +59,7 @@ impl Link {
         self.seen.add(message);
         let header = DIGEST_BYTES + if offer.has_secret { HMAC_SECRET_BYTES } else { 0 };
         let header_bytes = u64::from(header).min(bytes.len() as u64);
-        let block = Block::new(bytes, header);
+        let block = KnownBytes::new(bytes, header);
         let Entry::Vacant(slot) = self.blocks.entry(offer.block) else {
             return Err((Kind::BadPacket, format!("gave two blocks the name {:x}", offer.block)));
         };
@@ -114,10 +114,10 @@ impl Link {
 
     pub fn hold_only(&mut self, holdings: &Holdings) {
         self.blocks.iter_mut().for_each(|(&id, block)| block.hold_only(holdings.of(id)));
-        self.level_bytes = self.blocks.values().map(Block::held_bytes).sum();
+        self.level_bytes = self.blocks.values().map(KnownBytes::held_bytes).sum();
     }
 
-    fn change<T>(&mut self, block: BlockId, change: impl FnOnce(&mut Block) -> T) -> Option<T> {
+    fn change<T>(&mut self, block: BlockId, change: impl FnOnce(&mut KnownBytes) -> T) -> Option<T> {
         let block = self.blocks.get_mut(&block)?;
         self.level_bytes -= block.held_bytes();
         let result = change(block);

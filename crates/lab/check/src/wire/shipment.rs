@@ -4,14 +4,14 @@ use keybraid_core::wire::{Frame, HMAC_SECRET_BYTES, Manifest};
 use keybraid_core::{LinkEnds, NodeId, Path};
 
 use super::Breach;
-use super::block::{Block, overlap};
+use super::block::{KnownBytes, overlap};
 use crate::ViolationKind as Kind;
 
 pub(crate) struct Shipment {
     manifest: Manifest,
     lanes: Vec<Option<Lane>>,
     /// Present once it has become stock.
-    pub block: Option<Block>,
+    pub block: Option<KnownBytes>,
 }
 
 struct Lane {
@@ -76,7 +76,7 @@ impl Shipment {
             lane.range = (start as u32, end as u32);
         }
         let header = u32::from(check_bytes) + if has_secret { HMAC_SECRET_BYTES } else { 0 };
-        self.block = Some(Block::new(joined, header));
+        self.block = Some(KnownBytes::new(joined, header));
         Some((self.pad_under((0, header)), self.pad_under((header, u32::MAX))))
     }
 

@@ -1,11 +1,11 @@
 //! Follows end-to-end key from shipments to the keys that are cut from them.
 
-use keybraid_core::wire::{BlockId, Cut, Frame, Span, StockId};
+use keybraid_core::wire::{BlockId, Frame, KeySpans, Span, StockId};
 use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
 
 use super::Breach;
-use super::block::{Block, Holdings, Seen, bounds};
+use super::block::{Holdings, KnownBytes, Seen, bounds};
 use super::shipment::{Shipment, link_disjoint, pad_along};
 use crate::violation::Log;
 use crate::{Digest, Issued, ViolationKind as Kind};
@@ -81,7 +81,7 @@ impl Stocks {
         }
     }
 
-    pub fn bind(&mut self, stock: StockId, cut: &Cut) -> Result<(), Breach> {
+    pub fn bind(&mut self, stock: StockId, cut: &KeySpans) -> Result<(), Breach> {
         match self.cut(stock, cut)?.and_then(|key| self.bound.insert(cut.id, key)) {
             Some(_) => Err((Kind::RepeatedId, format!("bound two keys to {}", cut.id))),
             None => Ok(()),
@@ -105,7 +105,7 @@ impl Stocks {
     }
 
     /// Uses up a key's bytes. Returns `None` if it was sent before.
-    pub fn cut(&mut self, id: StockId, cut: &Cut) -> Result<Option<CutKey>, Breach> {
+    pub fn cut(&mut self, id: StockId, cut: &KeySpans) -> Result<Option<CutKey>, Breach> {
         let Stock { shipments, seen } = self.stocks.entry(id).or_default();
         let (mut paths, message) = (Vec::with_capacity(2), (cut.id, &cut.spans));
         self.bytes.clear();
@@ -136,7 +136,7 @@ impl Stocks {
             };
             paths.extend(shipment.paths_of(bounds(span)).map(|(path, bytes)| (path.clone(), bytes)));
             shielded = shielded && id.grade.shielded && shipment.shields(bounds(span));
-            if shipment.block.as_ref().is_some_and(Block::is_used_up) {
+            if shipment.block.as_ref().is_some_and(KnownBytes::is_used_up) {
                 shipments.remove(&span.block);
             }
         }
@@ -154,7 +154,7 @@ impl Stocks {
     pub fn check_issued(&mut self, key: &Issued, log: &mut Log) {
         let mut report =
             |kind, what| log.add(key.at_s, kind, format!("pair {} got {}, {what}", key.pair, key.id));
-        let bound = self.bound.remove(&key.id.slot());
+        let bound = self.bound.remove(&key.id.untagged());
         let Some(bound) = bound.filter(|bound| (bound.stock.source, bound.stock.destination) == key.ends)
         else {
             return report(Kind::NotOnWire, "which was never bound between its two nodes");
@@ -197,14 +197,14 @@ impl Stocks {
     pub fn pad_in_stock(&self) -> u64 {
         let shipments = self.stocks.values().flat_map(|stock| stock.shipments.values());
         let uncut =
-            shipments.flat_map(|s| s.block.iter().flat_map(Block::held).map(|range| s.pad_under(range)));
+            shipments.flat_map(|s| s.block.iter().flat_map(KnownBytes::held).map(|range| s.pad_under(range)));
         uncut.chain(self.bound.values().filter(|key| !key.finished).map(|key| key.pad_bytes)).sum()
     }
 
     /// The bytes that each stock holds, in no order and in several parts.
     pub fn held(&self) -> impl Iterator<Item = (StockId, u64)> {
         let uncut = self.stocks.iter().map(|(&id, stock)| {
-            (id, stock.shipments.values().flat_map(|s| &s.block).map(Block::held_bytes).sum())
+            (id, stock.shipments.values().flat_map(|s| &s.block).map(KnownBytes::held_bytes).sum())
         });
         uncut.chain(self.bound.values().filter(|key| !key.finished).map(|key| (key.stock, key.bytes)))
     }

@@ -23,7 +23,8 @@ fn a_restore_that_cannot_be_read_is_asked_for_again() {
     // This takes the place in the stream of A's own `Restore`, which is then taken for a repeat.
     let mut from_a = net.sent.iter().rev().filter(|sent| sent.from == A).filter_map(envelope);
     let last = from_a.find(|sealed| matches!(sealed.channel, ChannelId::Stock(_))).unwrap().clone();
-    let key = Cut { id: keys.keys[0].0.untagged(), spans: vec![arrived], single_path: false, paths: None };
+    let key =
+        KeySpans { id: keys.keys[0].0.untagged(), spans: vec![arrived], single_path: false, paths: None };
     let unreadable = Binding { secret: !last.secret, hidden_tag_key: [0; 16], keys: vec![key] };
     lie(&mut net, (A, B), last, vec![Message::Stock(StockMessage::Restore(unreadable))]);
     net.collect_within(2 * SECOND, &pair, &keys);

@@ -9,7 +9,7 @@ use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment};
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
-use crate::wire::{Binding, Claim, Cut, Message, PoolMessage, StockMessage};
+use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, StockMessage};
 use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Secret};
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
@@ -50,7 +50,8 @@ impl Restoring {
             match ledger.get(shared.id, key.id).filter(|_| self.owed.remove(&key.id)) {
                 Some(entry) => {
                     let single_path = entry.stored.single_path || took_one_path;
-                    let cut = Cut { id: key.id, spans, single_path, paths: Some(entry.stored.paths.clone()) };
+                    let cut =
+                        KeySpans { id: key.id, spans, single_path, paths: Some(entry.stored.paths.clone()) };
                     if let Some(binding) = shared.binding(vec![cut], &entry.stored.tag_key) {
                         shared.send(StockMessage::Restore(binding));
                     }

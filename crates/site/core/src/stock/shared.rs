@@ -8,7 +8,7 @@ use crate::channel::Channel;
 use crate::env::Env;
 use crate::policy::Route;
 use crate::pool::Pool;
-use crate::wire::{Binding, ChannelId, Cut, Message, StockId, StockMessage};
+use crate::wire::{Binding, ChannelId, KeySpans, Message, StockId, StockMessage};
 use crate::{MILLISECOND, MIN_KEY_BYTES, Micros, SECOND};
 
 /// How long the source bears silence while issued keys are uncollected.
@@ -40,7 +40,7 @@ impl Shared {
     }
 
     /// Hides `tag_key` for the other node. `None` without a session.
-    pub fn binding(&self, keys: Vec<Cut>, tag_key: &TagKey) -> Option<Binding> {
+    pub fn binding(&self, keys: Vec<KeySpans>, tag_key: &TagKey) -> Option<Binding> {
         let secret = self.channel.secret_in_use()?;
         let hidden_tag_key = self.channel.mask(secret, keys.first()?.id.0.as_bytes(), tag_key.0)?;
         Some(Binding { secret, hidden_tag_key, keys })
@@ -53,7 +53,7 @@ impl Shared {
     }
 
     /// Spends the key's bytes, even if it then turns out to be of no use.
-    pub fn take_key(&mut self, tag_key: Option<&TagKey>, key: &Cut) -> Option<StoredKey> {
+    pub fn take_key(&mut self, tag_key: Option<&TagKey>, key: &KeySpans) -> Option<StoredKey> {
         let bytes = self.pool.working.take(&key.spans)?.into_stored();
         let tag_key = tag_key.filter(|_| bytes.len() >= MIN_KEY_BYTES as usize)?;
         Some(StoredKey::new(bytes, tag_key, key.single_path))

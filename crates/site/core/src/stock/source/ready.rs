@@ -14,7 +14,7 @@ use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
-use crate::wire::{Cut, StockId, StockMessage};
+use crate::wire::{KeySpans, StockId, StockMessage};
 use crate::{KeyId, Path};
 
 /// Keys that are not yet durable at both nodes.
@@ -90,7 +90,7 @@ impl ReadyKeys {
             last_paths = new_paths.clone().unwrap_or(last_paths);
             let key = StoredKey::new(bytes.into_stored(), &tag_key, single_path);
             stored.push((id, StoredKey { paths: last_paths.clone(), ..key }));
-            sent.push(Cut { id, spans, single_path, paths: new_paths });
+            sent.push(KeySpans { id, spans, single_path, paths: new_paths });
             ready.push(ReadyKey { id, single_path, bound_at: env.now });
         }
         if let Some(binding) = shared.binding(sent, &tag_key) {
