@@ -296,3 +296,31 @@ async fn a_whole_chain_and_a_fingerprint_as_the_first_release_stored_them() {
     net.run("admin certs").succeeds();
     assert!(!is_alice(net.dir(), stray).await);
 }
+
+#[tokio::test]
+async fn a_change_whose_signer_has_expired_is_not_passed_on_until_another_operator_signs_it() {
+    let deployed = Deployed::bundle();
+    let (dir, copy) = (&deployed.dir, deployed.machine("copy"));
+    copy_folder(dir, &copy);
+    let _east = deployed.install("node", "nodes/east");
+    let layout = keybraid_cluster::Layout::new(&copy).unwrap();
+    let expired = expiring(&layout.authority().read().unwrap(), ["keybraid-operator", "ann"], false, -60);
+    expired.write(&layout.operator().cert, &layout.operator().key).unwrap();
+    run_in(&copy, "admin --offline revoke bob").succeeds();
+    // Three nodes have it from their bundles, as if they had taken it in time.
+    let _others = ["west", "north", "south"].map(|node| {
+        let folder = format!("nodes/{node}");
+        copy_folder(&copy.join(&folder), &deployed.machine(&folder));
+        deployed.start("node", &folder)
+    });
+    let _links = deployed.install("links", "links/127.0.0.1");
+    let log = deployed.machine("nodes/east").join("node.log");
+    until("east refuses it", async || read_to_string(&log).unwrap().contains("out of date")).await;
+    let (bob, operator) = (App::enrolled(dir, "bob"), keybraid_cluster::Operator::open(dir).unwrap());
+    until("all answer", async || operator.survey(false).await.unwrap().silent.is_empty()).await;
+    assert!(is_served(&bob, Request::status("alice")).await);
+
+    run_in(dir, "admin drain north").fails(2, "pull");
+    until("it is pulled", async || run_in(dir, "admin pull").code == Some(0)).await;
+    assert!(!is_served(&bob, Request::status("alice")).await);
+}

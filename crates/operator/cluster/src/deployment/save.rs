@@ -113,7 +113,11 @@ impl Deployment {
         records: &Records,
     ) -> Result<Option<Edition>> {
         let last = self.editions.in_force.as_ref();
-        let is_same = last.is_some_and(|last| shared.iter().all(|(file, text)| last.has(*file, text)));
+        // A node that is behind takes nothing whose signer has since expired, so that is signed afresh.
+        let trust = keybraid_tls::Trust::from_pem(&shared[&SharedFile::Ca])?;
+        let is_same = last.is_some_and(|last| {
+            last.is_signed_under(&trust) && shared.iter().all(|(file, text)| last.has(*file, text))
+        });
         if is_same && self.editions.aside.is_empty() && self.unsaved.files.is_empty() {
             return Ok(None);
         }
@@ -128,6 +132,8 @@ impl Deployment {
         }
         if last.is_none() {
             what.insert(0, "sign the first edition".into());
+        } else if what.is_empty() {
+            what.push("sign the same files again".into());
         }
         let parents: Vec<Edition> = self.editions.all().cloned().collect();
         let revocations = Revocations::of(&self.map, &self.applications);

@@ -175,6 +175,12 @@ impl Edition {
         trust.accepts(&self.0.signer)
     }
 
+    /// The same, but as things stood before the signer's certificate expired.
+    pub fn was_signed_under(&self, trust: &Trust) -> bool {
+        let expiry = trust.first_to_expire(&self.0.signer).not_after_unix_s;
+        trust.check_at(&self.0.signer, expiry.saturating_sub(1)).is_ok()
+    }
+
     pub fn has_signer_in(&self, revoked: &Revocations) -> bool {
         self.0.signer.is_revoked(&revoked.certs)
     }
