@@ -7,9 +7,9 @@ repo=$(realpath "$(dirname "$0")/..")
 if (($#)); then
     program=$1
 else
-    cargo build --release --locked --manifest-path "$repo/Cargo.toml" --target-dir "$repo/target" \
+    cargo build --profile deb --locked --manifest-path "$repo/Cargo.toml" --target-dir "$repo/target" \
         --bin keybraid --bin keybraidd
-    program=$repo/target/release/keybraid
+    program=$repo/target/deb/keybraid
 fi
 
 work=$(mktemp -d)
