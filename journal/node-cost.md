@@ -170,3 +170,28 @@ was not traced.
 At `67ac28d` the median node ended an hour of `steady` at 34 MB, against 29.6 on a build from before mimalloc. The connections
 opened ahead account for about 0.5 MB of the rise. The rest was not traced; jemalloc and the larger program are the suspects. So the
 changes that brought first rekeys and the 50,000 case within their targets came with a miss of the one for memory.
+
+It was traced later, without waiting an hour. Each node's private memory was read beside its `status`. Between the 6th and 12th minutes of
+`steady` at `57f07a3`, the average node gained 2.2 MB while its link reserves gained 1.9. A reserve is kept in memory as well as on disk,
+holds 600 s of its link's rate, and under load fills only from the surplus, which takes most of the hour. With no load it fills in ten
+minutes, so ten idle minutes and then `keybraid load steady` give the final state. Medians, in MB, on a shared machine:
+
+| | Program's pages | Private | Of which reserves | In all |
+|---|---|---|---|---|
+| `keybraidd` at `cd09889`, after 2 minutes of load | 13.8 | 17.3 | 8.0 | 31.1 |
+| The same after 30 minutes; the kernel had dropped some pages | 13.0 | 17.9 | 7.7 | 30.9 |
+| `e7df923` with fat optimisation and `tcache_max:1024`, after 9 minutes | 12.2 | 16.8 | 7.9 | 29.0 |
+
+The last is what the package now does. The first run had 1,111 late rekeys of 5,400,000, with up to 50 other processes runnable on its 32 cores; the
+last had none. The median's private memory crept up by 0.6 MB in that half hour, and the mean's by 0.2. The whole `keybraid` program has 16 to 19 MB
+of pages, so a drill's nodes stay over the target.
+
+| Also tried, for 72 s each | Private (MB) | Nodes' cores | Kept |
+|---|---|---|---|
+| As it was | 8.9 | 1.23 | |
+| One arena | 8.9 | 1.23 | No |
+| One arena, and freed pages returned at once | 8.4 | 1.25 | No: returning at once had lengthened a busy node's waits |
+| Also no thread caches | 6.8 | 1.39 | No |
+| `tcache_max:1024` | 8.1 | 1.25 | Yes. Flat out, a rekey cost 75 to 78 µs either way. |
+
+Keeping reserves on disk alone would save 9 MB. It was not built: key thaws on the word of an end that has held it in memory all along.
