@@ -18,3 +18,20 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, kind: divergence, peer: b, severity: page }
             exp_annotations: { summary: a raised divergence about b }
+  - interval: 15s
+    input_series:
+      - { series: 'keybraid_covered{instance="a"}', values: 1x4 0x20 }
+      - { series: 'keybraid_covered{instance="b"}', values: 1x10 0 1x20 }
+      - { series: 'keybraid_takeovers_total{instance="a"}', values: 0x4 1x20 }
+      - { series: 'keybraid_takeovers_total{instance="b"}', values: 3x25 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: KeybraidCoverLost
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: The node of a would not survive the loss of a machine }
+      - eval_time: 3m
+        alertname: KeybraidTakeover
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: a has become the active machine }

@@ -12,6 +12,19 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} cannot issue keys" }
+      - alert: KeybraidCoverLost
+        expr: keybraid_covered == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The node of {{ $labels.instance }} would not survive the loss of a machine" }
+      - alert: KeybraidTakeover
+        expr: increase(keybraid_takeovers_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has become the active machine" }
+      - alert: KeybraidSecondCopy
+        expr: max_over_time(keybraid_alarm{kind="second-copy"}[10m]) == 1
+        labels: { severity: page }
+        annotations: { summary: "Two processes claim the identity of {{ $labels.peer }}" }
       - alert: KeybraidRefusals
         expr: rate(keybraid_refusals_total[1m]) > 0
         for: 1m

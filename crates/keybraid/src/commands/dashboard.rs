@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use keybraid_cluster::{Layout, Operator};
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use keybraid_dashboard::{Dashboard, Source};
 use keybraid_model::LinkFault;
 use keybraid_node::admin_api::StatusReport;
@@ -74,8 +74,8 @@ impl Source for LiveNetwork {
         Ok(operator.map.clone())
     }
 
-    async fn status(&self, node: NodeId) -> Result<StatusReport> {
-        self.operator().status(node).await
+    async fn status(&self, machine: MachineId) -> Result<StatusReport> {
+        self.operator().machine_status(machine).await
     }
 
     fn is_simulated(&self) -> bool {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keybraid_core::wire::{Body, Envelope, Message, Packet, RelayMessage};
 use keybraid_core::{LinkEnds, MachineId, NodeId};
-use keybraid_node::framing::{CATCH_UP_PROTOCOL, agree_version, push_frame, read_frame};
+use keybraid_node::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL, agree_version, push_frame, read_frame};
 use keybraid_tls::{Credentials, Identity, ServerName, Trust};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -92,7 +92,7 @@ impl Proxy {
         for ((machine, listener), workers) in ports.0.into_iter().zip(workers.iter().cycle()) {
             listener.set_nonblocking(true)?;
             let mut tls = keybraid_tls::peer_server(&shared.peers[&machine].credentials, &shared.trust)?;
-            Arc::make_mut(&mut tls).alpn_protocols.push(CATCH_UP_PROTOCOL.into());
+            Arc::make_mut(&mut tls).alpn_protocols.extend([CATCH_UP_PROTOCOL, TRAIL_PROTOCOL].map(Vec::from));
             let accepting = shared.clone().accept(listener, tls.into(), machine);
             workers.spawn(async {
                 accepting.await.inspect_err(|error| tracing::error!("the proxy stopped: {error}"))
@@ -135,7 +135,7 @@ impl Shared {
         Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.clone());
         let mut far = Box::pin(TlsConnector::from(tls).connect(ServerName::from(listen.ip()), far)).await?;
         if protocol.is_some() {
-            // Nodes comparing configurations, which carries no key.
+            // Machines comparing configurations or audit trails, which hold no key.
             return Ok(tokio::io::copy_bidirectional(&mut near, &mut far).await.map(drop)?);
         }
         agree_version(&mut far).await?;

@@ -10,12 +10,12 @@ mod table;
 mod watcher;
 
 use anyhow::Result;
-use keybraid_core::NodeId;
+use keybraid_core::MachineId;
 use keybraid_model::LinkFault;
 use keybraid_node::admin_api::StatusReport;
 use keybraid_node::config::NetworkMap;
 
-pub use overview::{AlarmView, LinkView, NodeState, NodeView, Overview, Route, Totals, Waits};
+pub use overview::{AlarmView, LinkView, MachineView, NodeState, NodeView, Overview, Route, Totals, Waits};
 pub use server::Dashboard;
 pub use table::{printable, status_table, word};
 pub use watcher::Watcher;
@@ -25,7 +25,7 @@ pub trait Source: Send + Sync + 'static {
     /// Called before each round of [`status`](Self::status), so that changes show.
     fn map(&self) -> Result<NetworkMap>;
 
-    fn status(&self, node: NodeId) -> impl Future<Output = Result<StatusReport>> + Send;
+    fn status(&self, machine: MachineId) -> impl Future<Output = Result<StatusReport>> + Send;
 
     /// Whether any of the links are simulated, and so can be given faults.
     fn is_simulated(&self) -> bool;

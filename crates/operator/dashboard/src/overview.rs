@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, Grade, NodeId, Path, Refusal};
+use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, Grade, NodeId, Path, Refusal, Role};
 use keybraid_node::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 use keybraid_node::config::{MapLink, MapNode, NetworkMap};
 use serde::Serialize;
@@ -81,6 +81,20 @@ pub struct NodeView {
     pub uncollected_keys: u64,
     pub frozen_bytes: u64,
     pub silent_witnesses: Vec<NodeId>,
+    /// The first and the second, if it has a standby.
+    pub machines: Vec<MachineView>,
+    /// Whether it would carry on without either machine. `None` if it has only one.
+    pub covered: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct MachineView {
+    pub name: String,
+    /// `None` if it is unreachable, and then `error` says why.
+    pub role: Option<Role>,
+    pub error: Option<String>,
+    pub version: Option<String>,
+    pub takeovers: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -119,8 +133,9 @@ pub struct Route {
 }
 
 impl Overview {
-    /// `readings` has an entry for each node of the map.
-    pub(crate) fn new(map: &NetworkMap, readings: &[Readings], simulated: bool) -> Result<Self> {
+    /// `by_node` has an entry for each node of the map, with its first machine's readings and its second's.
+    pub(crate) fn new(map: &NetworkMap, by_node: &[[Readings; 2]], simulated: bool) -> Result<Self> {
+        let readings = by_node.as_flattened();
         let ids = map.ids()?;
         let mut raised = BTreeMap::<_, Vec<String>>::new();
         let mut routes = Vec::new();
@@ -153,11 +168,11 @@ impl Overview {
             let mut ends = [id(&link.ends[0])?, id(&link.ends[1])?];
             ends.sort();
             let alarms = link_alarms.get(&ends).cloned().unwrap_or_default();
-            Ok(LinkView { alarms, ..LinkView::new(link, ends, readings) })
+            Ok(LinkView { alarms, ..LinkView::new(link, ends, by_node) })
         };
         let links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
         let nodes =
-            map.nodes.iter().zip(readings).map(|(node, readings)| NodeView::new(node, readings)).collect();
+            map.nodes.iter().zip(by_node).map(|(node, readings)| NodeView::new(node, readings)).collect();
         let totals = Totals::new(&links, &routes, readings);
         let expiring =
             readings.iter().filter_map(Readings::latest).flat_map(|report| report.expiring.clone()).collect();
@@ -176,11 +191,12 @@ impl Overview {
         })
     }
 
-    /// Every node in service answers and can issue keys, and there is no alarm.
+    /// Every node in service answers and can issue keys, none has lost its cover, and there is no alarm.
     pub fn is_healthy(&self) -> bool {
         let is_ailing =
             |node: &NodeView| matches!(node.state, NodeState::CatchingUp | NodeState::Unreachable);
-        self.alarms.is_empty() && !self.nodes.iter().any(is_ailing)
+        self.alarms.is_empty()
+            && !self.nodes.iter().any(|node| is_ailing(node) || node.covered == Some(false))
     }
 }
 
@@ -195,11 +211,27 @@ fn routes_from(report: &StatusReport) -> impl Iterator<Item = Route> {
     })
 }
 
+/// The readings that speak for a node: its active machine's, or else those of one that answers.
+fn foremost([first, second]: &[Readings; 2]) -> &Readings {
+    let rank =
+        |readings: &Readings| readings.latest().map(|report| report.status.machine.role == Role::Active);
+    if rank(second) > rank(first) { second } else { first }
+}
+
 impl NodeView {
-    fn new(node: &MapNode, readings: &Readings) -> Self {
+    fn new(node: &MapNode, both: &[Readings; 2]) -> Self {
+        let (readings, is_paired) = (foremost(both), node.standby.is_some() && !node.retired);
+        let machine = |(side, readings): (_, &Readings)| MachineView {
+            name: node.machine_name(side),
+            role: readings.latest().map(|report| report.status.machine.role),
+            error: readings.error.clone(),
+            version: readings.latest().map(|report| report.version.clone()),
+            takeovers: readings.latest().map_or(0, |report| report.status.machine.takeovers),
+        };
         let status = readings.latest().map(|report| &report.status);
-        let rate =
-            |counter: fn(&StatusReport) -> u64| readings.window().map_or(0.0, |span| span.rate(counter));
+        let rate = |counter: fn(&StatusReport) -> u64| {
+            both.iter().filter_map(Readings::window).fold(0.0, |sum, span| sum + span.rate(counter))
+        };
         let stocks = status.into_iter().flat_map(|status| &status.stocks);
         Self {
             name: node.name.clone(),
@@ -218,15 +250,17 @@ impl NodeView {
             stock_bytes: stocks.map(|stock| stock.reserve_bytes + stock.working_bytes).sum(),
             frozen_bytes: status.map_or(0, |status| status.frozen_bytes),
             silent_witnesses: status.map_or(Vec::new(), |status| status.silent_witnesses.clone()),
+            machines: node.sides().zip(both).filter(|_| is_paired).map(machine).collect(),
+            covered: is_paired.then(|| status.is_some_and(|status| status.machine.covered)),
             uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
         }
     }
 }
 
 impl LinkView {
-    fn new(link: &MapLink, [a, b]: [NodeId; 2], readings: &[Readings]) -> Self {
+    fn new(link: &MapLink, [a, b]: [NodeId; 2], by_node: &[[Readings; 2]]) -> Self {
         let sides = [(a, b), (b, a)].map(|(node, peer)| {
-            let span = readings[node.index()].window()?;
+            let span = foremost(&by_node[node.index()]).window()?;
             Some((span, link_to(span.new, peer)?))
         });
         // Each end counts both directions, so one is enough.

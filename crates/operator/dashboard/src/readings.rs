@@ -1,4 +1,4 @@
-//! One node's recent reports, from which its counters become rates.
+//! One machine's recent reports, from which its counters become rates.
 
 use std::collections::VecDeque;
 
@@ -28,7 +28,8 @@ impl Readings {
         if let Some(last) = self.reports.back_mut() {
             // The bulk of a report, and only the latest is shown.
             (last.status.stocks, last.names) = Default::default();
-            if report.uptime_s <= last.uptime_s {
+            // A machine counts afresh each time that it becomes the active one.
+            if report.uptime_s <= last.uptime_s || report.status.machine.role != last.status.machine.role {
                 self.reports.clear();
             }
         }

@@ -25,6 +25,15 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         }
     }
 
+    for (index, node) in overview.nodes.iter().filter(|node| node.covered.is_some()).enumerate() {
+        if index == 0 {
+            writeln!(out, "\nWITH STANDBY\tFIRST MACHINE\tSECOND MACHINE\tCOVER")?;
+        }
+        let roles = node.machines.iter().map(|machine| machine.role.map_or("unreachable".into(), word));
+        let cover = if node.covered == Some(true) { "covered" } else { "lost" };
+        writeln!(out, "{}\t{}\t{cover}", printable(&node.name), Vec::from_iter(roles).join("\t"))?;
+    }
+
     let links = overview.links.iter();
     let shown =
         links.filter(|link| all_links || !link.usable || !link.alarms.is_empty() || link.dry_in_s.is_some());
@@ -81,6 +90,13 @@ fn advice(Overview { alarms, nodes, .. }: &Overview, out: &mut impl Write) -> io
         )?;
         writeln!(out, "If any disk was restored, or you are unsure, run `keybraid admin thaw --discard`.")?;
         writeln!(out, "If none was, run `keybraid admin thaw`.")?;
+    }
+    if is_raised(AlarmKind::NoActive) {
+        writeln!(
+            out,
+            "\nA machine waits for its partner, or for its witnesses' vote. Start them if you can."
+        )?;
+        writeln!(out, "If its partner has stopped for good, run `keybraid admin take-over MACHINE`.")?;
     }
     if is_raised(AlarmKind::NoWitnesses) {
         let silent: BTreeSet<_> = nodes.iter().flat_map(|node| &node.silent_witnesses).collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_node::config::{MapNode, NetworkMap};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,7 +26,7 @@ pub struct Watcher<S> {
 
 #[derive(Default)]
 struct State {
-    readings: Vec<Readings>,
+    readings: Vec<[Readings; 2]>,
     latest: Option<(Instant, Arc<Overview>)>,
 }
 
@@ -60,26 +60,27 @@ impl<S: Source> Watcher<S> {
         self.update(&mut readings).await
     }
 
-    async fn update(&self, readings: &mut Vec<Readings>) -> Result<Overview> {
+    async fn update(&self, readings: &mut Vec<[Readings; 2]>) -> Result<Overview> {
         let map = self.poll(readings).await?;
         Overview::new(&map, readings, self.source.is_simulated())
     }
 
-    async fn poll(&self, readings: &mut Vec<Readings>) -> Result<NetworkMap> {
+    async fn poll(&self, readings: &mut Vec<[Readings; 2]>) -> Result<NetworkMap> {
         let map = self.source.map()?;
-        readings.resize_with(map.nodes.len(), Readings::default);
-        let nodes = map.nodes.iter().zip(0..).zip(readings);
-        join_all(nodes.map(|((node, id), readings)| self.read(NodeId(id), node, readings))).await;
+        readings.resize_with(map.nodes.len(), Default::default);
+        let reads = map.nodes.iter().zip(0..).zip(readings).flat_map(|((node, id), both)| {
+            let machines = [Side::First, Side::Second].map(|side| MachineId { node: NodeId(id), side });
+            machines.into_iter().zip(both).map(move |(machine, readings)| self.read(machine, node, readings))
+        });
+        join_all(reads).await;
         Ok(map)
     }
 
-    async fn read(&self, id: NodeId, node: &MapNode, readings: &mut Readings) {
-        if node.retired {
+    async fn read(&self, id: MachineId, node: &MapNode, readings: &mut Readings) {
+        let Some(url) = node.url_of(id.side).filter(|_| !node.retired) else {
             return *readings = Readings::default();
-        }
+        };
         let report = timeout(NODE_TIMEOUT, self.source.status(id)).await;
-        readings.add(
-            report.unwrap_or_else(|_| Err(anyhow!("no answer from {} within {NODE_TIMEOUT:?}", node.url))),
-        );
+        readings.add(report.unwrap_or_else(|_| Err(anyhow!("no answer from {url} within {NODE_TIMEOUT:?}"))));
     }
 }

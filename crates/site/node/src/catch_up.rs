@@ -5,19 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use keybraid_core::MachineId;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::config::{Current, Edition, Loaded, Refused, SharedFile, Update};
+use crate::framing::CATCH_UP_PROTOCOL;
 use crate::listener::within;
 use crate::logging::explain;
-use crate::peers::{Stream, dial_to_catch_up};
+use crate::peers::{Stream, dial_for, receive, send};
 use crate::reconfigure::Reconfigurer;
 
 /// A starting node serves nobody until its contacts have answered or failed, or this long has passed.
@@ -31,7 +29,6 @@ const RETRY_EVERY: Duration = Duration::from_secs(2);
 const COMPARE_EVERY: Duration = Duration::from_secs(60);
 const EXCHANGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_EXCHANGES: usize = 32;
-const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 
 #[derive(Clone)]
 pub struct CatchUp {
@@ -103,7 +100,7 @@ impl CatchUp {
     /// Returns the peer unless it should be called again.
     async fn exchange_with(self, peer: MachineId) -> Option<MachineId> {
         let exchange = async {
-            let mut stream = dial_to_catch_up(self.current(), peer).await?;
+            let mut stream = dial_for(CATCH_UP_PROTOCOL, self.current(), peer).await?;
             self.take(peer, &mut stream).await?;
             self.give(&mut stream).await
         };
@@ -149,19 +146,4 @@ impl CatchUp {
     fn current(&self) -> Arc<Loaded> {
         self.config.borrow().clone()
     }
-}
-
-async fn send(stream: &mut Stream, message: &(impl Serialize + ?Sized)) -> Result<()> {
-    let json = serde_json::to_vec(message)?;
-    stream.write_all(&[&u32::try_from(json.len())?.to_le_bytes()[..], &json].concat()).await?;
-    Ok(stream.flush().await?)
-}
-
-async fn receive<T: DeserializeOwned + Send + 'static>(stream: &mut Stream) -> Result<T> {
-    let (length, mut json) = (stream.read_u32_le().await?, Vec::new());
-    ensure!(length <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too long");
-    stream.take(length.into()).read_to_end(&mut json).await?;
-    // Reading an edition checks its signature, which is too slow for the thread that serves keys.
-    let parse = move || Ok(serde_json::from_slice(&json)?);
-    if length < 256 { parse() } else { tokio::task::spawn_blocking(parse).await? }
 }

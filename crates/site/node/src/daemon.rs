@@ -18,7 +18,9 @@ use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Loaded, finish_replacing};
 use crate::engine::Engine;
+use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
 use crate::peers::{accept_peers, connect_ahead};
+use crate::refill::Refill;
 
 /// Links slower than this together cannot supply more keys than one thread can serve, and one
 /// thread is the cheapest way to serve them.
@@ -65,7 +67,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
         0 | 1 => Builder::new_current_thread().enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
-    let outcome = runtime.block_on(serve(config, settings_path, store, records, trail, &hung_up));
+    let outcome = runtime.block_on(serve(config, settings_path, &data, store, records, trail, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
@@ -82,6 +84,7 @@ fn thread_count(config: &Loaded) -> usize {
 async fn serve(
     config: Loaded,
     settings_path: PathBuf,
+    data: &Path,
     store: Store,
     records: Records,
     trail: ChangeTrail,
@@ -105,11 +108,13 @@ async fn serve(
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
+    let (readers, trail_readers) = tokio::sync::mpsc::channel(1);
+    Refill::new(inlets.config.clone(), audit.clone(), data).start(inlets.role, trail_readers);
     tokio::spawn(accept_peers(
         peer_listener,
         inlets.config.clone(),
         inlets.peer_events,
-        callers,
+        [(CATCH_UP_PROTOCOL, callers), (TRAIL_PROTOCOL, readers)],
         audit.clone(),
     ));
     let api = Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail);

@@ -12,6 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// A dialler asks for this TLS application protocol to compare configurations, in place of all of the above.
 pub const CATCH_UP_PROTOCOL: &[u8] = b"keybraid-catch-up/1";
+/// Likewise, to read the audit trail of its node's other machine.
+pub const TRAIL_PROTOCOL: &[u8] = b"keybraid-trail/1";
 
 const MAGIC: [u8; 4] = *b"KBRD";
 

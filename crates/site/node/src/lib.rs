@@ -21,6 +21,7 @@ mod logging;
 mod metrics;
 mod peers;
 mod reconfigure;
+mod refill;
 pub mod skip;
 
 pub use daemon::{check, run};

@@ -1,6 +1,6 @@
 //! A status report in Prometheus's text format.
 
-use keybraid_core::{AlarmSubject, LinkStatus, Refusal, StockStatus};
+use keybraid_core::{AlarmSubject, LinkStatus, Refusal, Role, StockStatus};
 use num_traits::AsPrimitive;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
@@ -11,13 +11,29 @@ use crate::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 const REFUSALS: [Refusal; 5] =
     [Refusal::Shortage, Refusal::PeerUnreachable, Refusal::CatchingUp, Refusal::Quota, Refusal::Overloaded];
 
+const ROLES: [Role; 5] = [Role::Active, Role::Standby, Role::CatchingUp, Role::Waiting, Role::Replaced];
+
 pub fn render(report: &StatusReport) -> String {
     let mut page = Page::default();
     let (status, counters) = (&report.status, &report.status.counters);
     let name = |node| report.names.get(&node).map_or("", String::as_str);
 
     page.family("info", "The node's name and software.");
-    page.sample(&[("node", &report.name), ("version", &report.version)], 1);
+    let node = report.names.get(&report.id).unwrap_or(&report.name);
+    page.sample(&[("node", node), ("machine", &report.name), ("version", &report.version)], 1);
+    page.family("role", "1 for the role that this machine has.");
+    for role in ROLES {
+        page.sample(&[("role", &word(role))], u8::from(role == status.machine.role));
+    }
+    if status.machine.has_standby {
+        let help = "Whether the node would carry on without either of its machines.";
+        page.single("covered", help, u8::from(status.machine.covered));
+        page.single(
+            "takeovers_total",
+            "Times that this process became the active one.",
+            status.machine.takeovers,
+        );
+    }
     page.single("ready", "Whether the node can issue keys.", u8::from(status.ready));
     page.single("uptime_seconds", "Time since the node started.", report.uptime_s);
     page.single(

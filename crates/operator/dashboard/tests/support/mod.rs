@@ -107,7 +107,7 @@ impl Source for Ring {
         })
     }
 
-    async fn status(&self, node: NodeId) -> Result<StatusReport> {
+    async fn status(&self, MachineId { node, .. }: MachineId) -> Result<StatusReport> {
         if self.state.lock().unwrap().paused == Some(node) {
             std::future::pending::<()>().await;
         }

@@ -42,7 +42,7 @@ const STOP_GRACE: Micros = 100 * MILLISECOND;
 pub struct Engine {
     machine: Machine,
     /// As they were after the last turn.
-    role: Role,
+    role: watch::Sender<Role>,
     incarnation: Option<Incarnation>,
     started: Instant,
     config: watch::Sender<Arc<Loaded>>,
@@ -62,6 +62,7 @@ pub struct Inlets {
     pub engine: EngineHandle,
     pub peer_events: PeerEvents,
     pub config: Current,
+    pub role: watch::Receiver<Role>,
 }
 
 impl Engine {
@@ -77,11 +78,17 @@ impl Engine {
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
         let peers = Peers::new(current.clone(), peer_sender.clone());
         let disk = Disk::start(store, handle.clone())?;
-        let inlets = Inlets { engine: handle.clone(), peer_events: peer_sender, config: current };
+        let role = watch::Sender::new(machine.role());
+        let inlets = Inlets {
+            role: role.subscribe(),
+            engine: handle.clone(),
+            peer_events: peer_sender,
+            config: current,
+        };
         let calls = Calls::default();
         Ok((
             Self {
-                role: machine.role(),
+                role,
                 incarnation: None,
                 machine,
                 started,
@@ -207,8 +214,8 @@ impl Engine {
     /// Returns whether the node has just started on this machine.
     fn follow_role(&mut self, now: Now) -> bool {
         let (role, incarnation) = (self.machine.role(), self.machine.incarnation());
-        if std::mem::replace(&mut self.role, role) != role {
-            self.note_role();
+        if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
+            self.note_role(role);
         }
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         if has_started {

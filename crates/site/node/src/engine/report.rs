@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keybraid_core::wire::PROTOCOL_VERSION;
-use keybraid_core::{Alarm, AlarmSubject, NodeId, Refusal};
+use keybraid_core::{Alarm, AlarmSubject, NodeId, Refusal, Role};
 use keybraid_store::audit::Event;
 
 use super::{Engine, Job};
@@ -46,9 +46,9 @@ impl Engine {
         }
     }
 
-    pub(super) fn note_role(&self) {
-        tracing::info!("this machine is now {}", word(self.role));
-        self.disk.submit(Job::Note(Event::new("role", "the node").with("role", word(self.role))));
+    pub(super) fn note_role(&self, role: Role) {
+        tracing::info!("this machine is now {}", word(role));
+        self.disk.submit(Job::Note(Event::new("role", "the node").with("role", word(role))));
     }
 
     pub(super) fn log_alarm(&self, alarm: Alarm, raised: bool) {

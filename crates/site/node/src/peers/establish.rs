@@ -17,7 +17,7 @@ use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::config::{Current, Loaded};
-use crate::framing::{CATCH_UP_PROTOCOL, agree_version};
+use crate::framing::agree_version;
 use crate::listener::{Strangers, accept, within};
 use crate::logging::{Throttle, explain};
 
@@ -36,8 +36,8 @@ const RETRY_UNREACHABLE: Duration = Duration::from_millis(50);
 const RETRY_REJECTED: Duration = Duration::from_millis(500);
 
 pub type Stream = TlsStream<TcpStream>;
-/// Takes the connections that are for comparing configurations, not for the core's messages.
-pub type CatchUpCallers = mpsc::Sender<(MachineId, Stream)>;
+/// Takes the connections that are for this protocol, and not for the core's messages.
+pub type Callers = (&'static [u8], mpsc::Sender<(MachineId, Stream)>);
 
 pub async fn dial(
     peer: MachineId,
@@ -66,11 +66,11 @@ pub async fn dial(
     let _ = events.send(PeerEvent::DialFailed { peer, cause: explain(&error), retry_after }).await;
 }
 
-pub async fn dial_to_catch_up(config: Arc<Loaded>, peer: MachineId) -> Result<Stream> {
+pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> Result<Stream> {
     let socket = connect(&config, &Names::default(), peer).await?;
-    let handshake = handshake_out(socket, config, peer, Some(CATCH_UP_PROTOCOL));
+    let handshake = handshake_out(socket, config, peer, Some(protocol));
     let (stream, ..) = within(HANDSHAKE_LIMIT, handshake).await?;
-    ensure!(is_for_catching_up(&stream), "it does not compare configurations");
+    ensure!(protocol_of(&stream).is_some(), "it does not speak {}", protocol.escape_ascii());
     Ok(stream)
 }
 
@@ -78,7 +78,7 @@ pub async fn accept_peers(
     listener: TcpListener,
     config: Current,
     events: PeerEvents,
-    catch_up: CatchUpCallers,
+    others: [Callers; 2],
     audit: AuditReader,
 ) {
     let (log, handshakes) = (Arc::new(Throttle::default()), Strangers::new(MAX_HANDSHAKES, HANDSHAKE_LIMIT));
@@ -86,12 +86,20 @@ pub async fn accept_peers(
         let (socket, address) = accept(&listener, &log).await;
         let (config, events, log) = (config.borrow().clone(), events.clone(), log.clone());
         let own_node = config.core.id;
-        let handshake = Box::pin(handshakes.admit(handshake_in(socket, config)));
-        let (catch_up, audit) = (catch_up.clone(), audit.clone());
+        let handshake = Box::pin(handshakes.admit(handshake_in(
+            socket,
+            config,
+            others.each_ref().map(|(name, _)| *name),
+        )));
+        let (others, audit) = (others.clone(), audit.clone());
         tokio::spawn(async move {
             match handshake.await {
-                Ok((stream, peer, _)) if is_for_catching_up(&stream) => {
-                    drop(catch_up.try_send((peer, stream)))
+                Ok((stream, peer, _)) if protocol_of(&stream).is_some() => {
+                    if let Some((_, callers)) =
+                        others.iter().find(|(name, _)| protocol_of(&stream) == Some(name))
+                    {
+                        let _ = callers.try_send((peer, stream));
+                    }
                 }
                 Ok((stream, peer, identity)) => {
                     let drain = Drain::new(peer.node == own_node);
@@ -138,24 +146,25 @@ async fn handshake_out(
     greet(connector.connect(host, socket).await?.into(), &config).await
 }
 
-async fn handshake_in(socket: TcpStream, config: Arc<Loaded>) -> Result<Established> {
+async fn handshake_in(socket: TcpStream, config: Arc<Loaded>, protocols: [&[u8]; 2]) -> Result<Established> {
     tune(&socket)?;
     let mut tls = config.peer_tls.clone();
-    Arc::make_mut(&mut tls).alpn_protocols.push(CATCH_UP_PROTOCOL.into());
+    Arc::make_mut(&mut tls).alpn_protocols.extend(protocols.map(Vec::from));
     greet(TlsAcceptor::from(tls).accept(socket).await?.into(), &config).await
 }
 
 async fn greet(mut stream: Stream, config: &Loaded) -> Result<Established> {
     let identity = Identity::of_peer(stream.get_ref().1)?;
     let peer = config.admit_node(&identity)?;
-    if !is_for_catching_up(&stream) {
+    if protocol_of(&stream).is_none() {
         agree_version(&mut stream).await?;
     }
     Ok((stream, peer, identity))
 }
 
-fn is_for_catching_up(stream: &Stream) -> bool {
-    stream.get_ref().1.alpn_protocol() == Some(CATCH_UP_PROTOCOL)
+/// `None` if it is for the core's messages.
+fn protocol_of(stream: &Stream) -> Option<&[u8]> {
+    stream.get_ref().1.alpn_protocol()
 }
 
 fn tune(socket: &TcpStream) -> std::io::Result<()> {

@@ -4,6 +4,7 @@
 mod ahead;
 mod connection;
 mod establish;
+mod json;
 mod names;
 
 use std::collections::HashMap;
@@ -16,7 +17,8 @@ use tokio::time::Instant;
 pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Drain, Outbox};
-pub use establish::{Stream, accept_peers, dial_to_catch_up};
+pub use establish::{Stream, accept_peers, dial_for};
+pub use json::{receive, send};
 use names::Names;
 
 use crate::config::{Current, Loaded};

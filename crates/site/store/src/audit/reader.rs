@@ -1,12 +1,15 @@
 //! Adds events to the trail, and reads it a bounded page at a time. Reading holds up no commit.
 
+use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 
+use keybraid_core::AuditEntry;
 use rusqlite::{OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 
 use super::table::{clamp, decode, decompress};
-use super::{AuditPage, AuditQuery, Block, Caller, Event, GapCause, Hash};
+use super::{AuditPage, AuditQuery, Block, Caller, Entry, Event, GapCause, Hash};
 use crate::StoreError;
 use crate::folder::Folder;
 
@@ -14,6 +17,7 @@ use crate::folder::Folder;
 const PAGE_ENTRIES: usize = 5000;
 /// A page also ends after looking through this many entries, so a search cannot hold up erasure.
 const SCAN_ENTRIES: u64 = 200_000;
+const RUN_GAP_MS: u64 = 600_000;
 
 /// Blocks from the one that holds entry ?1 up to entry ?2, in a time range. One with a gap comes
 /// with the latest time in the block before it.
@@ -70,6 +74,41 @@ impl AuditReader {
             .map_or((back.database.trail().end, crate::unix_ms()), |(first, ms)| (first as u64, ms as u64));
         page.gaps.splice(..0, query.gap(GapCause::Beginning, unix_ms).filter(|_| query.from < first));
         Ok(page)
+    }
+
+    /// Every entry about a key in this time, from entry number `from`, and where the next page starts.
+    pub fn keys(&self, time_ms: Range<u64>, from: u64) -> Result<(Vec<AuditEntry>, Option<u64>), StoreError> {
+        let (since_ms, until_ms, mut keys) = (Some(time_ms.start), Some(time_ms.end), Vec::new());
+        let next =
+            self.scan(&AuditQuery { since_ms, until_ms, from, ..AuditQuery::default() }, |block, _| {
+                keys.extend(block.entries.into_iter().filter_map(|entry| match entry {
+                    Entry::Key(key) if time_ms.contains(&key.unix_ms) => Some(key),
+                    _ => None,
+                }));
+                keys.len()
+            })?;
+        Ok((keys, next))
+    }
+
+    /// Adds those of these entries that the trail lacks, and returns how many that was.
+    pub fn merge(&self, mut keys: Vec<AuditEntry>) -> Result<usize, StoreError> {
+        let name = |key: &AuditEntry| (key.unix_ms, key.id, key.event as u8);
+        keys.sort_by_key(name);
+        let mut lacking: HashSet<_> = keys.iter().map(name).collect();
+        // Entries that were merged before lie beside much later ones, and all between need not be read.
+        for run in keys.chunk_by(|earlier, later| later.unix_ms - earlier.unix_ms < RUN_GAP_MS) {
+            let (time_ms, mut next) = (run[0].unix_ms..run[run.len() - 1].unix_ms.saturating_add(1), Some(0));
+            while let Some(from) = next {
+                let held;
+                (held, next) = self.keys(time_ms.clone(), from)?;
+                held.iter().for_each(|key| _ = lacking.remove(&name(key)));
+            }
+        }
+        keys.retain(|key| lacking.remove(&name(key)));
+        if !keys.is_empty() {
+            self.0.commit(&[], keys.iter().map(Entry::Key).collect())?;
+        }
+        Ok(keys.len())
     }
 
     /// The page has yet to be [attested](ExportPage::attest).
