@@ -43,8 +43,8 @@ const SMALL_KEYS: TwoPaths = TwoPaths {
 const LARGE_KEYS: TwoPaths = TwoPaths { key_bits: 8192, link_kbps: 200_000.0, ..SMALL_KEYS };
 /// Each rekey is a batch.
 const BATCHES: TwoPaths = TwoPaths { pairs: 4, rekeys_per_s: 400.0, link_kbps: 200_000.0, ..SMALL_KEYS };
-/// So little that a wait shows what one rekey costs.
-const LIGHT: TwoPaths = TwoPaths { pairs: 4, rekeys_per_s: 400.0, ..SMALL_KEYS };
+/// In a closed loop, where no timer of the generator's hides what one rekey costs.
+const TWO_CLIENTS: TwoPaths = TwoPaths { pairs: 2, ..SMALL_KEYS };
 
 const fn tidewater(name: &'static str, scenario: &'static str, cores: usize) -> Case {
     Case {
@@ -76,10 +76,14 @@ pub const CASES: [Case; 17] = [
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
     on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
     on_two_paths("large-keys", LARGE_KEYS, &["--closed-loop"]),
-    on_two_paths("light", LIGHT, &[]),
-    on_two_paths("two-sizes", TwoPaths { other_key_bits: Some(512), ..LIGHT }, &[]),
-    on_two_paths("odd-size", LIGHT, &["--odd-size=512"]),
-    on_two_paths("idempotent", LIGHT, &["--idempotent"]),
+    on_two_paths("two-clients", TWO_CLIENTS, &["--closed-loop", "--threads=2"]),
+    on_two_paths(
+        "two-sizes",
+        TwoPaths { other_key_bits: Some(512), ..TWO_CLIENTS },
+        &["--closed-loop", "--threads=2"],
+    ),
+    on_two_paths("odd-size", TWO_CLIENTS, &["--closed-loop", "--threads=2", "--odd-size=512"]),
+    on_two_paths("idempotent", TWO_CLIENTS, &["--closed-loop", "--threads=2", "--idempotent"]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
 ];
