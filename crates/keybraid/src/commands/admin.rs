@@ -150,6 +150,8 @@ enum Change {
         #[arg(long)]
         host: Option<String>,
     },
+    /// Put a load balancer's name or address in the certificates of a node's machines
+    SetBalancer { node: String, host: String },
     /// Hand over to a node's first machine, then stop its second and shut that out
     RemoveStandby { node: String },
     /// Remove a node and its links for good
@@ -319,6 +321,7 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
         Change::AddStandby { node, host } => {
             deployment.add_standby(deployment.node_id(&node)?, host.as_deref())
         }
+        Change::SetBalancer { node, host } => deployment.set_balancer(deployment.node_id(&node)?, Some(host)),
         Change::RemoveStandby { node } => deployment.remove_standby(deployment.node_id(&node)?),
         Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
         Change::RetireSimulator { host } => deployment.retire_simulator(&host),

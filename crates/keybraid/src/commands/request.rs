@@ -53,6 +53,7 @@ fn for_node(config: &Path, kind: KeyKind) -> Result<String> {
     let own = &map.nodes[machine.node.index()];
     let addresses = own.url_of(machine.side).into_iter().chain(own.address_of(machine.side));
     let mut hosts = Vec::from_iter(addresses.map(|address| host_of(address.trim_start_matches("https://"))));
+    hosts.extend(own.balancer_host.as_deref());
     hosts.dedup();
 
     let (key, next) = (beside(&settings.key), next_key_path(&beside(&settings.key)));

@@ -1,1 +1,252 @@
-//! A node on two machines.
+//! Nodes on two machines. The simulator has the deadlines, and the faults that need exact timing.
+
+use keybraid_client::Client;
+use keybraid_cluster::{ClusterFile, Operator};
+use keybraid_core::{MachineId, Role};
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::AUDIT_PATH;
+use keybraid_store::{AuditPage, AuditQuery};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{
+    App, Daemon, Net, PATIENCE, SMALL, Scratch, Up, claim_ports, eventually, keybraid, run_in, until,
+};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// `west` and `east` have standbys.
+async fn paired() -> Net {
+    Net::start(&SMALL.replace("apps =", "standby = true, apps =")).await
+}
+
+fn urls(net: &Net, node: &str) -> String {
+    let entry = &net.cluster.publish().unwrap().nodes[node];
+    format!("{},{}", entry.url, entry.standby.as_ref().unwrap().url)
+}
+
+fn client(net: &Net, app: &str, node: &str) -> Client {
+    let own = net.layout().application(app);
+    Client::open(&urls(net, node), net.layout().ca(), own.cert, own.key).unwrap().with_deadline(PATIENCE)
+}
+
+/// Waits until the node would survive the loss of either machine. Returns the active one.
+async fn covered(operator: &Operator, node: &str) -> MachineId {
+    let node = operator.node_id(node).unwrap();
+    eventually(async || {
+        let own = operator.status(node).await?.status.machine;
+        let active = MachineId { node, side: own.side };
+        let other = operator.machine_status(active.partner()).await?.status.machine;
+        anyhow::ensure!((own.role, other.role, own.covered) == (Role::Active, Role::Standby, true));
+        Ok(active)
+    })
+    .await
+}
+
+async fn is_in_trail(operator: &Operator, machine: MachineId, id: uuid::Uuid) -> bool {
+    let query = AuditQuery { id: Some(keybraid_core::KeyId(id)), ..AuditQuery::default() };
+    let reply =
+        operator.call_machine(machine, &Request::post(AUDIT_PATH, serde_json::to_vec(&query).unwrap())).await;
+    reply.is_ok_and(|reply| !reply.json::<AuditPage>().unwrap().entries.is_empty())
+}
+
+#[tokio::test]
+async fn a_client_with_both_addresses_keeps_its_keys_through_a_kill_and_a_pause_at_each_end() {
+    let mut net = paired().await;
+    let (operator, alice, bob) =
+        (net.cluster.operator().unwrap(), client(&net, "alice", "west"), client(&net, "bob", "east"));
+    for (node, kills) in [("west", true), ("east", true), ("west", false), ("east", false)] {
+        let before = alice.new_key("bob").await.unwrap();
+        let active = covered(&operator, node).await;
+        if kills { net.cluster.kill(active) } else { net.cluster.pause(active) }.unwrap();
+
+        let after = alice.new_key("bob").await.unwrap();
+        assert!(after.id > before.id && after.bytes != before.bytes);
+        for key in [before, after] {
+            assert_eq!(bob.collect_key("alice", key.id).await.unwrap(), key);
+        }
+        if kills { net.cluster.restart(active) } else { net.cluster.resume(active) }.unwrap();
+        covered(&operator, node).await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_disk_gets_the_trail_and_status_shows_lost_cover_until_then() {
+    let mut net = paired().await;
+    let (operator, alice) = (net.cluster.operator().unwrap(), client(&net, "alice", "west"));
+    let early = alice.new_key("bob").await.unwrap().id;
+    let lost = covered(&operator, "west").await;
+    until("the standby has the entry", async || is_in_trail(&operator, lost.partner(), early).await).await;
+    net.cluster.kill(lost).unwrap();
+    let meanwhile = alice.new_key("bob").await.unwrap().id;
+
+    let status = net.run("status --seconds 1");
+    let is_lost =
+        |line: &str| line.starts_with("west ") && line.contains("unreachable") && line.ends_with("lost");
+    assert!(status.code == Some(1) && status.stdout.lines().any(is_lost), "{status:?}");
+    let metrics = operator.call_machine(lost.partner(), &Request::get("/metrics")).await.unwrap();
+    let metrics = String::from_utf8_lossy(metrics.body());
+    assert!(
+        metrics.contains("\nkeybraid_covered 0\n")
+            && metrics.contains("\nkeybraid_role{role=\"active\"} 1\n")
+    );
+
+    until("the survivor has the entry", async || is_in_trail(&operator, lost.partner(), meanwhile).await)
+        .await;
+    std::fs::remove_dir_all(net.layout().node(&operator.map.machine_name(lost)).data()).unwrap();
+    net.cluster.restart(lost).unwrap();
+    for id in [early, meanwhile] {
+        until("the new disk has the entry", async || is_in_trail(&operator, lost, id).await).await;
+    }
+    until("all is well", async || net.run("status --seconds 1").code == Some(0)).await;
+}
+
+#[tokio::test]
+async fn a_standby_is_added_replaced_and_removed_while_the_node_runs() {
+    let scratch = Scratch::new();
+    let up = Up::start(scratch.path(), SMALL).await;
+    let (admin, operator) =
+        (|words: &str| run_in(&up.dir, &format!("admin {words}")), || Operator::open(&up.dir).unwrap());
+    let mut pair = crate::harness::Pair::enrolled(&up.dir, "alice", "bob");
+    let (key, _) = pair.issue().await;
+    admin("hand-over east").fails(2, "has no standby");
+
+    admin("add-standby east").succeeds();
+    admin("add-standby east").fails(2, "has a standby already");
+    admin("add-node east.standby --link west=1").fails(2, "names both a node and");
+    covered(&operator(), "east").await;
+    assert!(admin("export").succeeds().stdout.contains("standby = true"));
+    admin("replace east.standby").succeeds();
+    covered(&operator(), "east").await;
+    admin("hand-over east --to east.standby").succeeds();
+    pair.collect(&key).await;
+
+    // A change reaches the second machine too.
+    admin("enrol carol --node east").succeeds();
+    let layout = operator().layout;
+    let url = ClusterFile::read(&up.dir).unwrap().nodes["east"].standby.clone().unwrap().url;
+    let carol =
+        App::calling(&url, &layout, layout.application("carol").read().unwrap().credentials().unwrap());
+    eventually(async || carol.enc_keys("bob").await).await;
+
+    let (key, _) = pair.issue().await;
+    admin("remove-standby east").succeeds();
+    assert!(carol.enc_keys_status("bob").await.is_none() && !layout.node("east.standby").folder.exists());
+    pair.collect(&key).await;
+    pair.rekey().await;
+    until("all is well", async || run_in(&up.dir, "status --seconds 1").code == Some(0)).await;
+}
+
+#[tokio::test]
+async fn sigterm_hands_over_and_a_machine_that_is_behind_waits_for_an_operator() {
+    let mut net = paired().await;
+    let (operator, alice) = (net.cluster.operator().unwrap(), client(&net, "alice", "west"));
+    let stopped = covered(&operator, "west").await;
+    let name = operator.map.machine_name(stopped);
+    net.run(&format!("admin take-over {name}")).fails(2, "is running; stop it first");
+    kill_process(Pid::from_raw(net.cluster.pid(stopped).unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    until("it has stopped", async || !net.cluster.newly_ended().is_empty()).await;
+    let unseen = alice.new_key("bob").await.unwrap();
+
+    net.cluster.kill(stopped.partner()).unwrap();
+    net.cluster.restart(stopped).unwrap();
+    until("it asks for help", async || net.run("status --seconds 1").stdout.contains("admin take-over"))
+        .await;
+    net.run(&format!("admin take-over {name}")).succeeds();
+    let later = alice.new_key("bob").await.unwrap();
+    assert!(later.id > unseen.id && later.bytes != unseen.bytes);
+    let bob = client(&net, "bob", "east");
+    for key in [unseen, later] {
+        assert_eq!(bob.collect_key("alice", key.id).await.unwrap(), key);
+    }
+}
+
+#[test]
+fn bundles_put_a_standby_on_another_machine_and_name_the_balancer() {
+    let scratch = Scratch::new();
+    let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("net"));
+    std::fs::write(&network, SMALL.replace("apps = [\"alice\"]", "balancer_host = 'kms.example'")).unwrap();
+    let bundle = |hosts| run_in(&dir, &format!("bundle {} --standbys --hosts {hosts}", network.display()));
+    bundle("a.example").fails(2, "needs a machine of its own");
+    bundle("a.example,b.example").succeeds();
+    let list = std::fs::read_to_string(dir.join("bundles.tsv")).unwrap();
+    for (host, name) in [("a.example", "west"), ("b.example", "west.standby"), ("a.example", "east.standby")]
+    {
+        assert!(list.contains(&format!("{host}\tnode\tnodes/{name}\n")), "{list}");
+        let folder = dir.join("nodes").join(name);
+        keybraid(&["node", "--check", "--config", folder.join("node.toml").to_str().unwrap()]).succeeds();
+        let own =
+            keybraid_tls::Identity::from_pem(&std::fs::read_to_string(folder.join("node.pem")).unwrap())
+                .unwrap();
+        assert!(own.names_host(host) && own.names_host("kms.example") == name.starts_with("west"));
+    }
+    assert!(!list.contains("north.standby"));
+    run_in(&dir, "admin --offline replace west.standby --host a.example").fails(2, "cannot both be on");
+    let backup = scratch.path().join("backup.tar");
+    run_in(&dir, &format!("admin backup {}", backup.display())).succeeds();
+    let restored = scratch.path().join("restored");
+    run_in(&restored, &format!("admin restore {}", backup.display())).succeeds();
+    assert_eq!(std::fs::read_to_string(restored.join("bundles.tsv")).unwrap(), list);
+}
+
+#[test]
+fn a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise() {
+    let scratch = Scratch::new();
+    std::fs::write(scratch.path().join("network.toml"), SMALL).unwrap();
+    let scenario = scratch.path().join("scenario.toml");
+    let text = "network = 'network.toml'\nhead_start_s = 10\nduration_s = 20\n\
+        traffic = [{ from = 'west', to = 'east', pairs = 10 }]\nfault = [\n\
+        { at_s = 2, for_s = 3, kind = 'node-kill', node = 'west', disk = 'old' },\n\
+        { at_s = 8, for_s = 3, kind = 'machine-isolate', node = 'west' },\n\
+        { at_s = 14, for_s = 3, kind = 'node-pause', node = 'east' }]";
+    std::fs::write(&scenario, text).unwrap();
+    let outcome = keybraid(&["drill", scenario.to_str().unwrap(), "--standbys", "--json"]);
+    let report: serde_json::Value =
+        serde_json::from_str(&outcome.stdout).unwrap_or_else(|_| panic!("{outcome:?}"));
+    let rekeys = |outcome: &str| report["rekeys"][outcome].as_u64().unwrap();
+    assert!(report["violations"] == serde_json::json!([]) && rekeys("excused") == 0, "{report}");
+    // Without standbys these faults cost 90 of the 200. A busy machine may make some late.
+    assert!(
+        rekeys("served") + rekeys("late") >= 180 && report["takeovers"].as_array().unwrap().len() >= 3,
+        "{report}"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs HAProxy and the PyPI package etsi-qkd-014-client"]
+async fn an_outside_client_keeps_rekeying_through_takeovers_behind_haproxy() {
+    let (mut net, ports) = (paired().await, claim_ports());
+    let (operator, file) = (net.cluster.operator().unwrap(), net.cluster.publish().unwrap());
+    let mut words = ["env", "no_proxy=localhost", "python3"].map(String::from).to_vec();
+    words.extend([
+        format!("{ROOT}/crates/keybraid/tests/interop/balanced_client.py"),
+        file.ca.display().to_string(),
+    ]);
+    let mut balancers = Vec::new();
+    for (app, port) in ["alice", "bob"].into_iter().zip(ports.local_addr().unwrap().port()..) {
+        let (app, mut command) = (&file.apps[app], vec!["env".into(), format!("LISTEN=127.0.0.1:{port}")]);
+        for (name, machine) in [("FIRST", app.node.clone()), ("SECOND", format!("{}.standby", app.node))] {
+            let settings = net.cluster.settings(&machine).unwrap();
+            command.push(format!("{name}={}", settings.api_listen));
+            command.push(format!("{name}_MONITOR={}", settings.monitor_listen.unwrap().port()));
+        }
+        command.extend(["haproxy".into(), "-f".into(), format!("{ROOT}/examples/haproxy.cfg")]);
+        balancers.push(Daemon::start(&command, &net.dir().join(format!("haproxy-{port}.log"))));
+        words.extend([port.to_string(), app.cert.display().to_string(), app.key.display().to_string()]);
+    }
+    let log = net.dir().join("client.log");
+    let mut outsider = Daemon::start(&words, &log);
+    let mut rekeys_go_on = async || {
+        let count = || std::fs::read_to_string(&log).unwrap().lines().count();
+        let before = count();
+        until("it has rekeyed ten times more", async || count() >= before + 10 || outsider.has_ended()).await;
+        assert!(!outsider.has_ended());
+    };
+
+    for (node, kills) in [("west", true), ("east", false), ("west", false), ("east", true)] {
+        rekeys_go_on().await;
+        let active = covered(&operator, node).await;
+        if kills { net.cluster.kill(active) } else { net.cluster.pause(active) }.unwrap();
+        rekeys_go_on().await;
+        if kills { net.cluster.restart(active) } else { net.cluster.resume(active) }.unwrap();
+    }
+}

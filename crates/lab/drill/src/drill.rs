@@ -74,8 +74,16 @@ impl Drill {
         rig.start_links().await?;
         let planned_zero = Instant::now() + Duration::from_secs_f64(scenario.head_start_s);
         let kit = LoadKit::read(&rig.cluster.layout().load_kit())?;
-        let mut generator =
-            Generator::new(&scenario.network, &scenario.pairs(), &kit, settings.conduct, journal.clone())?;
+        // The proxy holds both halves of a connection between every two machines.
+        let proxy_files = if settings.proxy { kit.map.machines().count().pow(2) as u64 } else { 0 };
+        let mut generator = Generator::new(
+            &scenario.network,
+            &scenario.pairs(),
+            &kit,
+            settings.conduct,
+            journal.clone(),
+            proxy_files,
+        )?;
         generator.connect().await?.into_iter().for_each(|trouble| recorder.checker.note(trouble));
         let clock = Clock::starting_at(planned_zero.max(Instant::now() + SETTLE));
         if clock.time_of(planned_zero) < -2.0 * SETTLE.as_secs_f64() {

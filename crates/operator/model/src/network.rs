@@ -37,6 +37,8 @@ pub struct Node {
     #[serde(default, skip_serializing_if = "is_default")]
     pub standby: bool,
     pub standby_host: Option<String>,
+    /// The name or address of a load balancer in front of its machines.
+    pub balancer_host: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub apps: Vec<App>,
 }
@@ -271,7 +273,11 @@ impl NetworkFile {
         each("node", &self.node, |node| {
             claim_name(&node.name, "node", &mut node_names)?;
             node.at_km.iter().try_for_each(|km| in_range("at_km", *km, -1e6..=1e6))?;
-            for (key, host) in [("host", &node.host), ("standby_host", &node.standby_host)] {
+            for (key, host) in [
+                ("host", &node.host),
+                ("standby_host", &node.standby_host),
+                ("balancer_host", &node.balancer_host),
+            ] {
                 require(host.as_ref().is_none_or(|host| is_host(host)), key, || {
                     format!("`{key}` must be a DNS name or an IP address, without a port")
                 })?;

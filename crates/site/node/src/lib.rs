@@ -1,7 +1,7 @@
 //! The Keybraid daemon: [`keybraid_core::Machine`] on real sockets, a real disk and the system's randomness.
 //!
 //! The `engine` owns the core. The `key_service` brings it requests, which reach the node through
-//! `api`. `peers` brings it messages and `devices` link key, and [`run`] joins them up.
+//! `api`. `peers` brings it messages, it draws link key itself, and [`run`] joins them up.
 
 pub mod admin_api;
 mod api;
@@ -10,7 +10,6 @@ mod change_trail;
 pub mod command;
 pub mod config;
 mod daemon;
-mod devices;
 mod engine;
 mod entropy;
 mod expiry;

@@ -5,7 +5,7 @@ mod application;
 mod pair;
 mod tally;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -68,19 +68,26 @@ pub(crate) struct Generator {
     waiting: Vec<PairTask>,
     conduct: Conduct,
     shared: Arc<Shared>,
+    lacks_spares: bool,
 }
 
 impl Generator {
+    /// `other_files` are those that any proxy in this process will hold open.
     pub fn new(
         network: &Network,
         pairs: &[Pair],
         kit: &LoadKit,
         conduct: Conduct,
         journal: Journal,
+        other_files: u64,
     ) -> Result<Self> {
         let (files, _) = rlimit::Resource::NOFILE.get()?;
-        let machines = kit.map.nodes.iter().map(|node| node.sides().count()).max().unwrap_or(1);
-        let needed = (2 * machines * pairs.len()) as u64 + SPARE_FILES;
+        let needed = 2 * pairs.len() as u64 + SPARE_FILES;
+        let paired: HashSet<_> =
+            kit.map.nodes.iter().filter(|node| node.standby.is_some()).map(|node| &node.name).collect();
+        let is_paired = |node: &&NodeId| paired.contains(&network.node(**node).name);
+        let spares = pairs.iter().flat_map(|pair| [&pair.from, &pair.to]).filter(is_paired).count() as u64;
+        let lacks_spares = spares > 0 && needed + spares + other_files > files;
         ensure!(
             needed <= files,
             "{} pairs need {needed} open files, and the limit is {files}: raise it, or share the pairs among \
@@ -95,7 +102,11 @@ impl Generator {
             let node = &network.node(node).name;
             let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
-            Ok(Application::new(Site::new(url, tls)?, !conduct.handshake_per_call))
+            let site = Site::new(url, tls)?;
+            Ok(Application::new(
+                if lacks_spares { site.without_spare() } else { site },
+                !conduct.handshake_per_call,
+            ))
         };
         let (shared, wrong_slaves) = (Arc::new(Shared { journal }), wrong_slaves(pairs));
         let task = |pair: &Pair| {
@@ -108,7 +119,7 @@ impl Generator {
         let waiting = pairs.iter().map(task).collect::<Result<_>>()?;
         let workers =
             (0..threads(pairs, conduct)).map(|_| Workers::new("load", 1)).collect::<Result<_, _>>()?;
-        Ok(Self { workers, waiting, conduct, shared })
+        Ok(Self { workers, waiting, conduct, shared, lacks_spares })
     }
 
     pub fn threads(&self) -> usize {
@@ -116,7 +127,7 @@ impl Generator {
     }
 
     /// Connects every application, and says so if some could not. Those try again at each rekey.
-    pub async fn connect(&mut self) -> Result<Option<String>> {
+    pub async fn connect(&mut self) -> Result<Vec<String>> {
         let (turns, conduct) =
             (Arc::new(Semaphore::new(CONNECTING_PER_THREAD * self.threads())), self.conduct);
         let connect = |(mut task, workers): (PairTask, &Workers)| {
@@ -136,9 +147,11 @@ impl Generator {
             self.waiting.push(task);
             errors.extend(connected.err());
         }
-        Ok(errors
+        let failed = errors
             .first()
-            .map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len())))
+            .map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len()));
+        let cold = "The limit on open files left each application one connection, so each switch of machine began with a handshake.";
+        Ok(failed.into_iter().chain(self.lacks_spares.then(|| cold.into())).collect())
     }
 
     pub fn start(&mut self, clock: Clock, end_s: f64) {

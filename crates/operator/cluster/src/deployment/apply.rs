@@ -49,6 +49,7 @@ impl Deployment {
                 ids.push(self.place_node(node)?);
                 continue;
             };
+            self.set_balancer(id, node.balancer_host.clone())?;
             match (self.has_standby(id), node.standby) {
                 (false, true) => self.place_standby(id, node.standby_host.as_deref())?,
                 (true, false) => self.remove_standby(id)?,

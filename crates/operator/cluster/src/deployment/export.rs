@@ -23,6 +23,7 @@ impl Deployment {
             at_km: self.map.nodes[id.index()].at_km,
             relay_only: self.inventory.nodes[id.index()].relay_only,
             host: host(MachineId::first(id)),
+            balancer_host: self.map.nodes[id.index()].balancer_host.clone(),
             standby: self.has_standby(id),
             standby_host: self.has_standby(id).then(|| host(MachineId::first(id).partner())).flatten(),
             apps: Vec::new(),

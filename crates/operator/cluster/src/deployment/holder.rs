@@ -73,7 +73,11 @@ impl Deployment {
             Holder::Application(place) => (Role::Application, self.applications[*place].name.clone(), None),
         };
         let hosts = host.into_iter().flat_map(|host| self.inventory.placement.server_names(host));
-        Subject { role, name, hosts: hosts.map(Into::into).collect() }
+        let balancer = match holder {
+            Holder::Node(machine) => self.map.nodes[machine.node.index()].balancer_host.as_deref(),
+            _ => None,
+        };
+        Subject { role, name, hosts: hosts.chain(balancer).map(Into::into).collect() }
     }
 
     pub(super) fn describe(&self, holder: &Holder) -> String {

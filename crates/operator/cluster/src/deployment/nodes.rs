@@ -48,7 +48,12 @@ impl Deployment {
         ensure!(node.at_km.iter().all(|km| km.is_finite()), "a node's place must be two numbers");
         let is_new = self.node_ids.insert(name.clone(), id).is_none();
         ensure!(is_new, "there is or was a node named {name:?}, and a name is never used again");
-        self.map.nodes.push(MapNode { name: name.clone(), at_km: node.at_km, ..MapNode::default() });
+        self.map.nodes.push(MapNode {
+            name: name.clone(),
+            at_km: node.at_km,
+            balancer_host: node.balancer_host.clone(),
+            ..MapNode::default()
+        });
         self.inventory.nodes.push(NodeRecord { relay_only: node.relay_only, ..NodeRecord::default() });
         self.place_machine(MachineId::first(id), node.host.as_deref())?;
         if node.standby {

@@ -7,6 +7,7 @@ use keybraid_node::config::NodeSettings;
 use super::Deployment;
 use super::holder::Holder;
 use crate::files;
+use crate::inventory::check_host;
 use crate::transaction::Transaction;
 
 fn standby_of(node: NodeId) -> MachineId {
@@ -41,6 +42,17 @@ impl Deployment {
         self.unsaved.removals.extend([self.bundle(standby).folder, request.cert, request.key]);
         self.map.nodes[node.index()].standby = None;
         Ok(())
+    }
+
+    /// Renews the certificates of the node's machines, if they are to name a new host.
+    pub fn set_balancer(&mut self, node: NodeId, host: Option<String>) -> Result<()> {
+        host.iter().try_for_each(|host| check_host(host))?;
+        let entry = &mut self.map.nodes[node.index()];
+        if std::mem::replace(&mut entry.balancer_host, host.clone()) == host || host.is_none() {
+            return Ok(());
+        }
+        let holders = Vec::from_iter(entry.sides().map(|side| Holder::Node(MachineId { node, side })));
+        self.certify(&holders)
     }
 
     /// The nodes in service that have a standby.

@@ -28,6 +28,7 @@ pub struct Site {
     second: Option<Box<Machine>>,
     /// Whichever answered last is asked first. Twins share this.
     prefers_second: Arc<AtomicBool>,
+    keeps_spare: bool,
 }
 
 struct Machine {
@@ -45,23 +46,37 @@ impl Site {
         let mut machines =
             urls.split(',').map(|url| Endpoint::new(url.trim(), tls.clone()).map(Machine::new));
         match (machines.next().transpose()?, machines.next().transpose()?, machines.next()) {
-            (Some(first), second, None) => {
-                Ok(Self { first, second: second.map(Box::new), prefers_second: Arc::default() })
-            }
+            (Some(first), second, None) => Ok(Self {
+                first,
+                second: second.map(Box::new),
+                prefers_second: Arc::default(),
+                keeps_spare: true,
+            }),
             _ => Err(ClientError::Address(urls.into())),
         }
+    }
+
+    /// Holds one connection between calls, so that a switch begins with a handshake.
+    pub fn without_spare(self) -> Self {
+        Self { keeps_spare: false, ..self }
     }
 
     /// The same machines, with no connection yet.
     pub fn twin(&self) -> Self {
         let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
         let second = self.second.as_deref().map(twin).map(Box::new);
-        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone() }
+        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone(), ..*self }
     }
 
     /// Connects to each machine ahead of need, and returns when one has answered.
     pub async fn connect(&mut self) -> Result<(), ClientError> {
         let Some(second) = &mut self.second else { return self.first.connect().await };
+        if !self.keeps_spare {
+            // A call dials for itself, and knows when to try the other machine.
+            let usual = if self.prefers_second.load(Ordering::Relaxed) { second } else { &mut self.first };
+            let _ = timeout(ASK_OTHER_AFTER, usual.connect()).await;
+            return Ok(());
+        }
         let (mut first, mut second) = (pin!(self.first.connect()), pin!(second.connect()));
         tokio::select! {
             Ok(()) = &mut first => {}
@@ -80,10 +95,14 @@ impl Site {
         let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
         let preferred = self.prefers_second.load(Ordering::Relaxed);
         let (usual, spare) = if preferred { (second, &mut self.first) } else { (&mut self.first, second) };
-        if usual.open.is_some() {
+        if self.keeps_spare && usual.open.is_some() {
             spare.keep_warm();
         }
         let (outcome, by_spare) = Box::pin(ask(usual, spare, request)).await;
+        if !self.keeps_spare {
+            let loser = if by_spare { usual } else { spare };
+            *loser = Machine::new(loser.endpoint.clone());
+        }
         if by_spare {
             self.prefers_second.store(!preferred, Ordering::Relaxed);
         }

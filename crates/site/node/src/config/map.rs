@@ -40,6 +40,9 @@ pub struct MapNode {
     pub retired: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub standby: Option<MapStandby>,
+    /// A load balancer in front of its machines, which their certificates name too. Nodes do not use this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub balancer_host: Option<String>,
 }
 
 /// Where a node's second machine is. The members are as in [`MapNode`].

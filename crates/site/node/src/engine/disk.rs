@@ -6,12 +6,7 @@ use std::thread::{self, JoinHandle};
 use keybraid_core::{Batch, Input};
 use keybraid_store::{Store, StoreError, audit};
 
-use super::handle::{EngineHandle, Event};
-
-/// A running node stopped because it could not make a write durable.
-#[derive(Debug, thiserror::Error)]
-#[error("stopping, since a write could not be made durable: {0}")]
-pub struct DiskFailure(StoreError);
+use super::handle::{DiskFailure, EngineHandle, Event};
 
 pub enum Job {
     Commit(Batch),

@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use keybraid_core::{CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served};
+use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
 
 use super::receipt::Receipt;
-use crate::DiskFailure;
 use crate::admin_api::StatusReport;
 use crate::config::Loaded;
+
+/// A running node stopped because it could not make a write durable.
+#[derive(Debug, thiserror::Error)]
+#[error("stopping, since a write could not be made durable: {0}")]
+pub struct DiskFailure(pub(super) StoreError);
 
 pub enum KeyRequest {
     Issue(IssueRequest),

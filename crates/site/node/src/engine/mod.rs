@@ -2,6 +2,7 @@
 //! and hands out the work, without ever waiting for a socket or the disk.
 
 mod calls;
+mod devices;
 mod disk;
 mod handle;
 mod receipt;
@@ -22,14 +23,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use calls::Calls;
-pub use disk::DiskFailure;
+use devices::Devices;
 use disk::{Disk, Job};
 use handle::Event;
-pub use handle::{EngineHandle, KeyRequest};
+pub use handle::{DiskFailure, EngineHandle, KeyRequest};
 pub use receipt::Receipt;
 
 use crate::config::{Current, Loaded};
-use crate::devices::Devices;
 use crate::entropy::SystemEntropy;
 use crate::peers::{PeerEvent, PeerEvents, Peers};
 

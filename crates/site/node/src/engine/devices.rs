@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use keybraid_core::{DeviceKeyId, NodeId};
 use keybraid_device::{Device, Feed};
 
+use super::handle::EngineHandle;
 use crate::config::{DeviceSettings, Loaded};
-use crate::engine::EngineHandle;
 
 /// What a running client was made from.
 struct Client {

@@ -1,0 +1,76 @@
+//! Which of two machines' answers a caller gets.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use keybraid_etsi::{Request, Site, StatusCode};
+use keybraid_https::{ServeLimits, Server, response};
+use keybraid_tls::{Authority, Role, api_client, api_server};
+use serde_json::json;
+
+/// How long a machine takes, its status and its reason. With no status, it hangs up on everyone.
+type Conduct = (u64, Option<u16>, &'static str);
+
+const SERVES: Conduct = (0, Some(200), "");
+const SILENT: Conduct = (3_600_000, Some(200), "");
+const DEAD: Conduct = (0, None, "");
+
+async fn site(machines: [Conduct; 2]) -> (Site, [Arc<AtomicUsize>; 2]) {
+    let (ca, calls, mut urls) =
+        (Authority::create("test").unwrap(), <[Arc<AtomicUsize>; 2]>::default(), vec![]);
+    let own = |role| ca.issue(role, "a", &["127.0.0.1"]).unwrap().credentials().unwrap();
+    for ((delay_ms, status, reason), calls) in machines.into_iter().zip(calls.clone()) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("https://{}", listener.local_addr().unwrap()));
+        let Some(status) = status.map(|status| StatusCode::from_u16(status).unwrap()) else {
+            tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+            continue;
+        };
+        let server =
+            Server::new(api_server(&own(Role::Node), &ca.trust().unwrap()).unwrap(), ServeLimits::default());
+        tokio::spawn(server.serve(listener, move |_, _| {
+            calls.fetch_add(1, Ordering::Relaxed);
+            async move {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                response::json(status, &json!({ "message": "", "details": [{ "keybraid_reason": reason }] }))
+            }
+        }));
+    }
+    let tls = api_client(&own(Role::Application), &ca.trust().unwrap(), Role::Node).unwrap();
+    (Site::new(&urls.join(", "), tls).unwrap(), calls)
+}
+
+async fn status(site: &mut Site) -> Option<u16> {
+    let reply = tokio::time::timeout(Duration::from_secs(60), site.send(&Request::get("/"))).await.unwrap();
+    reply.ok().map(|reply| reply.status.as_u16())
+}
+
+#[tokio::test]
+async fn the_best_answer_is_taken_and_nobody_waits_for_a_silent_machine() {
+    for (machines, expected) in [
+        ([DEAD, SERVES], Some(200)),
+        ([SILENT, SERVES], Some(200)),
+        ([(0, Some(503), "catching_up"), SERVES], Some(200)),
+        // The slow machine has handed the key out, so the other does not find it.
+        ([(100, Some(200), ""), (0, Some(400), "")], Some(200)),
+        ([(100, Some(200), ""), DEAD], Some(200)),
+        ([SILENT, (0, Some(400), "")], Some(400)),
+        ([SILENT, (0, Some(503), "shortage")], Some(503)),
+        ([(0, Some(503), "catching_up"), DEAD], Some(503)),
+        ([DEAD, DEAD], None),
+    ] {
+        assert_eq!(status(&mut site(machines).await.0).await, expected, "{machines:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_twin_first_asks_the_machine_that_answered() {
+    let (mut site, [first, _]) = site([(0, Some(503), "catching_up"), SERVES]).await;
+    site.connect().await.unwrap();
+    for _ in 0..20 {
+        assert_eq!(status(&mut site.twin()).await, Some(200));
+    }
+    // On a busy machine, a slow answer has the other asked too.
+    assert!(first.load(Ordering::Relaxed) < 20);
+}
