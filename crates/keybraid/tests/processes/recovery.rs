@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keybraid_core::AlarmKind;
+use keybraid_core::{AlarmKind, Role};
 use keybraid_etsi::{ApiError, ClientError, Key};
 
 use crate::harness::*;
@@ -188,4 +188,36 @@ async fn assert_gone(pair: &Pair, key: &Key) {
         Err(temporary) => Err(temporary),
     });
     assert_eq!(verdict.await, ApiError::KEYS_NOT_FOUND);
+}
+
+#[tokio::test]
+async fn a_node_gives_way_to_a_second_copy_and_serves_again_once_that_has_gone() {
+    let mut net = Net::start(SMALL).await;
+    let mut pair = net.pair();
+    let (waiting, _) = pair.issue().await;
+    let (original, copy) =
+        (net.layout().node("west").config(), net.layout().node("west").config().with_file_name("copy.toml"));
+    let settings = std::fs::read_to_string(original).unwrap();
+    let kept = settings.lines().filter(|line| !line.contains("_listen") && !line.starts_with("data "));
+    let moved = ["api_listen = '127.0.0.1:0'", "peer_listen = '127.0.0.1:0'", "data = 'copy-data'"];
+    std::fs::write(&copy, Vec::from_iter(moved.into_iter().chain(kept)).join("\n")).unwrap();
+    net.cluster.pause(net.id("west")).unwrap();
+    copy_folder(&net.layout().node("west").data(), &copy.with_file_name("copy-data"));
+    net.cluster.resume(net.id("west")).unwrap();
+
+    let copy =
+        Daemon::start(&[KEYBRAID, "node", "--config", copy.to_str().unwrap()], &net.dir().join("copy.log"));
+    until("the original stops", async || net.status("west").await.machine.role == Role::Replaced).await;
+    let status = net.status("west").await;
+    assert!(!status.ready && status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::SecondCopy));
+    assert_eq!(pair.master.enc_keys_status("bob").await, Some(503));
+
+    drop(copy);
+    let takes_in_key = async || {
+        let links = net.status("west").await.links;
+        !links.is_empty() && links.iter().all(|link| link.usable && link.intake_bytes > 4000)
+    };
+    until("the original takes in link key again", takes_in_key).await;
+    pair.collect(&waiting).await;
+    rekey_until_all_have_relayed(&net, &mut pair, &["west", "north", "south"]).await;
 }

@@ -14,6 +14,8 @@ pub struct Outages {
     pub spans: Vec<Outage>,
     pub crashes: Vec<Crash>,
     pub starts: Vec<(NodeId, f64)>,
+    /// When a node's two machines may have been parted, or two processes may have run as one.
+    pub unsettled: Vec<(NodeId, Range<f64>)>,
     pub pauses: Vec<(NodeId, Range<f64>)>,
     /// By how many seconds, either way.
     pub clock_jumps: Vec<(NodeId, f64)>,
@@ -126,6 +128,12 @@ impl Outages {
     pub(crate) fn silences(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
         let silent = OutageKind::Down { node, silent: true };
         self.spans.iter().any(|outage| outage.kind == silent && outage.touches(from_s, to_s))
+    }
+
+    pub fn is_unsettled(&self, node: NodeId, time_s: Range<f64>) -> bool {
+        self.unsettled
+            .iter()
+            .any(|(at, span_s)| *at == node && span_s.start <= time_s.end && time_s.start < span_s.end)
     }
 
     pub fn crashed(&self, node: NodeId, time_s: Range<f64>) -> bool {

@@ -65,6 +65,26 @@ mod planted {
     }
 
     #[test]
+    fn committing_to_one_disk() {
+        is_caught(Bug::CommitToOneDisk, &[NeverCollected, PadReused, KeyBytesReused]);
+    }
+
+    #[test]
+    fn resuming_after_a_takeover() {
+        is_caught(Bug::ResumeAfterTakeover, &[IdOrder, NeverCollected]);
+    }
+
+    #[test]
+    fn serving_when_replaced() {
+        is_caught(Bug::ServeWhenReplaced, &[Driver]);
+    }
+
+    #[test]
+    fn refusing_the_copy_that_is_left() {
+        is_caught(Bug::RefuseForEver, &[Hang]);
+    }
+
+    #[test]
     fn skipping_authentication() {
         is_caught(Bug::SkipAuthentication, &[KeyMismatch, AlteredInTransit]);
     }

@@ -85,9 +85,23 @@ impl Safety {
         }
     }
 
+    /// The highest ID that `pair`'s master has had.
+    pub fn last_id(&self, pair: u32) -> KeyId {
+        self.last_ids.get(&pair).copied().unwrap_or_default()
+    }
+
+    /// Checks a reply that may have passed others, on its way through another machine. Its IDs need
+    /// only be above `had`, the pair's last when it made the call.
+    pub fn overtaken(&mut self, pair: u32, had: KeyId, check: impl FnOnce(&mut Self)) {
+        let last = self.last_ids.insert(pair, had).unwrap_or_default();
+        check(self);
+        self.last_ids.entry(pair).and_modify(|id| *id = last.max(*id));
+    }
+
     /// A retry under the exchange's `Idempotency-Key` got other keys.
     pub fn retry_got_new_keys(&mut self, at_s: f64, &Exchange { pair, id, ends, asked_s, .. }: &Exchange) {
         let may_forget = self.outages.crashed(ends.0, asked_s..f64::INFINITY)
+            || self.outages.is_unsettled(ends.0, asked_s..at_s)
             || at_s - asked_s + self.outages.clock_error_s(ends) >= RETRY_WINDOW_S;
         if !may_forget {
             self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair}'s retry did not get {id} again"));
@@ -119,9 +133,12 @@ impl Safety {
         }
     }
 
-    /// Whether the slave's node has crashed since it handed the keys over.
+    /// Whether the slave's node has crashed since it handed the keys over, or its machines were parted as it did.
     pub fn may_be_undone(&self, exchange: &Exchange) -> bool {
-        exchange.collected_s.is_some_and(|at_s| self.outages.crashed(exchange.ends.1, at_s..f64::INFINITY))
+        exchange.collected_s.is_some_and(|at_s| {
+            self.outages.crashed(exchange.ends.1, at_s..f64::INFINITY)
+                || self.outages.is_unsettled(exchange.ends.1, at_s..at_s + ASK_AGAIN_S)
+        })
     }
 
     /// The slave was told that the keys are not there for it. That needs an excuse, which is returned.

@@ -4,7 +4,8 @@
 use foldhash::HashMap;
 use keybraid_check::{Exchange, Excuse};
 use keybraid_core::{
-    CollectRequest, Denied, IssueRequest, MILLISECOND, Micros, NodeId, Refusal, RequestId, SECOND, Served,
+    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId, SECOND,
+    Served, Side,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -17,7 +18,7 @@ use super::recovery::Progress;
 use crate::agenda::Agenda;
 use crate::lab::Lab;
 use crate::seconds;
-use crate::world::{Answer, Delivery, Request};
+use crate::world::{ASK_BOTH_AFTER, Answer, Delivery, Request};
 
 /// A node that is neither paused nor on a slow disk answers every call within this long.
 const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
@@ -30,6 +31,9 @@ pub(super) struct Clients {
     pub progress: Vec<Progress>,
     timers: Agenda<Timer>,
     calls: HashMap<RequestId, Call>,
+    /// By call, the numbers under which the quota counts any other keys that it may have been given.
+    echoes: HashMap<RequestId, Vec<usize>>,
+    echoes_made: usize,
     healed_at: Micros,
     slowness: u64,
     rng: ChaCha8Rng,
@@ -58,6 +62,8 @@ struct Call {
     node: NodeId,
     made_at: Micros,
     delivery: Delivery,
+    /// The highest ID that the pair had when the call was made.
+    had: KeyId,
 }
 
 impl Clients {
@@ -75,6 +81,8 @@ impl Clients {
             pairs: trial.pairs.clone(),
             timers,
             calls: HashMap::default(),
+            echoes: HashMap::default(),
+            echoes_made: 0,
             healed_at: trial.healed_at,
             slowness: trial.slowness,
             rng: trial.rng.clone(),
@@ -105,7 +113,11 @@ impl Clients {
             Timer::Take(step, order) => self.take(step, order, lab),
             Timer::Overdue(id) => {
                 let Some(call) = self.calls.get(&id) else { return };
-                if lab.safety.unanswered(call.node, seconds(now - ANSWER_LIMIT), seconds(now)) {
+                // A client may try two machines in turn. The world holds each of them to the deadline.
+                let (from_s, to_s) = (seconds(now - ANSWER_LIMIT), seconds(now));
+                if lab.safety.outages.is_unsettled(call.node, from_s..to_s)
+                    || lab.safety.unanswered(call.node, from_s, to_s)
+                {
                     self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
                 }
             }
@@ -133,11 +145,19 @@ impl Clients {
         let Some(call) = self.calls.remove(&id) else { return };
         coverage.answer(&answer);
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
+        let was_unsettled = lab.safety.outages.is_unsettled(call.node, seconds(call.made_at)..seconds(now));
+        for echo in self.echoes.remove(&id).into_iter().flatten().map(|echo| (order.pair as u32, echo)) {
+            match was_unsettled || now >= call.made_at + ASK_BOTH_AFTER {
+                // A machine that is paused may yet pass it on.
+                true => lab.safety.left_in_doubt(seconds(self.healed_at.max(now) + ANSWER_LIMIT), echo),
+                false => lab.safety.replied(seconds(now), echo, 0, &Err(Denied::NotFound)),
+            }
+        }
         if call.step == Step::Issue && answer.is_none() {
             lab.safety.left_in_doubt(seconds(now), (order.pair as u32, call.order));
         }
         match (call.step, answer) {
-            (Step::Issue, Some(Ok(served))) => self.acknowledged(call.order, &served, lab, coverage),
+            (Step::Issue, Some(Ok(served))) => self.acknowledged(call, &served, lab, coverage),
             (Step::Issue, _)
                 if order.token.is_some() && order.attempts < MAX_ISSUE_ATTEMPTS && order.ids.is_empty() =>
             {
@@ -183,11 +203,21 @@ impl Clients {
         } else if step == Step::Collect && self.rng.random_ratio(1, 3) {
             delivery = Delivery::Unconfirmed;
         }
+        let mut echoes = Vec::new();
         let (node, request) = if step == Step::Issue {
             order.attempts += 1;
             let request = IssueRequest { retry: order.token, ..request.clone() };
             if lab.world.node(node).is_some() {
                 lab.safety.asked((order.pair as u32, index), node, &request);
+            }
+            if lab.world.has_standby(node) {
+                // Each machine may put the call to the node, and do so again in a new session.
+                for _ in 0..3 {
+                    self.echoes_made += 1;
+                    let echo = (order.pair as u32, usize::MAX - self.echoes_made);
+                    lab.safety.asked(echo, node, &request);
+                    echoes.push(echo.1);
+                }
             }
             (node, Request::Issue(request))
         } else {
@@ -197,16 +227,36 @@ impl Clients {
                 CollectRequest { master: request.master.clone(), slave, ids: order.ids.clone(), retry };
             (request.slave_node, Request::Collect(collect))
         };
+        // As behind a load balancer, which may pick a machine that has been replaced.
+        if lab.world.has_standby(node) && self.rng.random_ratio(1, 3) {
+            lab.world.steer(&request, pick(&mut self.rng, &[Side::First, Side::Second]));
+        }
         let id = lab.world.call(node, request, delivery);
-        self.calls.insert(id, Call { step, order: index, node, made_at: now, delivery });
+        self.echoes.insert(id, echoes);
+        self.calls.insert(
+            id,
+            Call {
+                step,
+                order: index,
+                node,
+                made_at: now,
+                delivery,
+                had: lab.safety.last_id(order.pair as u32),
+            },
+        );
         self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
     }
 
-    fn acknowledged(&mut self, mut index: usize, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
+    fn acknowledged(&mut self, call: Call, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
+        let mut index = call.order;
         let (now, order) = (lab.world.now(), &self.orders[index]);
         let habits @ &Habits { node, dawdle, .. } = &self.pairs[order.pair];
         let request = order.request(habits);
-        lab.issued(order.pair as u32, node, request, served, order.attempts > 1);
+        let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
+        let had = if lab.world.has_standby(node) { call.had } else { lab.safety.last_id(pair) };
+        lab.safety.overtaken(pair, had, |safety| {
+            safety.served(seconds(now), (pair, node), request, served, is_retry)
+        });
         coverage.add_if(request.grade.shielded, Reached::ServedShielded);
         coverage.add_if(request.slave_node == node, Reached::ServedWithinOneNode);
         let mut ids: Vec<_> = served.keys.iter().map(|(id, _)| *id).collect();

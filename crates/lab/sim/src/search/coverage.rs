@@ -4,12 +4,12 @@ use keybraid_core::wire::{
     Body, ChannelId, Confirmation, Envelope, LinkMessage, Message, Packet, PoolMessage, RelayMessage,
     StockMessage,
 };
-use keybraid_core::{AlarmKind, Denied, MILLISECOND, Micros, NodeId, Refusal};
+use keybraid_core::{AlarmKind, Denied, MILLISECOND, Micros, NodeId, Refusal, Role};
 use keybraid_model::LinkFault;
 use serde::Serialize;
 use strum::{Display, EnumIter, IntoEnumIterator};
 
-use crate::world::{Answer, Crash, DiskFate, Fault, Notice};
+use crate::world::{Answer, Crash, DiskFate, Fault, Notice, World};
 
 /// A node that dies this soon after it started was still recovering.
 const RECOVERY_TIME: Micros = 100 * MILLISECOND;
@@ -93,6 +93,16 @@ pub enum Reached {
     CollectedAfterSlaveNodeLostIt,
     KeyExpired,
     KeyLostWithBothDisks,
+    TakenOver,
+    HandedOver,
+    FaultDuringTakeover,
+    BothMachinesRunTheNode,
+    BothMachinesDown,
+    MachineCutOff,
+    SecondCopy,
+    AlarmSecondCopy,
+    AlarmNoCover,
+    AlarmNoActive,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -151,10 +161,36 @@ impl Coverage {
                 AlarmKind::ConfigConflict | AlarmKind::ConfigBehind | AlarmKind::CertificateExpiring => {
                     return;
                 }
-                AlarmKind::SecondCopy | AlarmKind::NoCover | AlarmKind::NoActive => return,
+                AlarmKind::SecondCopy => Reached::AlarmSecondCopy,
+                AlarmKind::NoCover => Reached::AlarmNoCover,
+                AlarmKind::NoActive => Reached::AlarmNoActive,
             }),
             _ => {}
         }
+    }
+
+    pub fn machines(&mut self, notice: &Notice, world: &World) {
+        let (node, is_fault) = match notice {
+            Notice::Started(node) => (Some(*node), false),
+            Notice::Began(fault) => (fault.node(), true),
+            _ => return,
+        };
+        let Some(node) = node.filter(|node| world.has_standby(*node)) else { return };
+        let running: Vec<_> = world.machines_of(node).filter_map(|machine| world.machine(machine)).collect();
+        let all_wait = running.iter().all(|machine| machine.role() != Role::Active);
+        self.add_if(running.is_empty(), Reached::BothMachinesDown);
+        self.add_if(
+            running.iter().filter(|machine| machine.node().is_some()).count() == 2,
+            Reached::BothMachinesRunTheNode,
+        );
+        self.add_if(
+            !is_fault && running.len() == 1 && running[0].status().machine.takeovers > 0,
+            Reached::TakenOver,
+        );
+        self.add_if(
+            is_fault && all_wait && running.iter().any(|machine| machine.role() == Role::Waiting),
+            Reached::FaultDuringTakeover,
+        );
     }
 
     pub fn answer(&mut self, answer: &Answer) {
@@ -227,7 +263,9 @@ impl Coverage {
             // It counts as a kill if it strikes.
             Fault::KillAtWrite { .. } => {}
             Fault::At(_, fault) => self.fault(now, fault),
-            Fault::Cut(..) | Fault::HandOver(_) | Fault::SecondCopy { .. } => {}
+            Fault::Cut(..) => self.add(Reached::MachineCutOff),
+            Fault::HandOver(_) => self.add(Reached::HandedOver),
+            Fault::SecondCopy { .. } => self.add(Reached::SecondCopy),
             Fault::DiskFull(_) => self.add(Reached::DiskFull),
             Fault::SlowDisk { .. } => self.add(Reached::DiskSlow),
             Fault::Pause(_) => self.add(Reached::Paused),

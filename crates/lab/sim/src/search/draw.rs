@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::mishaps::{Mishaps, Planned};
-use super::restores;
+use super::{restores, standbys};
 use crate::seconds;
 
 /// Keeps a request within what a slow link makes in a few seconds.
@@ -23,6 +23,8 @@ pub struct Trial {
     pub(super) limits: Limits,
     pub(super) sync_time: Micros,
     pub(super) pairs: Vec<Habits>,
+    /// The nodes that have one.
+    pub(super) standbys: Vec<NodeId>,
     pub(super) faults: Vec<Planned>,
     /// Every fault has ended by this time.
     pub(super) healed_at: Micros,
@@ -85,13 +87,16 @@ impl Trial {
             _ => usual,
         };
         let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
-        let mut faults = Mishaps::draw(&scenario.network, &pairs, window, slowness, &mut rng);
+        let mut faults = Mishaps::draw(&scenario.network, &pairs, window.clone(), slowness, &mut rng);
+        let mut standby_rng = ChaCha8Rng::seed_from_u64(seed);
+        standby_rng.set_stream(8);
+        let standbys = standbys::draw(&scenario.network, &pairs, window, &mut faults, &mut standby_rng);
         let mut restore_rng = ChaCha8Rng::seed_from_u64(seed);
         restore_rng.set_stream(7);
         restores::draw(&scenario.network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
         pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.min(healed_at));
-        Self { scenario, limits, sync_time, pairs, faults, healed_at, slowness, rng }
+        Self { scenario, limits, sync_time, pairs, standbys, faults, healed_at, slowness, rng }
     }
 }
 
@@ -202,6 +207,7 @@ impl fmt::Display for Trial {
         for (index, link) in network.links.iter().enumerate() {
             writeln!(f, "link {index}: {}, {:.1} kbit/s", network.link_names(link).join("-"), link.kbps)?;
         }
+        writeln!(f, "standbys: {:?}", self.standbys)?;
         for (index, pair) in self.pairs.iter().enumerate() {
             writeln!(f, "pair {index}: {pair:?}")?;
         }

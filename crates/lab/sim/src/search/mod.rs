@@ -9,6 +9,7 @@ mod order;
 mod record;
 mod recovery;
 mod restores;
+mod standbys;
 mod trial;
 
 use std::cell::Cell;

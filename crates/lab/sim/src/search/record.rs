@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use keybraid_check::{Crash, Outage, OutageKind, Outages};
-use keybraid_core::{Micros, NodeId};
+use keybraid_core::{Micros, NodeId, SECOND};
 
 use super::mishaps::Planned;
 use crate::seconds;
@@ -12,14 +12,18 @@ use crate::world::{DiskFate, Fault, Notice};
 /// A master's node may hand out keys for this long after the slave's node has silently failed.
 const UNNOTICED_FAILURE_S: f64 = 3.0;
 
+/// A machine that returns has caught up, and has cover again, within this long.
+const CATCHING_UP: Micros = 3 * SECOND;
+
 /// The time in which a planned fault may keep nodes apart, if it can.
 pub(super) fn outage(planned: &Planned) -> Option<Outage> {
-    let (kind, grace) = match *planned.fault.kind() {
+    let (kind, grace) = match planned.fault {
         Fault::Kill(node, _) | Fault::KillAtWrite { node, .. } | Fault::DiskFull(node) => {
             (OutageKind::Down { node, silent: false }, 0)
         }
-        Fault::Pause(node) | Fault::Cut(node, _) | Fault::HandOver(node) | Fault::SecondCopy { node, .. } => {
-            (OutageKind::Down { node, silent: true }, 0)
+        Fault::Pause(node) => (OutageKind::Down { node, silent: true }, 0),
+        Fault::At(..) | Fault::Cut(..) | Fault::HandOver(_) | Fault::SecondCopy { .. } => {
+            (OutageKind::Down { node: planned.fault.node()?, silent: true }, 0)
         }
         Fault::SlowDisk { node, sync_time } => (OutageKind::Down { node, silent: true }, sync_time),
         Fault::Partition(ref partition) => (OutageKind::CutOff(partition.nodes.clone()), 0),
@@ -28,8 +32,7 @@ pub(super) fn outage(planned: &Planned) -> Option<Outage> {
         | Fault::DevicesDown
         | Fault::ClockJump { .. }
         | Fault::Retire { .. }
-        | Fault::Thaw { .. }
-        | Fault::At(..) => {
+        | Fault::Thaw { .. } => {
             return None;
         }
     };
@@ -46,26 +49,80 @@ pub(super) fn pause(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
     Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
 }
 
+/// When a fault may part a node's two machines, or give it two processes.
+pub(super) fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f64>)> {
+    let is_copy = matches!(planned.fault.kind(), Fault::SecondCopy { .. });
+    let node = planned.fault.node().filter(|node| is_copy || standbys.contains(node))?;
+    Some((node, seconds(planned.at)..seconds(planned.over_by() + CATCHING_UP)))
+}
+
 /// Crashes are noted as they happen, since some strike at a chosen write.
-pub(super) fn note(now: Micros, notice: &Notice, outages: &mut Outages) {
-    let at_s = seconds(now);
-    match *notice {
-        Notice::Began(Fault::Kill(node, crash)) => outages.crashes.push(Crash {
-            node,
-            at_s,
-            loses_from_s: match crash.disk {
-                DiskFate::Kept => f64::INFINITY,
-                DiskFate::CopyFrom(copied_at) => seconds(copied_at),
-                DiskFate::Empty => f64::NEG_INFINITY,
-            },
-            unnoticed_until_s: at_s + UNNOTICED_FAILURE_S,
-            // Faults here can leave no link key to restore with, for as long as they last.
-            restorable_s: f64::INFINITY,
-        }),
-        Notice::Began(Fault::ClockJump { node, by_ms }) => {
-            outages.clock_jumps.push((node, by_ms.abs() as f64 / 1e3))
+pub(super) struct Recorder {
+    /// The nodes that can start again without having been killed.
+    changeable: Vec<NodeId>,
+    /// Disks that a node may start from while it is unsettled, each with what it lacks.
+    stale_disks: Vec<(NodeId, Range<f64>, f64)>,
+}
+
+impl Recorder {
+    pub fn new(faults: &[Planned], standbys: &[NodeId]) -> Self {
+        let unsettled =
+            || faults.iter().filter_map(|planned| Some((planned, unsettling(planned, standbys)?)));
+        let stale_disk = |(planned, (node, time_s)): (&Planned, (NodeId, Range<f64>))| {
+            let overlaps = |(_, (other, other_s)): &(_, (NodeId, Range<f64>))| {
+                *other == node && other_s.start < time_s.end && time_s.start < other_s.end
+            };
+            // A partner that nothing else troubles has every write.
+            let is_covered = matches!(planned.fault, Fault::At(..))
+                && unsettled().filter(overlaps).count() == 1
+                && planned.at > SECOND;
+            match planned.fault.kind() {
+                Fault::SecondCopy { .. } => Some((node, time_s, seconds(planned.at))),
+                Fault::Kill(_, crash) | Fault::KillAtWrite { crash, .. } if !is_covered => {
+                    Some((node, time_s.start..f64::INFINITY, loses_from_s(crash.disk)))
+                }
+                _ => None,
+            }
+        };
+        Self {
+            changeable: standbys.iter().copied().chain(unsettled().map(|(_, (node, _))| node)).collect(),
+            stale_disks: unsettled().filter_map(stale_disk).collect(),
         }
-        Notice::Started(node) => outages.starts.push((node, at_s)),
-        _ => {}
+    }
+
+    pub fn note(&self, now: Micros, notice: &Notice, outages: &mut Outages) {
+        let at_s = seconds(now);
+        // Faults here can leave no link key to restore with, for as long as they last.
+        let (unnoticed_until_s, restorable_s) = (at_s + UNNOTICED_FAILURE_S, f64::INFINITY);
+        let crash = |node, loses_from_s| Crash { node, at_s, loses_from_s, unnoticed_until_s, restorable_s };
+        match *notice {
+            Notice::Began(Fault::Kill(node, how)) => {
+                outages.crashes.push(crash(node, loses_from_s(how.disk)))
+            }
+            Notice::Began(ref fault) if let Fault::ClockJump { node, by_ms } = *fault.kind() => {
+                outages.clock_jumps.push((node, by_ms.abs() as f64 / 1e3))
+            }
+            Notice::Started(node) => {
+                if self.changeable.contains(&node) {
+                    let disks = self
+                        .stale_disks
+                        .iter()
+                        .filter(|(at, time_s, _)| *at == node && time_s.contains(&at_s));
+                    outages
+                        .crashes
+                        .push(crash(node, disks.map(|(.., from_s)| *from_s).fold(f64::INFINITY, f64::min)));
+                }
+                outages.starts.push((node, at_s));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn loses_from_s(disk: DiskFate) -> f64 {
+    match disk {
+        DiskFate::Kept => f64::INFINITY,
+        DiskFate::CopyFrom(copied_at) => seconds(copied_at),
+        DiskFate::Empty => f64::NEG_INFINITY,
     }
 }

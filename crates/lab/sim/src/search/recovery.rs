@@ -62,7 +62,11 @@ impl Clients {
         let ends: BTreeSet<_> =
             self.pairs.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect();
         ends.into_iter().find_map(|node| {
-            let small = lab.world.disk(node).values().filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
+            let small = lab
+                .world
+                .machines_of(node)
+                .flat_map(|machine| lab.world.machine_disk(machine).values())
+                .filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
             let held =
                 small.flat_map(|record| record.expose().array_windows()).filter_map(|run| samples.get(run));
             Some(format!("node {} still stores {}, which was collected", node.0, held.min()?))

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use keybraid_check::{Violation, ViolationKind};
-use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND};
+use keybraid_core::{MILLISECOND, Micros, NodeId, Role, SECOND};
 
 use super::clients::Clients;
 use super::coverage::{Coverage, ReachedSet};
 use super::draw::Trial;
-use super::record;
+use super::record::{self, Recorder};
 use crate::lab::Lab;
 use crate::world::{Notice, Trace};
 
@@ -43,6 +43,9 @@ impl Trial {
         (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
         lab.safety.outages.spans = self.faults.iter().filter_map(record::outage).collect();
         lab.safety.outages.pauses = self.faults.iter().filter_map(record::pause).collect();
+        lab.safety.outages.unsettled =
+            self.faults.iter().filter_map(|planned| record::unsettling(planned, &self.standbys)).collect();
+        self.standbys.iter().for_each(|node| lab.world.add_standby(*node));
         self.faults
             .iter()
             .for_each(|planned| lab.world.plan(planned.at, planned.lasts, planned.fault.clone()));
@@ -50,7 +53,9 @@ impl Trial {
             lab.world.device_habits(link).repeats_keys = self.scenario.seed % REPEATING_DEVICES_EVERY == 1;
         }
         let nodes: Vec<_> = self.scenario.network.node_ids().collect();
-        let mut run = Run { lab, clients: Clients::new(&self), coverage: Coverage::new(nodes.len()), nodes };
+        let recorder = Recorder::new(&self.faults, &self.standbys);
+        let mut run =
+            Run { lab, recorder, clients: Clients::new(&self), coverage: Coverage::new(nodes.len()), nodes };
 
         let room_at = run.recover(self.healed_at, true);
         let recovered_in = run.lab.world.now().saturating_sub(self.healed_at);
@@ -68,6 +73,7 @@ impl Trial {
 
 struct Run {
     lab: Lab,
+    recorder: Recorder,
     clients: Clients,
     coverage: Coverage,
     nodes: Vec<NodeId>,
@@ -93,8 +99,8 @@ impl Run {
                 true => self.clients.held_by_quota(&self.lab),
                 false => BTreeMap::new(),
             };
-            let (missing, since) = match self.unusable_link() {
-                Some(link) => (Some(link), from),
+            let (missing, since) = match self.unfit_node() {
+                Some(node) => (Some(node), from),
                 None => (self.clients.unmet_need(&put_off, &self.lab), restored_at),
             };
             let Some(missing) = missing else { return put_off.into_values().max() };
@@ -105,17 +111,21 @@ impl Run {
         None
     }
 
-    fn unusable_link(&self) -> Option<String> {
+    fn unfit_node(&self) -> Option<String> {
         self.nodes.iter().find_map(|&id| {
             let Some(node) = self.lab.world.node(id) else { return Some(format!("node {} is down", id.0)) };
-            let unusable = node.status().links.into_iter().find(|link| !link.usable)?;
+            let status = node.status();
+            if status.machine.role != Role::Active || status.machine.covered != status.machine.has_standby {
+                return Some(format!("node {} is left as {:?}", id.0, status.machine));
+            }
+            let unusable = status.links.into_iter().find(|link| !link.usable)?;
             Some(format!("node {} cannot use its link to {}", id.0, unusable.peer.0))
         })
     }
 
     /// Returns false if it gave up in a storm of packets.
     fn advance(&mut self, until: Micros) -> bool {
-        let Self { lab, clients, coverage, nodes } = self;
+        let Self { lab, recorder, clients, coverage, nodes } = self;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
             match lab.run_until(until.min(clients.next_at())) {
@@ -126,8 +136,9 @@ impl Run {
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
                 Some((notice, _)) => {
-                    record::note(lab.world.now(), &notice, &mut lab.safety.outages);
+                    recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
                     coverage.notice(lab.world.now(), &notice);
+                    coverage.machines(&notice, &lab.world);
                 }
                 None if clients.next_at() <= until => clients.act(lab),
                 None => return true,
@@ -155,6 +166,7 @@ mod tests {
         (trial.healed_at, trial.slowness) = (10 * SECOND, 1);
         trial.faults = vec![Planned { at: 0, lasts: trial.healed_at, fault: Fault::Noise(Noise::default()) }];
         trial.pairs.truncate(1);
+        trial.standbys.clear();
         let pair = &mut trial.pairs[0];
         (pair.request.count, pair.request.key_bytes, pair.request.refuse_single_path) = (1, 32, false);
         (pair.request.grade, pair.servable) = (Default::default(), true);

@@ -11,7 +11,10 @@ use keybraid_core::{
 use super::{Event, HostId, LOCAL_DELAY, Notice, Process, World};
 
 /// How long a client waits for one machine before it asks the other too.
-const ASK_BOTH_AFTER: Micros = 50 * MILLISECOND;
+pub const ASK_BOTH_AFTER: Micros = 50 * MILLISECOND;
+/// A refusal that took this long is the node's own, and the other machine would only repeat it.
+const FINAL_AFTER: Micros = 150 * MILLISECOND;
+const DEADLINE: Micros = 200 * MILLISECOND;
 
 /// `None` if the connection was refused or broke.
 pub type Answer = Option<Result<Served, Denied>>;
@@ -49,6 +52,7 @@ struct Call {
 struct Attempt {
     call: RequestId,
     host: HostId,
+    made_at: Micros,
     collects: bool,
     /// Only if it has a choice of machines.
     caller: Option<AppName>,
@@ -92,6 +96,11 @@ impl World {
         }
     }
 
+    /// The application's next call goes to this machine first.
+    pub fn steer(&mut self, request: &Request, side: Side) {
+        self.calls.favourites.insert(request.caller().clone(), side);
+    }
+
     /// The application stops waiting, and closes its connection.
     pub fn hang_up(&mut self, id: RequestId) {
         if let Some(call) = self.calls.open.get_mut(&id) {
@@ -109,6 +118,12 @@ impl World {
         let Some(attempt) = self.calls.attempts.remove(&id) else {
             return self.misbehaved(process.node, format!("it replied twice to {id:?}"));
         };
+        let waited = self.now - attempt.made_at;
+        if attempt.caller.is_some()
+            && self.now > attempt.made_at.max(self.hosts[attempt.host].resumed_at) + DEADLINE
+        {
+            self.misbehaved(process.node, format!("one of its machines took {waited} µs to answer"));
+        }
         // A client closes the connection of the machine that it no longer waits for.
         let delivery = self.calls.open.get(&attempt.call).map_or(Delivery::Broken, |call| call.delivery);
         if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects) {
@@ -126,7 +141,7 @@ impl World {
             self.notices.push_back(Notice::ReplyLost(attempt.call, reply));
             return self.end_call(attempt.call, None);
         }
-        if matches!(reply, Err(Denied::Refused(Refusal::CatchingUp))) {
+        if matches!(reply, Err(Denied::Refused(Refusal::CatchingUp))) && waited < FINAL_AFTER {
             return self.fail_attempt(attempt.call, Some(reply), false);
         }
         if let Some(caller) = attempt.caller {
@@ -164,9 +179,10 @@ impl World {
             return self.fail_attempt(call, None, self.hosts[host].is_powerless);
         };
         let (collects, caller) = (matches!(request, Request::Collect(_)), request.caller());
-        self.calls
-            .attempts
-            .insert(id, Attempt { call, host, collects, caller: has_choice.then(|| caller.clone()) });
+        self.calls.attempts.insert(
+            id,
+            Attempt { call, host, made_at: self.now, collects, caller: has_choice.then(|| caller.clone()) },
+        );
         let input = match request {
             Request::Issue(request) => Input::Issue(id, request),
             Request::Collect(request) => Input::Collect(id, request),

@@ -153,6 +153,10 @@ impl World {
     }
 
     pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32) {
+        // Neither copy of a node knows what the other has taken.
+        if self.second_copy(process.node).is_some() {
+            self.excuse_repeats(process.node);
+        }
         let Some(index) = self.topology.link_index(process.node, peer).filter(|_| process.node < peer) else {
             return self
                 .misbehaved(process.node, format!("it drew from a link to {peer:?} that it does not lead"));

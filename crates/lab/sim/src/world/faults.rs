@@ -286,6 +286,7 @@ impl World {
 
     /// Brings whatever `changed` touches into line with the faults now active.
     fn refresh(&mut self, changed: &Fault) {
+        self.disturbed_at = self.now;
         let mut killed = vec![false; self.hosts.len()];
         let was_paused: Vec<_> = self.hosts.iter().map(|host| host.paused).collect();
         for host in &mut self.hosts {

@@ -32,6 +32,7 @@ pub(super) struct Host {
     /// `None` if nothing will ever read them.
     records: Option<Records>,
     pub paused: bool,
+    pub resumed_at: Micros,
     pub clock_error_ms: i64,
     /// Overrides the world's.
     pub sync_time: Option<Micros>,
@@ -72,6 +73,7 @@ impl Host {
             config,
             records: Some(Records::default()),
             paused: false,
+            resumed_at: 0,
             clock_error_ms: 0,
             sync_time: None,
             copies: BTreeMap::new(),
@@ -139,13 +141,14 @@ impl World {
         }
     }
 
-    fn note_incarnation(&mut self, id: HostId) {
+    pub(super) fn note_incarnation(&mut self, id: HostId) {
         let Host { machine, is_spare, running: Some(running), .. } = &mut self.hosts[id] else { return };
         let incarnation = running.machine.incarnation();
-        if std::mem::replace(&mut running.incarnation, incarnation) != incarnation && incarnation.is_some() {
-            if !*is_spare {
-                self.last_active[machine.node.index()] = machine.side;
-            }
+        if !*is_spare
+            && std::mem::replace(&mut running.incarnation, incarnation) != incarnation
+            && incarnation.is_some()
+        {
+            self.last_active[machine.node.index()] = machine.side;
             self.notices.push_back(Notice::Started(machine.node));
         }
     }
@@ -202,6 +205,7 @@ impl World {
     }
 
     pub(super) fn resume(&mut self, id: HostId) {
+        self.hosts[id].resumed_at = self.now;
         let Some(running) = &mut self.hosts[id].running else { return };
         let backlog = take(&mut running.backlog);
         // A real process may well see its timers before its sockets.

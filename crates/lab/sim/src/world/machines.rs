@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{Event as MachineEvent, Machine, MachineId, Machines, NodeId, Side};
+use keybraid_core::{
+    Event as MachineEvent, Machine, MachineId, Machines, Micros, NodeId, Role, SECOND, Side,
+};
 
 use super::{Crash, DiskFate, HostId, World};
 
 /// Each node has a host for each machine, and one for a second copy of either.
 pub(super) const HOSTS_PER_NODE: usize = 3;
+const ONE_COPY_STOPS_WITHIN: Micros = SECOND;
 
 /// One of a node's machines, chosen when a fault begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,11 +84,19 @@ impl World {
     pub(super) fn end_copy(&mut self, node: NodeId, copy_is_left: bool) {
         let spare = self.spare_host(node);
         let original = self.host_of(self.hosts[spare].machine);
+        let is_active =
+            |host: HostId| self.hosts[host].running_machine().is_some_and(|it| it.role() == Role::Active);
+        let was_calm = self.faults.is_empty() && self.now >= self.disturbed_at + ONE_COPY_STOPS_WITHIN;
+        if was_calm && is_active(original) && is_active(spare) {
+            self.misbehaved(node, "two copies of it went on serving".into());
+        }
         let is_whole = self.process(original).is_some() && !self.hosts[original].paused;
         if copy_is_left && is_whole && self.process(spare).is_some() {
             (self.hosts[original].is_spare, self.hosts[spare].is_spare) = (true, false);
+            self.note_incarnation(spare);
         }
         self.stop(self.spare_host(node), Crash::default());
+        self.excuse_repeats(node);
     }
 
     pub(super) fn hosts_of(&self, node: NodeId) -> std::ops::Range<HostId> {
@@ -102,7 +113,7 @@ impl World {
         self.hosts_of(node).find(|host| self.hosts[*host].is_spare).expect("each node has a spare host")
     }
 
-    pub(super) fn machines_of(&self, node: NodeId) -> impl Iterator<Item = MachineId> + use<> {
+    pub fn machines_of(&self, node: NodeId) -> impl Iterator<Item = MachineId> + use<> {
         let first = MachineId::first(node);
         [first, first.partner()].into_iter().take(1 + usize::from(self.has_standby(node)))
     }

@@ -20,7 +20,7 @@ use keybraid_model::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-pub use self::calls::{Answer, Delivery, Request};
+pub use self::calls::{ASK_BOTH_AFTER, Answer, Delivery, Request};
 pub use self::device::LinkKey;
 pub use self::faults::{Crash, Cut, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;
@@ -117,6 +117,8 @@ pub struct World {
     network: Network,
     faults: BTreeMap<FaultId, Fault>,
     faults_planned: u64,
+    /// When a fault last began or ended.
+    disturbed_at: Micros,
     calls: Calls,
     actions: Vec<Action>,
     pub sync_time: Micros,
@@ -143,6 +145,7 @@ impl World {
             network: Network::new(network),
             faults: BTreeMap::new(),
             faults_planned: 0,
+            disturbed_at: 0,
             calls: Calls::default(),
             actions: Vec::new(),
             sync_time: DEFAULT_SYNC,
