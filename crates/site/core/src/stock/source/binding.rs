@@ -36,18 +36,14 @@ impl Source {
             self.renumber_for_waiting(cx, shared);
         }
         let mut lacking = self.bind_for_waiting(cx, shared, is_in_step);
-        let mut need = Need::default();
-        for (order, keys) in self.waiting.iter().zip(&lacking) {
-            need.bytes = (need.bytes + keys * order.request.key_bytes).min(MAX_NEED_BYTES);
-            need.keys += keys;
-        }
-        let outcome = self.supply.meet(cx, shared, need, is_in_step);
+        let outcomes = self.order_lacking(cx, shared, &lacking, is_in_step);
         let only_one_path = self.supply.second_path.is_given_up(cx.env.now);
         if only_one_path {
             lacking = self.bind_for_waiting(cx, shared, is_in_step);
         }
         let mut expected = self.supply.expected(cx.env, shared);
-        for (order, keys) in std::mem::take(&mut self.waiting).into_iter().zip(lacking) {
+        let waiting = std::mem::take(&mut self.waiting);
+        for (((order, rank), keys), outcome) in waiting.into_iter().zip(lacking).zip(outcomes) {
             let bytes = keys * order.request.key_bytes;
             let refusal = match outcome {
                 _ if keys > 0 && only_one_path && order.request.refuse_single_path => Some(Refusal::Shortage),
@@ -62,13 +58,38 @@ impl Source {
                 _ => None,
             };
             match refusal {
-                Some(refusal) => self.refuse(cx.env, cx.common, &order, refusal),
+                Some(refusal) => self.refuse(cx.env, cx.common, (order, rank), refusal),
                 None => {
                     expected = expected.saturating_sub(bytes);
-                    self.waiting.push_back(order);
+                    self.waiting.push_back((order, rank));
                 }
             }
         }
+    }
+
+    /// Gets key on its way, first for modest pairs on their own claims and then for everyone on the
+    /// stock's. Returns, for each waiting request, why none can come for it.
+    fn order_lacking(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        lacking: &[u32],
+        is_in_step: bool,
+    ) -> Vec<Result<(), Refusal>> {
+        let (mut need, mut outcomes) = (Need::default(), Vec::new());
+        for (place, ((order, rank), keys)) in self.waiting.iter().zip(lacking).enumerate() {
+            need.bytes = (need.bytes + keys * order.request.key_bytes).min(MAX_NEED_BYTES);
+            need.keys += keys;
+            let ends_tier = self.waiting.get(place + 1).is_none_or(|(_, next)| next.tier() > rank.tier());
+            if ends_tier && let Some(rate) = self.shares.modest_rate(cx.env.now, rank.tier()) {
+                let need = Need { modest_rate: Some(rate), ..need };
+                outcomes.resize(place + 1, self.supply.meet(cx, shared, need, is_in_step));
+            }
+        }
+        if outcomes.len() < lacking.len() || lacking.is_empty() {
+            outcomes.resize(lacking.len(), self.supply.meet(cx, shared, need, is_in_step));
+        }
+        outcomes
     }
 
     /// Lots are bound as soon as they arrive, shared between the usual sizes as their requests are.
@@ -117,7 +138,7 @@ impl Source {
     /// Makes the keys that waiting requests have overtaken fit for them again.
     fn renumber_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared) {
         let mut wanted_by_size: BTreeMap<u32, u32> = BTreeMap::new();
-        for Order { request, .. } in &self.waiting {
+        for (Order { request, .. }, _) in &self.waiting {
             let last = cx.common.ledger.pairs.last_issued(request);
             if self.ready.is_overtaken(request.key_bytes, last) {
                 let wanted = wanted_by_size.entry(request.key_bytes).or_default();
@@ -131,7 +152,7 @@ impl Source {
     fn bind_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) -> Vec<u32> {
         let only_one_path = self.supply.second_path.is_given_up(cx.env.now);
         let mut unclaimed_by_size = BTreeMap::new();
-        let provide = |Order { request, .. }: &Order| {
+        let provide = |(Order { request, .. }, _): &(Order, _)| {
             let unclaimed = unclaimed_by_size
                 .entry(request.key_bytes)
                 .or_insert_with(|| self.ready.count(request.key_bytes));

@@ -3,12 +3,14 @@
 mod binding;
 mod ready;
 mod second_path;
+mod shares;
 mod supply;
 mod top_up;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use ready::ReadyKeys;
+use shares::{Rank, Shares};
 use supply::Supply;
 
 use super::context::{Common, Context, Order};
@@ -38,7 +40,9 @@ pub(super) struct Source {
     pub ready: ReadyKeys,
     pub loan: Loan,
     supply: Supply,
-    waiting: VecDeque<Order>,
+    shares: Shares,
+    /// By tier, the lowest first, and then as they came.
+    waiting: VecDeque<(Order, Rank)>,
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
     bind_paused_until: Option<Micros>,
@@ -53,6 +57,7 @@ impl Source {
             supply: Supply::default(),
             ready: ReadyKeys::new(stock),
             loan: Loan::default(),
+            shares: Shares::default(),
             waiting: VecDeque::new(),
             picky_until: 0,
             bind_paused_until: None,
@@ -112,8 +117,12 @@ impl Source {
         if order.request.refuse_single_path {
             self.picky_until = now + UNISSUED_LIFETIME;
         }
-        // One that was put off comes with an earlier deadline, and only the first is watched.
-        self.waiting.insert(self.waiting.partition_point(|other| other.deadline <= order.deadline), order);
+        let rank = self.shares.enter(now, &order.request);
+        if self.shares.must_yield(now, rank) {
+            return self.refuse(env, common, (order, rank), Refusal::Shortage);
+        }
+        let place = self.waiting.partition_point(|(_, other)| other.tier() <= rank.tier());
+        self.waiting.insert(place, (order, rank));
     }
 
     /// The old session's stock is gone at the other end, or in doubt there.
@@ -161,7 +170,9 @@ impl Source {
             && cx.common.serials.is_lease_overdue(now)
             && !has_serials(cx.common, shared)
         {
-            self.waiting.drain(..).for_each(|order| cx.common.refuse(&order, Refusal::CatchingUp));
+            while let Some(waiting) = self.waiting.pop_front() {
+                self.refuse(cx.env, cx.common, waiting, Refusal::CatchingUp);
+            }
         }
         // A session may need a first shipment, and a loan needs a session.
         let can_serve = !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step);
@@ -180,16 +191,17 @@ impl Source {
 
     fn serve_waiting(&mut self, env: &mut Env, common: &mut Common) {
         for _ in 0..self.waiting.len() {
-            let Some(order) = self.waiting.pop_front() else { break };
+            let Some((order, rank)) = self.waiting.pop_front() else { break };
             let (request, now) = (&order.request, env.now);
             if common.ledger.pairs.exceeds_quota(env, request) {
+                self.shares.leave(request);
                 common.return_over_quota(order);
                 continue;
             }
             let last = common.ledger.pairs.last_issued(request);
             // Its slave has moved here, and every key bound for it would be too old.
             if common.serials.is_above_loan(request.slave_node, last.serial()) {
-                common.refuse(&order, Refusal::CatchingUp);
+                self.refuse(env, common, (order, rank), Refusal::CatchingUp);
                 continue;
             }
             let wants_two_paths = request.refuse_single_path || self.supply.second_path.is_found();
@@ -197,19 +209,24 @@ impl Source {
             let Some(keys) =
                 self.ready.take(env, &mut common.ledger, (request.key_bytes, request.count), last, unfit)
             else {
-                self.waiting.push_back(order);
+                self.waiting.push_back((order, rank));
                 continue;
             };
             if keys.iter().any(|key| key.single_path) {
                 self.raise(env, &order, AlarmKind::SinglePath);
             }
             self.supply.demand.served(now, request.count * request.key_bytes);
+            self.shares.leave_served(now, request, rank);
             common.fill(env, order, keys, &Pending::default());
         }
     }
 
     fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared) {
-        while let Some(order) = self.waiting.pop_front_if(|order| env.reached(order.deadline)) {
+        for _ in 0..self.waiting.len() {
+            let Some((order, rank)) = self.waiting.pop_front_if(|(order, _)| env.reached(order.deadline)) else {
+                self.waiting.rotate_left(1);
+                continue;
+            };
             let refusal = if env.journal.is_stalled(env.now) {
                 Refusal::Overloaded
             } else if shared.channel.liveness.last_sign() <= order.arrived() {
@@ -223,21 +240,23 @@ impl Source {
             } else {
                 Refusal::Shortage
             };
-            self.refuse(env, common, &order, refusal);
+            self.refuse(env, common, (order, rank), refusal);
         }
     }
 
-    fn refuse(&mut self, env: &mut Env, common: &mut Common, order: &Order, refusal: Refusal) {
+    fn refuse(&mut self, env: &mut Env, common: &mut Common, (order, rank): (Order, Rank), refusal: Refusal) {
+        self.shares.leave(&order.request);
         if refusal == Refusal::Shortage {
-            self.raise(env, order, AlarmKind::Shortage);
+            self.shares.on_shortage(env.now, rank);
+            self.raise(env, &order, AlarmKind::Shortage);
         }
-        common.refuse(order, refusal);
+        common.refuse(&order, refusal);
     }
 
     /// Asks again for whatever a waiting request lacks, and of a suspect whether it is back.
     fn nudge(&self, env: &mut Env, channel: &mut Channel) {
-        match self.waiting.front() {
-            Some(order) if env.reached(order.arrived() + NUDGE) => {
+        match self.waiting.iter().map(|(order, _)| order.arrived()).min() {
+            Some(arrived) if env.reached(arrived + NUDGE) => {
                 let next = channel.probe_every(env, NUDGE);
                 env.wake_at(next);
             }

@@ -24,6 +24,8 @@ const SECRET_BYTES_SHIPPED: u64 = 8 << 10;
 pub(super) struct Need {
     pub bytes: u32,
     pub keys: u32,
+    /// What their pairs get between them, in bytes a second, if greedier pairs share the stock.
+    pub modest_rate: Option<u32>,
 }
 
 #[derive(Default)]
@@ -70,7 +72,7 @@ impl Supply {
             if !shared.shipping.has_room(now) {
                 return Ok(());
             }
-            let route = self.route_for_need(cx, shared, short, need.keys)?;
+            let route = self.route_for_need(cx, shared, Need { bytes: short, ..need })?;
             if self.second_path.holds_up_request(cx.env) || (has_enough && !self.second_path.is_found()) {
                 return Ok(());
             }
@@ -101,14 +103,17 @@ impl Supply {
         &mut self,
         cx: &Context,
         shared: &Shared,
-        short: u32,
-        keys: u32,
+        need: Need,
     ) -> Result<Route, Refusal> {
         let (worthwhile, bare) =
-            self.demand.for_requests(&cx.env.config.limits.tuning, cx.env.now, short, keys);
-        let bare = bare.filter(|_| self.declines == 0);
-        let route = (self.route(cx, shared, worthwhile, Some(keys)))
-            .or_else(|refusal| self.route(cx, shared, bare.ok_or(refusal)?, Some(keys)));
+            self.demand.for_requests(&cx.env.config.limits.tuning, cx.env.now, need.bytes, need.keys);
+        let (first, second) = match need.modest_rate {
+            // Whatever else a modest claim brought would go to the greedy.
+            Some(_) => (bare.unwrap_or(Size { most: worthwhile.least, ..worthwhile }), None),
+            None => (worthwhile, bare.filter(|_| self.declines == 0)),
+        };
+        let route = (self.route(cx, shared, first, Some(need)))
+            .or_else(|refusal| self.route(cx, shared, second.ok_or(refusal)?, Some(need)));
         route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
     }
 
@@ -117,21 +122,23 @@ impl Supply {
         cx: &Context,
         shared: &Shared,
         size: Size,
-        awaited: Option<u32>,
+        need: Option<Need>,
     ) -> Result<Route, Refusal> {
         let now = cx.env.now;
-        if self.declines >= MAX_DECLINES {
+        let modest_rate = need.and_then(|need| need.modest_rate);
+        // Greedier pairs may have used up the first tries.
+        if self.declines >= MAX_DECLINES * if modest_rate.is_some() { 2 } else { 1 } {
             self.declines = 0;
             return Err(Refusal::Shortage);
         }
         let query = Query {
             to: shared.id.destination,
-            claim: self.claim(cx, shared),
+            claim: self.claim(cx, shared, modest_rate),
             shielded: shared.id.grade.shielded,
             size,
             overhead: payload::overhead(shared.id, self.wants_secret(shared, now)),
             key_bytes: self.demand.usual_key_bytes(now),
-            awaited,
+            awaited: need.map(|need| need.keys),
             avoid: &shared.shipping.suspects(now),
         };
         let route = policy::route(cx.env, cx.carrier.levels(), &query)?;
@@ -158,14 +165,14 @@ impl Supply {
         shared.ship(cx.env, cx.carrier, route, Contents { key, second_bytes, has_secret, is_first, purpose });
     }
 
-    fn claim(&self, cx: &Context, shared: &Shared) -> Claim {
+    fn claim(&self, cx: &Context, shared: &Shared, modest_rate: Option<u32>) -> Claim {
         // Acknowledged keys cannot be restored without a session.
         if shared.channel.needs_seed(cx.env.now) && cx.common.ledger.holds_keys(shared.id) {
             return Claim::Essential;
         }
         Claim::Share {
             priority: shared.id.grade.priority,
-            bytes_per_s: self.demand.served_per_second(cx.env.now),
+            bytes_per_s: modest_rate.unwrap_or_else(|| self.demand.served_per_second(cx.env.now)),
             is_detour: false,
         }
     }
