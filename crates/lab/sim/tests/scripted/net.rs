@@ -102,10 +102,17 @@ impl Net {
     }
 
     pub fn cold(links: &[(NodeId, NodeId)], limits: Limits) -> Self {
+        Self::cold_at(links, limits, |_| [0.0; 2])
+    }
+
+    /// `at_km` places each node, and so sets the delays between them.
+    pub fn cold_at(links: &[(NodeId, NodeId)], limits: Limits, at_km: impl Fn(usize) -> [f64; 2]) -> Self {
         let nodes = links.iter().map(|(a, b)| a.max(b).index() + 1).max().unwrap();
         let network = Network {
             name: "script".into(),
-            nodes: (0..nodes).map(|index| Node { name: index.to_string(), ..Node::default() }).collect(),
+            nodes: (0..nodes)
+                .map(|index| Node { name: index.to_string(), at_km: at_km(index), ..Node::default() })
+                .collect(),
             links: links
                 .iter()
                 .map(|&(a, b)| Link::simulated(a, b, BYTES_PER_S as f64 / 125.0, 0.0))

@@ -223,7 +223,8 @@ impl Source {
 
     fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared) {
         for _ in 0..self.waiting.len() {
-            let Some((order, rank)) = self.waiting.pop_front_if(|(order, _)| env.reached(order.deadline)) else {
+            let Some((order, rank)) = self.waiting.pop_front_if(|(order, _)| env.reached(order.deadline))
+            else {
                 self.waiting.rotate_left(1);
                 continue;
             };
@@ -247,7 +248,10 @@ impl Source {
     fn refuse(&mut self, env: &mut Env, common: &mut Common, (order, rank): (Order, Rank), refusal: Refusal) {
         self.shares.leave(&order.request);
         if refusal == Refusal::Shortage {
-            self.shares.on_shortage(env.now, rank);
+            // Holding others back would not bring a second path.
+            if self.supply.second_path.is_found() || !order.request.refuse_single_path {
+                self.shares.on_shortage(env.now, rank);
+            }
             self.raise(env, &order, AlarmKind::Shortage);
         }
         common.refuse(&order, refusal);

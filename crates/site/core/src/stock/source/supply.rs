@@ -99,12 +99,7 @@ impl Supply {
     }
 
     /// Tries for a lot of a worthwhile size, and then for no more than the requests lack.
-    fn route_for_need(
-        &mut self,
-        cx: &Context,
-        shared: &Shared,
-        need: Need,
-    ) -> Result<Route, Refusal> {
+    fn route_for_need(&mut self, cx: &Context, shared: &Shared, need: Need) -> Result<Route, Refusal> {
         let (worthwhile, bare) =
             self.demand.for_requests(&cx.env.config.limits.tuning, cx.env.now, need.bytes, need.keys);
         let (first, second) = match need.modest_rate {

@@ -1,0 +1,41 @@
+//! Pairs of applications that share one stock, when some ask for far more than the links carry.
+
+use keybraid_check::Report;
+use keybraid_model::{Network, Scenario};
+use keybraid_sim::scenario::{Settings, simulate};
+
+const NETWORK: &str = r#"
+node = [{ name = "a" }, { name = "b" }, { name = "c" }, { name = "d" }]
+link = [
+  { ends = ["a", "b"], kbps = 30 },
+  { ends = ["b", "c"], kbps = 30 },
+  { ends = ["a", "d"], kbps = 20 },
+  { ends = ["d", "c"], kbps = 20 },
+]"#;
+
+/// Twenty modest pairs from `a` to `c`, after these greedy ones.
+fn run(greedy: &[&str]) -> Report {
+    let entry = |terms| format!(r#"{{ from = "a", to = "c", {terms} }}"#);
+    let traffic: Vec<_> = greedy.iter().chain(&["pairs = 20"]).map(entry).collect();
+    let text = format!("head_start_s = 5\nduration_s = 120\ntraffic = [{}]", traffic.join(","));
+    let scenario = Scenario::parse_on(Network::parse(NETWORK, "network.toml").unwrap(), &text).unwrap();
+    let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty() && report.rekeys.shed > 0, "{report}");
+    report
+}
+
+#[test]
+fn modest_pairs_lose_nothing_and_greedy_ones_get_equal_shares() {
+    let cases: [&[&str]; 3] = [
+        &["pairs = 1, rekey_hz = 100, key_bits = 8192"],
+        &["pairs = 1, rekey_hz = 500"],
+        &["pairs = 1, rekey_hz = 100, key_bits = 8192", "pairs = 2, rekey_hz = 20, key_bits = 2048"],
+    ];
+    for greedy in cases {
+        let report = run(greedy);
+        // A pair that got all that it asked for is not listed.
+        for share in report.shortages.iter().flat_map(|shortage| &shortage.application_shares) {
+            assert!(share.share_bits < share.asked_bits && share.fraction > 0.6, "{greedy:?}: {share:?}");
+        }
+    }
+}
