@@ -23,12 +23,16 @@ generator was patched to send the same requests.
 | One client in a closed loop | 0.34 (0.33 to 0.37) | 0.37 (0.31 to 0.38) |
 | The same, with 512 bits in 1% of its calls | 0.88 (0.81 to 0.88) | 0.35 (0.34 to 0.36) |
 | The same, with an `Idempotency-Key` | 0.66 (0.60 to 0.70) | 0.74 (0.62 to 0.74) |
+| Two clients in a closed loop | 0.36 (0.35 to 0.38) | 0.37 (0.36 to 0.37) |
+| The same, one of them with 512 bits | 0.94 (0.86 to 0.96) | 0.37 (0.36 to 0.38) |
 | Four pairs at 100 Hz | 1.56 (1.55 to 1.83) | 1.71 (1.59 to 1.75) |
 | The same, two of them with 512 bits | 2.19 (2.04 to 2.56) | 1.65 (1.58 to 1.73) |
 | The same, one with 512 bits in 1% of its calls | 2.27 (2.17 to 2.33) | 1.40 (1.32 to 1.87) |
 | The same, with an `Idempotency-Key` | 2.36 (2.33 to 2.43) | 2.21 (2.10 to 2.29) |
 
 On a schedule most of the wait is not the node's, which flatters every ratio, so the benchmark's cases are closed loops.
+With two clients and one size, p99 rose from 1.8 to 3.1 ms and the rate fell by a tenth. Much else changed between the two
+commits, and the cause has not been traced.
 
 ## An Idempotency-Key still doubles the wait
 
