@@ -65,6 +65,16 @@ mod planted {
     }
 
     #[test]
+    fn replying_without_the_standbys_confirmation() {
+        is_caught(Bug::ReplyUnconfirmed, &[IdOrder, NeverCollected, RepeatedKey]);
+    }
+
+    #[test]
+    fn voting_at_once_after_a_restart() {
+        is_caught(Bug::VoteAfterRestart, &[IdOrder, NeverCollected, RepeatedKey]);
+    }
+
+    #[test]
     fn committing_to_one_disk() {
         is_caught(Bug::CommitToOneDisk, &[NeverCollected, PadReused, KeyBytesReused]);
     }

@@ -65,7 +65,7 @@ impl Draw<'_> {
     fn takeover(&mut self, node: NodeId, mut at: Micros) {
         for _ in 0..pick(self.rng, &[1, 1, 2, 3, 5]) {
             let (lasts, crash) = (self.length(), self.crash());
-            let fault = match self.rng.random_range(0..16) {
+            let fault = match self.rng.random_range(0..17) {
                 0..=2 => Fault::Kill(node, crash).at(self.which()),
                 3 => Fault::KillAtWrite {
                     node,
@@ -83,6 +83,18 @@ impl Draw<'_> {
                 12 | 13 => Fault::HandOver(node),
                 14 => {
                     self.restart_witnesses(node, at);
+                    continue;
+                }
+                // A machine that is behind asks witnesses that have forgotten its partner.
+                15 => {
+                    let fault = Fault::Cut(node, Cut::OtherNodes).at(Which::Active);
+                    self.faults.push(Planned { at: at + 2 * TAKEOVER, lasts: SECOND, fault });
+                    self.faults.push(Planned {
+                        at,
+                        lasts: 2 * SECOND,
+                        fault: Fault::Cut(node, Cut::Partner),
+                    });
+                    self.restart_witnesses(node, at + 2 * TAKEOVER);
                     continue;
                 }
                 _ => Fault::Partition(Partition::of(self.some_witnesses(node))),
