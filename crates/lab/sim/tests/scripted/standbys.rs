@@ -243,3 +243,13 @@ fn a_collected_key_leaves_both_disks() {
         assert!(!runs.any(|run| *run == key.expose()[..8]));
     }
 }
+
+/// Its links hold only what their working pools would like to, and those die with the machine.
+#[test]
+fn a_takeover_on_young_links_is_served_from_their_reserves() {
+    let (mut net, pair) = (Net::cold(THREE_PATHS, Default::default()), Pair::a_to_b());
+    net.world().add_standby(A);
+    net.wait(3 * SECOND);
+    net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+    rekey_closely(&mut net, SECOND, &[&pair]);
+}

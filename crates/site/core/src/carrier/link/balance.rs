@@ -47,6 +47,12 @@ impl Link {
             Wants { committed: ours.committed + theirs.committed, target: ours.target + theirs.target };
         self.give_to_peer(env.now, theirs, both);
         if self.leads() {
+            // A crash or a takeover loses the working pool, so even a thin link keeps some key on disk.
+            // With no fresh key coming, that would only make old key look new.
+            let is_dry = self.intake.cadence.is_overdue(env.now);
+            let most = if is_dry { u64::MAX } else { (self.level(env) / 8).max(MIN_SHELVED_BYTES).into() };
+            let ours = Wants { target: ours.target.min(most), ..ours };
+            let both = Wants { target: ours.target + theirs.target.min(most), ..both };
             self.grant_if_low(env, both);
             self.shelve_surplus(env, ours, both);
         }
