@@ -15,10 +15,12 @@ mod disk;
 mod fence;
 mod follower;
 mod following;
+mod inputs;
 mod messages;
 mod parts;
 mod port;
 mod replaced;
+mod roles;
 pub mod vote;
 mod waiting;
 
@@ -26,21 +28,17 @@ use active::Active;
 pub use api::*;
 use disk::Disk;
 use following::Following;
-use messages::{Call, ToPartner};
 use parts::Parts;
 use port::Port;
 use vote::Stance;
 use waiting::{PATIENCE, Waiting};
 
 use crate::journal::decode;
-use crate::wire::{Incarnation, MachineMessage, Packet};
+use crate::wire::Incarnation;
 use crate::{
-    AlarmKind, Batch, Config, DamagedRecord, Grade, Input, MachineStatus, Micros, Node, NodeId, NodeStatus,
-    Now, RecordKey, Refusal, Role, SECOND, Secret,
+    Batch, Config, DamagedRecord, Grade, Input, MachineStatus, Micros, Node, NodeId, NodeStatus, Now,
+    RecordKey, Refusal, Role, Secret,
 };
-
-/// Starts, catch-ups and a witness's restart are all over sooner.
-const ALARM_AFTER: Micros = 5 * SECOND;
 
 enum State {
     Waiting(Waiting),
@@ -205,240 +203,5 @@ impl Machine {
             takeovers: self.takeovers,
         };
         status
-    }
-}
-
-/// Changes of role.
-impl Machine {
-    fn is_serving(&self) -> bool {
-        match &self.state {
-            State::Waiting(_) => false,
-            State::Following(_) => true,
-            State::Active(active) => active.is_serving(&self.parts),
-        }
-    }
-
-    fn is_covered(&self) -> bool {
-        match &self.state {
-            State::Waiting(_) => false,
-            State::Following(following) => following.is_covered,
-            State::Active(active) => active.is_covered(&self.parts),
-        }
-    }
-
-    /// Returns false if the role has changed.
-    fn poll_role(&mut self) -> bool {
-        let keeps_role = match &mut self.state {
-            State::Waiting(waiting) => !waiting.poll(&mut self.parts),
-            State::Following(following) => following.poll(&mut self.parts),
-            State::Active(active) => active.poll(&mut self.parts),
-        };
-        match self.state {
-            _ if keeps_role => {}
-            State::Waiting(_) => self.go_alone(),
-            _ => self.step_down(),
-        }
-        keeps_role
-    }
-
-    fn review_service(&mut self) {
-        let (is_serving, is_covered, now) = (self.is_serving(), self.is_covered(), self.parts.port.time());
-        let Parts { port, calls, replaced, .. } = &mut self.parts;
-        self.served_at = if is_serving { now } else { self.served_at };
-        self.covered_at = if is_covered || !port.has_partner() { now } else { self.covered_at };
-        if port.has_partner() || !is_serving {
-            calls.refuse_overdue(port, now >= self.served_at + PATIENCE || replaced.is_copy(port));
-        }
-        port.set_alarm(AlarmKind::NoActive, !replaced.is_copy(port) && now >= self.served_at + ALARM_AFTER);
-        port.set_alarm(AlarmKind::NoCover, is_serving && now >= self.covered_at + ALARM_AFTER);
-    }
-
-    fn go_alone(&mut self) {
-        self.parts.take_stance(Stance::Alone);
-        self.takeovers += 1;
-        self.state = State::Active(Active::new(&mut self.parts).into());
-    }
-
-    fn take_over_on_word(&mut self) {
-        let parts = &mut self.parts;
-        match &self.state {
-            State::Waiting(waiting) if !waiting.hears_partner(parts.port.time()) => self.go_alone(),
-            // Its node's memory may be older than what the partner has done since.
-            State::Active(active) if !active.is_serving(parts) => {
-                self.step_down();
-                self.go_alone();
-            }
-            _ => {}
-        }
-    }
-
-    fn step_down(&mut self) {
-        let parts = &mut self.parts;
-        self.state = State::Waiting(match &mut self.state {
-            State::Waiting(_) => return,
-            State::Following(following) => Waiting::new(parts, following.has_caught_up()),
-            State::Active(active) => {
-                active.stop(parts);
-                let mut waiting = Waiting::new(parts, false);
-                waiting.give_way(parts.port.time());
-                waiting
-            }
-        });
-    }
-
-    fn end_session(&mut self) {
-        match &mut self.state {
-            State::Active(active) => active.end_session(),
-            _ => self.step_down(),
-        }
-    }
-
-    fn on_partner_message(&mut self, line: u64, message: ToPartner) {
-        let (now, parts) = (self.parts.port.time(), &mut self.parts);
-        if let ToPartner::Active { incarnation, .. } = message {
-            parts.latest = parts.latest.max(incarnation);
-        }
-        let mut keeps_role = true;
-        match (&mut self.state, message) {
-            (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(now, follow),
-            (State::Active(active), ToPartner::Waiting(candidate)) => {
-                keeps_role = active.on_candidate(parts, line, candidate)
-            }
-            (State::Active(active), ToPartner::Active { incarnation, is_alone, .. }) => {
-                keeps_role = incarnation < active.incarnation || (parts.canvass.is_alone() && !is_alone);
-            }
-            (State::Following(following), ToPartner::Lead(lead)) if lead.session == following.session => {
-                keeps_role = following.on_lead(parts, lead);
-            }
-            // The process that it follows has stopped leading.
-            (State::Following(following), message @ (ToPartner::Waiting(_) | ToPartner::Unfit))
-                if line == following.line =>
-            {
-                self.end_session();
-                self.on_partner_message(line, message);
-            }
-            (State::Following(_), ToPartner::Waiting(_)) => {
-                parts.port.tell_partner(Some(line), &ToPartner::Following);
-            }
-            (State::Waiting(waiting), ToPartner::Lead(lead)) if lead.session == waiting.session => {
-                self.state = State::Following(Following::new(parts, line, lead.session).into());
-                self.on_partner_message(line, ToPartner::Lead(lead));
-            }
-            (State::Waiting(waiting), ToPartner::Waiting(candidate)) if !parts.canvass.is_alone() => {
-                waiting.on_partner_heard(parts, false);
-                parts.latest = parts.latest.max(candidate.position.incarnation);
-                if waiting.outranks(parts, &candidate) {
-                    self.takeovers += u64::from(candidate.gives_way);
-                    self.state = State::Active(Active::new(parts).into());
-                    self.on_partner_message(line, ToPartner::Waiting(candidate));
-                }
-            }
-            (State::Waiting(waiting), ToPartner::Active { has_follower, .. })
-                if !parts.canvass.is_alone() =>
-            {
-                waiting.on_partner_heard(parts, has_follower)
-            }
-            (State::Waiting(waiting), ToPartner::Following) if !parts.canvass.is_alone() => {
-                waiting.on_partner_heard(parts, true)
-            }
-            (State::Waiting(waiting), ToPartner::Unfit) => waiting.on_partner_unfit(),
-            _ => {}
-        }
-        if !keeps_role {
-            self.step_down();
-        }
-    }
-}
-
-/// Applications, devices, the disk and other nodes.
-impl Machine {
-    fn give(&mut self, input: Input) {
-        if let State::Active(active) = &mut self.state {
-            active.give(&self.parts, input);
-        }
-    }
-
-    fn on_input(&mut self, input: Input) {
-        let Parts { port, disk, directory, canvass, calls, devices, .. } = &mut self.parts;
-        match Call::of(input) {
-            Ok(call) => {
-                calls.note(port.time(), &call);
-                match &mut self.state {
-                    State::Following(following) => following.pass_on(call),
-                    _ => self.give(call.into_input()),
-                }
-            }
-            Err(Input::Synced) => disk.on_synced(),
-            Err(input @ (Input::Drawn { peer, .. } | Input::Fetched { peer, .. })) => {
-                if devices.on_answer(port, peer) {
-                    self.give(input);
-                }
-            }
-            Err(Input::Reconfigure(config)) => {
-                if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
-                    canvass.on_new_witnesses(port, directory);
-                }
-                self.give(Input::Reconfigure(config));
-            }
-            Err(input) => self.give(input),
-        }
-    }
-
-    fn announce(&mut self, line: Line) {
-        if let State::Active(active) = &self.state
-            && let Some(here) = active.announcement()
-        {
-            self.parts.port.answer(line, here);
-        }
-    }
-
-    fn on_connected(&mut self, line: Line) {
-        self.announce(line);
-        if self.parts.directory.on_connected(line) {
-            self.on_reached(line.machine.node);
-        }
-    }
-
-    fn on_reached(&mut self, node: NodeId) {
-        self.parts.canvass.on_connected(&mut self.parts.port, &self.parts.directory, node);
-        self.give(Input::Connected(node));
-    }
-
-    fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
-        let Parts { port, directory, canvass, replaced, .. } = &mut self.parts;
-        let node = from.machine.node;
-        match Packet::machine_message(&bytes) {
-            None => {
-                if directory.admits(port, from) {
-                    self.give(Input::Message { from: node, bytes });
-                }
-            }
-            Some(Err(_)) => {}
-            Some(Ok(MachineMessage::Here { incarnation, is_waiting })) => {
-                if directory.on_here(port, from, incarnation, is_waiting) {
-                    self.on_reached(node);
-                }
-            }
-            Some(Ok(MachineMessage::Who { has_copy })) => {
-                if has_copy {
-                    replaced.on_copy_seen(port.time());
-                }
-                self.announce(from);
-            }
-            Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
-                replaced.on_word(port, node, incarnation, by)
-            }
-            Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
-            Some(Ok(MachineMessage::Motion { roll, motion })) => {
-                if let State::Active(active) = &mut self.state {
-                    active.on_motion(&mut self.parts, from, roll, motion);
-                }
-            }
-            Some(Ok(MachineMessage::Tally { roll, tally })) => {
-                if directory.admits(port, from) {
-                    canvass.on_tally(port, from, roll, tally);
-                }
-            }
-        }
     }
 }

@@ -1,0 +1,100 @@
+//! What reaches a machine from applications, devices, its disk and other nodes.
+
+use super::api::Line;
+use super::messages::Call;
+use super::parts::Parts;
+use super::{Machine, State};
+use crate::wire::{MachineMessage, Packet};
+use crate::{Input, NodeId};
+
+impl Machine {
+    pub(super) fn give(&mut self, input: Input) {
+        if let State::Active(active) = &mut self.state {
+            active.give(&self.parts, input);
+        }
+    }
+
+    pub(super) fn on_input(&mut self, input: Input) {
+        let Parts { port, disk, directory, canvass, calls, devices, .. } = &mut self.parts;
+        match Call::of(input) {
+            Ok(call) => {
+                calls.note(port.time(), &call);
+                match &mut self.state {
+                    State::Following(following) => following.pass_on(call),
+                    _ => self.give(call.into_input()),
+                }
+            }
+            Err(Input::Synced) => disk.on_synced(),
+            Err(input @ (Input::Drawn { peer, .. } | Input::Fetched { peer, .. })) => {
+                if devices.on_answer(port, peer) {
+                    self.give(input);
+                }
+            }
+            Err(Input::Reconfigure(config)) => {
+                if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
+                    canvass.on_new_witnesses(port, directory);
+                }
+                self.give(Input::Reconfigure(config));
+            }
+            Err(input) => self.give(input),
+        }
+    }
+
+    fn announce(&mut self, line: Line) {
+        if let State::Active(active) = &self.state
+            && let Some(here) = active.announcement()
+        {
+            self.parts.port.answer(line, here);
+        }
+    }
+
+    pub(super) fn on_connected(&mut self, line: Line) {
+        self.announce(line);
+        if self.parts.directory.on_connected(line) {
+            self.on_reached(line.machine.node);
+        }
+    }
+
+    fn on_reached(&mut self, node: NodeId) {
+        self.parts.canvass.on_connected(&mut self.parts.port, &self.parts.directory, node);
+        self.give(Input::Connected(node));
+    }
+
+    pub(super) fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
+        let Parts { port, directory, canvass, replaced, .. } = &mut self.parts;
+        let node = from.machine.node;
+        match Packet::machine_message(&bytes) {
+            None => {
+                if directory.admits(port, from) {
+                    self.give(Input::Message { from: node, bytes });
+                }
+            }
+            Some(Err(_)) => {}
+            Some(Ok(MachineMessage::Here { incarnation, is_waiting })) => {
+                if directory.on_here(port, from, incarnation, is_waiting) {
+                    self.on_reached(node);
+                }
+            }
+            Some(Ok(MachineMessage::Who { has_copy })) => {
+                if has_copy {
+                    replaced.on_copy_seen(port.time());
+                }
+                self.announce(from);
+            }
+            Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
+                replaced.on_word(port, node, incarnation, by)
+            }
+            Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
+            Some(Ok(MachineMessage::Motion { roll, motion })) => {
+                if let State::Active(active) = &mut self.state {
+                    active.on_motion(&mut self.parts, from, roll, motion);
+                }
+            }
+            Some(Ok(MachineMessage::Tally { roll, tally })) => {
+                if directory.admits(port, from) {
+                    canvass.on_tally(port, from, roll, tally);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! A machine's changes of role.
+
+use super::active::Active;
+use super::following::Following;
+use super::messages::ToPartner;
+use super::parts::Parts;
+use super::vote::Stance;
+use super::waiting::{PATIENCE, Waiting};
+use super::{Machine, State};
+use crate::{AlarmKind, Micros, SECOND};
+
+/// Starts, catch-ups and a witness's restart are all over sooner.
+const ALARM_AFTER: Micros = 5 * SECOND;
+
+impl Machine {
+    pub(super) fn is_serving(&self) -> bool {
+        match &self.state {
+            State::Waiting(_) => false,
+            State::Following(_) => true,
+            State::Active(active) => active.is_serving(&self.parts),
+        }
+    }
+
+    pub(super) fn is_covered(&self) -> bool {
+        match &self.state {
+            State::Waiting(_) => false,
+            State::Following(following) => following.is_covered,
+            State::Active(active) => active.is_covered(&self.parts),
+        }
+    }
+
+    /// Returns false if the role has changed.
+    pub(super) fn poll_role(&mut self) -> bool {
+        let keeps_role = match &mut self.state {
+            State::Waiting(waiting) => !waiting.poll(&mut self.parts),
+            State::Following(following) => following.poll(&mut self.parts),
+            State::Active(active) => active.poll(&mut self.parts),
+        };
+        match self.state {
+            _ if keeps_role => {}
+            State::Waiting(_) => self.go_alone(),
+            _ => self.step_down(),
+        }
+        keeps_role
+    }
+
+    pub(super) fn review_service(&mut self) {
+        let (is_serving, is_covered, now) = (self.is_serving(), self.is_covered(), self.parts.port.time());
+        let Parts { port, calls, replaced, .. } = &mut self.parts;
+        self.served_at = if is_serving { now } else { self.served_at };
+        self.covered_at = if is_covered || !port.has_partner() { now } else { self.covered_at };
+        if port.has_partner() || !is_serving {
+            calls.refuse_overdue(port, now >= self.served_at + PATIENCE || replaced.is_copy(port));
+        }
+        port.set_alarm(AlarmKind::NoActive, !replaced.is_copy(port) && now >= self.served_at + ALARM_AFTER);
+        port.set_alarm(AlarmKind::NoCover, is_serving && now >= self.covered_at + ALARM_AFTER);
+    }
+
+    fn go_alone(&mut self) {
+        self.parts.take_stance(Stance::Alone);
+        self.takeovers += 1;
+        self.state = State::Active(Active::new(&mut self.parts).into());
+    }
+
+    pub(super) fn take_over_on_word(&mut self) {
+        let parts = &mut self.parts;
+        match &self.state {
+            State::Waiting(waiting) if !waiting.hears_partner(parts.port.time()) => self.go_alone(),
+            // Its node's memory may be older than what the partner has done since.
+            State::Active(active) if !active.is_serving(parts) => {
+                self.step_down();
+                self.go_alone();
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn step_down(&mut self) {
+        let parts = &mut self.parts;
+        self.state = State::Waiting(match &mut self.state {
+            State::Waiting(_) => return,
+            State::Following(following) => Waiting::new(parts, following.has_caught_up()),
+            State::Active(active) => {
+                active.stop(parts);
+                let mut waiting = Waiting::new(parts, false);
+                waiting.give_way(parts.port.time());
+                waiting
+            }
+        });
+    }
+
+    pub(super) fn end_session(&mut self) {
+        match &mut self.state {
+            State::Active(active) => active.end_session(),
+            _ => self.step_down(),
+        }
+    }
+
+    pub(super) fn on_partner_message(&mut self, line: u64, message: ToPartner) {
+        let (now, parts) = (self.parts.port.time(), &mut self.parts);
+        if let ToPartner::Active { incarnation, .. } = message {
+            parts.latest = parts.latest.max(incarnation);
+        }
+        let mut keeps_role = true;
+        match (&mut self.state, message) {
+            (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(now, follow),
+            (State::Active(active), ToPartner::Waiting(candidate)) => {
+                keeps_role = active.on_candidate(parts, line, candidate)
+            }
+            (State::Active(active), ToPartner::Active { incarnation, is_alone, .. }) => {
+                keeps_role = incarnation < active.incarnation || (parts.canvass.is_alone() && !is_alone);
+            }
+            (State::Following(following), ToPartner::Lead(lead)) if lead.session == following.session => {
+                keeps_role = following.on_lead(parts, lead);
+            }
+            // The process that it follows has stopped leading.
+            (State::Following(following), message @ (ToPartner::Waiting(_) | ToPartner::Unfit))
+                if line == following.line =>
+            {
+                self.end_session();
+                self.on_partner_message(line, message);
+            }
+            (State::Following(_), ToPartner::Waiting(_)) => {
+                parts.port.tell_partner(Some(line), &ToPartner::Following);
+            }
+            (State::Waiting(waiting), ToPartner::Lead(lead)) if lead.session == waiting.session => {
+                self.state = State::Following(Following::new(parts, line, lead.session).into());
+                self.on_partner_message(line, ToPartner::Lead(lead));
+            }
+            (State::Waiting(waiting), ToPartner::Waiting(candidate)) if !parts.canvass.is_alone() => {
+                waiting.on_partner_heard(parts, false);
+                parts.latest = parts.latest.max(candidate.position.incarnation);
+                if waiting.outranks(parts, &candidate) {
+                    self.takeovers += u64::from(candidate.gives_way);
+                    self.state = State::Active(Active::new(parts).into());
+                    self.on_partner_message(line, ToPartner::Waiting(candidate));
+                }
+            }
+            (State::Waiting(waiting), ToPartner::Active { has_follower, .. })
+                if !parts.canvass.is_alone() =>
+            {
+                waiting.on_partner_heard(parts, has_follower)
+            }
+            (State::Waiting(waiting), ToPartner::Following) if !parts.canvass.is_alone() => {
+                waiting.on_partner_heard(parts, true)
+            }
+            (State::Waiting(waiting), ToPartner::Unfit) => waiting.on_partner_unfit(),
+            _ => {}
+        }
+        if !keeps_role {
+            self.step_down();
+        }
+    }
+}
