@@ -73,7 +73,7 @@ fn tuning_value(text: &str) -> anyhow::Result<(String, f32)> {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let scenario = args.run.scenario.load()?;
     let (files, NoiseArgs { loss, duplicate, reorder, replay, forge }) = (args.files, args.noise);
-    let mut tuning = Tuning::default();
+    let tuning = Box::leak(Box::new(Tuning::USUAL));
     for (name, value) in &args.tune {
         tuning.set(name, *value).map_err(|cause| anyhow!("--tune: {cause}"))?;
     }

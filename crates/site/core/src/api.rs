@@ -48,12 +48,12 @@ pub struct Limits {
     /// Reserve key older than this is discarded.
     pub reserve_age_s: u64,
     #[serde(skip)]
-    pub tuning: Tuning,
+    pub tuning: &'static Tuning,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        let tuning = Tuning::default();
+        let tuning = &Tuning::USUAL;
         Self { key_lifetime_s: 3600, quota_keys: 10_000, reserve_s: 600, reserve_age_s: 86_400, tuning }
     }
 }

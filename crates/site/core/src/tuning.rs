@@ -9,13 +9,9 @@ macro_rules! tuning {
             $($(#[$doc])* pub(crate) $name: f32,)*
         }
 
-        impl Default for Tuning {
-            fn default() -> Self {
-                Self { $($name: $default,)* }
-            }
-        }
-
         impl Tuning {
+            pub const USUAL: Self = Self { $($name: $default,)* };
+
             /// Changes one value, or says why it cannot.
             pub fn set(&mut self, name: &str, value: f32) -> Result<(), String> {
                 match name {
@@ -33,9 +29,46 @@ macro_rules! tuning {
 impl Eq for Tuning {}
 
 tuning! {
+    /// Added to a link's spare seconds, so that an empty link has a price.
+    softness_s = 1.2 in 0.05..=60.0;
+    /// So is this fraction of a burst, since bursts vary and use is uneven between them.
+    burst_doubt = 0.1 in 0.0..=1.0;
+    /// The fraction of the bridge that is not spare.
+    bridge_share = 0.8 in 0.0..=2.0;
+    /// What a link usually holds is its mean over this long.
+    memory_s = 40.0 in 1.0..=3600.0;
+    /// A detour may cost this fraction more than the cheapest path.
+    detour = 0.1 in 0.0..=10.0;
+    /// And this much more for each second of key that all its links hold.
+    detour_per_s = 0.25 in 0.0..=10.0;
+    /// The floor of a stock that gets nothing. Second lanes use what is below it.
+    bottom_s = 0.05 in 0.0..=5.0;
+    /// What is added for a stock that gets the whole of a typical link.
+    band_s = 1.0 in 0.0..=10.0;
+    /// A floor grows with this power of the stock's rate.
+    band_power = 0.7 in 0.1..=2.0;
+    /// Critical stocks leave only this fraction of a floor, and it stays while a burst is awaited.
+    firm_share = 0.15 in 0.0..=1.0;
+    /// Beside higher classes, bulk leaves this many times their highest floor, so that a fresh block does
+    /// not let it in while they are refused.
+    bulk_gap = 2.0 in 0.0..=4.0;
+    /// It also leaves this many more times its own.
+    bulk_band = 9.0 in 0.0..=16.0;
+    /// The fraction of a floor that a link enforces on a source whose news is fresh.
+    enforced_share = 0.5 in 0.0..=1.0;
+    /// A link's floors widen while it holds less than this, in widened seconds.
+    dry_s = 0.45 in 0.0..=10.0;
+    /// The most that they widen by, as a multiple.
+    most_widening = 6.0 in 0.0..=20.0;
+    /// The time that this takes.
+    widen_s = 40.0 in 1.0..=3600.0;
+    /// And the time that it takes to undo.
+    narrow_s = 1.0 in 0.1..=3600.0;
+    /// Keys are split in half over links whose reserves are this full. At 2, they never are.
+    spread_fill = 0.85 in 0.0..=2.0;
     /// A shipment ahead of need leaves this much more on a link. Thin supply then stays where any
     /// request can use it.
-    headroom_s = 3.0 in 0.0..=10.0;
+    headroom_s = 3.5 in 0.0..=10.0;
     /// The second lane avoids the first one's relays unless that costs this fraction more.
     overlap_cost = 0.1 in 0.0..=10.0;
     /// A stock is topped up when it falls below this many seconds of demand.

@@ -203,6 +203,18 @@ pub struct LinkReport {
     pub burst: Burst,
     /// How many more hops this report travels.
     pub reach: u8,
+    pub terms: Terms,
+}
+
+/// What a link's leader says of its past. With the level, it sets the link's price and floors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The key that it has usually had to spare, as a time at its rate.
+    pub usual_ms: u32,
+    /// How much a shortage has raised its floors.
+    pub widening_percent: u16,
+    /// The shares of its rate that the critical and the normal class take, out of 255.
+    pub taken: [u8; 2],
 }
 
 /// How a link's device releases key. For one that trickles, both numbers are small.
@@ -255,8 +267,8 @@ pub enum Claim {
         priority: Priority,
         /// What this stock has lately been getting.
         bytes_per_s: u32,
-        /// The cheapest path would not take it.
-        is_detour: bool,
+        /// By the source's last news, which is old, some link would refuse it.
+        is_doubtful: bool,
     },
 }
 

@@ -30,7 +30,7 @@ const READ_DEVICES_EVERY: Micros = LATE_MS as Micros * MILLISECOND;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub sync_time: Micros,
-    pub tuning: Tuning,
+    pub tuning: &'static Tuning,
     /// Applies throughout.
     pub noise: Noise,
     pub history: Option<PathBuf>,
@@ -46,7 +46,7 @@ impl Default for Settings {
         let (history, levels_every, trace) = (None, None, None);
         Self {
             sync_time: DEFAULT_SYNC,
-            tuning: Tuning::default(),
+            tuning: &Tuning::USUAL,
             noise: Noise::default(),
             history,
             levels_every,

@@ -11,7 +11,6 @@ use link::{Encrypted, Incoming, Link, SpentKeys};
 
 use crate::env::Env;
 use crate::levels::{Levels, News};
-use crate::policy;
 use crate::wire::{Booking, Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Ticket};
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
@@ -133,7 +132,14 @@ impl Carrier {
             }
             RelayMessage::Release(ticket) => self.release(ticket),
             RelayMessage::Frame(frame) => {
-                let plain = self.link(from).and_then(|link| link.decrypt(&frame.pad, &frame.ciphertext));
+                let plain = self.link(from).and_then(|link| {
+                    link.strain.on_carried(
+                        env.now,
+                        frame.manifest.stock.grade.priority,
+                        frame.ciphertext.len(),
+                    );
+                    link.decrypt(&frame.pad, &frame.ciphertext)
+                });
                 if let Some(plain) = plain
                     && before(env.me(), &frame.path) == Some(from)
                 {
@@ -149,11 +155,16 @@ impl Carrier {
             let Booking { ticket, levels, path, .. } = booking;
             return env.send(path[0], &Packet::Booked { ticket, levels });
         };
-        let link = self.link(next).filter(|link| link.is_usable(env.now));
+        let link = self.links.get_mut(&next).filter(|link| link.is_usable(env.now));
         let level = link.as_ref().map_or(0, |link| link.level(env));
-        let left = level.checked_sub(booking.bytes);
-        match link.zip(left) {
-            Some((link, left)) if left >= policy::floor(&link.spec, booking.claim) => {
+        let admits = |left: &u32| {
+            self.levels
+                .own(env, next)
+                .is_some_and(|own| own.admits(env.config.limits.tuning, booking.claim, *left))
+        };
+        match link.zip(level.checked_sub(booking.bytes).filter(admits)) {
+            Some((link, left)) => {
+                link.is_active = true;
                 booking.levels.push(left);
                 link.book(env.now, booking);
             }
@@ -192,6 +203,7 @@ impl Carrier {
         if let Some(link) = self.link(next)
             && let Some(Encrypted { pad, ciphertext }) = link.encrypt(env.now, ticket, &plain)
         {
+            link.strain.on_carried(env.now, manifest.stock.grade.priority, ciphertext.len());
             link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext }));
         }
     }
@@ -216,7 +228,8 @@ impl Carrier {
             link.is_active = false;
             let lapsed = link.settle_bookings(env.now);
             link.advance(env);
-            let news = self.levels.observe_own(env, peer, link.reading(env));
+            let reading = self.levels.own(env, peer).map(|last| link.reading(env, last));
+            let news = reading.and_then(|reading| self.levels.observe_own(env, peer, reading));
             link.brief(env.now, &self.levels);
             if let Some(news) = news {
                 self.spread(news, None);

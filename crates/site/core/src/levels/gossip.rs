@@ -2,7 +2,7 @@
 //!
 //! Both ends say whether the link is usable. Only its leader reports the level.
 
-use crate::wire::{Burst, LinkReport};
+use crate::wire::{Burst, LinkReport, Terms};
 use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND};
 
 /// Small changes travel this many hops. Farther nodes hear only of outages and of levels that
@@ -32,11 +32,12 @@ pub(crate) struct News {
 }
 
 /// What a node sees of one of its own links.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Reading {
     /// `None` if the link cannot be used.
     pub level: Option<u32>,
     pub burst: Burst,
+    pub terms: Terms,
 }
 
 /// The latest word from one end.
@@ -52,6 +53,7 @@ pub(super) struct Gossip {
     pub ends: LinkEnds,
     pub level: u32,
     pub burst: Burst,
+    pub terms: Terms,
     pub reported_at: Micros,
     leader: Word,
     follower: Word,
@@ -67,6 +69,7 @@ impl Gossip {
             ends,
             level: 0,
             burst: Burst::default(),
+            terms: Terms::default(),
             reported_at: 0,
             leader,
             follower,
@@ -100,7 +103,8 @@ impl Gossip {
             return None;
         }
         if leads {
-            (self.level, self.burst, self.reported_at) = (level, reading.burst, now);
+            (self.level, self.burst, self.terms, self.reported_at) =
+                (level, reading.burst, reading.terms, now);
         }
         let is_urgent = is_new_epoch || (has_filled && now < self.filling_until);
         Some(News { report: self.report(me, REACH), is_urgent })
@@ -116,7 +120,8 @@ impl Gossip {
         }
         let mut goes_far = is_new_epoch;
         if report.reporter == self.ends.leader {
-            (self.level, self.burst, self.reported_at) = (report.level.unwrap_or(0), report.burst, now);
+            (self.level, self.reported_at) = (report.level.unwrap_or(0), now);
+            (self.burst, self.terms) = (report.burst, report.terms);
             goes_far |= self.has_halved_or_doubled(link);
             if goes_far {
                 self.level_sent_far = self.level;
@@ -146,6 +151,7 @@ impl Gossip {
 
     fn is_outdated(&self, level: u32, bridge: u32, now: Micros) -> bool {
         let has_moved = level.abs_diff(self.level) > self.level / LEVEL_STEP
+            || (bridge == 0) != (self.burst.bridge == 0)
             || bridge.abs_diff(self.burst.bridge) > level / BRIDGE_STEP;
         now >= self.reported_at + if has_moved { REPORT_SPACING } else { REPORT_AT_LEAST }
     }
@@ -159,7 +165,15 @@ impl Gossip {
     fn report(&self, reporter: NodeId, reach: u8) -> LinkReport {
         let peer = if reporter == self.ends.leader { self.ends.follower } else { self.ends.leader };
         let Word { version, usable } = self.word(reporter);
-        LinkReport { reporter, peer, version, level: usable.then_some(self.level), burst: self.burst, reach }
+        LinkReport {
+            reporter,
+            peer,
+            version,
+            level: usable.then_some(self.level),
+            burst: self.burst,
+            reach,
+            terms: self.terms,
+        }
     }
 
     fn word(&self, end: NodeId) -> Word {
@@ -188,7 +202,7 @@ mod tests {
         let ends = LinkEnds::new(NodeId(0), NodeId(1));
         let first_version = |level| {
             let news =
-                Gossip::new(ends).observe(ends.leader, Reading { level, burst: Burst::default() }, 0, 1000);
+                Gossip::new(ends).observe(ends.leader, Reading { level, ..Reading::default() }, 0, 1000);
             news.unwrap().report.version
         };
         assert_ne!(first_version(None), first_version(Some(5)));

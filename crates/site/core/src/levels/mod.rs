@@ -9,19 +9,22 @@ use gossip::Gossip;
 pub(crate) use gossip::{News, Reading};
 
 use crate::env::Env;
-use crate::wire::{Burst, LinkReport};
+use crate::wire::{Burst, LinkReport, Terms};
 use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND, Topology};
 
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
 
-/// The best that is known of a usable link.
+/// The best that is known of a link.
 #[derive(Clone, Copy)]
 pub(crate) struct Quote<'a> {
     pub spec: &'a LinkSpec,
     pub level: u32,
     pub burst: Burst,
+    pub terms: Terms,
     pub age: Micros,
+    /// The median rate of all links.
+    pub typical_bytes_per_s: u32,
 }
 
 /// A level that this node has seen for itself.
@@ -47,28 +50,43 @@ pub(crate) struct Levels {
     pub topology: Arc<Topology>,
     /// In the order of the topology's links.
     links: Vec<Known>,
+    typical_bytes_per_s: u32,
 }
 
 impl Levels {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { links: topology.links().iter().map(|link| Known::nothing(link.ends)).collect(), topology }
+        let mut levels = Self { topology: topology.clone(), links: Vec::new(), typical_bytes_per_s: 1 };
+        levels.reconfigure(topology);
+        levels
     }
 
     pub fn reconfigure(&mut self, topology: Arc<Topology>) {
         let mut old: BTreeMap<_, _> = self.links.iter().map(|known| (known.gossip.ends, *known)).collect();
         let keep = |link: &LinkSpec| old.remove(&link.ends).unwrap_or_else(|| Known::nothing(link.ends));
         self.links = topology.links().iter().map(keep).collect();
+        let mut rates: Vec<_> = topology.links().iter().map(|link| link.bytes_per_s.max(1)).collect();
+        rates.sort_unstable();
+        self.typical_bytes_per_s = rates.get(rates.len() / 2).copied().unwrap_or(1);
         self.topology = topology;
     }
 
     /// `None` if the link cannot be used.
     pub fn quote(&self, link: usize, now: Micros) -> Option<Quote<'_>> {
+        self.links[link].gossip.is_usable().then(|| self.last_word(link, now))
+    }
+
+    /// This node's link to `peer`, whether or not it can be used.
+    pub fn own(&self, env: &Env, peer: NodeId) -> Option<Quote<'_>> {
+        Some(self.last_word(self.topology.link_index(env.me(), peer)?, env.now))
+    }
+
+    fn last_word(&self, link: usize, now: Micros) -> Quote<'_> {
         let Known { gossip, sighting } = &self.links[link];
         let reported = Sighting { level: gossip.level, at: gossip.reported_at };
         let Sighting { level, at } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
-        let spec = &self.topology.links()[link];
-        gossip.is_usable().then_some(Quote { spec, level, burst: gossip.burst, age: now - at })
+        let (spec, typical_bytes_per_s) = (&self.topology.links()[link], self.typical_bytes_per_s);
+        Quote { spec, level, burst: gossip.burst, terms: gossip.terms, age: now - at, typical_bytes_per_s }
     }
 
     /// Takes the levels that a booking found along `path`.

@@ -8,6 +8,8 @@ use crate::env::UNISSUED_LIFETIME;
 use crate::{Micros, SECOND, Tuning};
 
 const MEMORY_SECONDS: u64 = 10;
+/// A stock counts as short for this long after a refusal.
+const SHORT_FOR: Micros = 5 * SECOND;
 pub(crate) const MAX_LOT: u32 = 128 << 10;
 /// So many keys in under a second are a stream, not one burst.
 const FLOOD_KEYS: f64 = 512.0;
@@ -32,7 +34,9 @@ pub(crate) struct Demand {
     keys: Fading<MEMORY_SECONDS>,
     /// Shows that a pair which asks only every few minutes does come back.
     pub(super) bytes_ever: Fading<1200>,
-    served: Fading<MEMORY_SECONDS>,
+    /// Short, since a stock that is held to a rate swings about it by this much.
+    served: Fading<3>,
+    pub(super) short_until: Micros,
     /// When the current spell of requests began.
     spell_began: Micros,
     last: Option<Request>,
@@ -75,6 +79,11 @@ impl Demand {
 
     pub fn served(&mut self, now: Micros, bytes: u32) {
         self.served.add(now, bytes);
+    }
+
+    /// A request has been refused for lack of key.
+    pub fn refused(&mut self, now: Micros) {
+        self.short_until = now + SHORT_FOR;
     }
 
     pub fn per_second(&self, now: Micros) -> f64 {

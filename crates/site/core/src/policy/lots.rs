@@ -21,6 +21,9 @@ pub(crate) struct Size {
     pub guessed_from: Option<f32>,
     /// It is worth shipping only if every link on its path holds this many seconds of its rate.
     pub rich_s: u32,
+    /// It is for requests of a stock that has lately been refused. They are not kept waiting on the chance
+    /// that old news of a link is wrong: shipments ahead of need find that out.
+    pub trusts_old_news: bool,
 }
 
 impl Demand {
@@ -29,9 +32,12 @@ impl Demand {
         let lot = self.lot(tuning, now);
         // With enough bytes in hand, what is missing is a second lane: a byte or two a key.
         let least = if short > 0 { short } else { 2 * keys }.min(LARGEST_MINIMUM.max(lot.most));
-        let worthwhile =
-            self.size(tuning, now, least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
-        (worthwhile, (least < lot.least).then(|| self.size(tuning, now, least, least)))
+        let size = |least, most| Size {
+            trusts_old_news: now < self.short_until,
+            ..self.size(tuning, now, least, most)
+        };
+        let worthwhile = size(least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
+        (worthwhile, (least < lot.least).then(|| size(least, least)))
     }
 
     /// For a stock that has run low.
@@ -74,12 +80,12 @@ impl Demand {
         let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
         let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());
         let least = (rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32;
-        Size { least, most: most as u32, guessed_from: Some(rate as f32), rich_s: 0 }
+        Size { least, most: most as u32, guessed_from: Some(rate as f32), ..Size::default() }
     }
 
     /// Anything more than the usual lot is not a guess from demand.
     fn size(&self, tuning: &Tuning, now: Micros, least: u32, most: u32) -> Size {
         let lot = self.lot(tuning, now);
-        Size { least, most, guessed_from: lot.guessed_from.filter(|_| most <= lot.most), rich_s: 0 }
+        Size { least, most, guessed_from: lot.guessed_from.filter(|_| most <= lot.most), ..Size::default() }
     }
 }

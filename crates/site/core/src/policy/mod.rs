@@ -8,8 +8,9 @@ pub(crate) mod pools;
 mod price;
 mod router;
 mod sizes;
+mod strain;
 
-pub(crate) use admission::floor;
 pub(crate) use demand::{Demand, MAX_LOT};
 pub(crate) use lots::Size;
 pub(crate) use router::{Query, Route, THIN_LANE, route};
+pub(crate) use strain::Strain;

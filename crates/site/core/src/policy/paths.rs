@@ -15,14 +15,14 @@ pub(super) struct Hop {
 }
 
 /// A hop's cost, or `None` if it must not be used.
-pub(super) trait Cost: Fn(Hop) -> Option<f32> {}
-impl<F: Fn(Hop) -> Option<f32>> Cost for F {}
+pub(super) trait Cost: Fn(Hop) -> Option<f64> {}
+impl<F: Fn(Hop) -> Option<f64>> Cost for F {}
 
 /// Whether two paths may have a relay in common.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum SharedRelay {
     Forbidden,
-    Costs(f32),
+    Costs(f64),
 }
 
 pub(super) fn cheapest(
@@ -154,7 +154,7 @@ impl State {
 
 #[derive(Clone, Copy)]
 struct BestWay {
-    cost: f32,
+    cost: f64,
     previous: State,
 }
 
@@ -163,16 +163,16 @@ fn search(
     topology: &Topology,
     from: NodeId,
     to: NodeId,
-    step: impl Fn(Hop, Next) -> Option<(f32, Next)>,
+    step: impl Fn(Hop, Next) -> Option<(f64, Next)>,
 ) -> Option<Vec<NodeId>> {
     let start = State::new(from, Next::Anywhere);
-    let mut best = vec![BestWay { cost: f32::INFINITY, previous: start }; 2 * topology.node_slots()];
+    let mut best = vec![BestWay { cost: f64::INFINITY, previous: start }; 2 * topology.node_slots()];
     best.get_mut(start.index())?.cost = 0.0;
     // Costs are never negative, so their bits sort as they do.
     let mut frontier = BinaryHeap::with_capacity(64);
     frontier.push(Reverse((0, start)));
     while let Some(Reverse((cost_bits, state))) = frontier.pop() {
-        let (cost_so_far, at) = (f32::from_bits(cost_bits), state.node());
+        let (cost_so_far, at) = (f64::from_bits(cost_bits), state.node());
         if at == to {
             let previous = |&state: &State| (state != start).then(|| best[state.index()].previous);
             let mut path: Vec<_> = std::iter::successors(Some(state), previous).map(State::node).collect();
@@ -217,7 +217,7 @@ mod tests {
         ) {
             let edges: Vec<_> = edges.into_iter().map(|((a, b), cost)| (LinkEnds::new(NodeId(a), NodeId(b)), cost)).collect();
             let edges: std::collections::BTreeMap<_, _> = edges.into_iter().filter(|(ends, _)| ends.leader != ends.follower).collect();
-            let costs: Vec<f32> = edges.values().map(|cost| f32::from(*cost).powi(2)).collect();
+            let costs: Vec<f64> = edges.values().map(|cost| f64::from(*cost).powi(2)).collect();
             let topology = Topology::new(edges.keys().map(|&ends| LinkSpec { ends, bytes_per_s: 1 }).collect(), BTreeSet::new());
             let (from, to) = (NodeId(0), NodeId(8));
             let cost = |hop: Hop| Some(costs[hop.link]);

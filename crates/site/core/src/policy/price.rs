@@ -1,21 +1,47 @@
 //! What a byte of a link's key costs.
+//!
+//! The price is gentle in the link's level, which is noisy, and steep in what the link usually holds,
+//! which is not. Sources then spread their load without all rushing to the same path.
 
+use crate::Tuning;
 use crate::levels::Quote;
 
-/// Added to every level, so that an empty link has a price.
-const SOFTNESS_BYTES: f32 = 256.0;
-/// Bursts vary in size and use is uneven between them, so a bursty link's spare key is known only to
-/// within these fractions of a burst and of its bridge. Its price must not swing on less.
-const BURST_DOUBT: f32 = 0.05;
-const BRIDGE_DOUBT: f32 = 0.1;
+/// Keeps every price far below 1.
+const UNIT: f64 = 1e-7;
 
 impl Quote<'_> {
-    /// The less key a link has to spare, the dearer each byte. What must last until the next burst
-    /// is not spare, or a device that works in bursts would look rich and poor by turns.
-    pub(super) fn price(&self) -> f32 {
-        let (burst, bridge) = (self.burst.bytes as f32, self.burst.bridge as f32);
-        let spare = self.level as f32 - bridge;
-        let softness = SOFTNESS_BYTES + BURST_DOUBT * burst + BRIDGE_DOUBT * bridge;
-        if spare >= 0.0 { 1.0 / (spare + softness) } else { (1.0 - spare / softness) / softness }
+    pub(super) fn price(&self, tuning: &Tuning) -> f64 {
+        let spare_s = self.spare_s(tuning);
+        let usual_s = self.terms.usual_ms.max(10) as f32 / 1000.0;
+        UNIT * f64::from(spare_s.sqrt().sqrt() / (spare_s * usual_s))
+    }
+
+    /// The seconds of key that it has to spare, made smooth so that they never reach 0. Most of what
+    /// must last until the next burst is not spare, or the link would look rich and poor by turns.
+    pub(super) fn spare_s(&self, tuning: &Tuning) -> f32 {
+        let spare = self.level as f32 - tuning.bridge_share * self.burst.bridge as f32;
+        let soft = tuning.softness_s * self.second() + tuning.burst_doubt * self.burst.bytes as f32;
+        (if spare >= 0.0 { spare + soft } else { soft / (1.0 - spare / soft) }) / self.widened_second()
+    }
+
+    /// The bytes that count as one second of the link's key. A very slow link needs room for a lot or
+    /// two, and a fast one's pools are capped in bytes.
+    pub(super) fn second(&self) -> f32 {
+        self.spec.bytes_per_s.clamp(640, 128 << 10) as f32
+    }
+
+    /// A link that holds key back is none the richer for it.
+    pub(super) fn widened_second(&self) -> f32 {
+        self.second() * (1.0 + f32::from(self.terms.widening_percent) / 100.0)
+    }
+
+    /// The key that its device has probably made, and not yet released.
+    pub(super) fn in_device(&self) -> f32 {
+        self.burst.bytes.saturating_sub(self.burst.bridge) as f32
+    }
+
+    /// Whether it is about empty once it has given `bytes`, and expects no more key.
+    pub(super) fn is_exhausted(&self, bytes: u32) -> bool {
+        self.burst.bridge == 0 && (self.level.saturating_sub(bytes) as f32) < self.second() / 3.0
     }
 }

@@ -1,27 +1,27 @@
 //! Turns one query into a route.
 
 use super::paths::{self, Cost, Hop, Pair, SharedRelay};
-use super::{admission, lots::Size};
+use super::{lots::Size, pools};
 use crate::env::Env;
 use crate::levels::{Levels, Quote};
 use crate::planted::{self, Bug};
 use crate::wire::Claim;
-use crate::{MIN_KEY_BYTES, Micros, NodeId, Path, Refusal, SECOND, Tuning};
+use crate::{Limits, MIN_KEY_BYTES, Micros, NodeId, Path, Priority, Refusal, SECOND, Tuning};
 
 /// An older level may since have risen, so it is no reason to refuse without trying.
 const TRUSTED_FOR: Micros = SECOND;
 /// Far above any price, so that a drained or stalled relay is the last resort.
-const SHUNNED: f32 = 1.0;
+const SHUNNED: f64 = 1.0;
 /// Worse still is a link that was too low when it was last heard of.
-const PROBABLY_TOO_LOW: f32 = 2.0 * SHUNNED;
+const PROBABLY_TOO_LOW: f64 = 2.0 * SHUNNED;
 /// The second lane carries at least one byte in this many.
 pub(crate) const THIN_LANE: u32 = 32;
 /// Its share falls with this power of its price, so only a near tie earns it more than that.
-const SECOND_SHARE_FALLOFF: i32 = 32;
+const SECOND_SHARE_FALLOFF: i32 = 64;
 /// A shipment takes at most this fraction of its thinnest link's spare key beyond what it must.
 const SPARE_FRACTION: u32 = 8;
-/// Pools of fast links are capped in bytes, so their seconds are counted at this rate.
-const FAST_BYTES_PER_S: u32 = 128 << 10;
+/// No floor is higher than this, in widened seconds beyond the bridge.
+const PLENTY_S: f32 = 30.0;
 
 /// What a stock asks of the router.
 pub(crate) struct Query<'a> {
@@ -41,7 +41,7 @@ pub(crate) struct Query<'a> {
 pub(crate) struct Route {
     pub first: Path,
     pub second: Option<Path>,
-    /// The query's claim, marked if the route is a detour.
+    /// The query's claim, marked if the route is doubtful.
     pub claim: Claim,
     /// Of key, and how many of those take the second path.
     pub bytes: u32,
@@ -51,10 +51,15 @@ pub(crate) struct Route {
 }
 
 pub(crate) fn route(env: &Env, levels: &Levels, query: &Query) -> Result<Route, Refusal> {
-    Router { tuning: &env.config.limits.tuning, levels, query, from: env.me(), now: env.now }.route()
+    let limits = &env.config.limits;
+    Router { limits, tuning: limits.tuning, levels, query, from: env.me(), now: env.now }.route()
 }
 
+/// The first lane's and the second's.
+type Paths = (Vec<NodeId>, Option<Vec<NodeId>>);
+
 struct Router<'a> {
+    limits: &'a Limits,
     tuning: &'a Tuning,
     levels: &'a Levels,
     query: &'a Query<'a>,
@@ -64,18 +69,25 @@ struct Router<'a> {
 
 impl Router<'_> {
     fn route(&self) -> Result<Route, Refusal> {
-        let (first, claim) = self.first_path()?;
-        let (first, second) = self.add_second_path(first, claim);
-        let mut bytes = self.affordable(&first, claim);
+        let (first, mut claim) = (self.first_path()?, self.query.claim);
+        let spread = self.spread_paths(&first);
+        let is_spread = spread.is_some();
+        let (first, second) = spread.unwrap_or_else(|| self.add_second_path(first));
+        let mut bytes = self.affordable(&first);
         let mut second_share = 0.0;
         match &second {
             None if self.query.shielded => return Err(Refusal::Shortage),
-            Some(second) if self.query.shielded => bytes = bytes.min(self.affordable(second, claim)),
-            Some(second) if self.spare(second, claim) >= bytes => {
+            Some(second) if self.query.shielded => bytes = bytes.min(self.affordable(second)),
+            Some(_) if is_spread => second_share = 0.5,
+            Some(second) if self.spare(second) >= bytes => {
                 let closeness = (self.price(&first) / self.price(second)).min(1.0);
                 second_share = closeness.powi(SECOND_SHARE_FALLOFF) / 2.0;
             }
             _ => {}
+        }
+        if let Claim::Share { is_doubtful, .. } = &mut claim {
+            let mut lanes = [&first].into_iter().chain(second.iter().filter(|_| self.query.shielded));
+            *is_doubtful = lanes.any(|path| self.spare(path) < bytes);
         }
         let Query { size, overhead, key_bytes, awaited, .. } = *self.query;
         // Whole keys, so that no scrap is left to wait for the next shipment, and a byte for each lane.
@@ -86,8 +98,8 @@ impl Router<'_> {
             true => bytes / 2,
             false => bytes.div_ceil(key_bytes.min(THIN_LANE)),
         };
-        let second_bytes = thin.max((bytes as f32 * second_share) as u32).min(bytes / 2);
-        let seconds_held = self.seconds_held(&first);
+        let second_bytes = thin.max((f64::from(bytes) * second_share) as u32).min(bytes / 2);
+        let seconds_held = self.seconds_held(&first) as u32;
         Ok(Route {
             first: first.into(),
             second: second.map(Path::from),
@@ -102,43 +114,65 @@ impl Router<'_> {
         self.query.size.least + self.query.overhead
     }
 
-    /// The cheapest path if the claim is good for it, or else a detour, on a detour's terms.
-    fn first_path(&self) -> Result<(Vec<NodeId>, Claim), Refusal> {
-        let (claim, least) = (self.query.claim, self.least());
-        if let Some(path) = self.cheapest(|hop| self.cost_unless_exhausted(hop))
-            && self.hops(&path).all(|hop| self.cost_if_admitted(hop, claim, least).is_some())
-        {
-            return Ok((path, claim));
-        }
-        // Only a waiting request is worth the extra key that a detour burns.
-        if self.query.awaited.is_none() {
-            return Err(Refusal::Shortage);
-        }
-        let claim = admission::as_detour(claim);
-        match self.cheapest(|hop| self.cost_if_admitted(hop, claim, least)) {
-            Some(path) => Ok((path, claim)),
-            None if self.is_connected() => Err(Refusal::Shortage),
+    /// The cheapest path if the claim is good for it, or else a detour that is worth its price.
+    fn first_path(&self) -> Result<Vec<NodeId>, Refusal> {
+        let admitted = |hop| self.cost_if_admitted(hop, self.query.claim, self.least());
+        let best_price = match self.cheapest(|hop| self.cost_unless_exhausted(hop)) {
+            Some(path) if self.hops(&path).all(|hop| admitted(hop).is_some()) => return Ok(path),
+            // Only a waiting request is worth the extra key that a detour burns.
+            _ if self.query.awaited.is_none() => return Err(Refusal::Shortage),
+            path => path.map_or(f64::INFINITY, |path| self.price(&path)),
+        };
+        // Were detours free, every refused stock would drain the links around it, and then those around them.
+        let yields =
+            matches!(self.query.claim, Claim::Share { priority, .. } if priority != Priority::Critical);
+        let is_worthwhile = |path: &Vec<_>| {
+            let extra = self.tuning.detour + self.tuning.detour_per_s * self.seconds_held(path);
+            !yields || self.price(path) <= best_price * f64::from(1.0 + extra)
+        };
+        match self.cheapest(admitted).filter(is_worthwhile) {
+            Some(path) => Ok(path),
+            None if best_price.is_finite() || self.is_connected() => Err(Refusal::Shortage),
             None => Err(Refusal::PeerUnreachable),
         }
     }
 
-    fn add_second_path(&self, first: Vec<NodeId>, claim: Claim) -> (Vec<NodeId>, Option<Vec<NodeId>>) {
+    /// Two paths with no relay in common, over links that will soon have to throw key away.
+    fn spread_paths(&self, first: &[NodeId]) -> Option<Paths> {
+        let is_full = |quote: &Quote| {
+            let full = self.tuning.spread_fill * pools::reserve_limit(quote.spec, self.limits) as f32;
+            quote.level as f32 + quote.in_device() >= full
+                && self.admits(*quote, self.query.claim, self.query.size.most)
+        };
+        let has_relay = first.len() > 2 && !self.query.shielded && !planted::has(Bug::UnmarkedSinglePath);
+        if !has_relay || !self.quotes(first).all(|quote| is_full(&quote)) {
+            return None;
+        }
+        let cost =
+            |hop| Some(self.cost(hop, self.quote(hop).filter(is_full)?)).filter(|cost| *cost < SHUNNED);
+        self.pair(first, SharedRelay::Forbidden, cost)
+    }
+
+    fn add_second_path(&self, first: Vec<NodeId>) -> Paths {
         if planted::has(Bug::UnmarkedSinglePath) && !self.query.shielded {
             return (first, None);
         }
         let (claim, bytes, shared_relay) = if self.query.shielded {
-            (claim, self.least(), SharedRelay::Forbidden)
+            (self.query.claim, self.least(), SharedRelay::Forbidden)
         } else {
-            let bytes = self.affordable(&first, claim).div_ceil(THIN_LANE);
-            (Claim::Essential, bytes, SharedRelay::Costs(self.tuning.overlap_cost * self.price(&first)))
+            let overlap = f64::from(self.tuning.overlap_cost) * self.price(&first);
+            (Claim::Essential, self.affordable(&first).div_ceil(THIN_LANE), SharedRelay::Costs(overlap))
         };
-        let cost = |hop| self.cost_if_admitted(hop, claim, bytes);
-        match paths::disjoint_pair(&self.levels.topology, &first, shared_relay, cost) {
-            Some(Pair::Beside(second)) => (first, Some(second)),
-            Some(Pair::Instead([a, b])) if self.price(&a) <= self.price(&b) => (a, Some(b)),
-            Some(Pair::Instead([a, b])) => (b, Some(a)),
-            None => (first, None),
-        }
+        self.pair(&first, shared_relay, |hop| self.cost_if_admitted(hop, claim, bytes))
+            .unwrap_or((first, None))
+    }
+
+    fn pair(&self, first: &[NodeId], shared_relay: SharedRelay, cost: impl Cost) -> Option<Paths> {
+        Some(match paths::disjoint_pair(&self.levels.topology, first, shared_relay, cost)? {
+            Pair::Beside(second) => (first.to_vec(), Some(second)),
+            Pair::Instead([a, b]) if self.price(&a) <= self.price(&b) => (a, Some(b)),
+            Pair::Instead([a, b]) => (b, Some(a)),
+        })
     }
 
     fn cheapest(&self, cost: impl Cost) -> Option<Vec<NodeId>> {
@@ -156,44 +190,43 @@ impl Router<'_> {
         self.levels.quote(hop.link, self.now)
     }
 
-    fn cost(&self, hop: Hop, quote: Quote) -> f32 {
+    fn cost(&self, hop: Hop, quote: Quote) -> f64 {
         let is_shunned = self.query.avoid.contains(&hop.to) || self.levels.topology.is_drained(hop.to);
-        quote.price() + if is_shunned && hop.to != self.query.to { SHUNNED } else { 0.0 }
+        quote.price(self.tuning) + if is_shunned && hop.to != self.query.to { SHUNNED } else { 0.0 }
     }
 
     /// Avoiding a link that is empty and expects no key is no detour. Avoiding one that is only
     /// between bursts is, or every dry spell would drain the links around it.
-    fn cost_unless_exhausted(&self, hop: Hop) -> Option<f32> {
-        let quote = self.quote(hop)?;
-        let is_empty = quote.level < self.least() + admission::empty(quote.spec);
-        let expects_key = quote.burst.bridge > 0;
-        (!is_empty || expects_key).then(|| self.cost(hop, quote))
+    fn cost_unless_exhausted(&self, hop: Hop) -> Option<f64> {
+        let quote = self.quote(hop).filter(|quote| !quote.is_exhausted(self.least()))?;
+        Some(self.cost(hop, quote))
     }
 
     /// The cost of a link that would, or for all this node knows might, take these bytes.
-    fn cost_if_admitted(&self, hop: Hop, claim: Claim, bytes: u32) -> Option<f32> {
+    fn cost_if_admitted(&self, hop: Hop, claim: Claim, bytes: u32) -> Option<f64> {
         let quote = self.quote(hop)?;
-        // The first test saves working out a floor for most links.
-        let is_enough = |left| {
-            left >= admission::plenty(quote.spec).saturating_add(quote.burst.bridge)
-                || left >= self.floor(quote, claim)
-        };
-        match quote.level.checked_sub(bytes).is_some_and(is_enough) {
+        let is_worth_asking =
+            quote.age >= TRUSTED_FOR && (!self.query.size.trusts_old_news || claim == Claim::Essential);
+        match self.admits(quote, claim, bytes) {
             true => Some(self.cost(hop, quote)),
-            false => (quote.age >= TRUSTED_FOR).then(|| self.cost(hop, quote) + PROBABLY_TOO_LOW),
+            false => is_worth_asking.then(|| self.cost(hop, quote) + PROBABLY_TOO_LOW),
         }
     }
 
-    /// The link's own floor, and what a source leaves beyond that of its own accord.
+    fn admits(&self, quote: Quote, claim: Claim, bytes: u32) -> bool {
+        // The first test saves working out a floor for most links.
+        let plenty = PLENTY_S * quote.widened_second() + quote.burst.bridge as f32;
+        quote
+            .level
+            .checked_sub(bytes)
+            .is_some_and(|left| left as f32 >= plenty || left >= self.floor(quote, claim))
+    }
+
+    /// The link's floor, and what a source leaves beyond that of its own accord.
     fn floor(&self, quote: Quote, claim: Claim) -> u32 {
-        let Claim::Share { is_detour, .. } = claim else { return 0 };
-        let headroom = if self.query.awaited.is_none() {
-            admission::seconds(quote.spec, self.tuning.headroom_s)
-        } else {
-            0
-        };
-        let bridge = if is_detour { quote.burst.bridge } else { 0 };
-        (admission::floor(quote.spec, claim) + headroom).saturating_add(bridge)
+        let is_ahead = self.query.awaited.is_none() && claim != Claim::Essential;
+        let headroom = if is_ahead { self.tuning.headroom_s * quote.second() } else { 0.0 };
+        quote.floor(self.tuning, claim).saturating_add(headroom as u32)
     }
 }
 
@@ -209,27 +242,27 @@ impl Router<'_> {
         self.hops(path).filter_map(|hop| self.quote(hop))
     }
 
-    fn price(&self, path: &[NodeId]) -> f32 {
-        self.quotes(path).map(|quote| quote.price()).sum()
+    fn price(&self, path: &[NodeId]) -> f64 {
+        self.quotes(path).map(|quote| quote.price(self.tuning)).sum()
     }
 
-    fn seconds_held(&self, path: &[NodeId]) -> u32 {
-        let seconds = |quote: Quote| {
-            quote.level.saturating_sub(quote.burst.bridge) / quote.spec.bytes_per_s.clamp(1, FAST_BYTES_PER_S)
-        };
-        self.quotes(path).map(seconds).min().unwrap_or(0)
+    fn seconds_held(&self, path: &[NodeId]) -> f32 {
+        let seconds =
+            |quote: Quote| quote.level.saturating_sub(quote.burst.bridge) as f32 / quote.widened_second();
+        self.quotes(path).map(seconds).fold(f32::MAX, f32::min)
     }
 
-    /// The most that `claim` could take.
-    fn spare(&self, path: &[NodeId], claim: Claim) -> u32 {
-        self.quotes(path).map(|quote| quote.level.saturating_sub(self.floor(quote, claim))).min().unwrap_or(0)
+    /// The most that the query could take.
+    fn spare(&self, path: &[NodeId]) -> u32 {
+        let spare = |quote: Quote| quote.level.saturating_sub(self.floor(quote, self.query.claim));
+        self.quotes(path).map(spare).min().unwrap_or(0)
     }
 
-    /// The most that the query should take.
-    fn affordable(&self, path: &[NodeId], claim: Claim) -> u32 {
-        let lot_seconds = (self.seconds_held(path) as f32 / self.tuning.thin_s).powi(2);
+    /// The most that it should take.
+    fn affordable(&self, path: &[NodeId]) -> u32 {
+        let lot_seconds = (self.seconds_held(path) / self.tuning.thin_s).powi(2);
         let prudent = self.query.size.guessed_from.map_or(u32::MAX, |demand| (demand * lot_seconds) as u32);
-        (self.spare(path, claim) / SPARE_FRACTION)
+        (self.spare(path) / SPARE_FRACTION)
             .min(prudent)
             .min(self.query.size.most + self.query.overhead)
             .max(self.least())

@@ -5,8 +5,12 @@ use crate::{Micros, SECOND};
 
 /// No device is overdue sooner than this.
 const LEAST_SILENCE: Micros = 5 * SECOND;
+/// No block is given up on sooner than this after it was due.
+const LATENESS: Micros = SECOND / 2;
 /// The gap assumed of a device before it has been watched.
 const FIRST_GAP: Micros = 15 * SECOND;
+/// Its first block is made to last this long. Too long a guess costs less than too short a one.
+const FIRST_BRIDGE: Micros = 20 * SECOND;
 
 pub(super) struct Cadence {
     last_block_at: Micros,
@@ -35,7 +39,7 @@ impl Cadence {
             // A long wait for a small block was an outage, or a full pool's own choice.
             true => gap.min(2 * u64::from(bytes) * SECOND / u64::from(bytes_per_s.max(1))),
             // This node saw only part of the wait for the first block.
-            false => gap.max(FIRST_GAP),
+            false => gap.max(FIRST_BRIDGE),
         };
         self.has_had_block = true;
         self.last_block_at = now;
@@ -51,7 +55,9 @@ impl Cadence {
             u32::try_from(time.saturating_mul(bytes_per_s.into()) / SECOND).unwrap_or(u32::MAX)
         };
         let until_next = (self.last_block_at + self.period).saturating_sub(now);
-        Burst { bytes: made_in(self.period), bridge: made_in(until_next) }
+        // A block that is only a little late is still expected.
+        let is_expected = now < self.last_block_at + self.period * 3 / 2 + LATENESS;
+        Burst { bytes: made_in(self.period), bridge: made_in(until_next).max(is_expected.into()) }
     }
 
     fn longest_likely_gap(&self) -> Micros {
@@ -77,7 +83,8 @@ mod tests {
     fn the_bridge_lasts_until_the_next_burst_whatever_the_size_of_the_last() {
         let cadence = after_blocks(&[(3, 3000), (33, 24_000)]);
         assert_eq!(cadence.burst(43 * SECOND, RATE), Burst { bytes: 30_000, bridge: 20_000 });
-        assert_eq!(cadence.burst(64 * SECOND, RATE).bridge, 0);
+        assert_eq!(cadence.burst(64 * SECOND, RATE).bridge, 1);
+        assert_eq!(cadence.burst(79 * SECOND, RATE).bridge, 0);
     }
 
     #[test]

@@ -26,6 +26,7 @@ use crate::channel::{Channel, Received};
 use crate::decay::Fading;
 use crate::env::Env;
 use crate::journal::{self, Record};
+use crate::policy::Strain;
 use crate::pool::{Pool, Ruling};
 use crate::wire::{Beat, ChannelId, Envelope, Hello, LinkMessage, LinkReport, Message, Offer, RelayMessage};
 use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, Micros, Secret};
@@ -43,6 +44,7 @@ pub(crate) struct Link {
     pub spec: LinkSpec,
     /// Something has happened that [`advance`](Self::advance) should look at.
     pub(super) is_active: bool,
+    pub(super) strain: Strain,
     channel: Channel,
     pool: Pool<()>,
     intake: Intake,
@@ -65,6 +67,7 @@ impl Link {
         Self {
             spec,
             is_active: true,
+            strain: Strain::default(),
             intake: Intake::new(spec.ends, spent, env.now),
             channel,
             pool: Pool::new(ChannelId::Link(spec.ends)),

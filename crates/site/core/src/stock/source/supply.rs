@@ -101,7 +101,7 @@ impl Supply {
     /// Tries for a lot of a worthwhile size, and then for no more than the requests lack.
     fn route_for_need(&mut self, cx: &Context, shared: &Shared, need: Need) -> Result<Route, Refusal> {
         let (worthwhile, bare) =
-            self.demand.for_requests(&cx.env.config.limits.tuning, cx.env.now, need.bytes, need.keys);
+            self.demand.for_requests(cx.env.config.limits.tuning, cx.env.now, need.bytes, need.keys);
         let (first, second) = match need.modest_rate {
             // Whatever else a modest claim brought would go to the greedy.
             Some(_) => (bare.unwrap_or(Size { most: worthwhile.least, ..worthwhile }), None),
@@ -109,6 +109,9 @@ impl Supply {
         };
         let route = (self.route(cx, shared, first, Some(need)))
             .or_else(|refusal| self.route(cx, shared, second.ok_or(refusal)?, Some(need)));
+        if matches!(route, Err(Refusal::Shortage)) {
+            self.demand.refused(cx.env.now);
+        }
         route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
     }
 
@@ -168,7 +171,7 @@ impl Supply {
         Claim::Share {
             priority: shared.id.grade.priority,
             bytes_per_s: modest_rate.unwrap_or_else(|| self.demand.served_per_second(cx.env.now)),
-            is_detour: false,
+            is_doubtful: false,
         }
     }
 

@@ -25,7 +25,7 @@ impl Supply {
             return;
         }
         let held = bound_bytes + self.lots.bytes() + shared.shipping.bytes_for(&Purpose::Working);
-        let lacking = self.demand.low_water(&cx.env.config.limits.tuning, now).saturating_sub(held);
+        let lacking = self.demand.low_water(cx.env.config.limits.tuning, now).saturating_sub(held);
         let Some((purpose, size)) = self.wish(cx.env, shared, held, lacking) else { return };
         if let Ok(route) = self.route(cx, shared, size, None)
             && !self.second_path.holds_up_top_up(now)
@@ -48,7 +48,7 @@ impl Supply {
 
     /// The shipment that is most worth making. The reserve is looked at only now and then.
     fn wish(&mut self, env: &mut Env, shared: &Shared, held: u32, lacking: u32) -> Option<(Purpose, Size)> {
-        let (tuning, now) = (&env.config.limits.tuning.clone(), env.now);
+        let (tuning, now) = (env.config.limits.tuning, env.now);
         if lacking > 0 {
             Some((Purpose::Working, self.demand.for_top_up(tuning, now, env.random() as u32)))
         } else if self.demand.lacks_hinted(now, held.into()) {

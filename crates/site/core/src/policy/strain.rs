@@ -1,0 +1,58 @@
+//! What a link's leader remembers of it, and announces as the link's terms.
+
+use crate::decay::Fading;
+use crate::levels::Quote;
+use crate::wire::Terms;
+use crate::{MILLISECOND, Micros, Priority, SECOND, Tuning};
+
+const REVIEW_EVERY: Micros = 100 * MILLISECOND;
+
+#[derive(Default)]
+pub(crate) struct Strain {
+    pub terms: Terms,
+    /// The bytes of the critical and the normal class, in both directions.
+    carried: [Fading<5>; 2],
+    /// The mean logarithm of the spare seconds, and the time that it covers.
+    usual: f32,
+    remembered_s: f32,
+    /// From 0 to 1.
+    widening: f32,
+    reviewed_at: Micros,
+}
+
+impl Strain {
+    pub fn on_carried(&mut self, now: Micros, priority: Priority, bytes: usize) {
+        match priority {
+            Priority::Critical => self.carried[0].add(now, bytes as u32),
+            Priority::Normal => self.carried[1].add(now, bytes as u32),
+            Priority::Bulk => {}
+        }
+    }
+
+    /// Narrow floors refuse nobody while supply is only thin, and wide ones share fairly. So they widen
+    /// slowly while the link stays nearly dry, and give back what they have kept as soon as it is not.
+    pub fn review(&mut self, tuning: &Tuning, link: Quote, now: Micros) {
+        if now < self.reviewed_at + REVIEW_EVERY {
+            return;
+        }
+        let link = Quote { terms: self.terms, ..link };
+        let seconds =
+            (now - std::mem::replace(&mut self.reviewed_at, now)).min(SECOND) as f32 / SECOND as f32;
+        // What came before an outage says nothing of what will follow it.
+        if link.is_exhausted(0) {
+            (self.remembered_s, self.widening) = (0.0, 0.0);
+        }
+        self.remembered_s = (self.remembered_s + seconds).min(tuning.memory_s);
+        self.usual += (link.spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
+        let is_dry = link.level as f32 + link.in_device() < tuning.dry_s * link.widened_second();
+        self.widening += if is_dry { seconds / tuning.widen_s } else { -seconds / tuning.narrow_s };
+        self.widening = self.widening.clamp(0.0, 1.0);
+        let share =
+            |bytes: Fading<5>| (255.0 * bytes.per_second(now) / f64::from(link.spec.bytes_per_s)) as u8;
+        self.terms = Terms {
+            usual_ms: (1000.0 * self.usual.exp()) as u32,
+            widening_percent: (100.0 * tuning.most_widening * self.widening) as u16,
+            taken: self.carried.map(share),
+        };
+    }
+}
