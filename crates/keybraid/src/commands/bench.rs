@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
-use keybraid_drill::bench::{Bench, CASES, Row};
+use keybraid_drill::bench::{Bench, CASES, Changes, Row};
 
 use super::scenario::within;
 
@@ -19,13 +19,18 @@ pub struct Args {
     /// Replace each case's head start
     #[arg(long, value_name = "SECONDS", value_parser = within(0.0, 1e7))]
     head_start: Option<f64>,
+    /// Give every site a second machine
+    #[arg(long)]
+    standbys: bool,
     /// Keep each drill's JSON report in this folder
     #[arg(long, value_name = "DIR")]
     reports: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let bench = Bench::new(std::env::current_exe()?, args.duration, args.head_start, args.reports)?;
+    let changes =
+        Changes { duration_s: args.duration, head_start_s: args.head_start, standbys: args.standbys };
+    let bench = Bench::new(std::env::current_exe()?, changes, args.reports)?;
     println!("{}", Row::HEADER);
     let mut passed = true;
     for case in

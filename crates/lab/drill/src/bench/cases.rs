@@ -15,8 +15,14 @@ pub struct Case {
 pub(super) enum Workload {
     /// A built-in scenario, with everything sharing this many cores.
     Tidewater { scenario: &'static str, cores: usize },
-    /// Two sites joined by two paths of fast links. The sites' nodes have four cores each.
+    /// `steady`, with every fifth entry of its traffic asking at the same instant.
+    Aligned { cores: usize },
+    /// Two sites joined by two paths of fast links. The sites' machines have four cores each.
     TwoPaths(TwoPaths),
+    /// The same, but all the nodes share four cores.
+    FourCores(TwoPaths),
+    /// The same pairs in a closed loop, against a server on four cores that gives a fixed reply.
+    DoNothing(TwoPaths),
 }
 
 #[derive(Clone, Copy)]
@@ -64,16 +70,19 @@ const fn on_two_paths(name: &'static str, load: TwoPaths, options: &'static [&'s
     Case { name, workload: Workload::TwoPaths(load), duration_s: 20.0, options, sync_ms: None }
 }
 
-pub const CASES: [Case; 17] = [
+pub const CASES: [Case; 20] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
     Case { duration_s: 30.0, sync_ms: Some(10), ..tidewater("slow-sync", "steady", 8) },
+    Case { workload: Workload::Aligned { cores: 8 }, ..tidewater("aligned", "steady", 8) },
     tidewater("two-cores", "steady", 2),
     Case { duration_s: 350.0, ..tidewater("crashes", "crashes", 8) },
     two_paths("50000-2-hops", 2, 1000, &[]),
     two_paths("flat-out-2-hops", 2, 256, &["--closed-loop"]),
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
+    Case { workload: Workload::FourCores(SMALL_KEYS), ..two_paths("four-cores", 2, 256, &["--closed-loop"]) },
+    Case { workload: Workload::DoNothing(SMALL_KEYS), ..two_paths("do-nothing", 2, 256, &[]) },
     on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
     on_two_paths("large-keys", LARGE_KEYS, &["--closed-loop"]),
     on_two_paths("two-clients", TWO_CLIENTS, &["--closed-loop", "--threads=2"]),

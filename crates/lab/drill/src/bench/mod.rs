@@ -1,90 +1,136 @@
 //! The benchmark. Each case is a `keybraid drill` of its own, confined to chosen cores.
 
 mod cases;
+mod ceiling;
 mod row;
 
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::slice::Chunks;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::NodeId;
 use keybraid_model::{Link, Network, Node, Scenario, Traffic};
+use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::Conduct;
 use crate::pin::{allowed_cores, pin_thread};
 pub use cases::{CASES, Case};
 use cases::{TwoPaths, Workload};
 pub use row::Row;
 
-const CORES_PER_SITE: usize = 4;
+const CORES_PER_GROUP: usize = 4;
 const TWO_PATHS_HEAD_START_S: f64 = 3.0;
 const SITES: [&str; 2] = ["a", "b"];
 
+/// What may differ from each case as it is written.
+#[derive(Clone, Debug, Default)]
+pub struct Changes {
+    pub duration_s: Option<f64>,
+    pub head_start_s: Option<f64>,
+    /// Every site has a second machine.
+    pub standbys: bool,
+}
+
 pub struct Bench {
     program: PathBuf,
-    duration_s: Option<f64>,
-    head_start_s: Option<f64>,
+    changes: Changes,
     reports: Option<PathBuf>,
     cores: Vec<usize>,
 }
 
 impl Bench {
-    /// The two times replace each case's own. Each drill's report is kept in the folder `reports`.
-    pub fn new(
-        program: PathBuf,
-        duration_s: Option<f64>,
-        head_start_s: Option<f64>,
-        reports: Option<PathBuf>,
-    ) -> Result<Self> {
+    /// Each case's report is kept in the folder `reports`.
+    pub fn new(program: PathBuf, changes: Changes, reports: Option<PathBuf>) -> Result<Self> {
         if let Some(folder) = &reports {
             std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
         }
-        Ok(Self { program, duration_s, head_start_s, reports, cores: allowed_cores()? })
+        Ok(Self { program, changes, reports, cores: allowed_cores()? })
     }
 
     pub fn run(&self, case: &Case) -> Result<Row> {
-        let (scratch, duration_s) = (TempDir::new()?, self.duration_s.unwrap_or(case.duration_s));
-        let mut drill = Command::new(&self.program);
-        drill.args(["drill", "--json", &format!("--duration={duration_s}")]).args(case.options);
-        drill.args(self.head_start_s.map(|head_start_s| format!("--head-start={head_start_s}")));
-        let shared_cores = match case.workload {
-            Workload::Tidewater { scenario, cores } => {
-                drill.arg(scenario);
-                &self.cores[..cores.min(self.cores.len())]
-            }
+        let report = self.measure(case, &TempDir::new()?)?;
+        if let Some(folder) = &self.reports {
+            std::fs::write(folder.join(format!("{}.json", case.name)), format!("{report:#}\n"))?;
+        }
+        Ok(Row { case: case.name, report })
+    }
+
+    fn measure(&self, case: &Case, scratch: &TempDir) -> Result<Value> {
+        let Changes { duration_s, head_start_s, standbys } = self.changes;
+        let duration_s = duration_s.unwrap_or(case.duration_s);
+        let first = |count: usize| &self.cores[..count.min(self.cores.len())];
+        let (scenario, (pins, shared_cores)) = match case.workload {
+            Workload::Tidewater { scenario, cores } => (scenario.into(), (vec![], first(cores))),
+            Workload::Aligned { cores } => (save(&aligned()?, scratch)?, (vec![], first(cores))),
             Workload::TwoPaths(load) => {
+                let machines = self.machines();
+                (save(&two_paths(load, duration_s), scratch)?, self.share_out(machines.chunks(1)))
+            }
+            Workload::FourCores(load) => {
                 let scenario = two_paths(load, duration_s);
-                std::fs::write(scratch.path().join("network.toml"), scenario.network.to_toml())?;
-                std::fs::write(scratch.path().join("scenario.toml"), scenario.to_toml("network.toml"))?;
-                drill.arg(scratch.path().join("scenario.toml"));
-                self.pin_sites(&mut drill)
+                let mut machines = self.machines();
+                let relays = scenario.network.nodes.iter().filter(|node| node.relay_only);
+                machines.extend(relays.map(|relay| relay.name.clone()));
+                (save(&scenario, scratch)?, self.share_out(machines.chunks(machines.len())))
+            }
+            Workload::DoNothing(load) => {
+                let (own, rest) = self.set_aside(1);
+                pin_thread(rest)?;
+                let conduct = Conduct { closed_loop: true, ..Conduct::default() };
+                let own = if own.is_empty() { rest } else { own };
+                return ceiling::measure(&two_paths(load, duration_s), conduct, own, scratch.path());
             }
         };
-        if let Some(sync_ms) = case.sync_ms {
-            drill.env("LD_PRELOAD", build_slow_sync(&scratch, sync_ms)?);
-        }
 
+        let mut drill = Command::new(&self.program);
+        drill.arg("drill").arg(scenario).args(["--json", &format!("--duration={duration_s}")]);
+        drill.args(case.options).args(pins).args(standbys.then_some("--standbys"));
+        drill.args(head_start_s.map(|head_start_s| format!("--head-start={head_start_s}")));
+        if let Some(sync_ms) = case.sync_ms {
+            drill.env("LD_PRELOAD", build_slow_sync(scratch, sync_ms)?);
+        }
         pin_thread(shared_cores)?;
         let output = drill.stderr(Stdio::inherit()).output()?;
         ensure!(matches!(output.status.code(), Some(0 | 1)), "the drill for {} could not run", case.name);
-        if let Some(folder) = &self.reports {
-            std::fs::write(folder.join(format!("{}.json", case.name)), &output.stdout)?;
-        }
-        Ok(Row { case: case.name, report: serde_json::from_slice(&output.stdout)? })
+        Ok(serde_json::from_slice(&output.stdout)?)
     }
 
-    /// Returns the cores left for the relays, the link simulator and the generator. On a small
-    /// machine everything shares them all.
-    fn pin_sites(&self, drill: &mut Command) -> &[usize] {
-        if self.cores.len() < (SITES.len() + 1) * CORES_PER_SITE {
-            return &self.cores;
-        }
-        for (site, cores) in SITES.iter().zip(self.cores.chunks(CORES_PER_SITE)) {
-            let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
-            drill.arg(format!("--pin={site}={}", cores.join(",")));
-        }
-        &self.cores[SITES.len() * CORES_PER_SITE..]
+    /// The names of the two sites' machines.
+    fn machines(&self) -> Vec<String> {
+        let standbys = SITES.iter().filter(|_| self.changes.standbys).map(|site| format!("{site}.standby"));
+        SITES.map(String::from).into_iter().chain(standbys).collect()
     }
+
+    /// Gives each group of machines four cores. Returns the drill's options for that, and the cores left.
+    fn share_out(&self, groups: Chunks<String>) -> (Vec<String>, &[usize]) {
+        let (own, rest) = self.set_aside(groups.len());
+        let pins = groups.zip(own.chunks(CORES_PER_GROUP)).flat_map(|(machines, cores)| {
+            let cores = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+            machines.iter().map(move |machine| format!("--pin={machine}={cores}"))
+        });
+        (pins.collect(), rest)
+    }
+
+    /// The groups' cores, and those for all else. On a small machine everything shares them all.
+    fn set_aside(&self, groups: usize) -> (&[usize], &[usize]) {
+        let has_room = self.cores.len() >= (groups + 1) * CORES_PER_GROUP;
+        self.cores.split_at(if has_room { groups * CORES_PER_GROUP } else { 0 })
+    }
+}
+
+fn save(scenario: &Scenario, scratch: &TempDir) -> Result<PathBuf> {
+    let path = scratch.path().join("scenario.toml");
+    std::fs::write(scratch.path().join("network.toml"), scenario.network.to_toml())?;
+    std::fs::write(&path, scenario.to_toml("network.toml"))?;
+    Ok(path)
+}
+
+fn aligned() -> Result<Scenario> {
+    let mut scenario = Scenario::load("steady")?;
+    scenario.traffic.iter_mut().step_by(5).for_each(|traffic| traffic.aligned = true);
+    Ok(scenario)
 }
 
 /// A ring, with the sites opposite each other.
@@ -125,6 +171,13 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
+
+    #[test]
+    fn the_do_nothing_server_answers_the_generator() {
+        let bench = Bench::new(PathBuf::new(), Changes { duration_s: Some(1.0), ..Changes::default() }, None);
+        let row = bench.unwrap().run(CASES.iter().find(|case| case.name == "do-nothing").unwrap()).unwrap();
+        assert!(row.report["rekeys"]["served"].as_u64() > Some(0), "{row}");
+    }
 
     #[test]
     fn the_preloaded_library_slows_a_sync() {

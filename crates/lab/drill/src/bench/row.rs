@@ -72,6 +72,11 @@ impl fmt::Display for Row {
             self.numbers(["median", "max"].map(|name| format!("/resources/sync_ms/{name}")), 1),
             self.remarks(),
         ];
-        write!(f, "| {} |", cells.join(" | "))
+        // A case without nodes has no figures for them.
+        write!(
+            f,
+            "| {} |",
+            cells.map(|cell| if cell.contains("NaN") { String::new() } else { cell }).join(" | ")
+        )
     }
 }

@@ -32,6 +32,8 @@ pub(crate) const COLLECTION_PATIENCE_S: f64 = 30.0;
 /// Loads that keep a thread about a third busy.
 const REKEYS_PER_THREAD_S: f64 = 8000.0;
 const HANDSHAKING_REKEYS_PER_THREAD_S: f64 = 400.0;
+/// Rekeys that fall due at one instant, and that a thread can begin within about 2 ms.
+const BURST_PER_THREAD: usize = 100;
 /// More would only queue at the nodes, ahead of their own work.
 const CONNECTING_PER_THREAD: usize = 4;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
@@ -175,7 +177,11 @@ fn threads(pairs: &[Pair], conduct: Conduct) -> usize {
     let rekeys_per_s: f64 = pairs.iter().map(|pair| 1.0 / pair.period_s).sum();
     let per_thread =
         if conduct.handshake_per_call { HANDSHAKING_REKEYS_PER_THREAD_S } else { REKEYS_PER_THREAD_S };
-    conduct.threads.unwrap_or(((rekeys_per_s / per_thread).ceil() as usize).min(cores())).max(1)
+    let mut instants = HashMap::<u64, usize>::new();
+    pairs.iter().for_each(|pair| *instants.entry(pair.first_due_s.to_bits()).or_default() += 1);
+    let for_burst = instants.into_values().max().unwrap_or(0).div_ceil(BURST_PER_THREAD);
+    let for_rate = (rekeys_per_s / per_thread).ceil() as usize;
+    conduct.threads.unwrap_or(for_rate.max(for_burst).min(cores())).max(1)
 }
 
 /// At each node with two slaves or more, the second pair's key is tried by the first pair's slave.
