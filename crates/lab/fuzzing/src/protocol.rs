@@ -189,7 +189,7 @@ fn start_from_edited_records(input: &[u8]) -> bool {
             *value = bytes.into();
         }
         let (topology, witnesses) = (topology.clone(), topology.choose_witnesses(id));
-        let config = Config { id, topology, witnesses, limits: Limits::default() };
+        let config = Config { id, topology, moves: Default::default(), witnesses, limits: Limits::default() };
         let at = |micros: Micros| Now { micros, unix_ms: 1_800_000_000_000 + micros / MILLISECOND };
         let Ok(mut node) = Node::new(config, records, Box::new(StdRng::seed_from_u64(1)), at(0)) else {
             return false;

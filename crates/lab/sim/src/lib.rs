@@ -7,6 +7,7 @@
 mod agenda;
 pub mod generate;
 pub mod lab;
+pub mod mover;
 pub mod scenario;
 pub mod search;
 pub mod world;

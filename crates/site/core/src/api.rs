@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ids::StockId;
-use crate::{Grade, KeyId, LinkEnds, NodeId, Path, Topology, Tuning};
+use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Topology, Tuning};
 
 /// No message between nodes is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -31,6 +31,7 @@ pub type AppName = Arc<str>;
 pub struct Config {
     pub id: NodeId,
     pub topology: Arc<Topology>,
+    pub moves: Arc<Moves>,
     /// From [`Topology::choose_witnesses`] when the node is created, and then kept.
     pub witnesses: Vec<NodeId>,
     pub limits: Limits,
@@ -290,8 +291,11 @@ pub enum AuditEvent {
     /// Handed to the slave.
     Delivered,
     Expired,
-    /// Shipped again, to a node that had lost it. The ID is untagged, and the pair's names are empty.
+    /// Shipped again, to a node that had lost it or that its slave has moved to.
+    /// The ID is untagged, and the pair's names are empty.
     Resent,
+    /// Asked for by a slave that has moved, when the nodes that would hold it have all been retired.
+    Lost,
 }
 
 /// A stored record that this version cannot read.

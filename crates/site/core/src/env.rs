@@ -61,6 +61,10 @@ impl Env {
         self.config.id
     }
 
+    pub fn is_retired(&self, node: NodeId) -> bool {
+        self.config.topology.neighbours(node).is_empty()
+    }
+
     pub fn random(&mut self) -> u64 {
         self.rng.next_u64()
     }

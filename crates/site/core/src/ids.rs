@@ -18,13 +18,6 @@ impl NodeId {
     }
 }
 
-/// A node's number also stands for its first machine.
-impl From<NodeId> for crate::MachineId {
-    fn from(node: NodeId) -> Self {
-        Self::first(node)
-    }
-}
-
 /// A link's two nodes. The one with the lower number leads: it draws from the device and grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LinkEnds {
@@ -85,9 +78,18 @@ impl StockId {
         id.origin().map(|(source, grade)| Self { source, destination, grade })
     }
 
+    /// The account in which a node keeps this key while it is a guest there. No node shares it.
+    pub(crate) fn of_guest(id: KeyId) -> Option<Self> {
+        Self::holding(id, NOBODY)
+    }
+
+    pub(crate) fn is_for_guests(self) -> bool {
+        self.destination == NOBODY
+    }
+
     /// The other end, if `node` shares this stock with another.
     pub(crate) fn peer_of(self, node: NodeId) -> Option<NodeId> {
-        match (self.source == node, self.destination == node) {
+        match (self.source == node && !self.is_for_guests(), self.destination == node) {
             (true, false) => Some(self.destination),
             (false, true) => Some(self.source),
             _ => None,
@@ -95,6 +97,7 @@ impl StockId {
     }
 }
 
+const NOBODY: NodeId = NodeId(u16::MAX);
 const NODE_BITS: u32 = 14;
 const GRADE_BITS: u32 = 3;
 const TAG_BITS: u32 = 43;
@@ -114,6 +117,14 @@ impl KeyId {
         let (version, variant) = (8 << 76, 0b10 << 62);
         let spread = (bits >> 74) << 80 | low(bits >> 62, 12) << 64 | low(bits, 62);
         Self(Uuid::from_u128(spread | version | variant))
+    }
+
+    /// An ID that only those with at least this serial number come after.
+    pub(crate) fn before(serial: u64) -> Self {
+        let last_grade = Grade { priority: Priority::Bulk, shielded: true };
+        serial
+            .checked_sub(1)
+            .map_or_else(Self::default, |last| Self::new(last, NodeId(NodeId::MAX), last_grade))
     }
 
     /// The ID without its tag. Nodes know a key by this, since they bind it before it has a pair.

@@ -10,7 +10,8 @@
 //!
 //! // One node alone, with both applications.
 //! let (id, now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
-//! let config = Config { id, topology: Default::default(), witnesses: vec![], limits: Limits::default() };
+//! let (topology, moves, limits) = Default::default();
+//! let config = Config { id, topology, moves, witnesses: vec![], limits };
 //! let rng = Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random()));
 //! let mut node = Node::new(config, Vec::new(), rng, now)?;
 //! let request = IssueRequest {
@@ -59,6 +60,7 @@ mod journal;
 mod levels;
 mod mac;
 mod machine;
+mod moves;
 mod node;
 pub mod planted;
 mod policy;
@@ -75,6 +77,7 @@ mod witness;
 pub use api::*;
 pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
+pub use moves::{History, Inquiry, Moves, Stay, Testimony, Unsettled};
 pub use node::Node;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};

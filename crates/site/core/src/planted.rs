@@ -43,6 +43,12 @@ pub enum Bug {
     ForgetFrozen,
     /// Let witnesses vouch for a disk from a history that they never saw.
     OneLineage,
+    /// Issue keys to a master that has moved here, whatever its old home has issued.
+    IgnoreOldHome,
+    /// Take an old home's ceiling although it may not know of the move.
+    MoveUnfenced,
+    /// Serve a slave that has moved from serial numbers that its new home lent before it came.
+    LoanIgnoresMoves,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

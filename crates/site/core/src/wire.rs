@@ -13,7 +13,7 @@ pub use self::machine::*;
 use crate::encoding;
 pub use crate::encoding::Unreadable;
 pub use crate::ids::StockId;
-use crate::{KeyId, LinkEnds, NodeId, Path, Priority};
+use crate::{AppName, KeyId, LinkEnds, NodeId, Path, Priority};
 
 /// Nodes connect only if this is the same at both. New fields and kinds do not change it.
 pub const PROTOCOL_VERSION: u32 = 2;
@@ -321,8 +321,9 @@ pub enum StockMessage {
     Restore(Binding),
     /// The source has no lease from its witnesses, and asks for spare serial numbers.
     Borrow,
-    /// The first of those that it may use, or `None` if the destination has none to lend.
-    Lent(Option<u64>),
+    /// The first of those that it may use, or `None` if the destination has none to lend. Then the
+    /// `KnownMoves` of the last bind under an ordinary serial.
+    Lent(Option<u64>, u64),
     /// A pair seems to be at its quota, so the source asks which keys have been collected.
     Recount,
     /// These have been handed to their slaves, but may yet be asked for again.
@@ -331,6 +332,33 @@ pub enum StockMessage {
     Recounted,
     /// Like `Bind`, but each new ID, the second, takes the place of a bound key that was never issued.
     Renumber(Vec<(KeyId, KeyId)>),
+    /// How many moves of applications the source knows of, as it makes the binds that follow.
+    KnownMoves(u64),
+    /// A slave's new home, which knows of this many earlier stays, asks for a key from one of them.
+    Seek(KeyClaim, u32),
+    /// Answers a `Seek`. A node that cannot say yet keeps silent.
+    Sighted(KeyClaim, Sighting),
+    /// The slave has had this key from its new home.
+    Taken(KeyClaim),
+}
+
+/// An ID as a slave has named it, with its tag.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyClaim {
+    pub id: KeyId,
+    pub master: AppName,
+    pub slave: AppName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sighting {
+    /// A `Restore` follows, whose tag key is blank.
+    Coming,
+    WrongPair,
+    /// No node has it.
+    Finished,
+    /// Another node may.
+    Lacking,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

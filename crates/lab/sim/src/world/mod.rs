@@ -130,8 +130,13 @@ impl World {
     pub fn new(scenario: &Scenario, limits: Limits) -> Self {
         let network = &scenario.network;
         let topology = Arc::new(network.topology());
-        let config =
-            |id| Config { id, topology: topology.clone(), witnesses: topology.choose_witnesses(id), limits };
+        let config = |id| Config {
+            id,
+            topology: topology.clone(),
+            moves: Arc::default(),
+            witnesses: topology.choose_witnesses(id),
+            limits,
+        };
         let mut world = Self {
             now: 0,
             agenda: Agenda::new(),
@@ -183,9 +188,23 @@ impl World {
 
     /// Changes one node's configuration, as an operator would. It lasts through restarts.
     pub fn reconfigure(&mut self, node: NodeId, change: impl FnOnce(&mut Config)) {
-        let mut config = self.hosts[self.hosts_of(node).start].config.clone();
+        let mut config = self.config(node).clone();
         change(&mut config);
-        for host in self.hosts_of(node) {
+        [Side::First, Side::Second]
+            .into_iter()
+            .for_each(|side| self.configure(MachineId { node, side }, &config));
+    }
+
+    pub fn config(&self, node: NodeId) -> &Config {
+        &self.hosts[self.hosts_of(node).start].config
+    }
+
+    /// The same for one machine, and any copy of it.
+    pub fn configure(&mut self, machine: MachineId, config: &Config) {
+        for host in self.hosts_of(machine.node) {
+            if self.hosts[host].machine != machine {
+                continue;
+            }
             self.hosts[host].config = config.clone();
             if let Some(process) = self.process(host) {
                 self.give(0, process, Input::Reconfigure(config.clone()));

@@ -209,7 +209,7 @@ fn storm_in_a_minority(seed: u64) -> usize {
         net.finish_asking(&pair, asking);
         net.wait(rng.random_range(0..SECOND));
     }
-    let is_loan = |message: &&Message| matches!(message, Message::Stock(StockMessage::Lent(Some(_))));
+    let is_loan = |message: &&Message| matches!(message, Message::Stock(StockMessage::Lent(Some(_), _)));
     net.sent.iter().flat_map(|sent| sent.packet.messages()).filter(is_loan).count()
 }
 

@@ -16,6 +16,7 @@ fn end(id: u16) -> End {
     let config = Config {
         id: NodeId(id),
         topology: Default::default(),
+        moves: Default::default(),
         witnesses: vec![],
         limits: Default::default(),
     };

@@ -24,6 +24,13 @@ impl MachineId {
     }
 }
 
+/// A node's number also stands for its first machine.
+impl From<NodeId> for MachineId {
+    fn from(node: NodeId) -> Self {
+        Self::first(node)
+    }
+}
+
 /// One connection. Two copies of a machine differ only in the connections that they use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Line {

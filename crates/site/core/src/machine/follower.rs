@@ -126,7 +126,8 @@ impl Follower {
         self.sent += 1;
         self.order_bytes = 0;
         let Self { session, sent: number, is_ready, is_covered, .. } = *self;
-        let lead = Lead { session, number, orders: std::mem::take(&mut self.orders), is_ready, is_covered };
+        let (orders, moves) = (std::mem::take(&mut self.orders), port.config.moves.count());
+        let lead = Lead { session, number, orders, is_ready, is_covered, moves };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));
     }
 }

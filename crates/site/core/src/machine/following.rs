@@ -24,6 +24,7 @@ pub(super) struct Following {
     /// What the active machine last said of the node.
     pub is_ready: bool,
     pub is_covered: bool,
+    known_moves: u64,
     heard: Micros,
     received: u64,
     sent: u64,
@@ -47,6 +48,7 @@ impl Following {
             session,
             is_ready: false,
             is_covered: false,
+            known_moves: 0,
             heard: parts.port.time(),
             received: 0,
             sent: 0,
@@ -72,6 +74,7 @@ impl Following {
             return false;
         }
         (self.heard, self.is_ready, self.is_covered) = (parts.port.time(), lead.is_ready, lead.is_covered);
+        self.known_moves = lead.moves;
         lead.orders
             .iter()
             .filter_map(|order| decode(order.expose()))
@@ -107,6 +110,10 @@ impl Following {
             Some(_) => 0,
             None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
         };
+        // The active machine would answer these as if nobody had moved. They are refused when they fall due.
+        if self.known_moves < port.config.moves.count() {
+            self.calls.retain(|call| !call.involves_any(&port.config.moves));
+        }
         while self.reported != (self.received, synced) || !self.calls.is_empty() {
             (self.reported, self.sent) = ((self.received, synced), self.sent + 1);
             let follow = Follow {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::Incarnation;
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
-use crate::{KeyId, Progress, Secret, Served};
+use crate::{KeyId, Moves, Progress, Secret, Served};
 
 /// How far a disk has come. Of two, the greater is the more recent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub(super) struct Lead {
     /// The node can issue keys, and would carry on if either machine failed.
     pub is_ready: bool,
     pub is_covered: bool,
+    /// How many moves of applications the sender knows of.
+    pub moves: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,6 +101,16 @@ impl Call {
             Input::Replied { ids, progress } => Ok(Self::Replied { ids, progress }),
             Input::Expect { node, grade } => Ok(Self::Expect { node, grade }),
             other => Err(other),
+        }
+    }
+
+    pub fn involves_any(&self, moves: &Moves) -> bool {
+        match self {
+            Self::Issue(_, IssueRequest { master, slave, .. })
+            | Self::Collect(_, CollectRequest { master, slave, .. }) => {
+                moves.of(master).or(moves.of(slave)).is_some()
+            }
+            Self::Replied { .. } | Self::Expect { .. } => false,
         }
     }
 

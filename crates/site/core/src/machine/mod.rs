@@ -162,6 +162,14 @@ impl Machine {
         }
     }
 
+    /// As [`Node::testimony`]. A machine that may have been replaced does not speak for its node.
+    pub fn testimony(&self, application: &str, home: crate::NodeId) -> crate::Testimony {
+        match self.node().filter(|_| self.is_serving()) {
+            Some(node) => node.testimony(application, home),
+            None => self.parts.port.config.moves.testimony(application),
+        }
+    }
+
     /// That of [`node`](Self::node).
     pub fn incarnation(&self) -> Option<Incarnation> {
         match &self.state {

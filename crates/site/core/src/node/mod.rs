@@ -15,7 +15,7 @@ use crate::wire::StockId;
 use crate::witness::{NotesForOthers, Witnesses};
 use crate::{
     AlarmKind, AlarmSubject, AppName, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros,
-    NodeId, NodeStatus, Now, Output, RecordKey, SECOND, Secret,
+    NodeId, NodeStatus, Now, Output, RecordKey, SECOND, Secret, Testimony,
 };
 
 const TICK: Micros = 200 * MILLISECOND;
@@ -64,6 +64,7 @@ impl Node {
                 .and_then(|record| node.load(record, value.expose()))
                 .ok_or(DamagedRecord(key))?;
         }
+        node.stocks.follow_moves(&node.env, &node.env.config.moves);
         Ok(node)
     }
 
@@ -103,7 +104,9 @@ impl Node {
             Input::Thaw { .. } => {}
             Input::Reconfigure(config) => {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
-                env.config = config;
+                let before = std::mem::replace(&mut env.config, config);
+                stocks.follow_moves(env, &before.moves);
+                self.progress = true;
                 carrier.reconfigure(env);
             }
         }
@@ -166,6 +169,22 @@ impl Node {
             counters: self.env.counters.clone(),
             machine: Default::default(),
             full_quotas: self.stocks.full_quotas(),
+        }
+    }
+
+    /// For an operator who has moved `application` away from `home`.
+    pub fn testimony(&self, application: &str, home: NodeId) -> Testimony {
+        let me = self.env.me();
+        let noted = if home == me {
+            self.witnesses.serial_ceiling()
+        } else {
+            self.notes_for_others.serial_ceiling(home)
+        };
+        Testimony {
+            ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
+            is_leased: self.is_ready(),
+            sole_copies: self.stocks.sole_copies(me, application),
+            ..self.env.config.moves.testimony(application)
         }
     }
 

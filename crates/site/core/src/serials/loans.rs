@@ -34,9 +34,9 @@ impl Loan {
         asks
     }
 
-    pub fn on_lent(&mut self, serials: &mut Serials, destination: NodeId, first: Option<u64>) {
+    pub fn on_lent(&mut self, serials: &mut Serials, destination: NodeId, first: Option<u64>, moves: u64) {
         if *self == Self::Asked {
-            let is_of_use = first.is_some_and(|first| serials.borrow(destination, first));
+            let is_of_use = first.is_some_and(|first| serials.borrow(destination, first, moves));
             *self =
                 if is_of_use && !serials.wants_loan(destination) { Self::NotAsked } else { Self::Refused };
         }
@@ -48,13 +48,17 @@ impl Loan {
 pub(crate) struct Lender {
     /// For each source, the spares that have not been lent.
     unlent: BTreeMap<NodeId, Range<u64>>,
+    /// How many moves each source knew of at its last ordinary bind. The spares are above all that it had
+    /// issued by then, for any destination, so they suit the slaves that it knew to have come here.
+    known_moves: BTreeMap<NodeId, u64>,
 }
 
 impl Lender {
-    pub fn on_bind(&mut self, stock: StockId, id: KeyId) {
+    pub fn on_bind(&mut self, stock: StockId, id: KeyId, known_moves: u64) {
         // A bind under spares shows that an earlier run of this node lent some, but not how many.
         if serials::is_ordinary(id.serial()) {
             self.unlent.entry(stock.source).or_default();
+            self.known_moves.insert(stock.source, known_moves);
             self.move_to_lease_of(stock, id);
         }
     }
@@ -65,6 +69,10 @@ impl Lender {
         let unlent = self.unlent.get_mut(&stock.source).filter(|unlent| !unlent.is_empty())?;
         unlent.start += LOAN;
         Some(unlent.start - LOAN)
+    }
+
+    pub fn known_moves(&self, source: NodeId) -> u64 {
+        self.known_moves.get(&source).copied().unwrap_or(0)
     }
 
     fn move_to_lease_of(&mut self, stock: StockId, id: KeyId) {

@@ -43,6 +43,20 @@ fn ordinary_from(serial: u64) -> u64 {
     if is_ordinary(serial) { serial } else { serial.next_multiple_of(LEASE) }
 }
 
+/// Above every serial of the lease that this one is part of.
+pub(crate) fn lease_end(serial: u64) -> u64 {
+    (serial + 1).next_multiple_of(LEASE)
+}
+
+/// The clock is a second guard, for when the witnesses have lost their disks too. A lease is worth a
+/// second of it.
+pub(crate) fn from_clock(unix_ms: u64) -> u64 {
+    const YEAR_2020_MS: u64 = 1_577_836_800_000;
+    const UNTIL_2063_MS: u64 = 5 << 38;
+    let ms = unix_ms.saturating_sub(YEAR_2020_MS).min(UNTIL_2063_MS);
+    ms / 1024 * LEASE + ms % 1024 * (ORDINARY / 1024)
+}
+
 #[derive(Default)]
 pub(crate) struct Serials {
     started: Micros,
@@ -52,6 +66,10 @@ pub(crate) struct Serials {
     leased: Option<u64>,
     /// What is left of the spares that each destination has lent. A lease ends their use.
     borrowed: BTreeMap<NodeId, Range<u64>>,
+    /// Where each destination's last loan ends, and how many moves it allows for.
+    loan_terms: BTreeMap<NodeId, (u64, u64)>,
+    /// Where the next lease must start, for the masters that have moved here. Until it comes, others use the last.
+    aim: u64,
 }
 
 impl Serials {
@@ -94,7 +112,7 @@ impl Serials {
     }
 
     /// Takes a loan that starts at `first`. Returns false if it is not this destination's to lend.
-    fn borrow(&mut self, destination: NodeId, first: u64) -> bool {
+    fn borrow(&mut self, destination: NodeId, first: u64, moves: u64) -> bool {
         if first >= HIGHEST_FLOOR || !spares(first, destination).contains(&first) {
             return false;
         }
@@ -108,6 +126,7 @@ impl Serials {
             // A loan that follows straight on adds to the last. Any other replaces it.
             loan.start = if first == loan.end { loan.start } else { loan.start.max(first) };
             loan.end = end;
+            self.loan_terms.insert(destination, (end, moves));
         }
         true
     }
@@ -120,9 +139,25 @@ impl Serials {
         loan.start = loan.start.max(used + 1);
     }
 
-    /// Whether this destination has lent only serials below `serial`, which is then another's spare.
+    /// Whether this destination has lent no serial above this one.
     pub fn is_above_loan(&self, destination: NodeId, serial: u64) -> bool {
-        self.borrowed.get(&destination).is_some_and(|loan| !loan.is_empty() && loan.end <= serial)
+        self.borrowed.get(&destination).is_some_and(|loan| !loan.is_empty() && loan.end <= serial + 1)
+    }
+
+    /// The lowest serial for a slave that has moved to this destination. A loan that allows for fewer
+    /// than `moves` may be below what an earlier run issued for the slave's last home.
+    pub fn floor_for_newcomer(&self, destination: NodeId, moves: u64) -> u64 {
+        self.loan_terms.get(&destination).filter(|(_, known)| *known != moves).map_or(0, |(end, _)| *end)
+    }
+
+    /// Asks for a lease from `floor` up.
+    pub fn aim_at(&mut self, floor: u64) {
+        self.aim = floor.min(HIGHEST_FLOOR);
+    }
+
+    /// Whether the present lease is too low for `floor`.
+    pub fn is_leased_below(&self, floor: u64) -> bool {
+        self.is_leased() && self.next < floor
     }
 
     /// Makes every later ordinary serial at least `floor`.
@@ -135,25 +170,21 @@ impl Serials {
         self.next = ordinary_from(ceiling.min((1 << 62) - 4 * LEASE));
     }
 
-    /// The clock is a second guard, for when the witnesses have lost their disks too. A lease is
-    /// worth a second of it.
     pub fn start_above_clock(&mut self, unix_ms: u64) {
-        if std::mem::replace(&mut self.has_read_clock, true) {
-            return;
+        if !std::mem::replace(&mut self.has_read_clock, true) {
+            self.raise(from_clock(unix_ms));
         }
-        const YEAR_2020_MS: u64 = 1_577_836_800_000;
-        const UNTIL_2063_MS: u64 = 5 << 38;
-        let ms = unix_ms.saturating_sub(YEAR_2020_MS).min(UNTIL_2063_MS);
-        self.raise(ms / 1024 * LEASE + ms % 1024 * (ORDINARY / 1024));
     }
 
     /// A new ceiling to ask for, once the ordinary serials below `ceiling` are running out.
     pub fn renewal(&self, ceiling: u64) -> Option<u64> {
-        let wanted = (ordinary_from(self.next + ORDINARY / 4) + 1).next_multiple_of(LEASE);
+        let wanted = lease_end(ordinary_from(ordinary_from(self.aim).max(self.next) + ORDINARY / 4));
         (wanted > ceiling).then_some(wanted)
     }
 
+    /// `ceiling` must need no [renewal](Self::renewal).
     pub fn on_leased(&mut self, ceiling: u64) {
+        self.raise(self.aim);
         self.leased = Some(ceiling);
         self.borrowed.clear();
     }
@@ -186,9 +217,9 @@ mod tests {
     fn a_destination_can_lend_only_its_own_spares() {
         let mut serials = Serials::default();
         for first in [0, spares(0, NodeId(2)).start, spares(HIGHEST_FLOOR, NodeId(1)).start, u64::MAX] {
-            assert!(!serials.borrow(NodeId(1), first));
+            assert!(!serials.borrow(NodeId(1), first, 0));
         }
-        assert!(serials.borrow(NodeId(1), spares(0, NodeId(1)).end - 1));
+        assert!(serials.borrow(NodeId(1), spares(0, NodeId(1)).end - 1, 0));
         assert!(serials.has(NodeId(1), 1) && !serials.has(NodeId(1), 2) && !serials.has(NodeId(2), 1));
     }
 
@@ -196,9 +227,9 @@ mod tests {
     fn a_loan_that_comes_late_is_not_used_twice() {
         let (mut serials, node) = (Serials::default(), NodeId(1));
         let first = spares(0, node).start;
-        assert!(serials.borrow(node, first + LOAN));
+        assert!(serials.borrow(node, first + LOAN, 0));
         let taken = serials.take(node);
-        serials.borrow(node, first);
+        serials.borrow(node, first, 0);
         assert!(serials.take(node) > taken);
     }
 }

@@ -47,6 +47,10 @@ impl Masters {
             Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
         }
+        let floor = env.config.moves.floor(env.me(), request);
+        if floor.is_none_or(|floor| stocks.serials().is_leased_below(floor)) {
+            return self.defer(env, order, Refusal::CatchingUp);
+        }
         match stocks.check_quota(env, &order) {
             Quota::HasRoom => {}
             Quota::Recounting => return self.defer(env, order, Refusal::Overloaded),

@@ -1,9 +1,11 @@
 //! What a stock can reach beyond its own state.
 
+use super::forwarding::Seeker;
 use super::ledger::{Ledger, ReadyKey};
 use crate::carrier::Carrier;
 use crate::env::{Env, REQUEST_DEADLINE};
 use crate::journal::Pending;
+use crate::planted::{self, Bug};
 use crate::serials::{Lender, Serials};
 use crate::{IssueRequest, KeyId, Micros, Refusal, RequestId, Served};
 
@@ -34,10 +36,21 @@ pub(super) struct Common {
     pub ledger: Ledger,
     pub serials: Serials,
     pub lender: Lender,
+    pub seeker: Seeker,
     pub events: Vec<StockEvent>,
 }
 
 impl Common {
+    /// The ID that the pair's next must come after, wherever the two have lived. `None` if a move forbids any.
+    pub fn last_id(&self, env: &Env, request: &IssueRequest) -> Option<KeyId> {
+        let moves = &env.config.moves;
+        let mut floor = moves.floor(env.me(), request)?;
+        if moves.of(&request.slave).is_some() && !planted::has(Bug::LoanIgnoresMoves) {
+            floor = floor.max(self.serials.floor_for_newcomer(request.slave_node, moves.count()));
+        }
+        Some(self.ledger.pairs.last_issued(request).max(KeyId::before(floor)))
+    }
+
     pub fn fill(&mut self, env: &mut Env, order: Order, keys: Vec<ReadyKey>, bound: &Pending) {
         let ids = keys.iter().map(|key| key.id).collect();
         let served = self.ledger.issue(env, &order.request, keys, bound);

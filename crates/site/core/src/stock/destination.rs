@@ -14,6 +14,8 @@ use crate::wire::{Binding, StockMessage};
 pub(super) struct Destination {
     /// Binds to confirm, each by its last key.
     unconfirmed: VecDeque<Pending<KeyId>>,
+    /// As the source last said.
+    pub known_moves: u64,
 }
 
 impl Destination {
@@ -23,7 +25,7 @@ impl Destination {
 
     pub fn on_bind(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
         let Some(last) = binding.keys.last().map(|key| key.id) else { return };
-        common.lender.on_bind(shared.id, last);
+        common.lender.on_bind(shared.id, last, self.known_moves);
         let (tag_key, mut keys) = (shared.tag_key(&binding), Vec::new());
         for (key, paths) in binding.keys_with_paths() {
             match shared.take_key(tag_key.as_ref(), key) {
@@ -44,7 +46,7 @@ impl Destination {
         moves: Vec<(KeyId, KeyId)>,
     ) {
         let Some(&(_, last)) = moves.last() else { return };
-        common.lender.on_bind(shared.id, last);
+        common.lender.on_bind(shared.id, last, self.known_moves);
         let mut keys = Vec::new();
         for (old, new) in moves {
             match common.ledger.unbind(env, shared.id, old) {
@@ -57,7 +59,8 @@ impl Destination {
 
     pub fn on_borrow(&self, common: &mut Common, shared: &mut Shared) {
         let highest = common.ledger.account(shared.id).complete_to;
-        shared.send(StockMessage::Lent(common.lender.lend(shared.id, highest)));
+        let first = common.lender.lend(shared.id, highest);
+        shared.send(StockMessage::Lent(first, common.lender.known_moves(shared.id.source)));
     }
 
     pub fn confirm_durable(&mut self, env: &Env, shared: &mut Shared) {

@@ -2,6 +2,7 @@
 
 use super::context::{Common, Context, Order};
 use super::destination::Destination;
+use super::forwarding;
 use super::landing::Landing;
 use super::ledger::{Ending, Ledger};
 use super::ledger_sync::LedgerSync;
@@ -15,7 +16,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::wire::{
-    Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket,
+    Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
 use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND, Secret, StockStatus};
 
@@ -34,6 +35,8 @@ pub(super) struct End {
     landing: Landing,
     ledger_sync: LedgerSync,
     bad_frame_until: Option<Micros>,
+    /// The last `KnownMoves` of this session.
+    moves_told: u64,
 }
 
 impl End {
@@ -47,6 +50,7 @@ impl End {
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
+            moves_told: 0,
         }
     }
 
@@ -96,6 +100,13 @@ impl End {
         }
     }
 
+    /// Returns false if a session must open first.
+    pub fn tell(&mut self, env: &mut Env, message: StockMessage) -> bool {
+        self.connect(env);
+        self.shared.send(message);
+        self.shared.channel.is_open()
+    }
+
     /// Returns whether there is anything to send.
     pub fn on_connection(&mut self, env: &mut Env, is_open: bool) -> bool {
         if is_open {
@@ -140,6 +151,7 @@ impl End {
                     Role::Source(source) => source.open_session(cx.env, &mut cx.common.ledger),
                     Role::Destination(destination) => *destination = Destination::default(),
                 }
+                self.moves_told = 0;
                 self.shared.pool.open_session(&mut self.shared.channel);
                 self.ledger_sync = LedgerSync::open(&mut cx.common.ledger, &mut self.shared);
             }
@@ -169,7 +181,7 @@ impl End {
             (StockMessage::Finished(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.finish(env, shared.id, id, Ending::Reported))
             }
-            (StockMessage::Restore(keys), _) => Restoring::on_restore(env, &mut common.ledger, shared, keys),
+            (StockMessage::Restore(keys), _) => Restoring::on_restore(env, common, shared, keys),
             (StockMessage::Ledger { held, missing, complete_to }, _) => {
                 self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to)
             }
@@ -184,12 +196,30 @@ impl End {
             }
             (StockMessage::Borrow, Role::Destination(end)) => end.on_borrow(common, shared),
             (StockMessage::Bound(id), Role::Source(end)) => end.on_bound(id),
-            (StockMessage::Lent(first), Role::Source(end)) => {
-                end.loan.on_lent(&mut common.serials, shared.id.destination, first)
+            (StockMessage::Lent(first, moves), Role::Source(end)) => {
+                end.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
+            }
+            (StockMessage::KnownMoves(count), Role::Destination(end)) => end.known_moves = count,
+            (StockMessage::Seek(claim, stays), Role::Source(_)) => {
+                let Some(sighting) = forwarding::sight(env, &common.ledger, shared.id, &claim, stays) else {
+                    return;
+                };
+                if sighting == Sighting::Coming {
+                    self.ledger_sync.restoring.forward(claim.id.untagged());
+                }
+                shared.send(StockMessage::Sighted(claim, sighting));
+            }
+            (StockMessage::Sighted(claim, sighting), Role::Destination(_)) => {
+                common.seeker.on_sighting(env.now, shared.id.source, claim, sighting)
+            }
+            (StockMessage::Taken(claim), Role::Source(_)) => {
+                forwarding::on_taken(env, &mut common.ledger, shared.id, &claim)
             }
             // These are for the other end.
             (StockMessage::Bind(_) | StockMessage::Renumber(_) | StockMessage::Borrow, Role::Source(_))
-            | (StockMessage::Bound(_) | StockMessage::Lent(_), Role::Destination(_)) => {}
+            | (StockMessage::KnownMoves(_) | StockMessage::Sighted(..), Role::Source(_))
+            | (StockMessage::Seek(..) | StockMessage::Taken(_), Role::Destination(_))
+            | (StockMessage::Bound(_) | StockMessage::Lent(..), Role::Destination(_)) => {}
         }
     }
 
@@ -300,6 +330,10 @@ impl End {
                 shared.pool.working.insert(span, key);
                 shared.send(StockMessage::Arrived(span, payload.receipt()));
             }
+        }
+        let moves = cx.env.config.moves.count();
+        if shared.channel.leads && std::mem::replace(&mut self.moves_told, moves) != moves {
+            shared.send(StockMessage::KnownMoves(moves));
         }
         match &mut self.role {
             Role::Source(source) => source.advance(cx, shared, self.ledger_sync.is_in_step()),

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::ledger::{Ending, HeldKey, ReadyKey, Replay, StoredKey, TagKey};
+use super::context::Common;
+use super::ledger::{Ending, ReadyKey, Replay, StoredKey, TagKey};
 use super::{Order, Stocks};
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::StockId;
+use crate::wire::{KeyClaim, StockId};
 use crate::{AppName, CollectRequest, Denied, FullQuota, KeyId, Progress, Refusal, RetryToken, Served};
 
 /// Whether a slave can have a key.
@@ -86,44 +87,67 @@ impl Stocks {
 
 /// For slaves.
 impl Stocks {
-    /// If the answer depends on the source, this opens a session with it.
+    /// If the answer depends on another node, this opens a session with it.
     pub fn find(&mut self, env: &mut Env, request: &CollectRequest, id: KeyId) -> Finding {
         let Some(stock) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
-        let ledger = &self.common.ledger;
-        let account = ledger.find_account(stock);
+        let claim = KeyClaim { id, master: request.master.clone(), slave: request.slave.clone() };
+        let Common { ledger, seeker, .. } = &mut self.common;
         let is_caught_up = ledger.is_caught_up(stock);
-        let is_theirs = |key: &HeldKey| key.stored.tag_key.confirms(id, &request.master, &request.slave);
-        let finding = match ledger.get(stock, id.untagged()) {
-            Some(key) if key.stored.key.is_none() => Finding::Unsure(Refusal::CatchingUp),
-            Some(key) if !is_theirs(key) && !planted::has(Bug::WrongPair) => {
-                Finding::Denied(Denied::WrongPair)
-            }
-            Some(key) if key.handover.is_read && !key.handover.is_retried_by(request) => {
-                Finding::Denied(Denied::NotFound)
-            }
-            Some(key) if key.handover.is_sending => Finding::Unsure(Refusal::Overloaded),
-            Some(_) if ledger.may_be_stale(env, stock, id.untagged()) => Finding::Unsure(Refusal::CatchingUp),
-            Some(key) if key.handover.was_written && !key.handover.is_retried_by(request) => {
-                Finding::Unconfirmed
-            }
-            Some(_) => Finding::Ready,
-            // Its slave is at another node.
-            None if stock.source == env.me() && ledger.has_from(stock.source, id.untagged()) => {
-                Finding::Denied(Denied::WrongPair)
-            }
+        let (finding, may_be_inbound) = match ledger.locate(env.me(), id.untagged()) {
+            Some(place) => (self.examine(env, request, place, &claim), place == stock),
             None => {
-                let is_finished = account.is_some_and(|account| id.untagged() <= account.complete_to);
-                let source_is_retired = env.config.topology.neighbours(stock.source).is_empty();
-                match is_finished || source_is_retired || is_caught_up {
-                    true => Finding::Denied(Denied::NotFound),
-                    false => Finding::Unsure(Refusal::CatchingUp),
+                let has_moved_here =
+                    env.config.moves.of(&request.slave).is_some_and(|history| history.home == env.me());
+                let elsewhere = match has_moved_here {
+                    true => seeker.seek(env, &mut self.table, ledger, claim),
+                    false => Finding::Denied(Denied::NotFound),
+                };
+                let is_absent = ledger.would_hold(stock, id.untagged()) || env.is_retired(stock.source);
+                match elsewhere {
+                    Finding::Denied(Denied::NotFound) if !is_absent => {
+                        (Finding::Unsure(Refusal::CatchingUp), true)
+                    }
+                    finding => (finding, !is_absent),
                 }
             }
         };
-        if matches!(finding, Finding::Unsure(_)) && !is_caught_up {
+        if matches!(finding, Finding::Unsure(_)) && may_be_inbound && !is_caught_up {
             self.table.activate(env, stock).connect(env);
         }
         finding
+    }
+
+    /// For a key that the ledger has, in `place`.
+    fn examine(&self, env: &Env, request: &CollectRequest, place: StockId, claim: &KeyClaim) -> Finding {
+        let (ledger, untagged) = (&self.common.ledger, claim.id.untagged());
+        let key = ledger.get(place, untagged).expect("the key was just located");
+        let has_lived_at = |node| {
+            let history = env.config.moves.of(&claim.slave);
+            history.is_some_and(|history| history.former_homes().any(|home| home == node))
+        };
+        let is_for_slaves_home = place.destination == env.me() || has_lived_at(place.destination);
+        let is_theirs = || match place.is_for_guests() {
+            true => self.common.seeker.is_promised(claim),
+            false => ledger.is_claimed_rightly(env, place, claim) || planted::has(Bug::WrongPair),
+        };
+        let is_retried = key.handover.is_retried_by(request);
+        if !is_for_slaves_home && !place.is_for_guests() {
+            Finding::Denied(Denied::WrongPair)
+        } else if key.stored.key.is_none() {
+            Finding::Unsure(Refusal::CatchingUp)
+        } else if !is_theirs() {
+            Finding::Denied(Denied::WrongPair)
+        } else if key.handover.is_read && !is_retried {
+            Finding::Denied(Denied::NotFound)
+        } else if key.handover.is_sending {
+            Finding::Unsure(Refusal::Overloaded)
+        } else if ledger.may_be_stale(env, place, untagged) {
+            Finding::Unsure(Refusal::CatchingUp)
+        } else if key.handover.was_written && !is_retried {
+            Finding::Unconfirmed
+        } else {
+            Finding::Ready
+        }
     }
 
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
@@ -133,7 +157,7 @@ impl Stocks {
 
     pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
         for &id in ids {
-            if let Some(stock) = StockId::holding(id, env.me()) {
+            if let Some(stock) = self.common.ledger.locate(env.me(), id.untagged()) {
                 self.common.ledger.on_progress(env, stock, id.untagged(), progress);
             }
         }

@@ -7,6 +7,7 @@
 mod context;
 mod destination;
 mod end;
+mod forwarding;
 mod hand_over;
 mod landing;
 mod ledger;
@@ -30,9 +31,9 @@ use crate::carrier::{Carrier, CarrierEvent};
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
-use crate::serials::{Lender, Serials};
+use crate::serials::{self, Lender, Serials};
 use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
-use crate::{Micros, NodeId, StockStatus};
+use crate::{Micros, Moves, NodeId, StockStatus};
 
 pub(crate) struct Stocks {
     table: Table,
@@ -42,13 +43,16 @@ pub(crate) struct Stocks {
 impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
-        Self { table: Table::default(), common: Common { ledger, serials, lender, events: Vec::new() } }
+        let (table, seeker, events) = Default::default();
+        Self { table, common: Common { ledger, serials, lender, seeker, events } }
     }
 
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         let ledger = &mut self.common.ledger;
         match record {
+            // Its holders still have it, if it is unfinished.
+            Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, id) => {
                 if stock.peer_of(env.me()).is_some() {
@@ -93,6 +97,23 @@ impl Stocks {
 
     pub fn uncollected_keys(&self) -> u64 {
         self.common.ledger.uncollected()
+    }
+
+    /// The node has started, or its configuration has changed from `before`.
+    pub fn follow_moves(&mut self, env: &Env, before: &Moves) {
+        self.common.serials.aim_at(env.config.moves.highest_floor(env.me()));
+        if env.config.moves.has_returns(env.me(), before) {
+            self.common.ledger.on_return();
+        }
+    }
+
+    /// Above every key of this source's that has been entered here.
+    pub fn ceiling_of(&self, source: NodeId) -> u64 {
+        self.common.ledger.highest_serial(source).map_or(0, serials::lease_end)
+    }
+
+    pub fn sole_copies(&self, me: NodeId, slave: &str) -> u64 {
+        self.common.ledger.sole_copies(me, slave)
     }
 
     pub fn take_events(&mut self) -> impl Iterator<Item = StockEvent> {
@@ -169,6 +190,7 @@ impl Stocks {
 
     pub fn tick(&mut self, env: &mut Env) {
         self.common.ledger.tick(env);
+        self.common.seeker.tick(env, &mut self.table, &self.common.ledger);
         self.table.each(|end| end.tick(env, &self.common.ledger));
     }
 

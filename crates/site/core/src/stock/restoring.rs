@@ -1,9 +1,9 @@
-//! Ships again the bound keys that the other node has lost with its disk.
+//! Ships again the bound keys that the other node has lost with its disk, or seeks for a slave that has moved.
 
 use std::collections::BTreeSet;
 
-use super::context::Context;
-use super::ledger::{Ledger, StoredKey};
+use super::context::{Common, Context};
+use super::ledger::{Ledger, StoredKey, TagKey};
 use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment};
@@ -24,6 +24,13 @@ pub(super) struct Restoring {
 }
 
 impl Restoring {
+    /// A slave is waiting for this key.
+    pub fn forward(&mut self, untagged: KeyId) {
+        if self.owed.insert(untagged) {
+            self.next_try = 0;
+        }
+    }
+
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
         let now = cx.env.now;
         // Keys sent to a node that has lost its disk again would burn the pad that its secret needs.
@@ -31,7 +38,7 @@ impl Restoring {
             return;
         }
         self.next_try = now + RETRY_AFTER;
-        self.owed.retain(|id| cx.common.ledger.get(shared.id, *id).is_some());
+        self.owed.retain(|id| copy(&cx.common.ledger, shared, *id).is_some());
         while shared.shipping.recently_stalled(now).count() < SHIPMENTS_AT_ONCE
             && shared.shipping.live().count() < SHIPMENTS_AT_ONCE
             && self.ship_some(cx, shared).is_some()
@@ -47,12 +54,13 @@ impl Restoring {
         let took_one_path = lot.second.len == 0 && !lot.mixed;
         for key in keys {
             let spans = vec![heads.split_front(key.head_bytes), tails.split_front(key.tail_bytes)];
-            match ledger.get(shared.id, key.id).filter(|_| self.owed.remove(&key.id)) {
-                Some(entry) => {
-                    let single_path = entry.stored.single_path || took_one_path;
-                    let cut =
-                        KeySpans { id: key.id, spans, single_path, paths: Some(entry.stored.paths.clone()) };
-                    if let Some(binding) = shared.binding(vec![cut], &entry.stored.tag_key) {
+            match copy(ledger, shared, key.id).filter(|_| self.owed.remove(&key.id)) {
+                Some(stored) => {
+                    let blank = TagKey::default();
+                    let tag_key = ledger.get(shared.id, key.id).map_or(&blank, |own| &own.stored.tag_key);
+                    let single_path = stored.single_path || took_one_path;
+                    let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
+                    if let Some(binding) = shared.binding(vec![cut], tag_key) {
                         shared.send(StockMessage::Restore(binding));
                     }
                 }
@@ -61,13 +69,21 @@ impl Restoring {
         }
     }
 
-    /// Takes back keys that this node had lost.
-    pub fn on_restore(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, binding: Binding) {
+    /// Takes back keys that this node had lost, and takes in guests.
+    pub fn on_restore(
+        env: &mut Env,
+        Common { ledger, seeker, .. }: &mut Common,
+        shared: &mut Shared,
+        binding: Binding,
+    ) {
         let tag_key = shared.tag_key(&binding);
         for (key, paths) in binding.keys_with_paths() {
             let is_awaited = ledger.get(shared.id, key.id).is_some_and(|held| held.stored.key.is_none());
             match shared.take_key(tag_key.as_ref(), key) {
-                _ if !is_awaited => {}
+                Some(stored) if !is_awaited => {
+                    seeker.admit(env, ledger, shared.channel.peer, key.id, StoredKey { paths, ..stored })
+                }
+                None if !is_awaited => {}
                 Some(stored) => {
                     ledger.restore(env, shared.id, key.id, StoredKey { paths, ..stored });
                     env.journal.hurry();
@@ -91,7 +107,7 @@ impl Restoring {
                 on_their_way.extend(keys.iter().map(|key| key.id));
             }
         }
-        let held = |id: &KeyId| Some((*id, cx.common.ledger.get(shared.id, *id)?.stored.key.as_ref()?));
+        let held = |id: &KeyId| Some((*id, copy(&cx.common.ledger, shared, *id)?.key.as_ref()?));
         let mut unsent = self.owed.difference(&on_their_way).filter_map(held).peekable();
         let (_, first_key) = unsent.peek()?;
         let least = first_key.len() as u32 + payload::overhead(shared.id, false);
@@ -111,6 +127,13 @@ impl Restoring {
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(())
     }
+}
+
+/// An owed key, which is in another stock if its slave has moved.
+fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<&'a StoredKey> {
+    let source = Some(shared.id.source).filter(|_| shared.channel.leads);
+    let elsewhere = || ledger.get(ledger.locate_own(source?, untagged)?, untagged);
+    ledger.get(shared.id, untagged).or_else(elsewhere).map(|held| &held.stored)
 }
 
 /// Further relays are about to see these keys, whether or not the shipment arrives.

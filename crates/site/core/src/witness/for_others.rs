@@ -22,6 +22,10 @@ impl NotesForOthers {
         self.kept(node).note = note;
     }
 
+    pub fn serial_ceiling(&self, node: NodeId) -> u64 {
+        self.notes.get(&node).map_or(0, |kept| kept.note.serial_ceiling)
+    }
+
     pub fn answer(&mut self, env: &mut Env, node: NodeId, run: RunId) {
         env.send(node, &Packet::Witness(WitnessMessage::Answer { run, kept: *self.kept(node) }));
     }

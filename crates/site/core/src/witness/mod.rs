@@ -107,6 +107,11 @@ impl Witnesses {
         }
     }
 
+    /// Above every serial number that this disk's runs have used.
+    pub fn serial_ceiling(&self) -> u64 {
+        self.note.serial_ceiling
+    }
+
     /// The witnesses that have not noted the last two stamps.
     pub fn silent(&self, env: &Env) -> Vec<NodeId> {
         let is_behind = |kept: &KeptNote| kept.note.stamp.count + 1 < self.note.stamp.count;

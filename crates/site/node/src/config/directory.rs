@@ -38,6 +38,19 @@ pub struct Application {
     /// How often the name was revoked before it was last enrolled.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked_before: u32,
+    /// Its stays at nodes before the present one, oldest first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub moved_from: Vec<FormerHome>,
+}
+
+/// A [`Stay`](keybraid_core::Stay), which has the meaning of each member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerHome {
+    pub node: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ceiling: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revoked: bool,
 }
 
 impl Application {

@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hashbrown::{DefaultHashBuilder, HashTable};
-use keybraid_core::{NodeId, Priority};
+use keybraid_core::{History, Moves, NodeId, Priority, Stay};
 
-use super::directory::read_directory;
+use super::directory::{FormerHome, read_directory};
 use super::text::Fingerprint;
 
 const MAX_NAME_BYTES: usize = 1024;
@@ -45,13 +46,14 @@ pub struct DirectoryIndex {
     only_certs: HashMap<u32, Vec<Fingerprint>>,
     /// Of each name that ever was.
     pub(super) times_revoked: BTreeMap<String, u32>,
+    pub(super) moves: Arc<Moves>,
 }
 
 impl DirectoryIndex {
     pub fn build(text: &str, nodes: &HashMap<String, NodeId>, here: NodeId) -> Result<Self> {
         ensure!(u32::try_from(text.len()).is_ok(), "the directory is over 4 GiB");
         let mut index = Self::default();
-        let mut revoked = HashSet::new();
+        let (mut revoked, mut histories) = (HashSet::new(), Vec::new());
         for line in read_directory(text) {
             let (line, application) = line?;
             let name_bytes = application.name.len();
@@ -59,12 +61,13 @@ impl DirectoryIndex {
                 (1..=MAX_NAME_BYTES).contains(&name_bytes),
                 "line {line}: a name needs 1 to {MAX_NAME_BYTES} bytes"
             );
-            let node = nodes.get(&application.node);
+            let id_of = |name: &String| {
+                nodes.get(name).copied().with_context(|| format!("line {line}: no node is called {name:?}"))
+            };
             let enrolment = Enrolment {
                 name_at: index.names.len() as u32,
                 name_bytes: name_bytes as u16,
-                node: *node
-                    .with_context(|| format!("line {line}: no node is called {:?}", application.node))?,
+                node: id_of(&application.node)?,
                 priority: application.priority,
                 shielded: application.shielded,
                 refuse_single_path: application.refuse_single_path,
@@ -74,6 +77,13 @@ impl DirectoryIndex {
             };
             if application.times_revoked() > 0 {
                 index.times_revoked.insert(application.name.clone(), application.times_revoked());
+            }
+            if !application.moved_from.is_empty() {
+                let stay = |home: &FormerHome| {
+                    Ok(Stay { node: id_of(&home.node)?, ceiling: home.ceiling, is_revoked: home.revoked })
+                };
+                let earlier = application.moved_from.iter().map(stay).collect::<Result<_>>()?;
+                histories.push((application.name.as_str().into(), History { home: enrolment.node, earlier }));
             }
             if application.revoked {
                 revoked.insert(enrolment.name_at);
@@ -92,6 +102,7 @@ impl DirectoryIndex {
         }
         index.enrolments.retain(|enrolment| !revoked.contains(&enrolment.name_at));
         index.names.shrink_to_fit();
+        index.moves = Arc::new(histories.into_iter().collect());
         if index.enrolments.iter().any(|enrolment| enrolment.restricted) {
             index.read_restrictions(text, here)?;
         }

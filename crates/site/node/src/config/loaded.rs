@@ -143,7 +143,13 @@ impl Loaded {
         let applications = directory.times_revoked.clone();
         let listed = Revocations { applications, ..Revocations::of(&map, &[]) };
         let loaded = Self {
-            core: keybraid_core::Config { id, topology, witnesses, limits: settings.limits },
+            core: keybraid_core::Config {
+                id,
+                topology,
+                moves: directory.moves.clone(),
+                witnesses,
+                limits: settings.limits,
+            },
             revision: Revision {
                 map: files.digest(&settings.map),
                 directory: files.digest(&settings.directory),

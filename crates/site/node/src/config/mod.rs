@@ -16,7 +16,7 @@ mod text;
 mod update;
 
 pub use change::{Refused, change};
-pub use directory::{Application, directory_text, parse_directory};
+pub use directory::{Application, FormerHome, directory_text, parse_directory};
 pub use edition::{Change, Edition, FORMAT, SharedFile};
 pub use editions::{ASIDE_FILE, EDITION_FILE, Editions};
 pub use index::{DirectoryIndex, Enrolment};

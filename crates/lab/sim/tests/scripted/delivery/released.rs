@@ -15,8 +15,13 @@ const RECORD: (&[u8], &[u8]) = (
 
 #[test]
 fn a_stored_reply_answers_its_retry_and_is_then_erased() {
-    let config =
-        Config { id: NodeId(5), topology: Arc::default(), witnesses: vec![], limits: Limits::default() };
+    let config = Config {
+        id: NodeId(5),
+        topology: Arc::default(),
+        moves: Arc::default(),
+        witnesses: vec![],
+        limits: Limits::default(),
+    };
     let (rng, at) =
         (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), |micros| Now { micros, unix_ms: 0 });
     let mut node =

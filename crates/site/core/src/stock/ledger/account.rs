@@ -15,6 +15,8 @@ pub(crate) struct Account {
     /// Every key up to this one has been entered, so one that is not here now is finished.
     pub complete_to: KeyId,
     stored_complete_to: KeyId,
+    /// Its `complete_to` when a slave last came back to this node.
+    pub(super) before_return: KeyId,
     /// How many of the keys this node has issued, or may have.
     pub issued: usize,
     /// How many of the keys this node has lost.

@@ -37,7 +37,9 @@ impl Ledger {
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
         let mut served = Served::default();
         for &id in &request.ids {
-            let held = StockId::holding(id, env.me()).and_then(|stock| self.get_mut(stock, id.untagged()));
+            let stock = self.locate(env.me(), id.untagged()).expect("the key was just found");
+            served.possible_repeat |= self.may_have_travelled(env, stock, &request.slave, id.untagged());
+            let held = self.get_mut(stock, id.untagged());
             let HeldKey { stored, handover, in_doubt, .. } = held.expect("the key was just found");
             let key = stored.key.clone().expect("the key was just found");
             if !handover.is_retried_by(request) {

@@ -7,6 +7,7 @@ mod account;
 mod handover;
 mod key;
 mod linger;
+mod moved;
 mod pairs;
 mod reconcile;
 mod retries;
@@ -27,7 +28,7 @@ use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -60,11 +61,6 @@ impl Ledger {
     /// Whether a peer may enter this key in `stock`.
     pub fn is_vacant(&self, stock: StockId, untagged: KeyId) -> bool {
         untagged.origin() == Some((stock.source, stock.grade)) && self.get(stock, untagged).is_none()
-    }
-
-    /// Whether this key is in any of `source`'s stocks.
-    pub fn has_from(&self, source: NodeId, untagged: KeyId) -> bool {
-        self.accounts_from(source).any(|account| account.entries.contains_key(&untagged))
     }
 
     pub fn account(&mut self, stock: StockId) -> &mut Account {
@@ -187,7 +183,7 @@ impl Ledger {
         env.journal.delete(Record::Key(stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
-        if ending != Ending::Reported && stock.source != stock.destination {
+        if ending != Ending::Reported && stock.source != stock.destination && !stock.is_for_guests() {
             account.to_report.push(untagged);
         }
         if let (Ending::Expired, Some(issued), Some(key)) = (ending, &stored.issued, &stored.key)
@@ -252,10 +248,6 @@ impl Ledger {
             true => self.on_collected(stock, untagged),
             false => self.account(stock).collected.push(untagged),
         }
-    }
-
-    fn accounts_from(&self, source: NodeId) -> impl Iterator<Item = &Account> {
-        self.accounts.iter().filter(move |(stock, _)| stock.source == source).map(|(_, account)| account)
     }
 
     fn insert(&mut self, env: &Env, stock: StockId, untagged: KeyId, entry: HeldKey) {

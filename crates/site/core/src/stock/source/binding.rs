@@ -139,7 +139,7 @@ impl Source {
     fn renumber_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared) {
         let mut wanted_by_size: BTreeMap<u32, u32> = BTreeMap::new();
         for (Order { request, .. }, _) in &self.waiting {
-            let last = cx.common.ledger.pairs.last_issued(request);
+            let last = cx.common.last_id(cx.env, request).unwrap_or_default();
             if self.ready.is_overtaken(request.key_bytes, last) {
                 let wanted = wanted_by_size.entry(request.key_bytes).or_default();
                 *wanted = (*wanted + request.count).min(BATCH);

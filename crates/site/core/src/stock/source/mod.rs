@@ -198,12 +198,12 @@ impl Source {
                 common.return_over_quota(order);
                 continue;
             }
-            let last = common.ledger.pairs.last_issued(request);
-            // Its slave has moved here, and every key bound for it would be too old.
-            if common.serials.is_above_loan(request.slave_node, last.serial()) {
+            // After a move, every key that can be bound under a loan may be too old.
+            let is_passable = |last: &KeyId| !common.serials.is_above_loan(request.slave_node, last.serial());
+            let Some(last) = common.last_id(env, request).filter(is_passable) else {
                 self.refuse(env, common, (order, rank), Refusal::CatchingUp);
                 continue;
-            }
+            };
             let wants_two_paths = request.refuse_single_path || self.supply.second_path.is_found();
             let unfit = |key: &ReadyKey| key.is_stale(now) || (key.single_path && wants_two_paths);
             let Some(keys) =

@@ -1,0 +1,64 @@
+//! An operator who moves applications, in the steps that `admin move` takes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keybraid_core::{AppName, Config, History, Inquiry, MachineId, NodeId, Stay, Unsettled};
+
+use crate::world::World;
+
+/// What the operator has signed. Each machine learns of it only when it is told.
+#[derive(Default)]
+pub struct Mover {
+    histories: BTreeMap<AppName, History>,
+}
+
+impl Mover {
+    pub fn relocate(&mut self, application: &AppName, from: NodeId, to: NodeId) {
+        let new = || History { home: from, earlier: Vec::new() };
+        let history = self.histories.entry(application.clone()).or_insert_with(new);
+        history.earlier.push(Stay { node: from, ceiling: None, is_revoked: false });
+        history.home = to;
+    }
+
+    /// The name of an application that has moved is revoked, and enrolled again where it is.
+    pub fn enrol_again(&mut self, application: &str) {
+        let stays = self.histories.get_mut(application).into_iter().flat_map(|history| &mut history.earlier);
+        stays.for_each(|stay| stay.is_revoked = true);
+    }
+
+    pub fn tell(&self, world: &mut World, machine: MachineId) {
+        let moves = Arc::new(self.histories.clone().into_iter().collect());
+        let config = Config { moves, ..world.config(machine.node).clone() };
+        world.configure(machine, &config);
+    }
+
+    /// Asks the machines that are running and that `answers` allows, and records the ceilings that follow.
+    pub fn settle(
+        &mut self,
+        world: &World,
+        application: &str,
+        has_stopped: bool,
+        answers: impl Fn(MachineId) -> bool,
+    ) -> Result<(), Unsettled> {
+        let nodes = (0..world.topology().node_slots() as u16).map(NodeId);
+        let asked: Vec<_> =
+            nodes.flat_map(|node| world.machines_of(node)).filter(|id| answers(*id)).collect();
+        let stays = self.histories.get_mut(application).into_iter().flat_map(|history| &mut history.earlier);
+        for (place, stay) in stays.enumerate().filter(|(_, stay)| stay.ceiling.is_none()) {
+            let ask = |id: &MachineId| Some((id.node, world.machine(*id)?.testimony(application, stay.node)));
+            let inquiry = Inquiry {
+                node: stay.node,
+                place,
+                machines: world.machines_of(stay.node).count(),
+                witnesses: &world.config(stay.node).witnesses,
+                heard: &Vec::from_iter(asked.iter().filter_map(ask)),
+                has_stopped,
+                // A clock that is of no help, so that tests rest on the records alone.
+                unix_ms: 0,
+            };
+            stay.ceiling = Some(inquiry.ceiling()?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! Applications that change node. The checker holds every pair's IDs to their order throughout.
+
+use keybraid_core::wire::{Message, StockMessage};
+use keybraid_core::{Denied, MILLISECOND, MachineId, NodeId, Refusal, SECOND, Served, Topology, Unsettled};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request, Which};
+
+use crate::net::*;
+
+fn tell(net: &mut Net, mover: &Mover, nodes: &[NodeId]) {
+    for machine in Vec::from_iter(nodes.iter().flat_map(|node| net.world().machines_of(*node))) {
+        mover.tell(net.world(), machine);
+    }
+    net.wait(MILLISECOND);
+}
+
+/// A whole move, of which every node hears.
+fn relocate(net: &mut Net, mover: &mut Mover, application: &str, from: NodeId, to: NodeId) {
+    mover.relocate(&application.into(), from, to);
+    tell(net, mover, &EVERY_NODE);
+    mover.settle(net.world(), application, false, |_| true).unwrap();
+    tell(net, mover, &EVERY_NODE);
+}
+
+/// Each restart takes a new lease, so this node's IDs end up far above the others'.
+fn run_ahead(net: &mut Net, node: NodeId) {
+    for _ in 0..3 {
+        net.restart(&[node], DiskFate::Kept);
+        net.wait(SECOND);
+    }
+}
+
+fn ask_machine(net: &mut Net, machine: MachineId, pair: &Pair) -> Reply {
+    let id = net.world().call_machine(machine, Request::Issue(pair.request.clone()), Delivery::Whole);
+    net.finish_asking(pair, id).expect("the machine is running")
+}
+
+fn retire(net: &mut Net, gone: NodeId) {
+    let links = net
+        .world()
+        .topology()
+        .links()
+        .iter()
+        .filter(|link| ![link.ends.leader, link.ends.follower].contains(&gone))
+        .copied()
+        .collect();
+    let topology = std::sync::Arc::new(Topology::new(links, Default::default()));
+    for node in EVERY_NODE.into_iter().filter(|node| *node != gone) {
+        net.world().reconfigure(node, |config| config.topology = topology.clone());
+    }
+}
+
+fn is_on_a_disk(net: &Net, served: &Served) -> bool {
+    EVERY_NODE.iter().any(|node| served.keys.iter().any(|(_, key)| net.disk_holds(*node, key.expose())))
+}
+
+#[test]
+fn a_master_keeps_its_keys_and_its_order_wherever_it_goes() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let (stayer, neighbour) = (Pair::new(1, A, B), Pair::new(2, R1, B));
+    // Keys are then ready at the next home, under IDs that are too low.
+    net.rekey_for(2 * SECOND, &neighbour);
+    run_ahead(&mut net, A);
+    for home in [R1, B, R3, A] {
+        let (old, waiting) = (pair.clone(), net.ask(&pair).unwrap());
+        relocate(&mut net, &mut mover, "master-0", pair.node, home);
+        pair.node = home;
+        assert!(net.rekey(&pair).keys[0].0 > waiting.keys[0].0);
+        assert!(!net.collect(&pair, &waiting).unwrap().possible_repeat);
+        assert_eq!(refusal(&net.ask(&old)), Some(Refusal::CatchingUp));
+        [&stayer, &neighbour, &pair].into_iter().for_each(|pair| net.rekey_for(SECOND, pair));
+    }
+}
+
+#[test]
+fn the_new_home_waits_until_the_old_one_is_known_to_have_stopped() {
+    let (mut net, mut mover, old, new) = (Net::warm(), Mover::default(), Pair::a_to_b(), Pair::new(0, R1, B));
+    mover.relocate(&old.request.master, A, R1);
+    tell(&mut net, &mover, &[R1, R2, R3, R4, B]);
+    assert_eq!(mover.settle(net.world(), "master-0", false, |_| true), Err(Unsettled::MayBeIssuing));
+    assert_eq!(refusal(&net.ask(&new)), Some(Refusal::CatchingUp));
+    run_ahead(&mut net, A);
+    net.rekey(&old);
+
+    tell(&mut net, &mover, &[A]);
+    mover.settle(net.world(), "master-0", false, |machine| machine.node == A).unwrap();
+    tell(&mut net, &mover, &[R1]);
+    net.rekey(&new);
+    net.restart(&[R1], DiskFate::Empty);
+    net.within(10 * SECOND, |net| net.try_rekey(&new).is_ok());
+}
+
+#[test]
+fn a_dead_nodes_witnesses_say_how_high_its_ids_got() {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    let (local, moved) = (Pair::new(0, A, A), Pair::new(0, R1, R2));
+    run_ahead(&mut net, A);
+    // No other node has seen this ID.
+    let last = net.rekey(&local).keys[0].0;
+    net.kill(A, DiskFate::Empty);
+    mover.relocate(&local.request.master, A, R1);
+    mover.relocate(&local.request.slave, A, R2);
+    let too_few = mover.settle(net.world(), "master-0", true, |machine| machine.node == R1);
+    assert!(matches!(too_few, Err(Unsettled::SilentWitnesses(_))), "{too_few:?}");
+    mover.settle(net.world(), "master-0", true, |_| true).unwrap();
+    tell(&mut net, &mover, &EVERY_NODE);
+    net.wait(4 * SECOND);
+    assert!(net.rekey(&moved).keys[0].0 > last);
+}
+
+#[test]
+fn a_slave_collects_at_its_new_home_and_every_copy_is_then_erased() {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    let mut pair = Pair::a_to_b().with(|request| request.count = 5);
+    for home in [R4, A, R1, B] {
+        let waiting = net.ask(&pair).unwrap();
+        // After this, no node knows whose the keys are.
+        net.restart(&[A], DiskFate::Kept);
+        net.wait(3 * SECOND);
+        relocate(&mut net, &mut mover, "slave-0", pair.request.slave_node, home);
+        pair.request.slave_node = home;
+        assert!(net.collect(&pair, &waiting).unwrap().possible_repeat);
+        net.wait(MILLISECOND);
+        assert_eq!(net.collect(&pair, &waiting).unwrap_err(), Denied::NotFound);
+        assert!(!net.rekey(&pair).possible_repeat);
+        net.wait(5 * SECOND);
+        assert!(!is_on_a_disk(&net, &waiting));
+    }
+}
+
+#[test]
+fn either_copy_is_enough_and_a_shielded_key_stays_shielded() {
+    for (dead, shielded) in [(A, false), (B, false), (B, true)] {
+        let links = [THREE_PATHS, &[(R1, R2)]].concat();
+        let (mut net, mut mover) = (Net::warm_with(&links, Default::default()), Mover::default());
+        let mut pair = Pair::a_to_b().with(|request| request.grade.shielded = shielded);
+        let waiting = net.ask(&pair).unwrap();
+        net.kill(dead, DiskFate::Empty);
+        net.wait(4 * SECOND);
+        mover.relocate(&pair.request.slave, B, R1);
+        tell(&mut net, &mover, &EVERY_NODE);
+        pair.request.slave_node = R1;
+        net.collect(&pair, &waiting).unwrap();
+    }
+}
+
+#[test]
+fn a_lost_reply_and_a_crash_of_the_new_home_lose_no_key() {
+    let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
+    let waiting = net.ask(&Pair::a_to_b()).unwrap();
+    relocate(&mut net, &mut mover, "slave-0", B, R1);
+    for disk in [DiskFate::Kept, DiskFate::Empty] {
+        assert!(net.collect_with(&moved, &waiting, Delivery::Broken).is_none());
+        net.wait(SECOND);
+        net.restart(&[R1], disk);
+        net.wait(3 * SECOND);
+    }
+    net.collect_within(5 * SECOND, &moved, &waiting);
+}
+
+#[test]
+fn keys_wait_for_a_silent_holder_and_are_gone_once_it_is_retired() {
+    let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
+    let [first, second] = [(); 2].map(|()| net.ask(&Pair::new(0, A, A)).unwrap());
+    assert_eq!(net.world().node(A).unwrap().testimony("slave-0", A).sole_copies, 2);
+    let cut_off = net.begin(Fault::Partition(Partition::of(vec![A])));
+    relocate(&mut net, &mut mover, "slave-0", A, R1);
+    assert_eq!(refusal(&net.collect(&moved, &first)), Some(Refusal::PeerUnreachable));
+    net.end(cut_off);
+    net.within(10 * SECOND, |net| net.collect(&moved, &first).is_ok());
+
+    net.kill(A, DiskFate::Empty);
+    retire(&mut net, A);
+    assert_eq!(net.collect(&moved, &second).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn only_the_slaves_own_signed_home_is_sent_its_key() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let waiting = net.ask(&pair).unwrap();
+    let start = net.sent.len();
+
+    // Another slave has moved from the same node.
+    relocate(&mut net, &mut mover, "slave-1", B, R1);
+    let other = Pair::new(0, A, R1).with(|request| request.slave = "slave-1".into());
+    assert_eq!(net.collect(&other, &waiting).unwrap_err(), Denied::WrongPair);
+
+    // Only R2 says that the slave lives there.
+    let mut lie = Mover::default();
+    lie.relocate(&pair.request.slave, B, R2);
+    tell(&mut net, &lie, &[R2]);
+    assert!(refusal(&net.collect(&Pair::new(0, A, R2), &waiting)).is_some());
+
+    // The name has a new holder.
+    mover.relocate(&pair.request.slave, B, R3);
+    mover.enrol_again("slave-0");
+    tell(&mut net, &mover, &EVERY_NODE);
+    assert_eq!(net.collect(&Pair::new(0, A, R3), &waiting).unwrap_err(), Denied::NotFound);
+
+    let mut messages = net.sent[start..].iter().flat_map(|sent| sent.packet.messages());
+    assert!(!messages.any(|message| matches!(message, Message::Stock(StockMessage::Restore(_)))));
+}
+
+/// R1 saw no bind under A's last lease, so its spares are below the pair's last ID.
+#[test]
+fn a_moved_slave_gets_no_lower_id_when_the_masters_node_restarts_without_witnesses() {
+    for has_bound_since in [false, true] {
+        let (mut net, mut mover) = (Net::warm(), Mover::default());
+        let (moved, resident) = (Pair::new(0, A, R1), Pair::new(1, A, R1));
+        net.rekey(&resident);
+        run_ahead(&mut net, A);
+        let last = net.rekey(&Pair::a_to_b()).keys[0].0;
+        relocate(&mut net, &mut mover, "slave-0", B, R1);
+        if has_bound_since {
+            net.rekey(&resident);
+        }
+        let cut_off = net.begin(Fault::Partition(Partition::of(vec![A, R1])));
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(4 * SECOND);
+        net.rekey(&resident);
+        assert_eq!(refusal(&net.try_rekey(&moved)), (!has_bound_since).then_some(Refusal::CatchingUp));
+        net.end(cut_off);
+        net.wait(5 * SECOND);
+        assert!(net.rekey(&moved).keys[0].0 > last);
+    }
+}
+
+#[test]
+fn a_standby_that_hears_of_a_move_first_does_not_let_its_partner_issue() {
+    let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, R1, B));
+    net.world().add_standby(R1);
+    run_ahead(&mut net, A);
+    net.rekey(&Pair::a_to_b());
+    mover.relocate(&moved.request.master, A, R1);
+    tell(&mut net, &mover, &[A, B]);
+    mover.settle(net.world(), "master-0", false, |_| true).unwrap();
+
+    let standby = net.world().resolve(R1, Which::Standby);
+    mover.tell(net.world(), standby);
+    assert_eq!(refusal(&ask_machine(&mut net, standby, &moved)), Some(Refusal::CatchingUp));
+    tell(&mut net, &mover, &[R1]);
+    net.wait(100 * MILLISECOND);
+    ask_machine(&mut net, standby, &moved).unwrap();
+}

@@ -1,0 +1,223 @@
+//! Brings a key to a slave that has moved since the key was bound.
+//!
+//! No node knows for sure whose a stored key is until its slave names it, so nothing moves ahead of
+//! need. The new home then asks the key's source and the slave's former homes, and any that has it
+//! ships it. They keep their copies until the slave has read the reply, so the new home's is only a **guest**.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::hand_over::Finding;
+use super::ledger::{Ending, Ledger, StoredKey};
+use super::table::Table;
+use crate::env::{Env, MAX_WAITING};
+use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
+use crate::{AuditEntry, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+
+const ASK_EVERY: Micros = 200 * MILLISECOND;
+/// A node that lacked a key may have been sent it again since.
+const ANSWERS_LAST: Micros = 2 * SECOND;
+/// How long a key is awaited, and how long it is remembered once it is finished.
+const PROMISE_LASTS: Micros = 10 * SECOND;
+
+/// One node that may hold the key.
+#[derive(Default)]
+struct Holder {
+    next_ask: Micros,
+    said: Option<Sighting>,
+}
+
+struct Search {
+    started: Micros,
+    holders: BTreeMap<NodeId, Holder>,
+    is_reported: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Coming,
+    Arrived,
+    /// It is finished, and its holders have been told.
+    Told,
+}
+
+/// A holder has checked this claim. A guest comes without its tag key, which would let this node claim others.
+struct Promise {
+    claim: KeyClaim,
+    stage: Stage,
+    since: Micros,
+}
+
+/// The new home's side.
+#[derive(Default)]
+pub(super) struct Seeker {
+    searches: BTreeMap<KeyClaim, Search>,
+    /// By untagged ID.
+    promises: BTreeMap<KeyId, Promise>,
+}
+
+impl Seeker {
+    /// Whether the guest of this ID is for this pair.
+    pub fn is_promised(&self, claim: &KeyClaim) -> bool {
+        self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.claim == *claim)
+    }
+
+    /// Asks after a key that is not here. The slave must have moved here.
+    pub fn seek(&mut self, env: &mut Env, table: &mut Table, ledger: &Ledger, claim: KeyClaim) -> Finding {
+        let moves = env.config.moves.clone();
+        let (Some(history), Some((source, grade))) = (moves.of(&claim.slave), claim.id.origin()) else {
+            return Finding::Denied(Denied::NotFound);
+        };
+        if self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.stage != Stage::Coming) {
+            return Finding::Denied(Denied::NotFound);
+        }
+        if self.searches.len() >= MAX_WAITING && !self.searches.contains_key(&claim) {
+            return Finding::Unsure(Refusal::Overloaded);
+        }
+        let new = || Search { started: env.now, holders: BTreeMap::new(), is_reported: false };
+        let search = self.searches.entry(claim.clone()).or_insert_with(new);
+        let (mut is_coming, mut is_unanswered) = (false, false);
+        for node in holders(env, history, source) {
+            let holder = search.holders.entry(node).or_default();
+            if node == env.me() {
+                holder.said = Some(absence(env, ledger, history, claim.id));
+            } else if matches!(holder.said, None | Some(Sighting::Coming)) && env.now >= holder.next_ask {
+                let stock = StockId { source: node, destination: env.me(), grade };
+                let message = StockMessage::Seek(claim.clone(), history.earlier.len() as u32);
+                if table.activate(env, stock).tell(env, message) {
+                    holder.next_ask = env.now + ASK_EVERY;
+                }
+            }
+            match holder.said {
+                Some(Sighting::WrongPair) => return Finding::Denied(Denied::WrongPair),
+                Some(Sighting::Finished) => return Finding::Denied(Denied::NotFound),
+                Some(Sighting::Coming) => is_coming = true,
+                Some(Sighting::Lacking) => {}
+                None => is_unanswered = true,
+            }
+        }
+        if is_coming || is_unanswered {
+            return Finding::Unsure(if is_coming { Refusal::CatchingUp } else { Refusal::PeerUnreachable });
+        }
+        let both_are_gone = env.is_retired(source) && history.former_homes().any(|home| env.is_retired(home));
+        if both_are_gone && !std::mem::replace(&mut search.is_reported, true) {
+            report_lost(env, claim);
+        }
+        Finding::Denied(Denied::NotFound)
+    }
+
+    pub fn on_sighting(&mut self, now: Micros, from: NodeId, claim: KeyClaim, sighting: Sighting) {
+        let Some(holder) = self.searches.get_mut(&claim).and_then(|search| search.holders.get_mut(&from))
+        else {
+            return;
+        };
+        holder.said = Some(sighting);
+        if sighting == Sighting::Coming {
+            let untagged = claim.id.untagged();
+            self.promises.entry(untagged).or_insert(Promise { claim, stage: Stage::Coming, since: now });
+        }
+    }
+
+    /// Takes in a key that `from` has shipped, if it was promised.
+    pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, key: StoredKey) {
+        let Some(promise) = self.promises.get_mut(&id).filter(|promise| promise.stage == Stage::Coming)
+        else {
+            return;
+        };
+        let (Some(history), Some(guests)) =
+            (env.config.moves.of(&promise.claim.slave), StockId::of_guest(id))
+        else {
+            return;
+        };
+        if holders(env, history, guests.source).contains(&from) && ledger.locate(env.me(), id).is_none() {
+            promise.stage = Stage::Arrived;
+            ledger.restore(env, guests, id, key);
+        }
+    }
+
+    /// Tells the holders of each guest that is finished, so that they erase it.
+    pub fn tick(&mut self, env: &mut Env, table: &mut Table, ledger: &Ledger) {
+        let (now, moves) = (env.now, env.config.moves.clone());
+        self.searches.retain(|_, search| now < search.started + ANSWERS_LAST);
+        self.promises.retain(|&id, promise| {
+            let Some(guests) = StockId::of_guest(id) else { return false };
+            if promise.stage == Stage::Arrived && ledger.get(guests, id).is_none() {
+                (promise.stage, promise.since) = (Stage::Told, now);
+                let all = moves.of(&promise.claim.slave).map(|history| holders(env, history, guests.source));
+                let me = env.me();
+                for node in all.into_iter().flatten().filter(|node| *node != me) {
+                    let stock = StockId { source: node, destination: me, grade: guests.grade };
+                    table.activate(env, stock).tell(env, StockMessage::Taken(promise.claim.clone()));
+                }
+            }
+            promise.stage == Stage::Arrived || now < promise.since + PROMISE_LASTS
+        });
+    }
+}
+
+/// The nodes that may have a copy of a key from `source`, outside the stock that this one shares with it.
+fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
+    let homes = history.former_homes().filter(|home| *home != env.me());
+    homes.chain([source]).filter(|node| !env.is_retired(*node)).collect()
+}
+
+fn report_lost(env: &mut Env, KeyClaim { id, master, slave }: KeyClaim) {
+    let (unix_ms, event) = (env.unix_ms, AuditEvent::Lost);
+    env.journal.audit(AuditEntry { unix_ms, event, id, master, slave, key_bits: 0, paths: Vec::new() });
+}
+
+/// A holder's answer to `asker`, who knows of `stays`. `None` if it cannot say yet.
+pub(super) fn sight(
+    env: &Env,
+    ledger: &Ledger,
+    asker: StockId,
+    claim: &KeyClaim,
+    stays: u32,
+) -> Option<Sighting> {
+    let history = residence(env, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
+    let untagged = claim.id.untagged();
+    let Some(stock) = copy_for(env, ledger, history, claim.id) else {
+        return Some(absence(env, ledger, history, claim.id));
+    };
+    let held = ledger.get(stock, untagged).filter(|held| held.stored.key.is_some())?;
+    if !ledger.is_claimed_rightly(env, stock, claim) {
+        Some(Sighting::WrongPair)
+    } else if held.handover.is_read {
+        Some(Sighting::Finished)
+    } else {
+        (!ledger.may_be_stale(env, stock, untagged)).then_some(Sighting::Coming)
+    }
+}
+
+/// The slave has the key from its new home.
+pub(super) fn on_taken(env: &mut Env, ledger: &mut Ledger, asker: StockId, claim: &KeyClaim) {
+    let stock = residence(env, asker, claim).and_then(|history| copy_for(env, ledger, history, claim.id));
+    if let Some(stock) = stock.filter(|stock| ledger.is_claimed_rightly(env, *stock, claim)) {
+        ledger.finish(env, stock, claim.id.untagged(), Ending::Collected);
+    }
+}
+
+/// An ID is no secret, so only the operator's word that the slave lives at the asker entitles that to the
+/// key. The key must also travel in its own grade.
+fn residence<'a>(env: &'a Env, asker: StockId, claim: &KeyClaim) -> Option<&'a History> {
+    let is_in_grade = claim.id.origin().is_some_and(|(_, grade)| grade == asker.grade);
+    env.config.moves.of(&claim.slave).filter(|history| history.home == asker.destination && is_in_grade)
+}
+
+/// The stock in which this node holds the key for one of the slave's former homes.
+fn copy_for(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Option<StockId> {
+    former_stocks(history, id)
+        .filter(|stock| stock.source == env.me() || stock.destination == env.me())
+        .find(|stock| ledger.get(*stock, id.untagged()).is_some())
+}
+
+/// Only the source shares every stock that the key could be in, and it may have lost its disk.
+fn absence(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Sighting {
+    let is_sure = |stock: StockId| stock.source == env.me() && ledger.would_hold(stock, id.untagged());
+    if former_stocks(history, id).all(is_sure) { Sighting::Finished } else { Sighting::Lacking }
+}
+
+/// Without that of the present home, which the two nodes keep in step by themselves.
+fn former_stocks(history: &History, id: KeyId) -> impl Iterator<Item = StockId> {
+    let elsewhere = history.former_homes().filter(|home| *home != history.home);
+    elsewhere.filter_map(move |home| StockId::holding(id, home))
+}

@@ -1,0 +1,66 @@
+//! Finds the keys of slaves that have moved, which need not be in the stock that their IDs name.
+
+use super::Ledger;
+use crate::env::Env;
+use crate::wire::{KeyClaim, StockId};
+use crate::{KeyId, NodeId};
+
+impl Ledger {
+    /// Where `me` has the key: as a guest, as its destination or as its source.
+    pub fn locate(&self, me: NodeId, untagged: KeyId) -> Option<StockId> {
+        let has = |stock: &StockId| self.get(*stock, untagged).is_some();
+        StockId::of_guest(untagged).filter(has).or_else(|| self.locate_own(me, untagged))
+    }
+
+    /// The same, among the stocks that it is an end of.
+    pub fn locate_own(&self, me: NodeId, untagged: KeyId) -> Option<StockId> {
+        let has = |stock: &StockId| self.get(*stock, untagged).is_some();
+        let inbound = StockId::holding(untagged, me)?;
+        let outbound = self.accounts.keys().take_while(|_| inbound.source == me);
+        let outbound = outbound.copied().filter(|stock| stock.source == me && !stock.is_for_guests());
+        [inbound].into_iter().chain(outbound).find(has)
+    }
+
+    /// Whether the key would be here if it were unfinished.
+    pub fn would_hold(&self, stock: StockId, untagged: KeyId) -> bool {
+        self.is_caught_up(stock)
+            || self.find_account(stock).is_some_and(|account| untagged <= account.complete_to)
+    }
+
+    /// Whether the key is whole, may have been issued, and has this pair's tag.
+    pub fn is_claimed_rightly(&self, env: &Env, stock: StockId, claim: &KeyClaim) -> bool {
+        self.get(stock, claim.id.untagged()).is_some_and(|held| {
+            held.stored.key.is_some()
+                && (stock.source != env.me() || held.may_be_issued())
+                && held.stored.tag_key.confirms(claim.id, &claim.master, &claim.slave)
+        })
+    }
+
+    /// A slave is back, and may have had any of the present keys at another node.
+    pub fn on_return(&mut self) {
+        self.accounts.values_mut().for_each(|account| account.before_return = account.complete_to);
+    }
+
+    /// Whether a slave that has moved may have had this key at another of its homes.
+    pub fn may_have_travelled(&self, env: &Env, stock: StockId, slave: &str, untagged: KeyId) -> bool {
+        let is_back = |history: &crate::History| history.former_homes().any(|home| home == env.me());
+        stock.destination != env.me()
+            || env.config.moves.of(slave).is_some_and(is_back)
+                && self.find_account(stock).is_some_and(|account| untagged <= account.before_return)
+    }
+
+    /// The highest serial number of this source's that has been entered.
+    pub fn highest_serial(&self, source: NodeId) -> Option<u64> {
+        let accounts = self.accounts.iter().filter(|(stock, _)| stock.source == source);
+        accounts.map(|(_, account)| account.complete_to.serial()).max()
+    }
+
+    /// The keys between two of this node's own applications that may be waiting for `slave`.
+    pub fn sole_copies(&self, me: NodeId, slave: &str) -> u64 {
+        let own = self.accounts.iter().filter(|(stock, _)| (stock.source, stock.destination) == (me, me));
+        let keys = own.flat_map(|(_, account)| account.entries.values()).map(|held| &held.stored);
+        let may_be_theirs =
+            keys.filter(|key| key.issued.as_ref().is_none_or(|issued| *issued.slave == *slave));
+        may_be_theirs.filter(|key| !key.is_handed_over).count() as u64
+    }
+}
