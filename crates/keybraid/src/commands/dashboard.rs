@@ -1,16 +1,19 @@
+use std::fs::{self, File};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keybraid_cluster::{Layout, Operator};
 use keybraid_core::MachineId;
 use keybraid_dashboard::{Dashboard, Source};
 use keybraid_model::LinkFault;
 use keybraid_node::admin_api::StatusReport;
-use keybraid_node::config::NetworkMap;
+use keybraid_node::config::{Application, NetworkMap};
 
 const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
@@ -36,9 +39,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Serves the dashboard on a thread of its own until the process ends, and returns its address.
+/// That is the one it last had for this directory, if the port is free, so that an open page recovers.
 pub fn spawn(dir: &Path) -> Result<String> {
-    let (network, dashboard) = (LiveNetwork::open(dir)?, Dashboard::bind(ANY_LOOPBACK_PORT)?);
+    let (network, kept) = (LiveNetwork::open(dir)?, Layout::new(dir)?.dashboard_url());
+    let resumed = fs::read_to_string(&kept).ok().and_then(|url| Dashboard::resume(url.trim()).ok());
+    let dashboard = resumed.map_or_else(|| Dashboard::bind(ANY_LOOPBACK_PORT), Ok)?;
     let url = dashboard.url();
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&kept);
+    file.and_then(|mut file| writeln!(file, "{url}"))
+        .with_context(|| format!("cannot write {}", kept.display()))?;
     std::thread::Builder::new().name("dashboard".into()).spawn(move || {
         serve(dashboard, network).inspect_err(|error| tracing::error!("the dashboard has stopped: {error:#}"))
     })?;
@@ -51,27 +60,48 @@ async fn serve(dashboard: Dashboard, network: LiveNetwork) -> Result<()> {
 }
 
 /// The network in a directory, followed through any changes to it.
-pub struct LiveNetwork(Mutex<(Option<SystemTime>, Arc<Operator>)>);
+pub struct LiveNetwork(Mutex<Opened>);
+
+struct Opened {
+    edited: Option<SystemTime>,
+    operator: Arc<Operator>,
+    applications: Option<Arc<[Application]>>,
+}
+
+impl Opened {
+    fn new(dir: &Path) -> Result<Self> {
+        let (edited, operator) = (Layout::new(dir)?.last_edit(), Operator::open(dir)?);
+        // A slip in an edit to that file is for `admin` to report, and must not blind the operator.
+        let applications = operator.applications().inspect_err(|error| tracing::warn!("{error:#}"));
+        Ok(Self {
+            edited,
+            applications: applications.ok().flatten().map(Into::into),
+            operator: operator.into(),
+        })
+    }
+}
 
 impl LiveNetwork {
     pub fn open(dir: &Path) -> Result<Self> {
-        Ok(Self(Mutex::new((Layout::new(dir)?.last_edit(), Arc::new(Operator::open(dir)?)))))
+        Ok(Self(Opened::new(dir)?.into()))
     }
 
     fn operator(&self) -> Arc<Operator> {
-        self.0.lock().expect("no holder panics").1.clone()
+        self.0.lock().expect("no holder panics").operator.clone()
     }
 }
 
 impl Source for LiveNetwork {
     fn map(&self) -> Result<NetworkMap> {
-        let (followed, operator) = &mut *self.0.lock().expect("no holder panics");
-        let edited = operator.layout.last_edit();
-        if edited != *followed {
-            *operator = Arc::new(Operator::open(operator.layout.root())?);
-            *followed = edited;
+        let mut opened = self.0.lock().expect("no holder panics");
+        if opened.operator.layout.last_edit() != opened.edited {
+            *opened = Opened::new(opened.operator.layout.root())?;
         }
-        Ok(operator.map.clone())
+        Ok(opened.operator.map.clone())
+    }
+
+    fn applications(&self) -> Option<Arc<[Application]>> {
+        self.0.lock().expect("no holder panics").applications.clone()
     }
 
     async fn status(&self, machine: MachineId) -> Result<StatusReport> {
@@ -80,6 +110,10 @@ impl Source for LiveNetwork {
 
     fn is_simulated(&self) -> bool {
         self.operator().simulators().next().is_some()
+    }
+
+    async fn faults(&self, [a, b]: &[String; 2]) -> Result<Vec<LinkFault>> {
+        self.operator().faults([a, b]).await
     }
 
     async fn set_fault(&self, [a, b]: &[String; 2], fault: Option<LinkFault>) -> Result<()> {

@@ -81,6 +81,11 @@ impl Layout {
         self.root.join("cluster.json")
     }
 
+    /// Holds the address of the dashboard that `up` serves, with its token.
+    pub fn dashboard_url(&self) -> PathBuf {
+        self.root.join("dashboard.url")
+    }
+
     pub(crate) fn inventory(&self) -> PathBuf {
         self.root.join("inventory.json")
     }

@@ -12,7 +12,7 @@ use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
 use keybraid_model::LinkFault;
 use keybraid_node::admin_api::{STATUS_PATH, StatusReport};
-use keybraid_node::config::{NetworkMap, NodeSettings};
+use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 use tokio::sync::Mutex;
 
@@ -154,6 +154,24 @@ impl Operator {
 
     pub async fn heal(&self, ends: [&str; 2]) -> Result<()> {
         self.simulator_of(ends)?.heal(ends).await
+    }
+
+    /// Those that the link has now.
+    pub async fn faults(&self, [a, b]: [&str; 2]) -> Result<Vec<LinkFault>> {
+        let links = self.simulator_of([a, b])?.report().await?;
+        let link = links.into_iter().find(|link| link.ends == [a, b] || link.ends == [b, a]);
+        Ok(link.map_or(Vec::new(), |link| link.faults))
+    }
+
+    /// Those that are not revoked, or `None` in an auditor's folder.
+    pub fn applications(&self) -> Result<Option<Vec<Application>>> {
+        if self.layout.auditor().cert.exists() {
+            return Ok(None);
+        }
+        let all = files::parse(&self.layout.applications(), |text| {
+            parse_directory(text).collect::<Result<Vec<_>>>()
+        })?;
+        Ok(Some(all.into_iter().map(|(_, app)| app).filter(|app| !app.revoked).collect()))
     }
 
     fn simulator_of(&self, [a, b]: [&str; 2]) -> Result<&Control> {

@@ -1,6 +1,6 @@
-// A real network from `keybraid up`, with one pair that keeps rekeying.
+// A real network from `keybraid up`, and its applications' calls.
 
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { get } from "node:https";
@@ -10,59 +10,112 @@ import { createInterface } from "node:readline";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 
 /** @param {string} path */
 const beside = (path) => fileURLToPath(new URL(path, import.meta.url));
 
 const KEYBRAID = process.env.KEYBRAID ?? beside("../../../../target/debug/keybraid");
 
+/** Returns what it prints. @param {string[]} words */
+export const keybraid = async (...words) => (await promisify(execFile)(KEYBRAID, words)).stdout;
+
+/** @typedef {{key_ID: string, key: string}} Key */
+
 export class Cluster {
   /** Rekeys in which both ends got the same key. */
   matched = 0;
   mismatched = 0;
-  #dir = mkdtempSync(join(tmpdir(), "keybraid-"));
-  #up = spawn(KEYBRAID, ["up", beside("network.toml"), "--dir", this.#dir], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
-  #closed = once(this.#up, "close");
-  #stopping = false;
-  #load = Promise.resolve();
+  dir = mkdtempSync(join(tmpdir(), "keybraid-"));
+  #network;
+  /** @type {(() => Promise<unknown>)[]} */
+  #stops = [];
 
-  /** Starts the rekeys once the network is up, and returns the dashboard's address. */
-  async ready() {
-    for await (const line of createInterface({ input: this.#up.stdout })) {
-      if (!line.startsWith("Dashboard: ")) continue;
-      this.#load = this.#rekeyUntilStopped();
-      return line.slice("Dashboard: ".length);
+  /** @param {string} network A file beside this one. */
+  constructor(network) {
+    this.#network = beside(network);
+  }
+
+  /** Starts the network, or resumes it, and returns the dashboard's address. */
+  up() {
+    return this.#serve("up", this.#network);
+  }
+
+  /** Starts a dashboard apart from the network, and returns its address. */
+  dashboard() {
+    return this.#serve("dashboard");
+  }
+
+  /** @param {string[]} words */
+  async #serve(...words) {
+    const child = spawn(KEYBRAID, [...words, "--dir", this.dir, "--log", "error"], {
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    const closed = once(child, "close");
+    this.#stops.push(() => Promise.all([child.kill("SIGTERM"), closed]));
+    for await (const line of createInterface({ input: child.stdout })) {
+      if (line.startsWith("Dashboard: ")) return line.slice("Dashboard: ".length);
     }
-    throw new Error("`keybraid up` ended without printing the dashboard's address");
+    throw new Error(`\`keybraid ${words[0]}\` ended without printing the dashboard's address`);
   }
 
-  async stop() {
-    this.#stopping = true;
-    await this.#load.finally(() => this.#up.kill("SIGTERM"));
-    await this.#closed;
-    rmSync(this.#dir, { recursive: true });
+  /** Stops all that was started. */
+  async down() {
+    for (const stop of this.#stops.splice(0).reverse()) await stop();
   }
 
-  /** About 20 kbit/s, which the two paths that are left can carry. */
-  async #rekeyUntilStopped() {
-    for (; !this.#stopping; await sleep(100)) {
-      const sent = await this.#key("alice", "bob/enc_keys?size=2048");
-      const got = sent && (await this.#key("bob", `alice/dec_keys?key_ID=${sent.key_ID}`));
-      if (got) this[got.key === sent.key ? "matched" : "mismatched"]++;
+  async remove() {
+    await this.down();
+    rmSync(this.dir, { recursive: true });
+  }
+
+  get file() {
+    return JSON.parse(readFileSync(join(this.dir, "cluster.json"), "utf8"));
+  }
+
+  /** @param {string[]} machines */
+  kill(...machines) {
+    const { nodes } = this.file;
+    for (const machine of machines) {
+      const [node, isSecond] = machine.split(".");
+      process.kill((isSecond ? nodes[node].standby : nodes[node]).pid, "SIGKILL");
     }
   }
 
-  /** @param {string} app @param {string} call @returns {Promise<{key_ID: string, key: string} | undefined>} */
-  async #key(app, call) {
-    const { ca, nodes, apps } = JSON.parse(readFileSync(join(this.#dir, "cluster.json"), "utf8"));
-    const tls = {
-      ca: readFileSync(ca),
-      cert: readFileSync(apps[app].cert),
-      key: readFileSync(apps[app].key),
+  /** Ten times a second, until `down` or a call to the result. @param {string} master @param {string} slave @param {number} bits */
+  keepRekeying(master, slave, bits) {
+    let isStopping = false;
+    const rekeying = (async () => {
+      for (; !isStopping; await sleep(100)) {
+        const [sent] = await this.keys(master, `${slave}/enc_keys?size=${bits}`);
+        const [got] = sent ? await this.keys(slave, `${master}/dec_keys?key_ID=${sent.key_ID}`) : [];
+        if (got) this[got.key === sent.key ? "matched" : "mismatched"]++;
+      }
+    })();
+    const stop = () => {
+      isStopping = true;
+      return rekeying;
     };
-    const [response] = await once(get(`${nodes[apps[app].node].url}/api/v1/keys/${call}`, tls), "response");
-    return /** @type {{keys?: {key_ID: string, key: string}[]}} */ (await json(response)).keys?.[0];
+    this.#stops.push(stop);
+    return stop;
+  }
+
+  /** None, if it is refused or its node is down. @param {string} app @param {string} call */
+  async keys(app, call) {
+    const { ca, nodes, apps } = this.file;
+    const [cert, key] = [readFileSync(apps[app].cert), readFileSync(apps[app].key)];
+    const url = `${nodes[apps[app].node].url}/api/v1/keys/${call}`;
+    const reply = once(get(url, { ca: readFileSync(ca), cert, key }), "response");
+    const body = await reply.then(([response]) => json(response)).catch(() => ({}));
+    return /** @type {{keys?: Key[]}} */ (body).keys ?? [];
+  }
+
+  /** Asks until it is served. @param {string} app @param {string} call */
+  async insist(app, call) {
+    for (let tries = 0; tries < 900; tries++, await sleep(100)) {
+      const keys = await this.keys(app, call);
+      if (keys.length) return keys;
+    }
+    throw new Error(`${app} was never served`);
   }
 }

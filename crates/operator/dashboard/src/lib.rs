@@ -5,17 +5,21 @@
 mod access;
 mod overview;
 mod readings;
+mod routes;
 mod server;
 mod table;
 mod watcher;
+
+use std::sync::Arc;
 
 use anyhow::Result;
 use keybraid_core::MachineId;
 use keybraid_model::LinkFault;
 use keybraid_node::admin_api::StatusReport;
-use keybraid_node::config::NetworkMap;
+use keybraid_node::config::{Application, NetworkMap};
 
-pub use overview::{AlarmView, LinkView, MachineView, NodeState, NodeView, Overview, Route, Totals, Waits};
+pub use overview::{AlarmView, LinkView, MachineView, NodeState, NodeView, Overview, Totals, Waits};
+pub use routes::{Hurt, Route};
 pub use server::Dashboard;
 pub use table::{printable, status_table, word};
 pub use watcher::Watcher;
@@ -25,12 +29,17 @@ pub trait Source: Send + Sync + 'static {
     /// Called before each round of [`status`](Self::status), so that changes show.
     fn map(&self) -> Result<NetworkMap>;
 
+    /// Those in service, as of the last call to [`map`](Self::map). An auditor is not given them.
+    fn applications(&self) -> Option<Arc<[Application]>>;
+
     fn status(&self, machine: MachineId) -> impl Future<Output = Result<StatusReport>> + Send;
 
     /// Whether any of the links are simulated, and so can be given faults.
     fn is_simulated(&self) -> bool;
 
-    /// Starts a fault that lasts until a call with `None` ends all of the link's faults.
+    fn faults(&self, ends: &[String; 2]) -> impl Future<Output = Result<Vec<LinkFault>>> + Send;
+
+    /// Adds a fault that lasts until a call with `None` ends all of the link's faults.
     fn set_fault(
         &self,
         ends: &[String; 2],

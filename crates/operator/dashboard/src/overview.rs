@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, Grade, NodeId, Path, Refusal, Role};
-use keybraid_node::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
-use keybraid_node::config::{MapLink, MapNode, NetworkMap};
+use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
+use keybraid_node::admin_api::{RefusedPairs, StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
+use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
 use serde::Serialize;
 
 use crate::readings::{Readings, Span, kbps, link_to};
+use crate::routes::{self, Route};
 
 /// A pool that loses less than this share of its supply is only fluctuating.
 const MIN_DRAIN_SHARE: f64 = 0.1;
+/// A pool with less than this much of its link's nominal yield is dry: what is left is kept for emergencies.
+const DRY_BELOW_S: f64 = 1.0;
+const STOP_SUPPLY: [AlarmKind; 3] = [AlarmKind::NoKey, AlarmKind::Eavesdropping, AlarmKind::Divergence];
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
@@ -24,10 +28,11 @@ pub struct Overview {
     pub expiring: BTreeSet<String>,
     /// The pairs behind any `quota` alarm.
     pub full_quotas: Vec<FullQuota>,
+    pub refused: RefusedPairs,
     /// In the order of their numbers.
     pub nodes: Vec<NodeView>,
     pub links: Vec<LinkView>,
-    /// Busiest first. There can be tens of thousands, so they are served apart.
+    /// There can be tens of thousands, so they are served apart.
     #[serde(skip)]
     pub routes: Vec<Route>,
 }
@@ -42,6 +47,8 @@ pub struct Totals {
     pub spent_kbps: f64,
     /// Key that applications ask for.
     pub demand_kbps: f64,
+    /// Key that they get.
+    pub issued_kbps: f64,
     pub issued_per_s: f64,
     pub single_path_per_s: f64,
     pub refused_per_s: BTreeMap<Refusal, f64>,
@@ -72,6 +79,8 @@ pub struct NodeView {
     pub name: String,
     pub at_km: [f64; 2],
     pub state: NodeState,
+    /// How many are enrolled there, if that is known.
+    pub applications: Option<usize>,
     /// Why it is unreachable.
     pub error: Option<String>,
     pub version: Option<String>,
@@ -107,8 +116,12 @@ pub struct LinkView {
     pub pool_bytes: u64,
     pub supply_kbps: f64,
     pub spent_kbps: f64,
-    /// Present while the pool is draining.
+    /// Present while the pool is draining, and 0 while it is dry. Traffic leaves a link that has lost
+    /// its supply, so for such a link this is the least time: at the fastest that it has drained since.
     pub dry_in_s: Option<f64>,
+    #[serde(skip)]
+    drain_kbps: f64,
+    pub frozen_bytes: u64,
     pub alarms: Vec<AlarmKind>,
 }
 
@@ -120,32 +133,23 @@ pub struct AlarmView {
     pub raised_by: Vec<String>,
 }
 
-/// The way that key last took from one node to another.
-#[derive(Clone, Debug, Serialize)]
-pub struct Route {
-    pub from: NodeId,
-    pub to: NodeId,
-    pub grade: Grade,
-    pub demand_kbps: f64,
-    pub stock_bytes: u64,
-    /// With the bytes that each carried.
-    pub paths: Vec<(Path, u32)>,
-}
-
 impl Overview {
     /// `by_node` has an entry for each node of the map, with its first machine's readings and its second's.
-    pub(crate) fn new(map: &NetworkMap, by_node: &[[Readings; 2]], simulated: bool) -> Result<Self> {
+    pub(crate) fn new(
+        map: &NetworkMap,
+        applications: Option<&[Application]>,
+        by_node: &[[Readings; 2]],
+        simulated: bool,
+        earlier: Option<&Self>,
+    ) -> Result<Self> {
         let readings = by_node.as_flattened();
         let ids = map.ids()?;
         let mut raised = BTreeMap::<_, Vec<String>>::new();
-        let mut routes = Vec::new();
         for report in readings.iter().filter_map(Readings::latest) {
             for alarm in &report.status.alarms {
                 raised.entry(*alarm).or_default().push(report.name.clone());
             }
-            routes.extend(routes_from(report));
         }
-        routes.sort_by(|a, b| b.demand_kbps.total_cmp(&a.demand_kbps));
 
         let mut link_alarms = HashMap::<_, Vec<_>>::new();
         let name =
@@ -162,17 +166,32 @@ impl Overview {
             alarms.push(AlarmView { kind: alarm.kind, about, raised_by });
         }
 
+        let earlier_links = earlier.iter().flat_map(|earlier| &earlier.links);
+        let earlier_links: HashMap<_, _> = earlier_links.map(|link| (&link.ends, link)).collect();
         let link = |link: &MapLink| {
             let id =
                 |name| ids.get(name).copied().with_context(|| format!("a link names unknown node {name:?}"));
             let mut ends = [id(&link.ends[0])?, id(&link.ends[1])?];
             ends.sort();
             let alarms = link_alarms.get(&ends).cloned().unwrap_or_default();
-            Ok(LinkView { alarms, ..LinkView::new(link, ends, by_node) })
+            Ok(LinkView::new(link, ends, alarms, by_node, earlier_links.get(&link.ends).copied()))
         };
         let links: Vec<_> = map.links.iter().map(link).collect::<Result<_>>()?;
-        let nodes =
-            map.nodes.iter().zip(by_node).map(|(node, readings)| NodeView::new(node, readings)).collect();
+        let mut enrolled = HashMap::<&str, usize>::new();
+        applications.into_iter().flatten().for_each(|app| *enrolled.entry(&app.node).or_default() += 1);
+        let node = |(node, readings): (&MapNode, _)| NodeView {
+            applications: applications.map(|_| enrolled.get(&*node.name).copied().unwrap_or(0)),
+            ..NodeView::new(node, readings)
+        };
+        let nodes: Vec<_> = map.nodes.iter().zip(by_node).map(node).collect();
+        let mut refused = routes::refused(&nodes, by_node);
+        let earlier_routes = earlier.map_or(&[][..], |earlier| &earlier.routes);
+        let routes = routes::routes(
+            readings.iter().filter_map(Readings::latest),
+            earlier_routes,
+            &nodes,
+            &mut refused,
+        );
         let totals = Totals::new(&links, &routes, readings);
         let expiring =
             readings.iter().filter_map(Readings::latest).flat_map(|report| report.expiring.clone()).collect();
@@ -181,6 +200,7 @@ impl Overview {
         Ok(Self {
             name: map.name.clone(),
             full_quotas,
+            refused,
             expiring,
             simulated,
             totals,
@@ -191,24 +211,15 @@ impl Overview {
         })
     }
 
-    /// Every node in service answers and can issue keys, none has lost its cover, and there is no alarm.
+    /// Every node in service answers and can issue keys, none has lost its cover, no pair is going
+    /// without, and there is no alarm.
     pub fn is_healthy(&self) -> bool {
         let is_ailing =
             |node: &NodeView| matches!(node.state, NodeState::CatchingUp | NodeState::Unreachable);
         self.alarms.is_empty()
+            && self.refused.pairs == 0
             && !self.nodes.iter().any(|node| is_ailing(node) || node.covered == Some(false))
     }
-}
-
-fn routes_from(report: &StatusReport) -> impl Iterator<Item = Route> {
-    report.status.stocks.iter().map(|stock| Route {
-        from: report.id,
-        to: stock.destination,
-        grade: stock.grade,
-        demand_kbps: kbps(stock.demand_bytes_per_s),
-        stock_bytes: stock.reserve_bytes + stock.working_bytes,
-        paths: stock.paths.clone(),
-    })
 }
 
 /// The readings that speak for a node: its active machine's, or else those of one that answers.
@@ -243,6 +254,7 @@ impl NodeView {
                 Some(_) if node.drained => NodeState::Drained,
                 Some(_) => NodeState::Ready,
             },
+            applications: None,
             error: readings.error.clone(),
             version: readings.latest().map(|report| report.version.clone()),
             issued_per_s: rate(|report| report.status.counters.keys_issued),
@@ -258,7 +270,13 @@ impl NodeView {
 }
 
 impl LinkView {
-    fn new(link: &MapLink, [a, b]: [NodeId; 2], by_node: &[[Readings; 2]]) -> Self {
+    fn new(
+        link: &MapLink,
+        [a, b]: [NodeId; 2],
+        alarms: Vec<AlarmKind>,
+        by_node: &[[Readings; 2]],
+        earlier: Option<&Self>,
+    ) -> Self {
         let sides = [(a, b), (b, a)].map(|(node, peer)| {
             let span = foremost(&by_node[node.index()]).window()?;
             Some((span, link_to(span.new, peer)?))
@@ -272,7 +290,18 @@ impl LinkView {
                     span.link_kbps(side.peer, |link| link.sent_bytes + link.received_bytes),
                 )
             });
-        let drain_kbps = spent_kbps - supply_kbps;
+        let side = sides[0].or(sides[1]).map(|(_, side)| side);
+        let (pool_kbit, mut drain_kbps) = (kbps(pool_bytes as f64), spent_kbps - supply_kbps);
+        if drain_kbps <= MIN_DRAIN_SHARE * supply_kbps {
+            drain_kbps = 0.0;
+        }
+        let earlier = earlier.filter(|_| alarms.iter().any(|kind| STOP_SUPPLY.contains(kind)));
+        drain_kbps = drain_kbps.max(earlier.map_or(0.0, |earlier| earlier.drain_kbps));
+        let dry_in_s = match side {
+            None => None,
+            Some(_) if pool_kbit < DRY_BELOW_S * link.kbps => Some(0.0),
+            Some(_) => (drain_kbps > 0.0).then(|| pool_kbit / drain_kbps),
+        };
         Self {
             ends: link.ends.clone(),
             nominal_kbps: link.kbps,
@@ -280,9 +309,10 @@ impl LinkView {
             pool_bytes,
             supply_kbps,
             spent_kbps,
-            dry_in_s: (drain_kbps > MIN_DRAIN_SHARE * supply_kbps)
-                .then(|| kbps(pool_bytes as f64) / drain_kbps),
-            alarms: Vec::new(),
+            dry_in_s,
+            drain_kbps,
+            frozen_bytes: side.map_or(0, |side| side.frozen_bytes),
+            alarms,
         }
     }
 }
@@ -301,6 +331,9 @@ impl Totals {
         for link in links {
             totals.supply_kbps += link.supply_kbps;
             totals.spent_kbps += link.spent_kbps;
+        }
+        for span in readings.iter().filter_map(Readings::window) {
+            totals.issued_kbps += kbps(span.rate(|report| report.issued_bytes));
         }
         for span in readings.iter().filter_map(Readings::last_step) {
             totals.issued_per_s += span.rate(|report| report.status.counters.keys_issued);

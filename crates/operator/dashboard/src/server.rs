@@ -9,14 +9,15 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use keybraid_core::NodeId;
 use keybraid_model::LinkFault;
+use keybraid_node::config::Application;
 use serde::{Deserialize, Serialize};
 
-use crate::{Overview, Route, Source, Watcher, access};
+use crate::routes::{RouteFilter, Routes};
+use crate::{Overview, Source, Watcher, access};
 
 const MAX_BODY_BYTES: usize = 4096;
-const MAX_ROUTES: usize = 100;
+const MAX_FOUND: usize = 8;
 
 macro_rules! assets {
     ($($kind:literal: $($file:literal),+;)+) => {
@@ -28,7 +29,8 @@ const PAGE: &str = include_str!("../web/index.html");
 const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript": "api.js", "charts.js", "dom.js", "format.js", "main.js", "map.js", "panels.js";
+    "text/javascript": "advice.js", "api.js", "causes.js", "charts.js", "dom.js", "format.js", "header.js",
+        "main.js", "map.js", "search.js", "selection.js", "troubles.js";
 };
 
 /// A listening socket, and the token that its users need.
@@ -46,6 +48,14 @@ impl Dashboard {
         Ok(Self { address: listener.local_addr()?, listener, token })
     }
 
+    /// Takes the place of the dashboard that had this [`url`](Self::url), so that its open pages carry on.
+    pub fn resume(url: &str) -> Result<Self> {
+        let parts = url.strip_prefix("http://").and_then(|rest| rest.split_once("/#token="));
+        let (address, token) =
+            parts.filter(|(_, token)| token.len() == 32).context("not a dashboard's address")?;
+        Ok(Self { token: token.into(), ..Self::bind(address.parse()?)? })
+    }
+
     /// The token is in the fragment, which browsers do not send anywhere.
     pub fn url(&self) -> String {
         let mut address = self.address;
@@ -59,6 +69,7 @@ impl Dashboard {
         let mut router = Router::new()
             .route("/api/overview", get(overview::<S>))
             .route("/api/routes", get(routes::<S>))
+            .route("/api/applications", get(applications::<S>))
             .route("/api/fault", post(fault::<S>))
             .route_layer(from_fn_with_state(self.token, access::require_token))
             .with_state(Arc::new(Watcher::new(source)))
@@ -82,40 +93,38 @@ async fn overview<S: Source>(State(watcher): State<Arc<Watcher<S>>>) -> Reply<Js
     watcher.overview().await.map(Json).map_err(failed)
 }
 
-/// Routes that match every field given. `a` and `b` name a link that one of the paths must cross.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RouteFilter {
-    from: Option<NodeId>,
-    to: Option<NodeId>,
-    a: Option<NodeId>,
-    b: Option<NodeId>,
-}
-
-impl RouteFilter {
-    fn matches(&self, route: &Route) -> bool {
-        let mut hops = route.paths.iter().flat_map(|(path, _)| path.windows(2));
-        self.from.is_none_or(|from| from == route.from)
-            && self.to.is_none_or(|to| to == route.to)
-            && self.a.zip(self.b).is_none_or(|(a, b)| hops.any(|hop| hop == [a, b] || hop == [b, a]))
-    }
-}
-
-#[derive(Serialize)]
-struct Routes {
-    count: usize,
-    busiest: Vec<Route>,
-}
-
 async fn routes<S: Source>(
     State(watcher): State<Arc<Watcher<S>>>,
     Query(filter): Query<RouteFilter>,
 ) -> Reply<Json<Routes>> {
     let overview = watcher.overview().await.map_err(failed)?;
-    let matching = overview.routes.iter().filter(|route| filter.matches(route));
-    Ok(Json(Routes {
-        count: matching.clone().count(),
-        busiest: matching.take(MAX_ROUTES).cloned().collect(),
+    Ok(Json(filter.apply(&overview.routes)))
+}
+
+/// Part of a name, in either case.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Search {
+    name: String,
+}
+
+#[derive(Serialize)]
+struct Found {
+    count: usize,
+    /// The shortest names, so an exact match is among them.
+    first: Vec<Application>,
+}
+
+/// Null if the applications are not known.
+async fn applications<S: Source>(
+    State(watcher): State<Arc<Watcher<S>>>,
+    Query(search): Query<Search>,
+) -> Json<Option<Found>> {
+    let part = search.name.to_lowercase();
+    Json(watcher.source.applications().map(|all| {
+        let mut found: Vec<_> = all.iter().filter(|app| app.name.to_lowercase().contains(&part)).collect();
+        found.sort_by_key(|app| app.name.len());
+        Found { count: found.len(), first: found.into_iter().take(MAX_FOUND).cloned().collect() }
     }))
 }
 
@@ -129,6 +138,6 @@ struct FaultRequest {
 async fn fault<S: Source>(
     State(watcher): State<Arc<Watcher<S>>>,
     Json(request): Json<FaultRequest>,
-) -> Reply<()> {
-    watcher.source.set_fault(&request.ends, request.fault).await.map_err(failed)
+) -> Reply<Json<bool>> {
+    watcher.set_fault(&request.ends, request.fault).await.map(Json).map_err(failed)
 }

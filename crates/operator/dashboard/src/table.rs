@@ -47,6 +47,8 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         writeln!(out, "{ends}\t{state}\t{pool:.1}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
     }
 
+    going_without(overview, &mut out)?;
+
     let heading = match overview.alarms.is_empty() {
         false => "ALARM\tABOUT\tRAISED BY",
         true if overview.nodes.iter().any(|node| node.error.is_some()) => {
@@ -77,6 +79,20 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         overview.expiring.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;
     }
     out.flush()
+}
+
+fn going_without(Overview { refused, nodes, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
+    if refused.pairs > 0 {
+        writeln!(out, "\nGOING WITHOUT ({})\tPRIORITY\tREASON\tPAIRS\tSUCH AS\tLAST REFUSED", refused.pairs)?;
+    }
+    for group in &refused.groups {
+        let ends = group.nodes.map(|id| nodes.get(id.index()).map_or("?", |node| &node.name)).join(" -> ");
+        let example = group.named.first().map_or(String::new(), |pair| pair.join(" -> "));
+        let (ends, example) = (printable(&ends), printable(&example));
+        let (priority, reason) = (word(group.priority), word(group.reason));
+        writeln!(out, "{ends}\t{priority}\t{reason}\t{}\t{example}\t{:.0} s ago", group.pairs, group.ago_s)?;
+    }
+    Ok(())
 }
 
 /// What to do about the alarms that wait for an operator.

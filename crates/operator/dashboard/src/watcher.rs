@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
 use keybraid_core::{MachineId, NodeId, Side};
+use keybraid_model::LinkFault;
 use keybraid_node::config::{MapNode, NetworkMap};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +23,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Watcher<S> {
     pub(crate) source: S,
     state: Mutex<State>,
+    setting_fault: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -32,7 +34,19 @@ struct State {
 
 impl<S: Source> Watcher<S> {
     pub fn new(source: S) -> Self {
-        Self { source, state: Mutex::default() }
+        Self { source, state: Mutex::default(), setting_fault: Mutex::default() }
+    }
+
+    /// Returns whether anything changed. A link's faults multiply, so none is given to it twice.
+    pub(crate) async fn set_fault(&self, ends: &[String; 2], fault: Option<LinkFault>) -> Result<bool> {
+        let _alone = self.setting_fault.lock().await;
+        let faults = self.source.faults(ends).await?;
+        let changes =
+            fault.map_or(!faults.is_empty(), |new| faults.iter().all(|old| old.name() != new.name()));
+        if changes {
+            self.source.set_fault(ends, fault).await?;
+        }
+        Ok(changes)
     }
 
     /// The first call, and the first after a pause, takes a second: rates need two readings.
@@ -47,7 +61,8 @@ impl<S: Source> Watcher<S> {
                 sleep(MIN_INTERVAL).await;
             }
         }
-        let overview = Arc::new(self.update(&mut state.readings).await?);
+        let earlier = state.latest.as_ref().map(|(_, overview)| overview.clone());
+        let overview = Arc::new(self.update(&mut state.readings, earlier.as_deref()).await?);
         state.latest = Some((Instant::now(), overview.clone()));
         Ok(overview)
     }
@@ -57,12 +72,22 @@ impl<S: Source> Watcher<S> {
         let mut readings = Vec::new();
         self.poll(&mut readings).await?;
         sleep(period).await;
-        self.update(&mut readings).await
+        self.update(&mut readings, None).await
     }
 
-    async fn update(&self, readings: &mut Vec<[Readings; 2]>) -> Result<Overview> {
+    async fn update(
+        &self,
+        readings: &mut Vec<[Readings; 2]>,
+        earlier: Option<&Overview>,
+    ) -> Result<Overview> {
         let map = self.poll(readings).await?;
-        Overview::new(&map, readings, self.source.is_simulated())
+        Overview::new(
+            &map,
+            self.source.applications().as_deref(),
+            readings,
+            self.source.is_simulated(),
+            earlier,
+        )
     }
 
     async fn poll(&self, readings: &mut Vec<[Readings; 2]>) -> Result<NetworkMap> {

@@ -79,7 +79,7 @@ async fn without_the_token_there_is_only_an_empty_page_that_cannot_be_framed() {
     let (status, page) = server.send("GET /", &[&server.host], "").await;
     assert_eq!(status, 200);
     assert!(page.contains("default-src 'self'") && page.contains("frame-ancestors 'none'"));
-    for request in ["GET /api/overview", "GET /api/routes"] {
+    for request in ["GET /api/overview", "GET /api/routes", "GET /api/applications?name=a"] {
         assert_eq!(server.send(request, &[&server.host], "").await.0, 401);
     }
     assert_eq!(server.ring.state.lock().unwrap().calls, 0);
@@ -89,9 +89,9 @@ async fn without_the_token_there_is_only_an_empty_page_that_cannot_be_framed() {
 async fn routes_are_filtered_by_pair_or_link_and_capped() {
     let server = Server::start(1000);
     let all = server.json("/api/routes").await;
-    assert_eq!((all["count"].as_u64(), all["busiest"].as_array().unwrap().len()), (Some(1000), 100));
+    assert_eq!((all["count"].as_u64(), all["first"].as_array().unwrap().len()), (Some(1000), 100));
     let pair = server.json("/api/routes?from=7&to=9").await;
-    assert_eq!(pair["busiest"][0]["paths"], serde_json::json!([[[7, 8, 9], 64]]));
+    assert_eq!(pair["first"][0]["paths"], serde_json::json!([[[7, 8, 9], 64]]));
     assert_eq!(server.json("/api/routes?a=8&b=7").await["count"], 2);
     assert_eq!(server.json("/api/routes?from=7&to=8").await["count"], 0);
 }

@@ -17,7 +17,7 @@ async function call(path, body) {
     headers: { Authorization: `Bearer ${token()}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(15_000),
-  }).catch(() => Promise.reject(new Error("The dashboard's server does not answer.")));
+  }).catch(() => Promise.reject(new Error("No readings: the dashboard's server does not answer")));
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -31,5 +31,9 @@ export async function routes(filter) {
   return (await call(`routes?${query}`)).json();
 }
 
-/** @param {string[]} ends @param {Fault} fault */
-export const setFault = (ends, fault) => call("fault", { ends, fault });
+/** @param {string} name @returns {Promise<{count: number, first: Application[]} | null>} */
+export const applications = async (name) =>
+  (await call(`applications?${new URLSearchParams({ name })}`)).json();
+
+/** @param {string[]} ends @param {Fault} fault @returns {Promise<boolean>} Whether anything changed. */
+export const setFault = async (ends, fault) => (await call("fault", { ends, fault })).json();

@@ -2,6 +2,9 @@
 
 /** @typedef {Node | string} Child */
 
+/** Longer lists show their most urgent rows, and their full count in the heading. */
+export const MAX_ROWS = 100;
+
 /** @type {WeakMap<Element, () => void>} */
 const clickHandlers = new WeakMap();
 
@@ -43,20 +46,49 @@ export function button(onClick, className, ...children) {
   return element;
 }
 
+/** Says what an element stands for, so that a refresh never gives it another meaning. */
+export function keyed(/** @type {unknown} */ key, /** @type {HTMLElement} */ element) {
+  element.dataset.key = JSON.stringify(key);
+  return element;
+}
+
+/** Nodes by their keys. One without is known by its place among its kind. @param {Iterable<Node>} nodes */
+function byKey(nodes) {
+  const seen = new Map();
+  return new Map(
+    [...nodes].map((node) => {
+      const kind = `${node.nodeName} ${node instanceof HTMLElement ? (node.dataset.key ?? "") : ""}`;
+      seen.set(kind, (seen.get(kind) ?? 0) + 1);
+      return [`${kind} ${seen.get(kind)}`, node];
+    }),
+  );
+}
+
 /**
  * Gives `parent` these children, reusing those it has, so that a refresh keeps the focus, the scroll
- * position and a click in progress.
+ * position and a click in progress. A list keeps its order while the user is in it.
  * @param {Element} parent @param {Node[]} children
  */
 export function show(parent, children) {
-  children.forEach((fresh, index) => {
-    const old = parent.childNodes[index];
-    if (!old) parent.append(fresh);
-    else if (old instanceof Element && fresh instanceof Element && old.tagName === fresh.tagName)
-      adopt(old, fresh);
-    else if (!old.isEqualNode(fresh)) old.replaceWith(fresh);
-  });
-  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+  const [olds, news] = [byKey(parent.childNodes), byKey(children)];
+  const isHeld = parent.matches("ul:has(button):is(:hover, :focus-within)");
+  for (const [key, old] of olds) {
+    const fresh = news.get(key);
+    if (old instanceof Element && fresh instanceof Element) adopt(old, fresh);
+    else if (fresh) {
+      // Setting it would end a selection of the text.
+      if (old.nodeValue !== fresh.nodeValue) old.nodeValue = fresh.nodeValue;
+    } else if (isHeld && old instanceof Element && old.matches(":has(:focus-visible)"))
+      old.className = "gone";
+    else parent.removeChild(old);
+  }
+  let next = parent.firstChild;
+  for (const [key, fresh] of news) {
+    const node = olds.get(key) ?? fresh;
+    if (node === next) next = next.nextSibling;
+    else if (!isHeld) parent.insertBefore(node, next);
+    else if (node === fresh) parent.append(node);
+  }
 }
 
 /** @param {Element} old @param {Element} fresh */
@@ -80,6 +112,25 @@ export function figures(items) {
   return html("dl", "", ...figure);
 }
 
-/** @param {string} title @param {string} [aside] */
+/** @param {string} title @param {Child} [aside] */
 export const heading = (title, aside = "") =>
   html("h2", "", html("span", "", title), html("span", "", aside));
+
+/** @param {string} text @param {string} [className] */
+export const span = (text, className = "") => html("span", className, text);
+
+/** @param {string} text */
+export const hint = (text) => html("p", "hint", text);
+
+/** @param {unknown} key @param {HTMLElement[]} rows Each is `keyed`. @param {string} otherwise */
+export function list(key, rows, otherwise) {
+  const items = rows.map((row) => keyed(row.dataset.key, html("li", "", row)));
+  return items.length ? keyed(key, html("ul", "", ...items)) : hint(otherwise);
+}
+
+/** @param {number} share @param {string} tone */
+export function bar(share, tone) {
+  const fill = html("i", "");
+  fill.style.width = `${Math.round(100 * Math.min(share, 1))}%`;
+  return html("span", `bar ${tone}`, fill);
+}

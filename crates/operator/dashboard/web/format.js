@@ -44,3 +44,24 @@ export const isBroken = (link) => !link.usable || link.alarms.length > 0;
 /** @param {Totals} totals */
 export const refusedPerS = (totals) =>
   Object.values(totals.refused_per_s).reduce((sum, rate) => sum + rate, 0);
+
+/** @param {string[]} names */
+export const pair = (names) => names.join(" → ");
+
+/** @param {Overview} overview @param {number[]} ids */
+export const names = (overview, ids) => ids.map((id) => overview.nodes[id]?.name ?? `#${id}`);
+
+/** @param {string} machine */
+export const nodeOf = (machine) => machine.replace(/\.standby$/, "");
+
+/** It is down, and is not known to be a mere relay. @param {NodeView} node */
+export const strands = (node) => node.state === "unreachable" && node.applications !== 0;
+
+/** @param {number} seconds */
+export const urgency = (seconds) => (seconds < 15 ? "bad" : seconds < 60 ? "warn" : "muted");
+
+/** Traffic leaves a failed link, so its pool may last longer. @param {LinkView} link */
+export function dryIn({ dry_in_s, alarms }) {
+  if (!dry_in_s) return dry_in_s === null ? "–" : "dry";
+  return `${alarms.length ? "≥ " : ""}${duration(Math.max(dry_in_s, 1))}`;
+}

@@ -1,21 +1,29 @@
 // Holds what the user has chosen, and refreshes the page while it is visible.
 
 import * as api from "./api.js";
+import { causes } from "./causes.js";
 import { addSample } from "./charts.js";
 import { byId } from "./dom.js";
 import * as format from "./format.js";
+import { showFailure, showHeader } from "./header.js";
 import { NetworkMap } from "./map.js";
-import * as panels from "./panels.js";
+import { enableSearch } from "./search.js";
+import { showPair, showSelection } from "./selection.js";
+import { showAlarms, showDraining, showUnserved } from "./troubles.js";
 
 const REFRESH_MS = 1000;
 const NOTICE_MS = 6000;
 
 /** @type {Overview | undefined} */
 let overview;
-/** @type {Subject} */
-let selected = [];
-/** @type {Route | undefined} */
+/** @type {Date | undefined} */
+let lastRead;
+/** @type {Choice} */
+let choice = { subject: [] };
+/** The first pair in the list, until the user follows another or none. @type {Followed | null | undefined} */
 let followed;
+/** The key of the cause whose details show. @type {string | undefined} */
+let opened;
 let noticeTimer = 0;
 /** Counts renders, so that a slow one cannot overwrite a later one. */
 let renders = 0;
@@ -24,18 +32,22 @@ const map = new NetworkMap(select);
 
 /** @type {Actions} */
 const actions = {
-  reveal(subject) {
+  reveal(subject, application) {
     map.reveal(idsOf(subject));
-    select(subject);
+    select(subject, application);
   },
-  follow(route) {
-    followed = route;
-    map.reveal([route.from, route.to, ...route.paths.flatMap(([path]) => path)]);
+  open({ key, about }) {
+    opened = opened === key ? undefined : key;
+    actions.reveal(about);
+  },
+  follow(pair) {
+    followed = pair;
+    if (pair) map.reveal([pair.from, pair.to, ...(pair.paths ?? []).flatMap(([path]) => path)]);
     render().catch(report);
   },
-  setFault({ ends }, fault, done) {
+  setFault({ ends }, fault, done, needless) {
     api.setFault(ends, fault).then(
-      () => notify(`${format.subject(ends)}: ${done}`, ""),
+      (changed) => notify(`${format.subject(ends)}: ${changed ? done : needless}`, changed ? "" : "warn"),
       (error) => notify(error.message, "bad"),
     );
   },
@@ -48,9 +60,9 @@ function idsOf(subject) {
     .filter((id) => id >= 0);
 }
 
-/** @param {Subject} subject */
-function select(subject) {
-  selected = subject;
+/** @param {Subject} subject @param {Application} [application] */
+function select(subject, application) {
+  choice = { subject, application };
   render().catch(report);
 }
 
@@ -64,38 +76,51 @@ function notify(text, className) {
 /** @param {Error} error */
 function report(error) {
   document.body.classList.add("stale");
-  panels.showVerdict(error.message, "bad");
+  // What is on its way is from before the failure.
+  renders++;
+  showFailure(error, lastRead);
 }
 
 async function render() {
   const turn = ++renders;
-  const [a, b] = idsOf(selected);
+  const [a, b] = idsOf(choice.subject);
   const [routes, pair] = await Promise.all([
-    api.routes(b !== undefined ? { a, b } : a !== undefined ? { from: a } : {}),
+    api.routes(b !== undefined ? { a, b } : a !== undefined ? { node: a } : {}),
     followed && api.routes({ from: followed.from, to: followed.to }),
   ]);
   if (!overview || turn !== renders) return;
-  const route = pair
-    ? pair.busiest.find(({ grade }) => JSON.stringify(grade) === JSON.stringify(followed?.grade))
-    : routes.busiest[0];
-  followed ??= route;
-  panels.showHeader(overview);
-  panels.showAlarms(overview, actions);
-  panels.showDraining(overview, actions);
-  panels.showSelection(overview, selected, routes, actions);
-  panels.showPair(overview, route);
-  map.update(overview, selected, route);
+  const route = pair ? pair.first.find(isFollowed) : followed === undefined ? routes.first[0] : undefined;
+  if (followed === undefined) followed = route;
+  const gathered = causes(overview);
+  showHeader(overview, gathered);
+  showUnserved(overview, actions);
+  showAlarms(overview, gathered, opened, actions);
+  showDraining(overview, actions);
+  showSelection(overview, choice, routes, actions);
+  showPair(overview, followed ?? null, route, actions);
+  map.update(overview, choice.subject, route);
   document.body.classList.remove("stale");
+}
+
+/** @param {Route} route */
+function isFollowed({ grade }) {
+  const { priority, shielded = grade.shielded } = followed?.grade ?? {};
+  return grade.priority === priority && grade.shielded === shielded;
 }
 
 async function refresh() {
   overview = await api.overview();
+  lastRead = new Date();
   addSample(overview.totals);
   await render();
 }
 
-const search = /** @type {HTMLInputElement} */ (byId("search"));
-search.oninput = () => idsOf([search.value]).length && actions.reveal([search.value]);
+enableSearch(() => overview, actions);
+document.addEventListener("keydown", ({ key }) => {
+  if (key !== "Escape") return;
+  followed = null;
+  select([]);
+});
 
 for (;;) {
   if (!document.hidden) await refresh().catch(report);

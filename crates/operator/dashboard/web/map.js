@@ -9,6 +9,7 @@ const MARGIN = { side: 44, top: 34, bottom: 66 };
 const LABEL_CELL = { width: 8, height: 12 };
 /** A press that moves further than this is a drag, not a click. */
 const DRAG_PIXELS = 4;
+const IDLE_KBPS = 0.001;
 
 /** @param {LinkView} link */
 function poolColour(link) {
@@ -42,6 +43,8 @@ export class NetworkMap {
   #selected = [];
   /** @type {Route | undefined} */
   #route;
+  /** The nodes of masters that are going without. @type {Set<number>} */
+  #unserved = new Set();
   /** Pixels are `place * scale + offset`. */
   #camera = { scale: 1, x: 0, y: 0 };
   #typicalLinkKm = 1;
@@ -71,11 +74,16 @@ export class NetworkMap {
       this.#move({ ...this.#camera, x: this.#camera.x + movementX, y: this.#camera.y + movementY });
     };
     this.#box.onclick = ({ target }) => target === this.#box && this.#clicked([]);
+    byId("alarm-layer").onclick = ({ target }) => {
+      const index = target instanceof Element && target.closest(".badge")?.getAttribute("data-link");
+      if (index) this.#clicked(this.#links[Number(index)].view.ends);
+    };
     new ResizeObserver(() => this.#fit()).observe(this.#box);
   }
 
   /** @param {Overview} overview @param {Subject} selected @param {Route | undefined} route */
-  update({ nodes, links }, selected, route) {
+  update({ nodes, links, refused }, selected, route) {
+    this.#unserved = new Set(refused.groups.map((group) => group.nodes[0]));
     const shape = JSON.stringify([
       nodes.map((node) => [node.name, node.at_km]),
       links.map((link) => link.ends),
@@ -108,6 +116,7 @@ export class NetworkMap {
         svg("circle", {}),
         svg("text", {}, view.name),
         svg("title", {}, view.name),
+        svg("circle", { class: "cover" }),
       );
       element.onclick = () => this.#clicked([view.name]);
       return { view, at, element };
@@ -184,8 +193,8 @@ export class NetworkMap {
     const ends = [this.#route?.from, this.#route?.to];
     const marks = this.#nodes.map(({ view, element }, id) => {
       const isSelected = ends.includes(id) || this.#selected.includes(view.name);
-      const isAiling = view.state === "catching-up" || view.refused_per_s > 0;
-      const stands = isSelected || isAiling || view.state === "unreachable";
+      const isAiling = view.state === "catching-up" || view.refused_per_s > 0 || this.#unserved.has(id);
+      const stands = isSelected || isAiling || view.state === "unreachable" || view.covered === false;
       const radius = Math.max(stands ? 4 : 0, size * (4 + 4 * Math.sqrt(view.issued_per_s / busiest)));
       // Later elements are drawn on top.
       if (stands && !element.matches(".stands")) element.parentNode?.append(element);
@@ -195,12 +204,14 @@ export class NetworkMap {
         isSelected && "selected",
         isAiling && "ailing",
         !view.issued_per_s && "quiet",
+        view.covered !== null && (view.covered ? "covered" : "uncovered"),
       ];
       setAttributes(element, {
         class: ["node", ...classes.filter(Boolean)].join(" "),
         transform: `translate(${pixels[id]})`,
       });
       setAttributes(element.children[0], { r: radius.toFixed(1), "stroke-width": (1.5 * size).toFixed(1) });
+      if (view.covered !== null) setAttributes(element.children[3], { r: (radius * 1.15 + 2.5).toFixed(1) });
       return { view, id, radius, rank: Number(isSelected) + Number(stands), label: element.children[1] };
     });
     // The most notable nodes are labelled first, and a label is left out if its space is taken.
@@ -237,24 +248,28 @@ export class NetworkMap {
     const lines = paths.flatMap(([path, bytes]) => {
       const points = path.flatMap((id) => pixels[id] ?? []).join(" ");
       const width = 3 + size * (2 + (5 * bytes) / total);
-      return [
-        svg("polyline", { class: "bed", points, "stroke-width": width }),
-        svg("polyline", { class: "keys", points }),
-      ];
+      const isDown = (/** @type {number} */ id) => this.#nodes[id]?.view.state === "unreachable";
+      if (this.#route?.hurt || path.some(isDown)) return [svg("polyline", { class: "hurt", points })];
+      const isIdle = (this.#route?.demand_kbps ?? 0) < IDLE_KBPS;
+      const bed = svg("polyline", { class: "bed", points, "stroke-width": width });
+      return isIdle ? [bed] : [bed, svg("polyline", { class: "keys", points })];
     });
     show(byId("path-layer"), lines);
   }
 
   /** Above the paths and the same size at any zoom, so that nothing hides them. @param {Point[]} pixels */
   #drawAlarms(pixels) {
-    const marks = this.#links.flatMap(({ view, ends }) => {
+    const marks = this.#links.flatMap(({ view, ends }, index) => {
       if (!format.isBroken(view)) return [];
       const [[x1, y1], [x2, y2]] = ends.map((id) => pixels[id]);
       const badge = [svg("circle", { r: 7 }), svg("path", { d: "M-2.5-2.5l5 5m0-5l-5 5" })];
       const middle = `translate(${(x1 + x2) / 2},${(y1 + y2) / 2})`;
+      badge.push(svg("title", {}, format.subject(view.ends)));
       return [
         svg("line", { x1, y1, x2, y2 }),
-        ...(view.alarms.length ? [svg("g", { transform: middle }, ...badge)] : []),
+        ...(view.alarms.length
+          ? [svg("g", { class: "badge", "data-link": index, transform: middle }, ...badge)]
+          : []),
       ];
     });
     show(byId("alarm-layer"), marks);

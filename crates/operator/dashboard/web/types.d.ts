@@ -13,6 +13,7 @@ interface Totals {
   supply_kbps: number;
   spent_kbps: number;
   demand_kbps: number;
+  issued_kbps: number;
   issued_per_s: number;
   single_path_per_s: number;
   refused_per_s: Record<string, number>;
@@ -29,6 +30,11 @@ interface NodeView {
   refused_per_s: number;
   stock_bytes: number;
   uncollected_keys: number;
+  applications: number | null;
+  frozen_bytes: number;
+  silent_witnesses: number[];
+  machines: { name: string; role: string | null; error: string | null }[];
+  covered: boolean | null;
 }
 
 interface LinkView {
@@ -39,6 +45,7 @@ interface LinkView {
   supply_kbps: number;
   spent_kbps: number;
   dry_in_s: number | null;
+  frozen_bytes: number;
   alarms: string[];
 }
 
@@ -48,11 +55,29 @@ interface AlarmView {
   raised_by: string[];
 }
 
+interface RefusedGroup {
+  priority: string;
+  nodes: [number, number];
+  reason: string;
+  pairs: number;
+  named: [string, string][];
+  ago_s: number;
+}
+
+interface Application {
+  name: string;
+  node: string;
+  priority?: string;
+}
+
 interface Overview {
   name: string;
   simulated: boolean;
   totals: Totals;
   alarms: AlarmView[];
+  refused: { pairs: number; groups: RefusedGroup[] };
+  expiring: string[];
+  full_quotas: { master: string; slave: string; uncollected_keys: number }[];
   nodes: NodeView[];
   links: LinkView[];
 }
@@ -64,11 +89,15 @@ interface Route {
   demand_kbps: number;
   stock_bytes: number;
   paths: [number[], number][];
+  hurt: string | null;
 }
 
 interface Routes {
   count: number;
-  busiest: Route[];
+  hurt: number;
+  starting: number;
+  ending: number;
+  first: Route[];
 }
 
 type Fault = "cut" | "eavesdrop" | "diverge" | { slow: number } | null;
@@ -76,9 +105,33 @@ type Fault = "cut" | "eavesdrop" | "diverge" | { slow: number } | null;
 /** A node's name, or a link's two. */
 type Subject = string[];
 
+/** With the application that a search found there. */
+interface Choice {
+  subject: Subject;
+  application?: Application;
+}
+
+interface Followed {
+  from: number;
+  to: number;
+  grade: { priority: string; shielded?: boolean };
+  paths?: Route["paths"];
+}
+
+/** Alarms that come from one fault. `about` is empty if they are about many places. */
+interface Cause {
+  key: string;
+  kind: string;
+  about: Subject;
+  title: string;
+  alarms: AlarmView[];
+}
+
 interface Actions {
   /** Selects it and brings it into view. */
-  reveal(subject: Subject): void;
-  follow(route: Route): void;
-  setFault(link: LinkView, fault: Fault, done: string): void;
+  reveal(subject: Subject, application?: Application): void;
+  /** Shows its details, or hides them again. */
+  open(cause: Cause): void;
+  follow(pair: Followed | null): void;
+  setFault(link: LinkView, fault: Fault, done: string, needless: string): void;
 }

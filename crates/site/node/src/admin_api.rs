@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{NodeId, NodeStatus};
+use keybraid_core::{AppName, NodeId, NodeStatus, Priority, Refusal};
 use serde::{Deserialize, Serialize};
 
 pub use crate::config::{Revision, Update};
@@ -69,6 +69,34 @@ pub struct StatusReport {
     pub dec_waits: WaitHistogram,
     pub api_connections: usize,
     pub peer_connections: usize,
+    /// Key that this machine has handed to masters since it started.
+    #[serde(default)]
+    pub issued_bytes: u64,
+    #[serde(default)]
+    pub refused: RefusedPairs,
+}
+
+/// The pairs that are going without. One counts from a 503 until it has been served and 15 s have
+/// passed with no other, or until it has not asked for 10 minutes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RefusedPairs {
+    pub pairs: usize,
+    /// By priority. Their number is bounded, so they may not cover all the pairs.
+    pub groups: Vec<RefusedGroup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefusedGroup {
+    /// The masters'.
+    pub priority: Priority,
+    /// The masters' and the slaves'.
+    pub nodes: [NodeId; 2],
+    pub reason: Refusal,
+    pub pairs: usize,
+    /// The master and slave of a few of them.
+    pub named: Vec<[AppName; 2]>,
+    /// Since the last refusal.
+    pub ago_s: f64,
 }
 
 /// The upper ends of all but the last of a [`WaitHistogram`]'s buckets.

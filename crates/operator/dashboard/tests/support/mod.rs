@@ -8,7 +8,7 @@ use keybraid_core::*;
 use keybraid_dashboard::Source;
 use keybraid_model::LinkFault;
 use keybraid_node::admin_api::{StatusReport, WaitHistogram};
-use keybraid_node::config::{MapLink, MapNode, NetworkMap};
+use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
 use tokio::time::Instant;
 
 #[derive(Clone)]
@@ -89,6 +89,8 @@ impl Ring {
             enc_waits,
             dec_waits: WaitHistogram::default(),
             api_connections: 0,
+            issued_bytes: total(100.0),
+            refused: Default::default(),
             peer_connections: 0,
         }
     }
@@ -107,6 +109,10 @@ impl Source for Ring {
         })
     }
 
+    fn applications(&self) -> Option<Arc<[Application]>> {
+        None
+    }
+
     async fn status(&self, MachineId { node, .. }: MachineId) -> Result<StatusReport> {
         if self.state.lock().unwrap().paused == Some(node) {
             std::future::pending::<()>().await;
@@ -121,6 +127,10 @@ impl Source for Ring {
 
     fn is_simulated(&self) -> bool {
         true
+    }
+
+    async fn faults(&self, _: &[String; 2]) -> Result<Vec<LinkFault>> {
+        Ok(Vec::from_iter(self.state.lock().unwrap().fault))
     }
 
     async fn set_fault(&self, _: &[String; 2], fault: Option<LinkFault>) -> Result<()> {

@@ -34,7 +34,17 @@ impl Api {
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
         }
-        Ok(StatusReport { api_connections: self.server.connections(), expiring, ..report })
+        let (issued_bytes, refused) = (self.keys.issued_bytes(), self.keys.refused_pairs());
+        let config = self.config();
+        let mentioned = refused.groups.iter().flat_map(|group| group.nodes);
+        report.names.extend(mentioned.map(|node| (node, config.name(node).into())));
+        Ok(StatusReport {
+            api_connections: self.server.connections(),
+            expiring,
+            issued_bytes,
+            refused,
+            ..report
+        })
     }
 
     pub(super) async fn monitor(&self, path: &str) -> Result<(StatusCode, String), HttpError> {

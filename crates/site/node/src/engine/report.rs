@@ -11,7 +11,7 @@ use crate::admin_api::StatusReport;
 use crate::metrics::word;
 
 impl Engine {
-    /// All but `api_connections` and `expiring`, which the engine does not see.
+    /// All but what only the API sees, which it adds.
     pub(super) fn report(&self) -> StatusReport {
         let config = self.config.borrow();
         let mut status = self.machine.status();
@@ -42,6 +42,8 @@ impl Engine {
             enc_waits: self.calls.enc_waits.clone(),
             dec_waits: self.calls.dec_waits.clone(),
             api_connections: 0,
+            issued_bytes: 0,
+            refused: Default::default(),
             peer_connections: self.peers.connection_count(),
         }
     }

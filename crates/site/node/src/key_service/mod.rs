@@ -2,18 +2,23 @@
 //! for applications is an adapter that makes a [`Call`] and words the [`Answer`].
 
 mod call;
+mod refused;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 
+use crate::admin_api::RefusedPairs;
 use crate::config::{Current, Loaded};
 pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
 pub use call::{Answer, Ask, Call, Rejection, Supply};
+use refused::{Asker, Cause, Refused};
 
 /// A smaller size is far more often one given in bytes than one that is meant.
 const USUAL_MIN_KEY_BYTES: u32 = 16;
@@ -22,11 +27,22 @@ pub struct KeyService {
     engine: EngineHandle,
     config: Current,
     audit: AuditReader,
+    refused: Refused,
+    issued_bytes: AtomicU64,
 }
 
 impl KeyService {
     pub fn new(engine: EngineHandle, config: Current, audit: AuditReader) -> Self {
-        Self { engine, config, audit }
+        Self { engine, config, audit, refused: Refused::default(), issued_bytes: 0.into() }
+    }
+
+    pub fn issued_bytes(&self) -> u64 {
+        self.issued_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn refused_pairs(&self) -> RefusedPairs {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        self.refused.report(Instant::now(), |name| config.directory.find(name).is_some())
     }
 
     /// The application that a certificate stands for, if it may call this node.
@@ -73,6 +89,13 @@ impl KeyService {
         let grade = Grade { priority: own.priority, shielded: own.shielded || other.shielded };
         let min_key_bytes = if own.short_keys { MIN_KEY_BYTES } else { USUAL_MIN_KEY_BYTES };
         let would_be_misled = !shows_marks && !own.accept_single_path;
+        let (is_slave, mut pair, mut ends) =
+            (matches!(ask, Ask::Collect(_)), [caller.clone(), peer.clone()], [own, other]);
+        if is_slave {
+            pair.reverse();
+            ends.reverse();
+        }
+        let asker = Asker { pair, is_slave };
 
         let request = match ask {
             Ask::Supply => {
@@ -111,11 +134,22 @@ impl KeyService {
                 KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
             }
         };
-        let (served, receipt) = self.engine.call(request).await?;
+        let answer = self.engine.call(request).await;
+        if let Err(Denied::Refused(reason)) = answer {
+            let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
+            self.refused.note_refusal(Instant::now(), asker, cause);
+        } else {
+            self.refused.note_service(&asker);
+        }
+        let (served, receipt) = answer?;
         if served.single_path && would_be_misled {
             return Err(Rejection::Forbidden(
                 "the key took one path, which this reply cannot say: enrol the caller with accept_single_path, or with refuse_single_path so that it is issued no such key".into(),
             ));
+        }
+        if !is_slave {
+            let bytes = served.keys.iter().map(|(_, key)| key.len() as u64).sum();
+            self.issued_bytes.fetch_add(bytes, Ordering::Relaxed);
         }
         Ok((Answer::Keys(served), receipt))
     }

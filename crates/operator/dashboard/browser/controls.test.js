@@ -1,0 +1,132 @@
+// What a user can do on the page, with the mouse or the keyboard.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe } from "node:test";
+import { keybraid } from "./cluster.js";
+import { find, onNetwork, open, refreshed, sees } from "./pages.js";
+
+describe("controls", { concurrency: 4 }, () => {
+  onNetwork(
+    "network.toml",
+    "cutting a link raises an alarm and moves the pair's keys",
+    async (page, cluster) => {
+      // About 20 kbit/s, which the two paths that are left can carry.
+      cluster.keepRekeying("alice", "bob", 2048);
+      const alarm = page.locator("#alarms li", { hasText: /west – north\s*no-key/ });
+      await page.getByRole("button", { name: /west → east.*kbit/ }).click();
+      await sees(page, "#pair li", "west › north › east");
+      await page.getByText("Keys are flowing, no alarms").waitFor();
+
+      await page.locator(".link", { hasText: "west – north" }).click();
+      await page.getByRole("button", { name: "Cut" }).click();
+      await alarm.waitFor();
+      await sees(page, ".link.broken", "west – north");
+      const rerouted = page
+        .locator("#pair", { hasNotText: "north" })
+        .filter({ hasText: "west › south › east" });
+      await rerouted.filter({ hasText: "west › <u>mid › east" }).waitFor();
+
+      const matchedWhileCut = cluster.matched;
+      await page.getByRole("button", { name: "Repair" }).click();
+      await alarm.waitFor({ state: "detached" });
+      await sees(page, "#pair li", "west › north › east");
+      assert.ok(matchedWhileCut > 0 && cluster.matched > matchedWhileCut, "keys stopped flowing");
+      assert.equal(cluster.mismatched, 0);
+    },
+  );
+
+  onNetwork(
+    "hub.toml",
+    "a cut link's cross selects it, though another link lies there",
+    async (page, cluster) => {
+      await keybraid("fault", "--dir", cluster.dir, "link-cut", "r1", "s3");
+      await page.locator("#alarm-layer circle").click({ force: true });
+      assert.match(await page.locator("#selection h3").innerText(), /^r1 – s3/);
+      await page.getByRole("button", { name: "Repair" }).click();
+      await sees(page, "#notice", "r1 – s3: Its faults have ended.");
+      await page.getByRole("button", { name: "Repair" }).click();
+      await sees(page, "#notice", "It had no fault to repair.");
+    },
+  );
+
+  onNetwork("network.toml", "Slow does not compound", async (page, cluster) => {
+    await page.locator(".link", { hasText: "west – north" }).click();
+    await page.getByRole("button", { name: "Slow" }).dblclick();
+    await sees(page, "#notice", "It is slowed already.");
+    assert.equal(
+      readFileSync(join(cluster.dir, "links/localhost/links.log"), "utf8").match(/link-slow/g)?.length,
+      1,
+    );
+  });
+
+  onNetwork(
+    "network.toml",
+    "search finds nodes, links and applications, or says that it cannot",
+    async (page) => {
+      await find(page, "MID");
+      await sees(page, "#selection h3", /^<u>mid/);
+      assert.equal(await page.locator("u").count(), 0);
+      await find(page, " lic");
+      await sees(page, "#selection", /west.*alice is enrolled here/);
+      await find(page, "east sou");
+      await sees(page, "#selection h3", "south – east");
+      await find(page, "nowhere");
+      await sees(page, "#found", "Nothing matches “nowhere”.");
+    },
+  );
+
+  onNetwork("network.toml", "the keyboard alone reaches a healthy link and cuts it", async (page) => {
+    /** @param {string} text */
+    async function tabTo(text) {
+      for (let presses = 0; presses < 100; presses++) {
+        await page.keyboard.press("Tab");
+        if (await page.locator("button:focus", { hasText: text }).count())
+          return page.keyboard.press("Enter");
+      }
+      assert.fail(`Tab never reaches ${text}`);
+    }
+    await page.keyboard.press("Tab");
+    await page.keyboard.type("south\n");
+    await sees(page, "#selection h3", /^south/);
+    await tabTo("south – east");
+    await sees(page, "#selection h3", "south – east");
+    await tabTo("Cut");
+    await sees(page, "#alarms li", /south – east\s*no-key/);
+  });
+
+  onNetwork("hub.toml", "rows keep their places while the focus is among them", async (page, cluster) => {
+    await cluster.insist("bank1", "bank2/enc_keys?size=2048");
+    await cluster.insist("bank2", "bank3/enc_keys?size=128");
+    const rows = page.locator("#selection li button");
+    await rows.nth(1).waitFor();
+    const order = async () => (await rows.allInnerTexts()).map((text) => text.slice(0, "s1 → s2".length));
+    await rows.first().focus();
+    const before = await order();
+    const [master, slave] = before[1] === "s2 → s3" ? ["bank2", "bank3"] : ["bank1", "bank2"];
+    cluster.keepRekeying(master, slave, 1024);
+    await sees(page, "#selection li", /s\d([5-9]\.\d|\d\d) kbit/);
+    assert.deepEqual(await order(), before);
+    assert.ok((await page.locator(":focus").innerText()).startsWith(before[0]));
+
+    await rows.first().blur();
+    await sees(page, "#selection li:first-child", before[1]);
+  });
+
+  onNetwork("network.toml", "a followed pair can be unfollowed", async (page, cluster) => {
+    cluster.keepRekeying("alice", "bob", 256);
+    await page.locator("#path-layer .keys").first().waitFor({ state: "attached" });
+    await page.getByRole("button", { name: "Unfollow" }).click();
+    await refreshed(page);
+    await sees(page, "#pair", "Choose a pair");
+    await page.locator("#path-layer polyline").first().waitFor({ state: "detached" });
+  });
+
+  onNetwork("network.toml", "without the token the page shows nothing and says why", async (withToken) => {
+    assert.equal(new URL(withToken.url()).hash, "");
+    const { page } = await open(withToken.url());
+    await page.getByText("Open the whole address").waitFor();
+    assert.equal(await page.locator(".node").count(), 0);
+  });
+});

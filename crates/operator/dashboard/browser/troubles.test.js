@@ -1,0 +1,138 @@
+// What the page says when something is wrong.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { keybraid } from "./cluster.js";
+import { cutOff, find, onNetwork, open, refreshed, sees } from "./pages.js";
+
+describe("troubles", { concurrency: 4 }, () => {
+  onNetwork(
+    "network.toml",
+    "the headline stays red between refusals, and says who and why",
+    async (page, cluster) => {
+      const settings = join(cluster.dir, "nodes/west/node.toml");
+      writeFileSync(settings, `${readFileSync(settings, "utf8")}\n[limits]\nquota_keys = 2\n`);
+      await keybraid("admin", "--dir", cluster.dir, "sync");
+      const keys = await cluster.insist("alice", "bob/enc_keys?number=2");
+      assert.deepEqual(await cluster.keys("alice", "bob/enc_keys"), []);
+      const headline = "alice → bob is going without: at its quota";
+      await sees(page, "#verdict.bad", headline);
+      await sees(page, "#alarms", /bob has not collected 2 keys from alice/);
+      for (let second = 0; second < 20; second++, await sleep(1000)) {
+        assert.equal(await page.locator("#verdict.bad", { hasText: headline }).count(), 1);
+      }
+
+      // Nor does a page that is opened later miss it.
+      const { page: later } = await open(await cluster.dashboard());
+      await sees(later, "#unserved li", /alice → bob.*west → east.*at its quota/);
+      await later.close();
+      for (const { key_ID } of keys) await cluster.insist("bob", `alice/dec_keys?key_ID=${key_ID}`);
+      await cluster.insist("alice", "bob/enc_keys");
+      await sees(page, "#verdict.good", "no alarms");
+    },
+  );
+
+  onNetwork(
+    "hub.toml",
+    "a shortage is one cause, its pools count down to dry, and all of it fits",
+    async (page, cluster) => {
+      for (const bank of ["bank1", "bank2", "bank3", "bank4"]) cluster.keepRekeying("ledger", bank, 2048);
+      for (const relay of ["r1", "r2"])
+        await keybraid("fault", "--dir", cluster.dir, "link-cut", "exchange-primary", relay);
+      await sees(page, "#verdict.bad", /ledger → bank1 and 3 more pairs are going without: short of key/);
+      await sees(page, "#alarms .cause > button", "Shortage at exchange-primary: 2 of its 2 links failed");
+      assert.equal(await page.locator("#alarms > ul > li").count(), 1);
+      await sees(page, "#alarms li li", /s4\s*shortage/);
+      await sees(page, "#draining li", /exchange-primary – r1\s*dry/);
+      await sees(page, "#counts", "applications get 0 kbit/s");
+
+      await find(page, "exchange r1");
+      await sees(page, "#selection h3", "exchange-primary – r1");
+      assert.deepEqual(await cutOff(page), []);
+    },
+  );
+
+  onNetwork(
+    "network.toml",
+    "a cut link's time until dry does not rise as traffic leaves it",
+    async (page, cluster) => {
+      await sleep(10_000);
+      const stop = cluster.keepRekeying("alice", "bob", 2048);
+      await sleep(3000);
+      await keybraid("fault", "--dir", cluster.dir, "link-cut", "west", "north");
+      await sees(page, "#alarms li", "no-key");
+      await stop();
+      const row = page.locator("#draining li", { hasText: "west – north" });
+      await row.waitFor();
+      await refreshed(page);
+      const seconds = async () => {
+        const [, amount = 0, unit] = (await row.innerText({ timeout: 5000 })).match(/(\d+) (s|min)$/) ?? [];
+        return Number(amount) * (unit === "min" ? 60 : 1);
+      };
+      const first = await seconds();
+      for (let second = 0; second < 12; second++, await sleep(1000))
+        assert.ok((await seconds()) <= first + 1);
+    },
+  );
+
+  onNetwork("network.toml", "a dead node shows the pairs that it hurts", async (page, cluster) => {
+    cluster.keepRekeying("alice", "bob", 256);
+    cluster.keepRekeying("bob", "alice", 256);
+    await page.getByRole("button", { name: /west → east.*kbit/ }).click();
+    await sees(page, "#selection li", "east → west");
+    await find(page, "north");
+    await sees(page, "#selection", /0 start here, 0 end here, [12] pass through/);
+
+    cluster.kill("east");
+    await sees(page, "#verdict.bad", "east is down: its applications get no keys");
+    await page.getByRole("button", { name: "east is down" }).click();
+    await sees(page, "#selection", "1 started here, 1 end here, 0 pass through");
+    await sees(page, "#selection li", /east → west\s*source down/);
+    await sees(page, "#selection li", /west → east\s*far end down/);
+    await page.locator("#path-layer .keys").first().waitFor({ state: "detached" });
+    assert.ok((await page.locator("#path-layer .hurt").count()) > 0);
+    await sees(page, "#alarms li li", "peer-down");
+  });
+
+  onNetwork("network.toml", "a dead relay is amber, and a total outage is red", async (page, cluster) => {
+    cluster.kill("north");
+    await sees(page, "#alarms", "north is down");
+    await sees(page, "#verdict.warn", "alarm");
+    cluster.kill("west", "<u>mid", "south", "east");
+    await sees(page, "#verdict.bad", "No node answers");
+    await sees(page, "#counts", "0 of 5 nodes up");
+  });
+
+  onNetwork(
+    "network.toml",
+    "the page says that `up` has stopped, recovers, and explains frozen key",
+    async (page, cluster) => {
+      await sees(page, "#counts", "5 of 5 nodes up");
+      // Until some key is in the reserves.
+      await sleep(15_000);
+      await cluster.down();
+      await sees(page, "#verdict.bad", "No readings");
+      assert.doesNotMatch(await page.locator("#counts").innerText(), /nodes up/);
+
+      await cluster.up();
+      await sees(page, "#counts", "5 of 5 nodes up");
+      await page.locator("#alarms .cause > button", { hasText: "frozen-key" }).first().click();
+      await sees(page, "#alarms", /keybraid admin thaw --discard.*kB of key is frozen/);
+      await keybraid("admin", "--dir", cluster.dir, "thaw");
+      await sees(page, "#verdict.good", "no alarms");
+    },
+  );
+
+  onNetwork("hub.toml", "each machine's role shows, and so does lost cover", async (page, cluster) => {
+    await find(page, "s4");
+    await sees(page, "#selection", /covered\s*s4\s*active\s*s4.standby\s*standby/);
+    cluster.kill("s4");
+    await sees(page, "#selection", /cover lost\s*s4\s*unreachable\s*s4.standby\s*active/);
+    await sees(page, "#alarms", /s4\s*no-cover.*Bring back its other machine/);
+    await sees(page, ".node.uncovered", "s4");
+    await sees(page, "#verdict.warn", "1 alarm");
+  });
+});

@@ -1,0 +1,124 @@
+// The panels that say what is wrong: who goes without, the alarms' causes, and the pools that drain.
+
+import { ADVICE, reason } from "./advice.js";
+import { bar, button, byId, heading, hint, html, keyed, list, MAX_ROWS, show, span } from "./dom.js";
+import * as format from "./format.js";
+
+/** @param {Overview} overview @param {Actions} actions */
+export function showUnserved(overview, actions) {
+  const { refused, nodes } = overview;
+  const stranded = nodes.filter(format.strands);
+  const sites = stranded.slice(0, MAX_ROWS).map(({ name, applications }) => {
+    const who = applications === null ? "Any applications" : format.count(applications, "application");
+    const cells = [span(`${who} at ${name}`), span("node down", "bad")];
+    return keyed(
+      name,
+      button(() => actions.reveal([name]), "", ...cells),
+    );
+  });
+  const pairs = refused.groups.slice(0, MAX_ROWS).map((group) => {
+    const { nodes: ends, priority, named } = group;
+    const more = group.pairs > named.length ? ` and ${group.pairs - named.length} more` : "";
+    const facts = [
+      format.pair(format.names(overview, ends)),
+      priority,
+      `${format.duration(group.ago_s)} ago`,
+    ];
+    const who = html(
+      "span",
+      "",
+      named.map(format.pair).join(", ") + more,
+      html("small", "", facts.join(" · ")),
+    );
+    const follow = () => actions.follow({ from: ends[0], to: ends[1], grade: { priority } });
+    return keyed([ends, priority, group.reason], button(follow, "", who, span(reason(group.reason), "bad")));
+  });
+  const counts = [
+    ...(stranded.length ? [format.count(stranded.length, "node")] : []),
+    ...(refused.pairs ? [format.count(refused.pairs, "pair")] : []),
+  ];
+  show(byId("unserved"), [
+    heading("Going without", counts.join(", ")),
+    list("all", [...sites, ...pairs], "Nobody."),
+  ]);
+}
+
+/** @param {Overview} overview @param {Cause[]} causes @param {string | undefined} opened @param {Actions} actions */
+export function showAlarms(overview, causes, opened, actions) {
+  const rows = causes.map((cause) => {
+    const { key, kind, title, alarms } = cause;
+    const isOpen = key === opened || causes.length === 1;
+    const isNamed = ["unreachable", "shortage"].includes(kind);
+    const cells = [span(title), span(isNamed ? format.count(alarms.length, "alarm") : kind, "bad")];
+    const row = button(() => actions.open(cause), "", ...cells);
+    row.ariaExpanded = String(isOpen);
+    return keyed(key, html("div", "cause", row, ...(isOpen ? details(overview, cause, actions) : [])));
+  });
+  const count = causes.reduce((sum, cause) => sum + cause.alarms.length, 0);
+  const total =
+    count > causes.length ? `${count}, from ${format.count(causes.length, "cause")}` : String(count);
+  show(byId("alarms"), [heading("Alarms", total), list("all", rows, "None.")]);
+}
+
+/** @param {Overview} overview @param {Cause} cause @param {Actions} actions */
+function details(overview, { kind, alarms }, actions) {
+  const advice = (ADVICE[kind] ?? "").split("`").map((part, at) => (at % 2 ? html("code", "", part) : part));
+  // The links that have failed come before what follows from them.
+  const ordered = alarms.toSorted((a, b) => b.about.length - a.about.length);
+  const rows = ordered.slice(0, MAX_ROWS).map(({ kind, about, raised_by }) => {
+    const row = button(() => actions.reveal(about), "", span(format.subject(about)), span(kind, "muted"));
+    if (raised_by.length) row.title = `Raised by ${raised_by.join(", ")}`;
+    return keyed([kind, about], row);
+  });
+  return [
+    html("p", "advice", ...advice),
+    ...facts(overview, kind).slice(0, MAX_ROWS).map(hint),
+    ...(rows.length > 1 ? [list("alarms", rows, "")] : []),
+  ];
+}
+
+/** What the nodes add to an alarm of this kind. @param {Overview} overview @param {string} kind */
+function facts(overview, kind) {
+  const { nodes, expiring, full_quotas } = overview;
+  switch (kind) {
+    case "frozen-key":
+      return [`${format.bytes(nodes.reduce((sum, node) => sum + node.frozen_bytes, 0))} of key is frozen.`];
+    case "no-witnesses": {
+      const silent = new Set(nodes.flatMap((node) => node.silent_witnesses));
+      return [`Silent: ${format.names(overview, [...silent]).join(", ")}.`];
+    }
+    case "quota":
+      return full_quotas.map(
+        (pair) =>
+          `${pair.slave} has not collected ${format.count(pair.uncollected_keys, "key")} from ${pair.master}.`,
+      );
+    case "certificate-expiring":
+      return expiring;
+    default:
+      return [];
+  }
+}
+
+/** @param {Overview} overview @param {Actions} actions */
+export function showDraining({ links }, actions) {
+  const draining = links.flatMap((link) =>
+    link.dry_in_s === null ? [] : [{ link, seconds: link.dry_in_s }],
+  );
+  const dry = draining.filter(({ seconds }) => seconds === 0).length;
+  // A failed link comes first, since many pools of a busy network are always near empty.
+  draining.sort(
+    (a, b) => Number(format.isBroken(b.link)) - Number(format.isBroken(a.link)) || a.seconds - b.seconds,
+  );
+  const rows = draining.slice(0, MAX_ROWS).map(({ link, seconds }) => {
+    const cells = [span(format.subject(link.ends)), bar(seconds / 300, format.urgency(seconds))];
+    const left = span(format.dryIn(link), seconds ? "" : "bad");
+    return keyed(
+      link.ends,
+      button(() => actions.reveal(link.ends), "", ...cells, left),
+    );
+  });
+  show(byId("draining"), [
+    heading("Time until dry", dry ? `${draining.length}, ${dry} dry` : String(draining.length)),
+    list("all", rows, "No pool is draining."),
+  ]);
+}

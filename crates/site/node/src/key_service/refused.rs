@@ -1,0 +1,156 @@
+//! Remembers which pairs are going without key, so that the node's status can name them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use keybraid_core::{AppName, NodeId, Priority, Refusal};
+
+use crate::admin_api::{RefusedGroup, RefusedPairs};
+
+/// A pair that is refused only now and then must not come and go.
+const AFTER_SERVICE: Duration = Duration::from_secs(15);
+/// A pair that has not asked for this long has stopped asking.
+const WITHOUT_SERVICE: Duration = Duration::from_secs(600);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// More are not remembered until some of these have gone.
+const MAX_PAIRS: usize = 10_000;
+const MAX_GROUPS: usize = 64;
+const MAX_NAMED: usize = 4;
+
+/// One application's side of a pair. A master's success says nothing of what its slave gets.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Asker {
+    /// The master and the slave.
+    pub pair: [AppName; 2],
+    pub is_slave: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Cause {
+    pub priority: Priority,
+    /// The master's and the slave's.
+    pub nodes: [NodeId; 2],
+    pub reason: Refusal,
+}
+
+struct Entry {
+    cause: Cause,
+    refused_at: Instant,
+    is_served: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Refused {
+    state: Mutex<State>,
+    /// Keeps a node that refuses nobody off the lock.
+    has_entries: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    entries: HashMap<Asker, Entry>,
+    swept_at: Option<Instant>,
+}
+
+impl Refused {
+    pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause) {
+        self.edit(now, |entries| {
+            if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
+                entries.insert(asker, Entry { cause, refused_at: now, is_served: false });
+            }
+        });
+    }
+
+    pub fn note_service(&self, asker: &Asker) {
+        if self.has_entries.load(Ordering::Relaxed) {
+            self.edit(Instant::now(), |entries| entries.get_mut(asker).map(|entry| entry.is_served = true));
+        }
+    }
+
+    /// Forgets the pairs for which `is_enrolled` no longer holds.
+    pub fn report(&self, now: Instant, is_enrolled: impl Fn(&str) -> bool) -> RefusedPairs {
+        let mut groups = BTreeMap::new();
+        self.edit(now, |entries| {
+            entries.retain(|asker, _| asker.pair.iter().all(|name| is_enrolled(name)));
+            for (asker, entry) in entries {
+                let Cause { priority, nodes, reason } = entry.cause;
+                let group = groups.entry(entry.cause).or_insert_with(|| RefusedGroup {
+                    priority,
+                    nodes,
+                    reason,
+                    pairs: 0,
+                    named: Vec::new(),
+                    ago_s: f64::INFINITY,
+                });
+                group.pairs += 1;
+                group.ago_s = group.ago_s.min(now.duration_since(entry.refused_at).as_secs_f64());
+                // The first by name, so that the same ones are named each time.
+                group
+                    .named
+                    .insert(group.named.partition_point(|pair| *pair < asker.pair), asker.pair.clone());
+                group.named.truncate(MAX_NAMED);
+            }
+        });
+        let pairs = groups.values().map(|group| group.pairs).sum();
+        RefusedPairs { pairs, groups: groups.into_values().take(MAX_GROUPS).collect() }
+    }
+
+    fn edit<T>(&self, now: Instant, edit: impl FnOnce(&mut HashMap<Asker, Entry>) -> T) -> T {
+        let State { entries, swept_at } = &mut *self.state.lock().expect("no holder panics");
+        if swept_at.is_none_or(|at| now >= at + SWEEP_INTERVAL) {
+            let lasts = |entry: &Entry| if entry.is_served { AFTER_SERVICE } else { WITHOUT_SERVICE };
+            entries.retain(|_, entry| now < entry.refused_at + lasts(entry));
+            *swept_at = Some(now);
+        }
+        let outcome = edit(entries);
+        self.has_entries.store(!entries.is_empty(), Ordering::Relaxed);
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn master(name: &str) -> Asker {
+        Asker { pair: [name.into(), "bob".into()], is_slave: false }
+    }
+
+    fn shortage(priority: Priority, to: u16) -> Cause {
+        Cause { priority, nodes: [NodeId(0), NodeId(to)], reason: Refusal::Shortage }
+    }
+
+    #[test]
+    fn a_pair_is_listed_until_it_is_served_is_revoked_or_stops_asking() {
+        let (refused, start) = (Refused::default(), Instant::now());
+        for name in ["served", "revoked", "waiting"] {
+            refused.note_refusal(start, master(name), shortage(Priority::Normal, 1));
+        }
+        refused.note_service(&master("served"));
+        refused.note_service(&Asker { is_slave: true, ..master("waiting") });
+        let listed = |seconds| {
+            let report = refused.report(start + Duration::from_secs(seconds), |name| name != "revoked");
+            Vec::from_iter(
+                report.groups.iter().flat_map(|group| &group.named).map(|[name, _]| name.to_string()),
+            )
+        };
+        assert_eq!(listed(10), ["served", "waiting"]);
+        assert_eq!(listed(590), ["waiting"]);
+        assert!(listed(610).is_empty());
+    }
+
+    #[test]
+    fn the_report_is_bounded_and_puts_critical_pairs_first() {
+        let (refused, now) = (Refused::default(), Instant::now());
+        refused.note_refusal(now, master("ledger"), shortage(Priority::Critical, 999));
+        for n in 0..2 * MAX_PAIRS {
+            refused.note_refusal(now, master(&n.to_string()), shortage(Priority::Bulk, n as u16 % 500));
+        }
+        let report = refused.report(now, |_| true);
+        assert_eq!((report.pairs, report.groups.len()), (MAX_PAIRS, MAX_GROUPS));
+        assert_eq!(report.groups[0].named, [master("ledger").pair]);
+        assert_eq!((report.groups[1].pairs, report.groups[1].named.len()), (20, MAX_NAMED));
+    }
+}
