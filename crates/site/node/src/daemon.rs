@@ -106,7 +106,7 @@ async fn serve(
     let audit = store.audit();
     let (engine, inlets) = Engine::start(config, store, records)?;
     let mut engine = tokio::spawn(engine.run());
-    tokio::spawn(connect_ahead(inlets.config.clone(), inlets.peer_events.clone()));
+    tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
     let (readers, trail_readers) = tokio::sync::mpsc::channel(1);
     Refill::new(inlets.config.clone(), audit.clone(), data).start(inlets.role, trail_readers);

@@ -49,12 +49,12 @@ impl Deployment {
                 ids.push(self.place_node(node)?);
                 continue;
             };
-            self.set_balancer(id, node.balancer_host.clone())?;
             match (self.has_standby(id), node.standby) {
                 (false, true) => self.place_standby(id, node.standby_host.as_deref())?,
                 (true, false) => self.remove_standby(id)?,
                 _ => {}
             }
+            self.set_balancer(id, node.balancer_host.clone())?;
             for (side, wanted) in self.map.nodes[id.index()].sides().zip([&node.host, &node.standby_host]) {
                 let machine = MachineId { node: id, side };
                 let (name, host) = (self.map.machine_name(machine), self.host(machine));

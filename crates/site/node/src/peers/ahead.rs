@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keybraid_core::{MachineId, NodeId};
-use tokio::time::sleep;
+use keybraid_core::{MachineId, NodeId, Role, Side};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::{PeerEvent, PeerEvents};
 use crate::config::{Current, Loaded};
@@ -19,24 +20,30 @@ const BETWEEN_NODES: Duration = Duration::from_millis(100);
 /// Well within the time that a connection takes to fall idle.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 
-pub async fn connect_ahead(config: Current, events: PeerEvents) {
+pub async fn connect_ahead(config: Current, mut role: watch::Receiver<Role>, events: PeerEvents) {
     loop {
-        let wanted = wanted(&config.borrow());
+        let wanted = wanted(&config.borrow(), *role.borrow_and_update());
         for peer in wanted {
             sleep(BETWEEN_NODES).await;
             let _ = events.send(PeerEvent::Wanted(peer)).await;
         }
-        sleep(BETWEEN_ROUNDS).await;
+        // A machine that was cut off has lost its connections, and shows it by a change of role.
+        if let Ok(Err(_stopped)) = timeout(BETWEEN_ROUNDS, role.changed()).await {
+            return;
+        }
     }
 }
 
 /// Those that a takeover needs come first: the node's own, its witnesses' and its neighbours'.
-fn wanted(config: &Loaded) -> Vec<MachineId> {
+fn wanted(config: &Loaded, role: Role) -> Vec<MachineId> {
     let (core, mut seen) = (&config.core, BTreeSet::new());
     let neighbours = core.topology.neighbours(core.id).iter().map(|(node, _)| *node);
-    let nodes = [core.id].into_iter().chain(core.witnesses.iter().copied()).chain(neighbours);
-    let nodes = nodes.chain(others(core.id, core.topology.node_slots())).filter(|node| seen.insert(*node));
-    nodes.flat_map(|node| config.other_machines(node)).collect()
+    let near = [core.id].into_iter().chain(core.witnesses.iter().copied()).chain(neighbours);
+    let near = near.flat_map(|node| config.other_machines(node));
+    let far = others(core.id, core.topology.node_slots()).flat_map(|node| config.other_machines(node));
+    // Two distant standbys have nothing to say to each other. One that becomes active dials the other.
+    let far = far.filter(|machine| role == Role::Active || machine.side == Side::First);
+    near.chain(far).filter(|machine| seen.insert(*machine)).collect()
 }
 
 /// Each node begins with the one after it, so that two seldom dial each other at once.
