@@ -3,6 +3,7 @@
 mod copies;
 mod crashes;
 mod delivery;
+mod detours;
 mod erasure;
 mod found;
 mod frozen;

@@ -21,9 +21,9 @@ use crate::wire::{Beat, Body, ChannelId, Envelope, Hello, Message, Packet, RunId
 use crate::{MILLISECOND, Micros, NodeId, Secret};
 
 const HELLO_SPACING: Micros = 30 * MILLISECOND;
-/// A peer that has authenticated itself this recently has not lost its secrets, whatever a
-/// `Hello` claims.
-const SEED_AFTER_SILENCE: Micros = 500 * MILLISECOND;
+/// Anyone can replay a `Hello`, so a peer with a session gets this long to show that it has not lost
+/// its secrets.
+const DENIAL_WITHIN: Micros = 40 * MILLISECOND;
 
 pub(crate) enum Received {
     Nothing,
@@ -52,6 +52,7 @@ pub(crate) struct Channel {
     /// The peer's runs whose sessions with this run have ended.
     replaced_runs: Vec<RunId>,
     no_common_secret: bool,
+    denial_due: Micros,
     next_hello: Micros,
     last_probe: Micros,
 }
@@ -83,6 +84,7 @@ impl Channel {
             session: None,
             replaced_runs: Vec::new(),
             no_common_secret: true,
+            denial_due: 0,
             next_hello: 0,
             last_probe: 0,
         }
@@ -108,9 +110,12 @@ impl Channel {
 
     /// Whether the leader must supply a secret before a session can open.
     pub fn needs_seed(&self, now: Micros) -> bool {
-        self.leads
-            && self.no_common_secret
-            && (!self.is_open() || now >= self.liveness.heard + SEED_AFTER_SILENCE)
+        self.leads && self.no_common_secret && (!self.is_open() || now >= self.denial_due)
+    }
+
+    /// Whether it may soon have to, in which case the node will be woken then.
+    pub fn awaits_denial(&self, env: &mut Env) -> bool {
+        self.leads && self.no_common_secret && !env.reached(self.denial_due)
     }
 
     pub fn install_secret(&mut self, env: &mut Env, id: SecretId, secret: &[u8]) {
@@ -188,6 +193,10 @@ impl Channel {
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
         self.liveness.on_greeted(env.now);
         let common = self.keyring.ids().find(|id| hello.secrets.contains(id));
+        if common.is_none() && !self.no_common_secret && self.is_open() {
+            self.denial_due = env.now + DENIAL_WITHIN;
+            self.probe(env);
+        }
         self.no_common_secret = common.is_none();
         // Secrets that this end never confirmed may have pushed the session's off the peer's ring.
         if let Some((session, common)) = self.session.as_mut().zip(common)

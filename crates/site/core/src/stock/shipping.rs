@@ -25,6 +25,8 @@ pub(super) const ARRIVAL_TIMEOUT: Micros = 30 * SECOND;
 /// Over a lane of this many nodes, a request that must also open a session has no time to book
 /// first. Its shipment goes on the pad that idle links keep ready, if it is small and key is plentiful.
 const FAR_NODES: usize = 16;
+/// A request has time to cross a lane of this many nodes only once, so it books only where floors matter.
+const ENDLESS_NODES: usize = 64;
 const MAX_UNBOOKED_BYTES: u32 = 256;
 const UNBOOKED_RICH_SECONDS: u32 = 4;
 
@@ -199,21 +201,21 @@ impl Shipping {
     ) {
         let is_rich = route.seconds_held >= UNBOOKED_RICH_SECONDS;
         let mut shipment = Shipment::new(env, stock, channel.run, route, contents);
+        let is_first = shipment.contents.is_first;
+        let is_hurried = is_first && is_rich && shipment.longest_lane() >= FAR_NODES && self.is_empty();
         // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
-        let skips_booking = shipment.contents.is_first
-            && shipment.longest_lane() >= FAR_NODES
-            && shipment.span().end() <= MAX_UNBOOKED_BYTES
-            && is_rich
-            && self.shipments.is_empty();
-        for (ticket, Lane { path, bytes, claim, .. }) in shipment.tickets().zip(&shipment.lanes) {
+        let may_skip = self.recently_stalled(env.now).next().is_none();
+        for (ticket, Lane { path, bytes, claim, booked }) in shipment.tickets().zip(&mut shipment.lanes) {
             carrier.expect_load(path, *bytes, env.now);
-            if !skips_booking {
+            let is_endless = path.len() >= ENDLESS_NODES && (is_first || *claim == Claim::Essential);
+            *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
+            if !*booked {
                 let booking =
                     Booking { ticket, path: path.clone(), bytes: *bytes, claim: *claim, levels: Vec::new() };
                 carrier.book(env, booking);
             }
         }
-        if skips_booking {
+        if shipment.lanes.iter().all(|lane| lane.booked) {
             self.last_paths = shipment.launch(env, carrier, channel);
         }
         env.counters.shipments += 1;

@@ -52,8 +52,10 @@ pub(super) struct Intake {
     step: Step,
     device_busy: bool,
     devices: Devices,
-    last_draw: Micros,
+    last_draw: Option<Micros>,
+    last_seed: Option<Micros>,
     awaits_timer: bool,
+    awaits_denial: bool,
     least_draw: u32,
     /// `None` until the peer has shown that it is alive, or a seed would be wasted.
     next_seed: Option<Micros>,
@@ -71,8 +73,10 @@ impl Intake {
             step: Step::Idle,
             device_busy: false,
             devices: Devices::default(),
-            last_draw: 0,
+            last_draw: None,
+            last_seed: None,
             awaits_timer: false,
+            awaits_denial: false,
             least_draw: HEADER_BYTES,
             next_seed: None,
             unanswered_seeds: (0, 0),
@@ -81,7 +85,7 @@ impl Intake {
     }
 
     pub fn is_waiting(&self) -> bool {
-        matches!(self.step, Step::Recording(..)) || self.awaits_timer
+        matches!(self.step, Step::Recording(..)) || self.awaits_timer || self.awaits_denial
     }
 
     pub fn open_session(&mut self, now: Micros) {
@@ -89,10 +93,13 @@ impl Intake {
         self.excuse_silence(now);
         self.unanswered_seeds.1 = 0;
         self.least_draw = HEADER_BYTES;
+        // The pool may be empty, so what the device holds is wanted at once.
+        self.last_draw = None;
     }
 
     /// Returns a block's pad if this follower has just confirmed it.
     pub fn advance(&mut self, env: &mut Env, channel: &mut Channel) -> Option<Pad> {
+        self.awaits_denial = channel.awaits_denial(env);
         match std::mem::take(&mut self.step) {
             Step::Named(offer, kind) if !self.device_busy => self.fetch(env, channel, offer, kind),
             Step::Recording(block) => match env.journal.release(block) {
@@ -145,7 +152,7 @@ impl Intake {
             self.unanswered_seeds = (run, 0);
         }
         let gap = SEED_RETRY << self.unanswered_seeds.1.saturating_sub(PROMPT_SEEDS).min(MAX_SEED_DOUBLINGS);
-        let due = if self.last_draw > 0 { self.last_draw + gap } else { now }.max(now);
+        let due = self.last_seed.map_or(now, |last| now.max(last + gap));
         self.next_seed = Some(self.next_seed.map_or(due, |planned| planned.min(due)));
     }
 
@@ -158,18 +165,21 @@ impl Intake {
         if matches!(self.step, Step::Offered(_)) {
             self.step = Step::Idle;
         }
+        self.awaits_timer = false;
         if self.next_seed.is_some_and(|due| env.now >= due) {
-            self.draw(env, channel, Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL, is_punctual: false });
+            self.draw(env, channel, Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL, is_punctual: true });
         }
     }
 
     pub fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite) {
-        let (is_free, due) =
-            (matches!(self.step, Step::Idle) && !self.device_busy, self.last_draw + appetite.pause);
+        let (is_free, due) = (
+            matches!(self.step, Step::Idle) && !self.device_busy,
+            self.last_draw.map_or(0, |last| last + appetite.pause),
+        );
         self.awaits_timer = is_free && appetite.is_punctual && !env.reached(due);
         if is_free && env.now >= due {
             self.device_busy = true;
-            self.last_draw = env.now;
+            self.last_draw = Some(env.now);
             let max_bytes = appetite.max_bytes.max(self.least_draw);
             env.out.push(Output::Draw { peer: channel.peer, max_bytes });
         }
@@ -184,6 +194,7 @@ impl Intake {
             let bytes = Secret::concat(&parts);
             let ids = std::mem::take(gathered).into_iter().map(|key| key.id).collect();
             let kind = if channel.needs_seed(env.now) { Kind::Seed } else { Kind::Pad };
+            self.last_seed = if kind == Kind::Seed { Some(env.now) } else { self.last_seed };
             let mut block = Block::new(kind, env.random(), device, ids, bytes);
             block.offer.has_secret |= env.now >= self.next_secret;
             self.step = self.record(env, block).unwrap_or_default();
