@@ -9,6 +9,7 @@ mod found;
 mod frozen;
 mod hostile;
 mod lies;
+mod moves;
 mod net;
 mod operations;
 mod restoring;
