@@ -9,6 +9,7 @@ mod edit;
 mod editions;
 mod files;
 mod http;
+mod machines;
 mod protocol;
 mod storage;
 
@@ -22,10 +23,11 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 29] = [
+pub const TARGETS: [Target; 30] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
+    machines::MACHINE_MESSAGES,
     storage::STORE_FILES,
     storage::AUDIT_EXPORT,
     storage::AUDIT_QUERY,

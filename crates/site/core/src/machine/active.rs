@@ -186,7 +186,11 @@ impl Active {
             return false;
         }
         self.review_partner(parts);
-        self.start_node(parts).expect("this release wrote or has read these records");
+        // A partner of a later release may have stored what this one cannot read.
+        if self.start_node(parts).is_err() {
+            parts.disk.is_unreadable = true;
+            return false;
+        }
         self.run_node(parts);
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
         let is_covered = self.is_covered(parts);

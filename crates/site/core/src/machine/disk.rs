@@ -18,6 +18,8 @@ pub(super) struct Disk {
     /// standby has no use for it.
     records: Option<Records>,
     pub position: Position,
+    /// A node could not start from it, so this process takes no further role.
+    pub is_unreadable: bool,
     queued: Batch,
     /// Counts writes, of which several may share a commit.
     written: u64,

@@ -77,7 +77,7 @@ impl Waiting {
 
     /// Returns whether this machine is now to be active on its own.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        if parts.replaced.is_copy(&parts.port) {
+        if parts.replaced.is_copy(&parts.port) || parts.disk.is_unreadable {
             parts.take_stance(Stance::Watching);
             return false;
         }
@@ -107,5 +107,8 @@ impl Waiting {
 
 fn is_fit(parts: &Parts) -> bool {
     let is_stalled = parts.disk.busy_since().is_some_and(|since| parts.port.time() >= since + DISK_LAG);
-    !is_stalled && parts.disk.records().is_some() && !parts.replaced.is_copy(&parts.port)
+    !is_stalled
+        && !parts.disk.is_unreadable
+        && parts.disk.records().is_some()
+        && !parts.replaced.is_copy(&parts.port)
 }

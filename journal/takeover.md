@@ -1,0 +1,71 @@
+# One process at a time, and takeover
+
+## The problem
+
+A node stopped serving whenever its one machine did: on four machines, five faults cost 33,647 of 450,000 rekeys. A second copy of a
+node, run for 2 s, left the original stuck until it was restarted. Its neighbour had begun a new stream with the original's old run,
+while the original kept the old stream. Both are the question of who holds a node's identity, so both got one answer.
+
+## The fence
+
+Only the chosen design was built. The others were rejected by argument, so they have no figures.
+
+| Way | Cost of a reply | Why not |
+|---|---|---|
+| A lease on a clock | Nothing | A process that is paused between checking the lease and replying issues a low ID. Safety would rest on a timer. |
+| Each destination refuses the old incarnation | Nothing | `enc_keys` is answered from keys bound earlier, with no message. It fences nothing for 3 s, and pairs within one node never. |
+| Asking the destination for each reply | A trip across the city | Slower than a trip across the room, and no help within one node |
+| A consensus group for each node | A trip to a majority | A third machine at each site, or key on witnesses' disks |
+| **The partner confirms, in batches** | A trip across the room, with no disk | Chosen |
+
+Every reply is fenced, not only keys. With the fence switched off, the search's commonest failure was not a low ID: it was a
+replaced machine saying "not found" of a key that it had never heard of.
+
+## The vote
+
+The first design was Paxos on a numbered view, with votes on the witnesses' disks. A witness's disk may be old, so it could not vote
+after a restart until it was enrolled again. Each way of enrolling that we worked through left a hole: a late `Accept` from a dead
+process, with a high ballot, could outrank a view chosen since. Closing it needed every witness to answer.
+
+There are only ever two candidates, so a lock does what ballots did. A witness grants one machine until that machine releases it,
+and a restarted witness counts as having granted both. That needs no order, no disk and one round trip. The lock also records
+whose disk is behind. Two traps remained, and each became a rule:
+
+- A lone machine's `Hold` can void a grant that its partner has counted in a claim still under way. So it releases nothing until the
+  partner has confirmed a later message, and it drops a claim of its own when it takes on a follower.
+- A witness with two machines could vote twice. So votes pass through its own fence.
+
+The model checker found no fault in the result: 8.1, 11.5 and 25.9 million states for one, two and three witnesses. It runs the real
+voting code, but the pairing around it is abstract, and it has at most three claims, one restart of each kind and two delayed packets.
+
+The price is that a machine cannot take over if most witnesses restart while its partner is down. `no-active` then asks for an operator.
+
+## What went wrong
+
+- **An empty copy.** A node that had started on an empty disk and never had a partner still reported an empty disk's position, so a
+  standby added to it was sent nothing. Takeovers still passed, on fresh link key. It showed only as a shortage after four handovers.
+- **False shortages.** For a few milliseconds after a start no link is up, and requests were refused at once. They now wait for up to 150 ms.
+- **Young links.** All of a young link's key fitted in its working pool, and died with the machine: 26 misses in 1,280 rekeys, on four
+  nodes after 3 s of head start. Keeping each direction to an eighth of the link's key made that 0, and changed nothing at saturation. On
+  a dry link it shelved old key again and again, so it applies only while the device yields.
+- **Sticky clients hid the fence.** The search missed a planted unfenced reply in 2,000 seeds, since clients never went back to the
+  replaced machine. A third of calls now pick a machine at random.
+- **Unreadable records.** The fuzzer made the two machines hand over to each other without end. A machine whose node cannot start now takes no role.
+
+## Figures
+
+All are from `keybraid simulate SCENARIO --standbys`, in virtual time.
+
+| Scenario | Missed | Longest wait |
+|---|---|---|
+| `crashes`: 1,680 excused, all refused as `peer_unreachable` in its partition | 0 of 1,260,000 | 7.0 ms |
+| `takeovers`: 48 kills | 0 of 492,000 | 7.5 ms |
+| The same with pauses, or with isolations | 0 of 492,000 | 97 ms |
+| `saturation --load 1.26` | 0 of 6,804,000 | 5.3 ms |
+
+At saturation a key burns 795 link bits and the share of the bound is 96.8%, both with and without standbys. The 99.9th percentile
+goes from 0.4 to 0.8 ms. We compared at that one load, and did not search again for the highest.
+
+A takeover costs Tidewater about 1.0 Mbit of link key, from `takeovers` against `steady` over the same time: 0.30 in the working pools of its
+links, and 0.73 in unissued keys that are shipped again. So takeovers at one site, seconds apart, can drain its links. The unissued keys
+could be kept only if the standby knew which had been issued, which would put a write in every reply's confirmation. We did not try that.
