@@ -6,7 +6,7 @@ use keybraid_cluster::{Deployment, Operator, Unfinished, backup};
 use keybraid_core::Priority;
 use keybraid_model::{App, Device, Link, Node};
 
-use super::{apply, certificates, pull};
+use super::{apply, certificates, moves, pull};
 
 /// Change a network while it runs
 ///
@@ -97,6 +97,17 @@ enum Change {
         /// An application that it may pair with; repeat for each [default: any]
         #[arg(long = "peer", value_name = "NAME")]
         peers: Option<Vec<String>>,
+    },
+    /// Move an application to another node. It keeps its certificate, its keys and the order of its IDs
+    Move {
+        /// Its SAE ID
+        name: String,
+        /// The node that it is to call from now on
+        #[arg(long)]
+        node: String,
+        /// Vouch that the old node, which does not answer, has stopped serving it. If not, its IDs can go back
+        #[arg(long, conflicts_with = "offline")]
+        stopped: bool,
     },
     /// Refuse an application from now on, and close its connections
     Revoke { name: String },
@@ -251,6 +262,9 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
         None
     };
 
+    let stopped =
+        if let Change::Move { name, stopped: true, .. } = &change { Some(name.clone()) } else { None };
+
     let (simulators, paired) = (deployment.simulator_folders(), deployment.paired_nodes());
     let notes = edit(&mut deployment, change)?;
     for node in deployment.unpaired(&paired).into_iter().filter(|_| !offline) {
@@ -278,8 +292,9 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     for folder in deployment.simulator_folders().difference(&simulators) {
         println!("Bundle of a new link simulator: {}", folder.display());
     }
+    let is_settled = moves::settle(&mut deployment, offline, stopped.as_deref()).await?;
     let everywhere = offline || send(&deployment, &newcomers).await?;
-    Ok(if everywhere { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if everywhere && is_settled { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Returns what to tell the operator once the change is saved.
@@ -298,6 +313,7 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
             deployment.node_id(&node)?,
             App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers },
         ),
+        Change::Move { name, node, .. } => deployment.move_application(&name, deployment.node_id(&node)?),
         Change::Revoke { name } => deployment.revoke(&name),
         Change::Restrict { name, peers } => deployment.restrict(&name, Some(peers)),
         Change::Unrestrict { name } => deployment.restrict(&name, None),

@@ -19,6 +19,7 @@ pub mod key;
 pub mod links;
 pub mod load;
 pub mod manual;
+mod moves;
 pub mod plan;
 mod pull;
 pub mod request;

@@ -18,6 +18,7 @@ mod erasure;
 mod harness;
 mod hosts;
 mod monitoring;
+mod moves;
 mod planning;
 mod recovery;
 mod relay;

@@ -77,13 +77,24 @@ pub(crate) fn of_applications(old: &[Application], new: &[Application]) -> Vec<D
         }
         match was.filter(|was| !was.revoked && !is_revoked_anew) {
             _ if app.revoked => {}
-            Some(was) => found.extend(of_members(&subject, was, app)),
+            Some(was) => {
+                let Application { node, moved_from, .. } = app.clone();
+                if was.node != node {
+                    found.push(Difference::new(format!("move {subject} from {:?} to {node:?}", was.node)));
+                } else if was.moved_from != moved_from {
+                    found.push(Difference::new(format!(
+                        "record how high the IDs of {subject} got before it moved"
+                    )));
+                }
+                found.extend(of_members(&subject, &Application { node, moved_from, ..was.clone() }, app));
+            }
             None => {
                 let plain =
                     Application { name: app.name.clone(), node: app.node.clone(), ..Default::default() };
                 let plain = Application {
                     only_certs: app.only_certs.clone(),
                     revoked_before: app.revoked_before,
+                    moved_from: app.moved_from.clone(),
                     ..plain
                 };
                 let terms: String =

@@ -59,12 +59,25 @@ impl Operator {
 
         let machines =
             self.map.machines().filter(|machine| !except.contains(&self.map.machine_name(*machine)));
+        outcomes.extend(self.update_machines(machines, &shared).await);
+        Ok(outcomes)
+    }
+
+    /// The same for these machines alone.
+    pub(crate) async fn sync_machines(&self, machines: &[MachineId]) -> Result<Vec<Result<()>>> {
+        Ok(self.update_machines(machines.iter().copied(), &Shared::read(&self.layout)?).await)
+    }
+
+    async fn update_machines(
+        &self,
+        machines: impl Iterator<Item = MachineId>,
+        shared: &Shared,
+    ) -> Vec<Result<()>> {
         let updates = stream::iter(machines).map(async |machine| {
-            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_machine(machine, &shared));
+            let update = tokio::time::timeout(UPDATE_LIMIT, self.update_machine(machine, shared));
             update.await.ok().context("no answer").flatten().with_context(|| self.describe(machine))
         });
-        outcomes.extend(updates.buffer_unordered(NODES_AT_ONCE).collect::<Vec<_>>().await);
-        Ok(outcomes)
+        updates.buffer_unordered(NODES_AT_ONCE).collect().await
     }
 
     async fn update_simulator(&self, simulator: &RemoteSimulator, ca: &str) -> Result<()> {

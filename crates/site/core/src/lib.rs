@@ -56,6 +56,7 @@ mod decay;
 mod encoding;
 mod env;
 mod ids;
+mod inquiry;
 mod journal;
 mod levels;
 mod mac;
@@ -76,8 +77,9 @@ mod witness;
 
 pub use api::*;
 pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
+pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
-pub use moves::{History, Inquiry, Moves, Stay, Testimony, Unsettled};
+pub use moves::{History, Moves, Stay};
 pub use node::Node;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};

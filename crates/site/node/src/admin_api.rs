@@ -18,6 +18,8 @@ pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
 pub const EDITIONS_PATH: &str = "/admin/v1/editions";
 /// `POST` a [`Thaw`]: the bytes that were frozen, or 409 if the node has restarted since `run`.
 pub const THAW_PATH: &str = "/admin/v1/thaw";
+/// `POST` a list of an application and a node that it has left: a [`Testimony`](keybraid_core::Testimony) for each.
+pub const TESTIMONY_PATH: &str = "/admin/v1/testimony";
 /// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditPage`](keybraid_store::AuditPage).
 pub const AUDIT_PATH: &str = "/admin/v1/audit";
 /// `POST` an [`ExportQuery`](keybraid_store::ExportQuery): an [`ExportPage`](keybraid_store::ExportPage).

@@ -6,6 +6,7 @@ use keybraid_model::{App, check_name, normal_name};
 use keybraid_node::config::Application;
 
 use super::Deployment;
+use super::moves::relocate;
 
 impl Deployment {
     /// A revoked name may be enrolled again, at any node. Its earlier certificates stay dead.
@@ -33,9 +34,7 @@ impl Deployment {
     pub(super) fn list(&mut self, node: NodeId, app: App) -> Result<usize> {
         let name = app.name.clone();
         check_name(&name).map_err(Error::msg)?;
-        let relay_only = self.inventory.nodes[node.index()].relay_only;
-        let node = self.name(node).to_owned();
-        ensure!(!relay_only, "{node:?} is `relay_only`, so it cannot have applications");
+        let node = self.may_have_applications(node)?;
         let next = self.applications.len();
         let place = *self.application_places.entry(name.clone()).or_insert(next);
         let other = self.lookalike_places.insert(normal_name(&name), place).filter(|other| *other != place);
@@ -47,7 +46,11 @@ impl Deployment {
             None => self.applications.push(entry),
             Some(old) => {
                 ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);
+                // Its pairs' IDs must go on rising, but the keys of its old homes are not the newcomer's.
+                relocate(old, entry.node.clone());
+                old.moved_from.iter_mut().for_each(|stay| stay.revoked = true);
                 *old = Application {
+                    moved_from: std::mem::take(&mut old.moved_from),
                     only_certs: Some(Vec::new()),
                     revoked_before: old.times_revoked(),
                     ..entry

@@ -78,15 +78,16 @@ impl Deployment {
     fn apply_applications(&mut self, network: &Network, ids: &[NodeId]) -> Result<()> {
         let wanted =
             network.nodes.iter().zip(ids).flat_map(|(node, id)| node.apps.iter().map(|app| (*id, app)));
-        let homes: HashMap<&str, NodeId> = wanted.clone().map(|(id, app)| (app.name.as_str(), id)).collect();
+        let names: HashSet<&str> = wanted.clone().map(|(_, app)| app.name.as_str()).collect();
         let pairs = self.pair_names()?;
         for app in self.applications.iter_mut().filter(|app| !pairs.contains(&app.name)) {
-            app.revoked |= homes.get(app.name.as_str()) != self.node_ids.get(&app.node);
+            app.revoked |= !names.contains(app.name.as_str());
         }
         let mut enrolled = Vec::new();
         for (node, app) in wanted.clone() {
-            if !self.is_enrolled(&app.name) {
-                enrolled.push(self.list(node, app.clone())?);
+            match self.is_enrolled(&app.name) {
+                true => self.move_application(&app.name, node)?,
+                false => enrolled.push(self.list(node, app.clone())?),
             }
         }
         for (_, app) in wanted {

@@ -11,6 +11,7 @@ mod export;
 mod history;
 mod holder;
 mod links;
+mod moves;
 mod nodes;
 mod records;
 mod requests;
@@ -36,6 +37,7 @@ use crate::{Bundle, Layout, Placement, files, transaction};
 pub use authorities::Issuer;
 pub use certificates::{Renewal, Standing};
 use holder::Holder;
+pub use moves::OpenStay;
 pub(crate) use records::Records;
 
 /// How to set up a network, beyond what its file says.

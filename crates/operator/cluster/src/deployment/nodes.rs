@@ -199,7 +199,7 @@ impl Deployment {
     pub fn retire_node(&mut self, node: NodeId) -> Result<()> {
         let name = self.name(node).to_owned();
         if let Some(app) = self.applications.iter().find(|app| app.node == name && !app.revoked) {
-            bail!("{name:?} still serves {:?}; revoke its applications first", app.name);
+            bail!("{name:?} still serves {:?}; move or revoke its applications first", app.name);
         }
         for &(peer, _) in self.map.topology()?.neighbours(node) {
             self.retire_link(node, peer)?;

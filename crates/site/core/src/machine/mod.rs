@@ -166,7 +166,7 @@ impl Machine {
     pub fn testimony(&self, application: &str, home: crate::NodeId) -> crate::Testimony {
         match self.node().filter(|_| self.is_serving()) {
             Some(node) => node.testimony(application, home),
-            None => self.parts.port.config.moves.testimony(application),
+            None => crate::Testimony::of_configuration(&self.parts.port.config.moves, application),
         }
     }
 

@@ -184,7 +184,7 @@ impl Node {
             ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
             is_leased: self.is_ready(),
             sole_copies: self.stocks.sole_copies(me, application),
-            ..self.env.config.moves.testimony(application)
+            ..Testimony::of_configuration(&self.env.config.moves, application)
         }
     }
 

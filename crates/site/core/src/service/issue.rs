@@ -47,7 +47,7 @@ impl Masters {
             Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
         }
-        let floor = env.config.moves.floor(env.me(), request);
+        let floor = env.config.moves.floor((&request.master, env.me()), (&request.slave, request.slave_node));
         if floor.is_none_or(|floor| stocks.serials().is_leased_below(floor)) {
             return self.defer(env, order, Refusal::CatchingUp);
         }

@@ -44,7 +44,7 @@ impl Common {
     /// The ID that the pair's next must come after, wherever the two have lived. `None` if a move forbids any.
     pub fn last_id(&self, env: &Env, request: &IssueRequest) -> Option<KeyId> {
         let moves = &env.config.moves;
-        let mut floor = moves.floor(env.me(), request)?;
+        let mut floor = moves.floor((&request.master, env.me()), (&request.slave, request.slave_node))?;
         if moves.of(&request.slave).is_some() && !planted::has(Bug::LoanIgnoresMoves) {
             floor = floor.max(self.serials.floor_for_newcomer(request.slave_node, moves.count()));
         }

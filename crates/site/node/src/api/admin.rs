@@ -16,7 +16,8 @@ use tokio::task::spawn_blocking;
 use super::Api;
 use crate::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH,
-    METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, THAW_PATH, Thaw, Update,
+    METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
+    Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -75,6 +76,10 @@ impl Api {
             }
             (&Method::POST, THAW_PATH) => {
                 Ok(response::json(StatusCode::OK, &self.thaw(json_body(&request)?, caller).await?))
+            }
+            (&Method::POST, TESTIMONY_PATH) => {
+                let said = self.engine.testimony(json_body(&request)?).await;
+                Ok(response::json(StatusCode::OK, &said.ok_or_else(|| failed("the node is stopping"))?))
             }
             (&Method::GET, CONFIGURATION_PATH) => {
                 Ok(response::json(StatusCode::OK, &self.shared_configuration().await))

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served};
+use keybraid_core::{
+    AppName, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served, Testimony,
+};
 use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
 
@@ -29,6 +31,7 @@ pub(super) enum Event {
     Call(KeyRequest, oneshot::Sender<Answer>),
     StockBytes(NodeId, Grade, oneshot::Sender<u64>),
     Status(oneshot::Sender<StatusReport>),
+    Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
     DiskFailed(DiskFailure),
     Stop,
@@ -71,6 +74,10 @@ impl EngineHandle {
 
     pub async fn status(&self) -> Option<StatusReport> {
         self.ask(Event::Status).await
+    }
+
+    pub async fn testimony(&self, stays: Vec<(AppName, NodeId)>) -> Option<Vec<Testimony>> {
+        self.ask(|sender| Event::Testimony(stays, sender)).await
     }
 
     /// The engine hands over to any standby, finishes the calls that it has, and returns.

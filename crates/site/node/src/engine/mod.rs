@@ -184,6 +184,10 @@ impl Engine {
                 let _ = caller.send(self.machine.stock_bytes(node, grade));
             }
             Event::Status(caller) => drop(caller.send(self.report())),
+            Event::Testimony(stays, caller) => {
+                let _ = caller
+                    .send(stays.iter().map(|(name, home)| self.machine.testimony(name, *home)).collect());
+            }
             Event::Reconfigure(config, caller) => {
                 self.peers.reconfigure(&config);
                 self.devices.reconfigure(&config);

@@ -97,6 +97,12 @@ impl KeyService {
         }
         let asker = Asker { pair, is_slave };
 
+        let peer_has_lived_at = |node| {
+            let history = config.core.moves.of(&peer);
+            node == other.node
+                || history.is_some_and(|history| history.former_homes().any(|home| home == node))
+        };
+
         let request = match ask {
             Ask::Supply => {
                 let supply = Supply {
@@ -124,9 +130,9 @@ impl KeyService {
                 refuse_single_path: own.refuse_single_path || other.refuse_single_path || would_be_misled,
                 retry,
             }),
-            // Any node can tag a key for any pair, but only the master's own has seen its certificate.
+            // Any node can tag a key for any pair, but only the master's own have seen its certificate.
             Ask::Collect(ids)
-                if ids.iter().filter_map(|id| id.origin()).any(|(node, _)| node != other.node) =>
+                if ids.iter().filter_map(|id| id.origin()).any(|(node, _)| !peer_has_lived_at(node)) =>
             {
                 return Err(Denied::WrongPair.into());
             }

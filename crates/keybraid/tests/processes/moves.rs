@@ -1,0 +1,162 @@
+//! An operator moves applications between running nodes. A [`Pair`] fails the test if an ID goes back.
+
+use std::path::Path;
+
+use keybraid_cluster::Operator;
+use keybraid_etsi::Request;
+use keybraid_model::Network;
+
+use crate::harness::*;
+
+/// Each start takes a new lease, so this node's IDs end up far above the others'.
+async fn run_ahead(net: &mut Net, node: &str) {
+    for _ in 0..3 {
+        net.restart(node);
+        net.cluster.wait_ready(PATIENCE).await.unwrap();
+    }
+}
+
+/// Points both applications at the nodes where they now are.
+fn follow(dir: &Path, pair: &mut Pair) {
+    (pair.master, pair.slave) = (App::enrolled(dir, &pair.master.name), App::enrolled(dir, &pair.slave.name));
+}
+
+#[tokio::test]
+async fn both_ends_move_with_their_certificates_their_keys_and_their_order() {
+    let mut net = Net::start(&ring(4, 80.0)).await;
+    net.run("admin enrol carol --node n0").succeeds();
+    let (mut pair, mut stayer) = (net.pair(), Pair::enrolled(net.dir(), "carol", "bob"));
+    let files = ["alice", "bob"].map(|name| net.layout().application(name).cert);
+    let before = files.each_ref().map(|file| std::fs::read(file).unwrap());
+    run_ahead(&mut net, "n0").await;
+
+    for change in ["alice --node n1", "bob --node n3", "bob --node n1", "alice --node n0", "bob --node n2"] {
+        let mut waiting = Vec::new();
+        for _ in 0..10 {
+            waiting.push(pair.issue().await.0);
+        }
+        let old = if change.starts_with("alice") { pair.master.clone() } else { pair.slave.clone() };
+        net.run(&format!("admin move {change}")).succeeds();
+        assert_eq!(old.enc_keys_status("carol").await, Some(401));
+        follow(net.dir(), &mut pair);
+        follow(net.dir(), &mut stayer);
+        pair.rekey().await;
+        stayer.rekey().await;
+        for key in &waiting {
+            pair.collect(key).await;
+        }
+    }
+    assert_eq!(files.map(|file| std::fs::read(file).unwrap()), before);
+}
+
+#[tokio::test]
+async fn a_dead_nodes_applications_move_on_an_operators_word_and_lost_keys_are_reported() {
+    let mut net = Net::start(&ring(4, 80.0)).await;
+    net.run("admin enrol carol --node n0").succeeds();
+    run_ahead(&mut net, "n0").await;
+    let (mut out, mut inward) = (net.pair(), Pair::enrolled(net.dir(), "bob", "carol"));
+    let mut local = Pair::enrolled(net.dir(), "alice", "carol");
+    let [sent, received, lost] = [out.issue().await.0, inward.issue().await.0, local.issue().await.0];
+    net.kill("n0");
+
+    net.run("admin move alice --node n1").fails(1, "--stopped");
+    follow(net.dir(), &mut out);
+    assert_eq!(out.master.enc_keys_status("bob").await, Some(503));
+    out.collect(&sent).await;
+    let said = net.run("admin move alice --node n1 --stopped").stdout;
+    assert!(said.contains("carry on above") && said.contains("cannot be collected"), "{said}");
+    out.rekey().await;
+
+    net.run("admin move carol --node n3 --stopped");
+    follow(net.dir(), &mut inward);
+    follow(net.dir(), &mut local);
+    inward.collect(&received).await;
+    inward.rekey().await;
+    local.rekey().await;
+
+    let collect = Request::dec_keys("alice", &[lost.id]);
+    assert_eq!(local.slave.send(&collect).await.unwrap().status, 503);
+    net.run("admin retire-node n0").succeeds();
+    assert_eq!(local.slave.send(&collect).await.unwrap().status, 400);
+    let audit = format!("audit --id {}", lost.id);
+    until("the loss is in the trail", async || net.run(&audit).stdout.contains("lost")).await;
+}
+
+#[tokio::test]
+async fn a_name_that_is_enrolled_again_elsewhere_keeps_its_order_but_not_its_keys() {
+    let mut net = Net::start(&ring(4, 80.0)).await;
+    run_ahead(&mut net, "n0").await;
+    let mut pair = net.pair();
+    let (old_key, _) = pair.issue().await;
+    for change in ["revoke bob", "enrol bob --node n3", "revoke alice", "enrol alice --node n1"] {
+        net.run(&format!("admin {change}")).succeeds();
+    }
+    follow(net.dir(), &mut pair);
+    pair.rekey().await;
+    assert!(pair.slave.dec_keys("alice", &old_key).await.is_err());
+
+    // A revocation needs no further word, even if the node is dead.
+    run_ahead(&mut net, "n1").await;
+    pair.rekey().await;
+    net.kill("n1");
+    net.run("admin revoke alice");
+    net.run("admin enrol alice --node n2");
+    follow(net.dir(), &mut pair);
+    pair.rekey().await;
+}
+
+#[tokio::test]
+async fn a_network_file_moves_applications_between_nodes_with_standbys() {
+    let mut network = Network::parse(&ring(4, 80.0), "ring.toml").unwrap();
+    network.nodes.iter_mut().for_each(|node| node.standby = true);
+    let mut net = Net::start(&network.to_toml()).await;
+    for _ in 0..4 {
+        net.run("admin hand-over n0").succeeds();
+    }
+    let mut pair = net.pair();
+    let (waiting, _) = pair.issue().await;
+
+    let file = net.dir().join("edited.toml");
+    for (from, to) in [(0, 1), (2, 3)] {
+        network.nodes[to].apps = std::mem::take(&mut network.nodes[from].apps);
+    }
+    std::fs::write(&file, network.to_toml()).unwrap();
+    let said = net.run(&format!("admin apply {}", file.display())).succeeds().stdout;
+    assert!(
+        said.contains("move application \"bob\" from \"n2\" to \"n3\"") && !said.contains("revoke"),
+        "{said}"
+    );
+
+    // The first machines are then the standbys, and pass the calls on.
+    for node in ["n1", "n3"] {
+        net.run(&format!("admin hand-over {node} --to {node}.standby")).succeeds();
+    }
+    follow(net.dir(), &mut pair);
+    pair.collect(&waiting).await;
+    pair.rekey().await;
+
+    // A machine that has not heard of a move could take over, and go on issuing.
+    let operator = Operator::open(net.dir()).unwrap();
+    net.cluster.kill(operator.map.machine_named("n1.standby").unwrap()).unwrap();
+    pair.rekey().await;
+    net.run("admin move alice --node n0").fails(1, "may still issue");
+    net.cluster.restart(operator.map.machine_named("n1.standby").unwrap()).unwrap();
+    until("the move is finished", async || net.run("admin sync").code == Some(0)).await;
+    follow(net.dir(), &mut pair);
+    pair.rekey().await;
+}
+
+#[test]
+fn a_move_that_cannot_be_made_says_why() {
+    let net = Net::prepare(SMALL, Default::default());
+    net.run("admin --offline revoke bob").succeeds();
+    for (change, explanation) in [
+        ("nobody --node east", "no application named"),
+        ("alice --node nowhere", "no node named"),
+        ("alice --node north", "relay_only"),
+        ("bob --node west", "is revoked"),
+    ] {
+        net.run(&format!("admin --offline move {change}")).fails(2, explanation);
+    }
+    assert!(net.run("admin --offline move alice --node east").succeeds().stdout.contains("admin sync"));
+}

@@ -1,0 +1,83 @@
+//! Moving an application, and recording when its old node has stopped issuing keys to it.
+
+use anyhow::{Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_node::config::{Application, FormerHome, NodeSettings};
+
+use super::Deployment;
+use crate::files;
+
+/// A stay that has ended, but whose ceiling is not known. Until it is, the application gets no key as a master.
+#[derive(Clone, Debug)]
+pub struct OpenStay {
+    pub application: String,
+    /// Its place in the application's history.
+    pub place: usize,
+    pub node: NodeId,
+    /// Those that are in service.
+    pub witnesses: Vec<NodeId>,
+    /// The application's name has been revoked since, or the node retired.
+    pub is_shut_out: bool,
+    /// Where the application is now.
+    pub home: String,
+}
+
+impl Deployment {
+    /// It keeps its certificates and its terms. Moving it to where it is changes nothing.
+    pub fn move_application(&mut self, name: &str, node: NodeId) -> Result<()> {
+        let (place, node) = (self.place(name)?, self.may_have_applications(node)?);
+        let application = &mut self.applications[place];
+        ensure!(!application.revoked, "{name:?} is revoked; `enrol` it again instead");
+        relocate(application, node);
+        Ok(())
+    }
+
+    /// The node's name, if so.
+    pub(super) fn may_have_applications(&self, node: NodeId) -> Result<String> {
+        let (name, relay_only) = (self.name(node), self.inventory.nodes[node.index()].relay_only);
+        ensure!(!relay_only, "{name:?} is `relay_only`, so it cannot have applications");
+        Ok(name.into())
+    }
+
+    pub fn open_stays(&self) -> Vec<OpenStay> {
+        let mut stays = Vec::new();
+        for application in self.applications.iter().filter(|application| !application.revoked) {
+            for (place, stay) in application.moved_from.iter().enumerate() {
+                let Some(&node) = self.node_ids.get(&stay.node).filter(|_| stay.ceiling.is_none()) else {
+                    continue;
+                };
+                stays.push(OpenStay {
+                    application: application.name.clone(),
+                    place,
+                    node,
+                    witnesses: self.witnesses_of(node),
+                    is_shut_out: stay.revoked || self.map.nodes[node.index()].retired,
+                    home: application.node.clone(),
+                });
+            }
+        }
+        stays
+    }
+
+    pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64) -> Result<()> {
+        let place = self.place(&stay.application)?;
+        self.applications[place].moved_from[stay.place].ceiling = Some(ceiling);
+        Ok(())
+    }
+
+    /// This directory may have no bundle for a retired node, and then any node may have been its witness.
+    fn witnesses_of(&self, node: NodeId) -> Vec<NodeId> {
+        let settings = files::parse(&self.layout.node(self.name(node)).config(), NodeSettings::parse);
+        match settings {
+            Ok(settings) => settings.witnesses.iter().filter_map(|name| self.node_id(name).ok()).collect(),
+            Err(_) => self.nodes_in_service(),
+        }
+    }
+}
+
+pub(super) fn relocate(application: &mut Application, node: String) {
+    if application.node != node {
+        let left = std::mem::replace(&mut application.node, node);
+        application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false });
+    }
+}

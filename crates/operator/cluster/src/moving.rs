@@ -1,0 +1,96 @@
+//! Finds out how high an application's IDs got at the nodes that it has left.
+
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
+use keybraid_core::{Inquiry, MachineId, NodeId, Testimony, Unsettled};
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::TESTIMONY_PATH;
+
+use crate::{OpenStay, Operator};
+
+const MACHINES_AT_ONCE: usize = 128;
+
+/// What became of one stay.
+pub struct Finding {
+    pub ceiling: Result<u64, Unsettled>,
+    /// Keys that only the old node has, or `None` if it did not answer.
+    pub sole_copies: Option<u64>,
+}
+
+/// Each machine that answered, with a testimony for each stay.
+type Answers = Vec<(NodeId, Vec<Testimony>)>;
+
+impl Operator {
+    /// Tells the old nodes of the moves and asks them. Only if that is not enough are the other nodes
+    /// asked, so that one which is slow to answer does not hold the applications up.
+    ///
+    /// `has_stopped` is the operator's word that a stay's node issues no more keys.
+    pub async fn inquire(
+        &self,
+        stays: &[OpenStay],
+        has_stopped: impl Fn(&OpenStay) -> bool,
+    ) -> Result<Vec<Finding>> {
+        let left: BTreeSet<_> = stays.iter().map(|stay| stay.node).collect();
+        let (old, others): (Vec<_>, Vec<_>) =
+            self.map.machines().partition(|machine| left.contains(&machine.node));
+        let running =
+            self.each(&old, async |machine| self.machine_status(machine).await.map(|_| machine)).await;
+        // One that refuses the change shows as much in its testimony.
+        self.sync_machines(&running).await?;
+
+        let mut answers = self.ask(&running, stays).await?;
+        let knows_its_ceiling = |(index, stay): (usize, &OpenStay)| {
+            answers.iter().any(|(node, said)| {
+                *node == stay.node && said[index].is_leased && said[index].stays_ended > stay.place
+            })
+        };
+        if !stays.iter().enumerate().all(knows_its_ceiling) {
+            answers.extend(self.ask(&others, stays).await?);
+        }
+        Ok(self.judge(stays, &answers, &has_stopped))
+    }
+
+    async fn ask(&self, machines: &[MachineId], stays: &[OpenStay]) -> Result<Answers> {
+        let questions = Vec::from_iter(stays.iter().map(|stay| (&stay.application, stay.node)));
+        let request = Request::post(TESTIMONY_PATH, serde_json::to_vec(&questions)?);
+        let ask = async |machine: MachineId| {
+            let said: Vec<Testimony> = self.call_machine(machine, &request).await?.json()?;
+            ensure!(said.len() == stays.len(), "a testimony is missing");
+            Ok((machine.node, said))
+        };
+        Ok(self.each(machines, ask).await)
+    }
+
+    /// Leaves out the machines for which `call` fails.
+    async fn each<T>(&self, machines: &[MachineId], call: impl AsyncFn(MachineId) -> Result<T>) -> Vec<T> {
+        let calls = stream::iter(machines).map(|machine| call(*machine)).buffered(MACHINES_AT_ONCE);
+        calls.filter_map(async |outcome| outcome.ok()).collect().await
+    }
+
+    fn judge(
+        &self,
+        stays: &[OpenStay],
+        answers: &Answers,
+        has_stopped: impl Fn(&OpenStay) -> bool,
+    ) -> Vec<Finding> {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let judge = |(index, stay): (usize, &OpenStay)| {
+            let heard = Vec::from_iter(answers.iter().map(|(node, said)| (*node, said[index])));
+            let own = heard.iter().find(|(node, said)| *node == stay.node && said.ceiling.is_some());
+            let inquiry = Inquiry {
+                node: stay.node,
+                place: stay.place,
+                machines: self.machines_of(stay.node).count(),
+                witnesses: &stay.witnesses,
+                heard: &heard,
+                has_stopped: stay.is_shut_out || has_stopped(stay),
+                unix_ms,
+            };
+            Finding { ceiling: inquiry.ceiling(), sole_copies: own.map(|(_, said)| said.sole_copies) }
+        };
+        stays.iter().enumerate().map(judge).collect()
+    }
+}
