@@ -3,6 +3,7 @@
 mod access;
 mod bank;
 mod outside;
+mod rollout;
 
 use keybraid_cluster::{IdentityFiles, Issuer, Options};
 use keybraid_etsi::Request;

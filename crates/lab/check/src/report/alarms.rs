@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::AlarmReport;
 use super::words::{grouped, plain_name, some_of};
 
-pub(super) const COLUMNS: [&str; 5] = ["Kind", "About", "Times raised", "By", "When (s)"];
+pub(super) const COLUMNS: [&str; 5] = ["Kind", "About", "Times raised", "By", "Raised at (s)"];
 
 /// Each link's alarms of one kind are a row. One cause often raises alarms about many nodes, so those
 /// have a row for each kind. `alarms` are in order of time, and the rows are too.
@@ -18,7 +18,10 @@ pub(super) fn rows(alarms: &[AlarmReport]) -> Vec<[String; 5]> {
         let names = |name: fn(&AlarmReport) -> String| {
             some_of(Vec::from_iter(group.iter().map(|alarm| name(alarm)).collect::<BTreeSet<_>>()))
         };
-        let when = format!("{:.1} to {:.1}", group[0].at_s, group[group.len() - 1].at_s);
+        let when = match group[..] {
+            [first, .., last] => format!("{:.1} to {:.1}", first.at_s, last.at_s),
+            _ => format!("{:.1}", group[0].at_s),
+        };
         [
             plain_name(group[0].kind),
             names(subject),

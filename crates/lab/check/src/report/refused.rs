@@ -78,7 +78,8 @@ pub(super) fn lines(all: &[Refused]) -> Vec<String> {
         let [from, to, class, reason, refused, share, findings, _] = each.row();
         format!("  {from} to {to}, {class}, {reason}: {refused}, {share} of its rekeys ({findings})")
     });
-    let more = (all.len() > MOST_LINES).then(|| "  --html and --json list the rest".into());
+    let more = (all.len() > MOST_LINES)
+        .then(|| format!("  and {} more, which HTML and JSON reports list", all.len() - MOST_LINES));
     totals.chain(most).chain(more).collect()
 }
 

@@ -13,6 +13,12 @@ use super::{
 /// A label and its text. Rows without a label continue the one before.
 type Rows = Vec<[String; 2]>;
 
+const MEANINGS: [&str; 3] = [
+    "excused: one of the pair's own two nodes was down, cut off or only just back",
+    "shed: refused at once, when the links had too little key for any routing to serve everyone",
+    "missed: not served within 200 ms, and neither excused nor shed",
+];
+
 impl Report {
     /// One sentence. It starts with PASS only if every rekey was served in time, with DEGRADED if the rest
     /// were all shed or excused, and otherwise with FAIL.
@@ -42,8 +48,13 @@ impl Report {
 
     /// A page that needs no other file.
     pub fn html(&self) -> String {
-        let page =
-            Page::new(format!("Keybraid: {}", self.title())).heading(self.verdict()).table(&[], self.rows());
+        let page = Page::new(format!("Keybraid: {}", self.title())).heading(self.verdict());
+        let mut page = page.table(&[], self.rows());
+        // The charts' legends use every one of these words.
+        let RekeyCounts { excused, shed, missed, .. } = self.rekeys;
+        for (_, meaning) in [excused, shed, missed].iter().zip(MEANINGS).filter(|(count, _)| **count == 0) {
+            page = page.text(meaning);
+        }
         let mut page = self.plots.named().fold(page, |page, (_, chart)| page.chart(chart));
         if !self.alarms.is_empty() {
             page = page.heading("Alarms").table(&alarms::COLUMNS, alarms::rows(&self.alarms));
@@ -116,15 +127,8 @@ fn rekey_lines(counts: RekeyCounts) -> Vec<String> {
             "{outcomes}; of these {}",
             list([(excused, "excused"), (shed, "shed"), (missed, "missed")])
         ));
-        let meanings = [
-            (excused, "excused: one of the pair's own two nodes was down, cut off or only just back"),
-            (
-                shed,
-                "shed: refused at once, when the links had too little key for any routing to serve everyone",
-            ),
-            (missed, "missed: not served within 200 ms, and neither excused nor shed"),
-        ];
-        lines.extend(meanings.iter().filter(|(count, _)| *count > 0).map(|(_, meaning)| meaning.to_string()));
+        let meanings = [excused, shed, missed].into_iter().zip(MEANINGS);
+        lines.extend(meanings.filter(|(count, _)| *count > 0).map(|(_, meaning)| meaning.to_string()));
     }
     lines
 }
