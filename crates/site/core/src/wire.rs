@@ -246,6 +246,12 @@ pub enum RelayMessage {
     /// Travels forward, freeing a booking that will not be used.
     Release(Ticket),
     Frame(Frame),
+    /// Travels back to the lane's first node: the booking was passed to `node`, which has said nothing since.
+    Unanswered {
+        ticket: Ticket,
+        path: Path,
+        node: NodeId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,6 +17,8 @@ use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 /// What the carrier has for this node's own stocks.
 pub(crate) enum CarrierEvent {
     Declined(Ticket),
+    /// This lane's booking has got no further than this node, so far.
+    Unanswered(Ticket, NodeId),
     Landed(Ticket, Manifest, Secret),
 }
 
@@ -130,6 +132,11 @@ impl Carrier {
                     self.decline(env, ticket, path, levels);
                 }
             }
+            RelayMessage::Unanswered { ticket, path, node } => {
+                if after(env.me(), &path) == Some(from) {
+                    self.report_unanswered(env, ticket, path, node);
+                }
+            }
             RelayMessage::Release(ticket) => self.release(ticket),
             RelayMessage::Frame(frame) => {
                 let plain = self.link(from).and_then(|link| {
@@ -185,6 +192,13 @@ impl Carrier {
         }
     }
 
+    fn report_unanswered(&mut self, env: &Env, ticket: Ticket, path: Path, node: NodeId) {
+        match before(env.me(), &path) {
+            Some(previous) => self.send(previous, RelayMessage::Unanswered { ticket, path, node }),
+            None => self.events.push(CarrierEvent::Unanswered(ticket, node)),
+        }
+    }
+
     /// Frees the pad held for `ticket`, here and on every later hop.
     pub fn release(&mut self, ticket: Ticket) {
         for link in self.links.values_mut() {
@@ -227,12 +241,16 @@ impl Carrier {
         while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.is_active) {
             link.is_active = false;
             let lapsed = link.settle_bookings(env.now);
+            let unanswered = link.chase_bookings(env);
             link.advance(env);
             let reading = self.levels.own(env, peer).map(|last| link.reading(env, last));
             let news = reading.and_then(|reading| self.levels.observe_own(env, peer, reading));
             link.brief(env.now, &self.levels);
             if let Some(news) = news {
                 self.spread(news, None);
+            }
+            for (ticket, path) in unanswered {
+                self.report_unanswered(env, ticket, path, peer);
             }
             for Booking { ticket, path, mut levels, .. } in lapsed {
                 // The key is there but out of reach, so the source should look elsewhere.

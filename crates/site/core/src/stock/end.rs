@@ -132,6 +132,10 @@ impl End {
         }
     }
 
+    pub fn on_unanswered(&mut self, ticket: Ticket, node: NodeId) {
+        self.shared.shipping.on_unanswered(ticket, node);
+    }
+
     pub fn on_lane(&mut self, env: &mut Env, ticket: Ticket, manifest: Manifest, bytes: Secret) {
         if self.landing.on_lane(env, &mut self.shared.channel, ticket, manifest, bytes).is_err() {
             self.on_bad_frame(env);

@@ -154,6 +154,11 @@ impl Stocks {
                     end.on_declined(carrier, ticket);
                 }
             }
+            CarrierEvent::Unanswered(ticket, node) => {
+                if let Some(end) = self.table.activate_shipper(ticket) {
+                    end.on_unanswered(ticket, node);
+                }
+            }
             CarrierEvent::Landed(ticket, manifest, bytes) => {
                 if manifest.stock.peer_of(env.me()).is_some() {
                     self.table.activate(env, manifest.stock).on_lane(env, ticket, manifest, bytes);

@@ -61,6 +61,8 @@ struct Lane {
     bytes: u32,
     claim: Claim,
     booked: bool,
+    /// The relay at which its booking is held up.
+    silent: Option<NodeId>,
 }
 
 pub(super) struct Shipment {
@@ -89,7 +91,7 @@ impl Shipment {
             has_secret: contents.has_secret,
         };
         let total = manifest.header_bytes() + contents.key.len() as u32;
-        let lane = |path, bytes, claim| Lane { path, bytes, claim, booked: false };
+        let lane = |path, bytes, claim| Lane { path, bytes, claim, booked: false, silent: None };
         let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
         lanes.extend(second_path.map(|path| match shielded {
             true => lane(path, total, route.claim),
@@ -187,7 +189,20 @@ impl Shipping {
         let stalled = self.recently_stalled(now);
         let lanes = stalled
             .flat_map(|shipment| shipment.lanes.iter().filter(|lane| shipment.launched || !lane.booked));
-        lanes.flat_map(|lane| lane.path.iter().copied()).collect()
+        match self.silent_relays().next() {
+            Some(_) => self.silent_relays().collect(),
+            None => lanes.flat_map(|lane| lane.path.iter().copied()).collect(),
+        }
+    }
+
+    /// If a booking is held up at a relay of this path, since when shipments have been overdue.
+    pub fn held_up_since(&self, path: &[NodeId]) -> Option<Micros> {
+        let oldest = self.shipments.iter().find(|it| it.lanes.iter().any(|lane| lane.silent.is_some()))?;
+        self.silent_relays().any(|relay| path.contains(&relay)).then_some(oldest.started + URGENT_STALL)
+    }
+
+    fn silent_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.shipments.iter().flat_map(|shipment| &shipment.lanes).filter_map(|lane| lane.silent)
     }
 
     pub fn start(
@@ -205,7 +220,7 @@ impl Shipping {
         let is_hurried = is_first && is_rich && shipment.longest_lane() >= FAR_NODES && self.is_empty();
         // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
         let may_skip = self.recently_stalled(env.now).next().is_none();
-        for (ticket, Lane { path, bytes, claim, booked }) in shipment.tickets().zip(&mut shipment.lanes) {
+        for (ticket, Lane { path, bytes, claim, booked, .. }) in shipment.tickets().zip(&mut shipment.lanes) {
             carrier.expect_load(path, *bytes, env.now);
             let is_endless = path.len() >= ENDLESS_NODES && (is_first || *claim == Claim::Essential);
             *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
@@ -234,11 +249,25 @@ impl Shipping {
         let awaits_it = |shipment: &&mut Shipment| shipment.block == ticket.block && !shipment.launched;
         let Some(shipment) = self.shipments.iter_mut().find(awaits_it) else { return };
         if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.booked) {
-            lane.booked = true;
+            (lane.booked, lane.silent) = (true, None);
             carrier.on_booked(&lane.path, levels, env.now);
             if shipment.lanes.iter().all(|lane| lane.booked) {
                 self.last_paths = shipment.launch(env, carrier, channel);
             }
+        }
+    }
+
+    /// The lane is cleared of this again if its booking comes through after all.
+    pub fn on_unanswered(&mut self, ticket: Ticket, node: NodeId) {
+        let shipment = self.shipments.iter_mut().find(|shipment| shipment.block == ticket.block);
+        let lane = shipment.and_then(|shipment| shipment.lanes.get_mut(usize::from(ticket.lane)));
+        if let Some(lane) = lane.filter(|lane| !lane.booked)
+            && let [_, relays @ .., last] = &lane.path[..]
+        {
+            // The last node cannot be avoided, but the link that it is silent on can.
+            lane.silent =
+                if node == *last { relays.last() } else { relays.iter().find(|relay| **relay == node) }
+                    .copied();
         }
     }
 
@@ -262,6 +291,7 @@ impl Shipping {
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;
             shipment.stalled = match urgent {
+                true if shipment.lanes.iter().any(|lane| lane.silent.is_some()) => true,
                 true => env.reached(shipment.started + URGENT_STALL + hops * STALL_PER_HOP),
                 false => env.now >= shipment.started + ROUTINE_STALL,
             };

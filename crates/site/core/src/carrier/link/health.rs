@@ -2,14 +2,17 @@
 
 use super::Link;
 use crate::env::Env;
-use crate::wire::Beat;
-use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, SECOND};
+use crate::wire::{Beat, Ticket};
+use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, Path, SECOND};
 
 const BEAT_EVERY: Micros = 500 * MILLISECOND;
 /// A neighbour this silent is routed around. Nothing else depends on it.
 const SUSPECT_AFTER: Micros = 1600 * MILLISECOND;
 /// A neighbour that has been silent since it was sent a booking this old is probed.
-const BOOKING_OVERDUE: Micros = 20 * MILLISECOND;
+const BOOKING_OVERDUE: Micros = 6 * MILLISECOND;
+const PROBE_EVERY: Micros = 20 * MILLISECOND;
+/// By then the booking's source is told. That is only a hint, so it can come early.
+const REPORT_AFTER: Micros = 20 * MILLISECOND;
 /// If it does not answer in this long it is routed around, well before its heartbeats would be missed.
 const ANSWER_WITHIN: Micros = 200 * MILLISECOND;
 const DOWN_ALARM_AFTER: Micros = 3 * SECOND;
@@ -19,6 +22,7 @@ const QUARANTINE: Micros = 5 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Health {
+    pub is_chasing: bool,
     last_beat_sent: Micros,
     quarantined_until: Micros,
     /// Since when the link has been unusable with no alarm to say why.
@@ -75,12 +79,20 @@ impl Link {
         }
     }
 
-    pub(super) fn chase_bookings(&mut self, env: &mut Env) {
+    /// Probes a neighbour that has been silent since it was passed a booking. Returns the bookings
+    /// whose sources should now hear of that.
+    pub fn chase_bookings(&mut self, env: &mut Env) -> Vec<(Ticket, Path)> {
         let heard = self.channel.liveness.heard;
-        if self.outbound.held_since().any(|since| heard <= since && env.now >= since + BOOKING_OVERDUE) {
+        let since = self.outbound.held_since().filter(|since| heard <= *since).min();
+        self.health.is_chasing = since.is_some();
+        let Some(since) = since.filter(|since| env.reached(since + BOOKING_OVERDUE)) else {
+            return Vec::new();
+        };
+        if !self.channel.liveness.is_suspect(env.now) {
             self.channel.liveness.expect_answer(env.now, ANSWER_WITHIN);
-            self.channel.probe(env);
         }
+        self.channel.probe_every(env, PROBE_EVERY);
+        if env.reached(since + REPORT_AFTER) { self.outbound.take_unreported(since) } else { Vec::new() }
     }
 
     pub(super) fn review_alarms(&mut self, env: &mut Env) {

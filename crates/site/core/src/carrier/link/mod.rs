@@ -172,7 +172,6 @@ impl Link {
         self.channel.tick(env.now);
         self.outbound.expire(env.now);
         self.keep_alive(env);
-        self.chase_bookings(env);
         self.review_alarms(env);
     }
 
@@ -182,7 +181,7 @@ impl Link {
 
     /// A sync has finished or a witness has answered.
     pub fn on_progress(&mut self) {
-        self.is_active |= self.pool.is_waiting() || self.intake.is_waiting();
+        self.is_active |= self.pool.is_waiting() || self.intake.is_waiting() || self.health.is_chasing;
     }
 
     pub fn advance(&mut self, env: &mut Env) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::wire::{Booking, Span, Ticket};
-use crate::{MILLISECOND, Micros, SECOND};
+use crate::{MILLISECOND, Micros, Path, SECOND};
 
 /// A booking that no frame has used by then is freed.
 const HOLD: Micros = 2 * SECOND;
@@ -19,6 +19,8 @@ pub(super) enum Settled {
 struct Hold {
     bytes: u32,
     since: Micros,
+    /// The lane, until its first node has been told that the next hop is silent.
+    unreported: Option<Path>,
 }
 
 /// A booking that is waiting for pad.
@@ -56,6 +58,12 @@ impl Outbound {
     /// When each booking that no frame has yet used was passed on.
     pub fn held_since(&self) -> impl Iterator<Item = Micros> {
         self.holds.values().map(|hold| hold.since)
+    }
+
+    /// The bookings that were passed on at or after `since`, and have not been returned before.
+    pub fn take_unreported(&mut self, since: Micros) -> Vec<(Ticket, Path)> {
+        let holds = self.holds.iter_mut().filter(|(_, hold)| hold.since >= since);
+        holds.filter_map(|(ticket, hold)| Some((*ticket, hold.unreported.take()?))).collect()
     }
 
     pub fn has_parked(&self) -> bool {
@@ -111,7 +119,8 @@ impl Outbound {
             return Some(Settled::Lapsed(booking));
         }
         self.release(booking.ticket);
-        self.holds.insert(booking.ticket, Hold { bytes: booking.bytes, since: now });
+        let unreported = Some(booking.path.clone());
+        self.holds.insert(booking.ticket, Hold { bytes: booking.bytes, since: now, unreported });
         self.held += booking.bytes;
         Some(Settled::Held(booking))
     }

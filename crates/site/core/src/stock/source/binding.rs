@@ -174,7 +174,7 @@ impl Source {
 }
 
 /// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
-fn is_settling(env: &Env, channel: &Channel) -> bool {
+pub(super) fn is_settling(env: &Env, channel: &Channel) -> bool {
     let greeted = channel.liveness.greeted.filter(|_| channel.is_open());
     env.now < greeted.unwrap_or(env.started_at) + SETTLING
 }

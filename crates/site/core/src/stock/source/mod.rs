@@ -32,9 +32,9 @@ const NUDGE: Micros = 40 * MILLISECOND;
 const NUDGE_SUSPECT: Micros = 5 * NUDGE;
 /// Keys are issued without asking the destination only if it has been heard this recently.
 const TRUST_SILENCE: Micros = 3 * SECOND;
+/// The links of a destination that has lost its disk are coming back meanwhile.
+const RESCUE_AGAIN_AFTER: Micros = 10 * MILLISECOND;
 const ALARM_LASTS: Micros = 5 * SECOND;
-/// Anyone can replay a `Hello`, so a peer with a session gets this long to show that it has lost nothing.
-const SEED_DELAY: Micros = 250 * MILLISECOND;
 
 pub(super) struct Source {
     pub ready: ReadyKeys,
@@ -46,7 +46,8 @@ pub(super) struct Source {
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
     bind_paused_until: Option<Micros>,
-    asked_for_secret_since: Option<Micros>,
+    /// The destination has just lost its secrets, or says so, and a slave may be waiting there.
+    is_rescuing: bool,
     /// The alarms about this destination, and when each clears.
     alarms: BTreeMap<AlarmKind, Micros>,
 }
@@ -61,7 +62,7 @@ impl Source {
             waiting: VecDeque::new(),
             picky_until: 0,
             bind_paused_until: None,
-            asked_for_secret_since: None,
+            is_rescuing: false,
             alarms: BTreeMap::new(),
         }
     }
@@ -83,7 +84,10 @@ impl Source {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || self.ready.is_binding() || self.bind_paused_until.is_some()
+        !self.waiting.is_empty()
+            || self.ready.is_binding()
+            || self.bind_paused_until.is_some()
+            || self.is_rescuing
     }
 
     pub fn has_work(&self, shared: &Shared, now: Micros) -> bool {
@@ -162,7 +166,13 @@ impl Source {
             self.serve_waiting(cx.env, cx.common);
         }
         self.refuse_overdue(cx.env, cx.common, shared);
-        shared.shipping.check_progress(cx.env, cx.carrier, !self.waiting.is_empty());
+        self.is_rescuing = shared.channel.is_open()
+            && shared.channel.may_be_forgotten()
+            && binding::is_settling(cx.env, &shared.channel);
+        if self.is_rescuing {
+            cx.env.wake_at(now + RESCUE_AGAIN_AFTER);
+        }
+        shared.shipping.check_progress(cx.env, cx.carrier, !self.waiting.is_empty() || self.is_rescuing);
         if is_in_step && self.loan.should_ask(&cx.common.serials, shared.id.destination) {
             shared.send(StockMessage::Borrow);
         }
@@ -176,7 +186,8 @@ impl Source {
         }
         // A session may need a first shipment, and a loan needs a session.
         let can_serve = !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step);
-        if self.owes_secret(cx.env, shared) || can_serve {
+        // A destination that has lost its secrets asks for one, so that it can get its keys back.
+        if shared.is_asked_for_secret(now) || can_serve {
             self.provide_for_waiting(cx, shared, is_in_step);
         }
         self.bind_paused_until.take_if(|until| cx.env.reached(*until));
@@ -267,20 +278,6 @@ impl Source {
             None if channel.liveness.is_suspect(env.now) => _ = channel.probe_every(env, NUDGE_SUSPECT),
             _ => {}
         }
-    }
-
-    /// A destination that has lost its secrets asks for one, so that it can get its keys back.
-    fn owes_secret(&mut self, env: &mut Env, shared: &mut Shared) -> bool {
-        let since = self.asked_for_secret_since.take().unwrap_or(env.now);
-        if !shared.is_asked_for_secret(env.now) {
-            return false;
-        }
-        self.asked_for_secret_since = Some(since);
-        let may_be_replay = shared.channel.is_open() && env.now < since + SEED_DELAY;
-        if may_be_replay {
-            shared.channel.probe(env);
-        }
-        !may_be_replay
     }
 
     fn raise(&mut self, env: &mut Env, order: &Order, kind: AlarmKind) {

@@ -20,17 +20,18 @@ pub(super) enum SecondPath {
 }
 
 impl SecondPath {
-    pub fn on_routed(&mut self, now: Micros, found: bool) {
+    /// If there is none, it was lost at `lost_at` or before.
+    pub fn on_routed(&mut self, now: Micros, found: bool, lost_at: Micros) {
         *self = match *self {
             _ if found => Self::Found,
-            Self::Found => Self::Missing { since: now, checked: now },
+            Self::Found => Self::Missing { since: lost_at, checked: now },
             Self::Missing { since, .. } => Self::Missing { since, checked: now },
         };
     }
 
     /// Routing found no path at all, so a second one that was missing still is.
     pub fn on_no_route(&mut self, now: Micros) {
-        self.on_routed(now, self.is_found());
+        self.on_routed(now, self.is_found(), now);
     }
 
     pub fn is_found(self) -> bool {

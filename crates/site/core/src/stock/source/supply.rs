@@ -9,7 +9,7 @@ use crate::stock::payload;
 use crate::stock::shared::Shared;
 use crate::stock::shipping::{Contents, Purpose};
 use crate::wire::Claim;
-use crate::{MILLISECOND, Micros, Refusal, SECOND};
+use crate::{MILLISECOND, Micros, Path, Refusal, SECOND};
 
 /// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
 const MAX_DECLINES: u32 = 6;
@@ -73,6 +73,15 @@ impl Supply {
                 return Ok(());
             }
             let route = self.route_for_need(cx, shared, Need { bytes: short, ..need })?;
+            // Another booking would only be held up in the same place.
+            if route
+                .second
+                .iter()
+                .chain([&route.first])
+                .any(|path| shared.shipping.held_up_since(path).is_some())
+            {
+                return Ok(());
+            }
             if self.second_path.holds_up_request(cx.env) || (has_enough && !self.second_path.is_found()) {
                 return Ok(());
             }
@@ -139,8 +148,18 @@ impl Supply {
             awaited: need.map(|need| need.keys),
             avoid: &shared.shipping.suspects(now),
         };
-        let route = policy::route(cx.env, cx.carrier.levels(), &query)?;
-        self.second_path.on_routed(now, route.second.is_some());
+        let mut route = policy::route(cx.env, cx.carrier.levels(), &query)?;
+        let held_up_since = |path: &Path| shared.shipping.held_up_since(path);
+        // A second path through a relay that is silent even now is none, so far.
+        let lost_at = route.second.iter().chain([&route.first]).find_map(held_up_since);
+        if lost_at.is_some()
+            && !query.shielded
+            && let Some(second) = route.second.take()
+            && held_up_since(&route.first).is_some()
+        {
+            route.first = second;
+        }
+        self.second_path.on_routed(now, route.second.is_some(), lost_at.unwrap_or(now));
         Ok(route)
     }
 
