@@ -29,8 +29,8 @@ A key that is still unconfirmed at the next tick gets one lazy write, or a resta
 stored: after a restart the same slave gets the key with any token or none, marked. For two applications at one node that write
 also stored whose key it was, and a restart then counted it against the quota. The search found that in 2 of 2,000 seeds.
 
-The search catches `TakeWrittenAsRead`. It did not catch `CountPausedTime` in 2,000 seeds, which needs an unread reply just before a
-long pause of the same node, so a script does.
+The search catches `TakeWrittenAsRead`. It missed `CountPausedTime` while its slaves always asked again within 300 ms, since a long pause had to
+begin in that moment. Half of them now take up to 4 s.
 
 ## The quota
 

@@ -95,6 +95,11 @@ mod planted {
     }
 
     #[test]
+    fn counting_a_pause_against_a_slave_that_missed_a_reply() {
+        is_caught(Bug::CountPausedTime, &[NeverCollected]);
+    }
+
+    #[test]
     fn skipping_authentication() {
         is_caught(Bug::SkipAuthentication, &[KeyMismatch, AlteredInTransit]);
     }

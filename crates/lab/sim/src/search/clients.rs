@@ -174,6 +174,11 @@ impl Clients {
                 lab.safety.finished(seconds(now), order.pair as u32, &order.ids, false);
                 self.orders[call.order].closed = true;
             }
+            // A slave learns that it has missed a reply only when its own timeout runs out.
+            (Step::Collect, None) if call.delivery == Delivery::Unread => {
+                let timeout = pick(&mut self.rng, &[300 * MILLISECOND, 4 * SECOND]);
+                self.later(now, timeout, Step::Collect, call.order)
+            }
             (Step::Collect, _) => self.later(now, 300 * MILLISECOND, Step::Collect, call.order),
             (Step::Repeat, Some(Ok(served))) => {
                 lab.safety.handed_over(seconds(now), order.pair as u32, &order.ids, &served);
