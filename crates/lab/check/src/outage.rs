@@ -17,6 +17,8 @@ pub struct Outages {
     /// When a node's two machines may have been parted, or two processes may have run as one.
     pub unsettled: Vec<(NodeId, Range<f64>)>,
     pub pauses: Vec<(NodeId, Range<f64>)>,
+    /// When a second copy of a node ran, at an address that applications do not know.
+    pub copies: Vec<(NodeId, Range<f64>)>,
     /// By how many seconds, either way.
     pub clock_jumps: Vec<(NodeId, f64)>,
 }

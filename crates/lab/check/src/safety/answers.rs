@@ -1,5 +1,7 @@
 //! Holds each answer that an application got, or failed to get, to what was promised, given the outages.
 
+use std::ops::Range;
+
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Served};
 
 use super::{Issued, Safety};
@@ -175,9 +177,15 @@ impl Safety {
         let mut stops: Vec<_> = pauses.map(|(_, time)| time.clone()).collect();
         stops.extend(crashes.map(|crash| crash.at_s..self.outages.next_start_s(node, crash.at_s)));
         stops.sort_by(|a, b| a.start.total_cmp(&b.start));
-        stops.iter().fold(at_s + ASK_AGAIN_S, |until_s, stop| {
+        let until_s = stops.iter().fold(at_s + ASK_AGAIN_S, |until_s, stop| {
             if stop.start < until_s { until_s.max(stop.end + ASK_AGAIN_S) } else { until_s }
-        })
+        });
+        // A second copy cannot know that the slave has no way to reach it, so the time runs out there.
+        let copies = self.outages.copies.iter().filter(|(copied, _)| *copied == node);
+        let at_copy = |(_, time): &(_, Range<f64>)| {
+            Some(time.start.max(at_s) + ASK_AGAIN_S).filter(|end_s| *end_s <= time.end)
+        };
+        copies.filter_map(at_copy).fold(until_s, f64::min)
     }
 
     /// Whether a key may be uncollected when a run ends at `end_s`.

@@ -49,6 +49,11 @@ pub(super) fn pause(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
     Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
 }
 
+pub(super) fn copy(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
+    let Fault::SecondCopy { node, .. } = *planned.fault.kind() else { return None };
+    Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
+}
+
 /// When a fault may part a node's two machines, or give it two processes.
 pub(super) fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f64>)> {
     let is_copy = matches!(planned.fault.kind(), Fault::SecondCopy { .. });

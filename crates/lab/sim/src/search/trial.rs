@@ -43,6 +43,7 @@ impl Trial {
         (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
         lab.safety.outages.spans = self.faults.iter().filter_map(record::outage).collect();
         lab.safety.outages.pauses = self.faults.iter().filter_map(record::pause).collect();
+        lab.safety.outages.copies = self.faults.iter().filter_map(record::copy).collect();
         lab.safety.outages.unsettled =
             self.faults.iter().filter_map(|planned| record::unsettling(planned, &self.standbys)).collect();
         self.standbys.iter().for_each(|node| lab.world.add_standby(*node));
