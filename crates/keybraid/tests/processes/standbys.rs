@@ -70,6 +70,17 @@ async fn a_client_with_both_addresses_keeps_its_keys_through_a_kill_and_a_pause_
 }
 
 #[tokio::test]
+async fn either_machine_tells_an_encryptor_that_there_is_key() {
+    let net = paired().await;
+    for url in urls(&net, "west").split(',') {
+        let own = net.layout().application("alice");
+        let alice = Client::open(url, net.layout().ca(), own.cert, own.key).unwrap().with_deadline(PATIENCE);
+        until("there is key", async || alice.status("bob").await.unwrap().stored_key_count > 0).await;
+        assert_eq!(alice.status("bob").await.unwrap().source_kme_id, "west");
+    }
+}
+
+#[tokio::test]
 async fn a_new_disk_gets_the_trail_and_status_shows_lost_cover_until_then() {
     let mut net = paired().await;
     let (operator, alice) = (net.cluster.operator().unwrap(), client(&net, "alice", "west"));

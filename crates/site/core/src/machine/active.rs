@@ -5,14 +5,14 @@ use super::api::{Action, Line};
 use super::canvass::Votes;
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
-use super::messages::{Call, Candidate, Follow, Position, ToPartner};
+use super::messages::{Call, Candidate, Follow, Order, Position, ToPartner};
 use super::parts::Parts;
 use super::vote::Stance;
 use super::waiting::{DISK_LAG, PATIENCE};
 use crate::journal::decode;
 use crate::planted::{self, Bug};
 use crate::wire::{Incarnation, MachineMessage, Motion};
-use crate::{Batch, DamagedRecord, Input, MILLISECOND, Micros, Node, Output, SECOND};
+use crate::{Batch, DamagedRecord, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, SECOND};
 
 /// Shorter than the standby's patience, so that a cut between the two costs no takeover.
 const SILENCE: Micros = 70 * MILLISECOND;
@@ -48,6 +48,8 @@ pub(super) struct Active {
     unconfirmed_since: Option<Micros>,
     outshone_since: Option<Micros>,
     next_declaration: Micros,
+    /// The stocks whose size the follower wants to know.
+    asked: Vec<(NodeId, Grade)>,
     outputs: Vec<Output>,
 }
 
@@ -60,6 +62,7 @@ impl Active {
             incarnation,
             node: None,
             follower: None,
+            asked: Vec::new(),
             partner_life: None,
             fence: Fence::default(),
             votes: Votes::default(),
@@ -136,13 +139,14 @@ impl Active {
         else {
             return;
         };
-        match follower.on_follow(now, &follow) {
-            true => follow
-                .calls
-                .iter()
-                .filter_map(|call| decode(call.expose()))
-                .for_each(|call| self.fence.on_passed(call)),
-            false => self.end_session(),
+        if !follower.on_follow(now, &follow) {
+            return self.end_session();
+        }
+        for call in follow.calls.iter().filter_map(|call| decode(call.expose())) {
+            if let Call::Expect { node, grade } = call {
+                self.asked.push((node, grade));
+            }
+            self.fence.on_passed(call);
         }
     }
 
@@ -196,6 +200,10 @@ impl Active {
         let is_covered = self.is_covered(parts);
         if let Some(follower) = &mut self.follower {
             (follower.is_ready, follower.is_covered) = (is_ready, is_covered);
+            for (destination, grade) in self.asked.drain(..) {
+                let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
+                follower.push(&mut parts.port, Order::Stock(destination, grade, bytes));
+            }
             follower.flush(&mut parts.port, parts.disk.records());
         } else if parts.port.has_partner() && parts.port.is_due(&mut self.next_declaration, DECLARE_EVERY) {
             self.declare(parts, None);

@@ -1,7 +1,7 @@
 //! The standby's role: stores the active machine's commits, confirms that it still follows, and
 //! passes calls on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::disk::{Records, apply};
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
@@ -9,7 +9,7 @@ use super::parts::Parts;
 use super::vote::Stance;
 use crate::encoding::encode_secret;
 use crate::journal::decode;
-use crate::{Batch, MILLISECOND, Micros, SECOND};
+use crate::{Batch, Grade, MILLISECOND, Micros, NodeId, SECOND};
 
 /// Leaves over half of a rekey's 200 ms for the takeover and the first keys.
 const SILENCE: Micros = 90 * MILLISECOND;
@@ -24,6 +24,9 @@ pub(super) struct Following {
     /// What the active machine last said of the node.
     pub is_ready: bool,
     pub is_covered: bool,
+    pub stock_bytes: BTreeMap<(NodeId, Grade), u64>,
+    /// The stocks for which a newer figure is on its way.
+    pub asked: BTreeSet<(NodeId, Grade)>,
     known_moves: u64,
     heard: Micros,
     received: u64,
@@ -48,6 +51,8 @@ impl Following {
             session,
             is_ready: false,
             is_covered: false,
+            stock_bytes: BTreeMap::new(),
+            asked: BTreeSet::new(),
             known_moves: 0,
             heard: parts.port.time(),
             received: 0,
@@ -65,6 +70,9 @@ impl Following {
     }
 
     pub fn pass_on(&mut self, call: Call) {
+        if let Call::Expect { node, grade } = call {
+            self.asked.insert((node, grade));
+        }
         self.calls.push(call);
     }
 
@@ -97,6 +105,10 @@ impl Following {
                 let write = parts.disk.replace(std::mem::take(copy), std::mem::take(&mut self.batch));
                 self.unsynced.push_back((write, 0));
                 self.copy = None;
+            }
+            (Order::Stock(node, grade, bytes), _) => {
+                self.asked.remove(&(node, grade));
+                self.stock_bytes.insert((node, grade), bytes);
             }
             (Order::Reply(id, reply), _) => self.calls.extend(parts.calls.answer(&mut parts.port, id, reply)),
         }

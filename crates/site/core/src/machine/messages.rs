@@ -67,6 +67,8 @@ pub(super) enum Order {
     Audit(AuditEntry),
     Commit,
     Reply(RequestId, Result<Served, Denied>),
+    /// Answers [`Call::Expect`] with the bytes in that stock.
+    Stock(NodeId, Grade, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -179,7 +179,17 @@ impl Machine {
     }
 
     pub fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
-        self.node().map_or(0, |node| node.stock_bytes(destination, grade))
+        match &self.state {
+            State::Following(following) => {
+                following.stock_bytes.get(&(destination, grade)).map_or(0, |bytes| *bytes)
+            }
+            _ => self.node().map_or(0, |node| node.stock_bytes(destination, grade)),
+        }
+    }
+
+    /// Whether an `Input::Expect` has been passed on, and the partner has yet to give that figure.
+    pub fn awaits_stock_bytes(&self, destination: NodeId, grade: Grade) -> bool {
+        matches!(&self.state, State::Following(following) if following.asked.contains(&(destination, grade)))
     }
 
     pub fn role(&self) -> Role {

@@ -7,6 +7,7 @@ mod disk;
 mod handle;
 mod receipt;
 mod report;
+mod stock;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -28,6 +29,7 @@ use disk::{Disk, Job};
 use handle::Event;
 pub use handle::{DiskFailure, EngineHandle, KeyRequest};
 pub use receipt::Receipt;
+use stock::StockQueries;
 
 use crate::config::{Current, Loaded};
 use crate::entropy::SystemEntropy;
@@ -50,6 +52,7 @@ pub struct Engine {
     events: mpsc::UnboundedReceiver<Event>,
     peer_events: mpsc::Receiver<PeerEvent>,
     calls: Calls,
+    stock_queries: StockQueries,
     peers: Peers,
     devices: Devices,
     disk: Disk,
@@ -97,6 +100,7 @@ impl Engine {
                 events,
                 peer_events,
                 calls,
+                stock_queries: StockQueries::default(),
                 peers,
                 devices,
                 disk,
@@ -138,6 +142,7 @@ impl Engine {
             }
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.calls.refuse_overdue(now.micros);
+            self.stock_queries.answer(now.micros, &self.machine);
 
             let stop_at = self.stop_at.filter(|_| !self.committing);
             let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
@@ -181,7 +186,7 @@ impl Engine {
             }
             Event::StockBytes(node, grade, caller) => {
                 self.give(now, Input::Expect { node, grade });
-                let _ = caller.send(self.machine.stock_bytes(node, grade));
+                self.stock_queries.add(now.micros, node, grade, caller);
             }
             Event::Status(caller) => drop(caller.send(self.report())),
             Event::Testimony(stays, caller) => {
