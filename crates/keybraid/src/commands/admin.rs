@@ -1,3 +1,4 @@
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -94,6 +95,9 @@ enum Change {
         /// Let it ask for keys of under 128 bits
         #[arg(long)]
         short_keys: bool,
+        /// The most key that it may ask for, over all of its pairs [default: no limit]
+        #[arg(long, value_name = "BITS")]
+        max_bits_per_s: Option<NonZeroU32>,
         /// An application that it may pair with; repeat for each [default: any]
         #[arg(long = "peer", value_name = "NAME")]
         peers: Option<Vec<String>>,
@@ -119,6 +123,10 @@ enum Change {
     },
     /// Let an application pair with any other
     Unrestrict { name: String },
+    /// Limit the key that an application may ask for, in bits a second over all of its pairs
+    Cap { name: String, max_bits_per_s: NonZeroU32 },
+    /// Let an application ask for key at any rate
+    Uncap { name: String },
     /// Join two nodes, or add a further pair of devices to their link
     AddLink {
         /// The node at one end
@@ -308,14 +316,26 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
             refuse_single_path,
             accept_single_path,
             short_keys,
+            max_bits_per_s,
             peers,
         } => deployment.enrol(
             deployment.node_id(&node)?,
-            App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers },
+            App {
+                name,
+                priority,
+                shielded,
+                refuse_single_path,
+                accept_single_path,
+                short_keys,
+                max_bits_per_s,
+                peers,
+            },
         ),
         Change::Move { name, node, .. } => deployment.move_application(&name, deployment.node_id(&node)?),
         Change::Revoke { name } => deployment.revoke(&name),
         Change::Restrict { name, peers } => deployment.restrict(&name, Some(peers)),
+        Change::Cap { name, max_bits_per_s } => deployment.cap(&name, Some(max_bits_per_s)),
+        Change::Uncap { name } => deployment.cap(&name, None),
         Change::Unrestrict { name } => deployment.restrict(&name, None),
         Change::AddLink { a, b, kbps, swing, device } => {
             let ends = [deployment.node_id(&a)?, deployment.node_id(&b)?];

@@ -49,6 +49,7 @@ fn local_request() -> IssueRequest {
         count: 1,
         key_bytes: 32,
         refuse_single_path: false,
+        max_bits_per_s: None,
         retry: None,
     }
 }

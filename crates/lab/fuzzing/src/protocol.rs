@@ -80,6 +80,7 @@ fn issue(shielded: bool) -> IssueRequest {
         count: 2,
         key_bytes: 32,
         refuse_single_path,
+        max_bits_per_s: None,
         retry: None,
     }
 }

@@ -4,6 +4,7 @@
 const REASONS = {
   shortage: "short of key",
   quota: "at its quota",
+  rate_limit: "over its rate cap",
   peer_unreachable: "far end down",
   catching_up: "node catching up",
   overloaded: "node overloaded",

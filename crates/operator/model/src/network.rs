@@ -1,6 +1,7 @@
 //! The network file: nodes, their applications, and links.
 
 use std::collections::{BTreeSet, HashMap};
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use keybraid_core::{Grade, LinkEnds, LinkSpec, NodeId, Priority, Topology};
@@ -59,6 +60,7 @@ pub struct App {
     pub accept_single_path: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub short_keys: bool,
+    pub max_bits_per_s: Option<NonZeroU32>,
     /// The only applications it may pair with. `None` allows all.
     pub peers: Option<Vec<String>>,
 }

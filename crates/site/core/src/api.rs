@@ -1,5 +1,6 @@
 //! What goes into a [`Node`](crate::Node) and what comes out.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 pub use keybraid_types::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES, Refusal, Secret};
@@ -172,6 +173,8 @@ pub struct IssueRequest {
     /// Refuse rather than serve a key that took one path.
     pub refuse_single_path: bool,
     pub retry: Option<RetryToken>,
+    /// The most that the master may ask for, over all of its pairs.
+    pub max_bits_per_s: Option<NonZeroU32>,
 }
 
 impl IssueRequest {

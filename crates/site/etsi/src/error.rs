@@ -45,6 +45,7 @@ impl From<Refusal> for ApiError {
             Refusal::PeerUnreachable => "the other application's node cannot be reached",
             Refusal::CatchingUp => "this node is catching up after a restart",
             Refusal::Quota => "too many of this application's keys are waiting to be collected",
+            Refusal::RateLimit => "this application is asking for key faster than it is allowed to",
             Refusal::Overloaded => "this node has too many requests in progress",
         };
         Self { reason: Some(reason), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, message) }

@@ -8,8 +8,14 @@ use serde::Serialize;
 
 use crate::admin_api::{StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
 
-const REFUSALS: [Refusal; 5] =
-    [Refusal::Shortage, Refusal::PeerUnreachable, Refusal::CatchingUp, Refusal::Quota, Refusal::Overloaded];
+const REFUSALS: [Refusal; 6] = [
+    Refusal::Shortage,
+    Refusal::PeerUnreachable,
+    Refusal::CatchingUp,
+    Refusal::Quota,
+    Refusal::Overloaded,
+    Refusal::RateLimit,
+];
 
 const ROLES: [Role; 5] = [Role::Active, Role::Standby, Role::CatchingUp, Role::Waiting, Role::Replaced];
 

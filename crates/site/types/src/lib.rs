@@ -19,4 +19,5 @@ pub enum Refusal {
     CatchingUp,
     Quota,
     Overloaded,
+    RateLimit,
 }

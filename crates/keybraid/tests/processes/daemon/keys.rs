@@ -72,6 +72,31 @@ async fn a_size_given_in_bytes_is_refused_unless_short_keys_are_meant() {
 }
 
 #[tokio::test]
+async fn an_operator_caps_an_applications_rate_and_lifts_the_cap() {
+    let net = Net::start(NETWORK).await;
+    net.run("admin enrol slow --node west --max-bits-per-s 0").fails(2, "zero");
+    net.run("admin enrol slow --node west --max-bits-per-s 1").succeeds();
+    let (slow, ask) = (net.app("slow"), Request::enc_keys("bob", 1, 256));
+    served(&net.app("alice"), &ask).await;
+    let is_capped = async || {
+        send(&slow, &ask).await;
+        send(&slow, &ask).await.success().is_err_and(|error| error.reason == Some(Refusal::RateLimit))
+    };
+    assert!(is_capped().await);
+    let exported = net.run("admin export").succeeds().stdout;
+    assert!(exported.contains("max_bits_per_s = 1"), "{exported}");
+    net.run("admin uncap slow").succeeds();
+    assert!(!is_capped().await);
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, exported).unwrap();
+    net.run(&format!("admin apply {} --yes", file.path().display())).succeeds();
+    assert!(is_capped().await);
+    net.run("admin cap slow 1000000").succeeds();
+    assert!(!is_capped().await);
+}
+
+#[tokio::test]
 async fn an_idempotency_key_makes_retries_exact() {
     let net = Net::start(NETWORK).await;
     let (alice, bob) = (net.app("alice"), net.app("bob"));

@@ -113,6 +113,7 @@ impl PairState {
                     count: 1,
                     key_bytes: key_bits / 8,
                     refuse_single_path: false,
+                    max_bits_per_s: None,
                     retry: None,
                 };
                 *self.last_issue.insert(world.call(from, Request::Issue(request), Delivery::Whole))

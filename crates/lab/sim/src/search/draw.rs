@@ -169,6 +169,7 @@ fn draw_pair(
         count,
         key_bytes,
         refuse_single_path,
+        max_bits_per_s: None,
         retry: None,
     };
     let mut other_request = request.clone();

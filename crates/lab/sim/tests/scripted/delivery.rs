@@ -1,6 +1,7 @@
 //! What applications are promised about each key.
 
 mod quota;
+mod rate;
 mod released;
 mod repeats;
 mod sizes;

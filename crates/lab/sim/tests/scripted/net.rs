@@ -51,6 +51,7 @@ impl Pair {
             count: 1,
             key_bytes: 32,
             refuse_single_path: false,
+            max_bits_per_s: None,
             retry: None,
         };
         Self { number, node, request }

@@ -1,5 +1,7 @@
 //! Enrolling and revoking applications, and who may pair with whom.
 
+use std::num::NonZeroU32;
+
 use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
 use keybraid_model::{App, check_name, normal_name};
@@ -73,11 +75,21 @@ impl Deployment {
             refuse_single_path,
             accept_single_path,
             short_keys,
+            max_bits_per_s,
             mut peers,
             ..
         } = entry.clone();
         peers.iter_mut().for_each(|peers| peers.retain(|peer| self.is_enrolled(peer)));
-        App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers }
+        App {
+            name,
+            priority,
+            shielded,
+            refuse_single_path,
+            accept_single_path,
+            short_keys,
+            max_bits_per_s,
+            peers,
+        }
     }
 
     pub(super) fn is_enrolled(&self, name: &str) -> bool {
@@ -99,6 +111,13 @@ impl Deployment {
         Ok(())
     }
 
+    /// `None` lets the application ask for key at any rate.
+    pub fn cap(&mut self, name: &str, max_bits_per_s: Option<NonZeroU32>) -> Result<()> {
+        let place = self.place(name)?;
+        self.applications[place].max_bits_per_s = max_bits_per_s;
+        Ok(())
+    }
+
     fn check_peers(&self, peers: Option<&[String]>) -> Result<()> {
         peers.into_iter().flatten().try_for_each(|peer| self.place(peer).map(drop))
     }
@@ -110,7 +129,16 @@ impl Deployment {
 }
 
 fn with_terms(entry: Application, app: App) -> Application {
-    let App { name, priority, shielded, refuse_single_path, accept_single_path, short_keys, peers } = app;
+    let App {
+        name,
+        priority,
+        shielded,
+        refuse_single_path,
+        accept_single_path,
+        short_keys,
+        max_bits_per_s,
+        peers,
+    } = app;
     Application {
         name,
         priority,
@@ -118,6 +146,7 @@ fn with_terms(entry: Application, app: App) -> Application {
         refuse_single_path,
         accept_single_path,
         short_keys,
+        max_bits_per_s,
         peers,
         ..entry
     }

@@ -1,5 +1,6 @@
-//! `enc_keys`: checks retries and quota, and then orders the keys from the stocks.
+//! `enc_keys`: checks retries, quota and rate, and then orders the keys from the stocks.
 
+use super::caps::Caps;
 use super::deferred::Deferred;
 use super::replies::Replies;
 use crate::env::{Env, REQUEST_DEADLINE};
@@ -11,6 +12,7 @@ pub(crate) struct Masters {
     arrived: Vec<Order>,
     deferred: Deferred<Order>,
     replies: Replies,
+    caps: Caps,
 }
 
 impl Masters {
@@ -61,6 +63,9 @@ impl Masters {
                 true => env.refuse(order.id, Refusal::CatchingUp),
                 false => self.defer(env, order, Refusal::CatchingUp),
             };
+        }
+        if !self.caps.admit(env.now, request) {
+            return env.refuse(order.id, Refusal::RateLimit);
         }
         stocks.order(env, order);
     }

@@ -1,5 +1,6 @@
 //! The third layer: serves applications from the stocks.
 
+mod caps;
 mod collect;
 mod deferred;
 mod guesses;

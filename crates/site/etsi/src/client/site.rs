@@ -151,7 +151,8 @@ fn is_unable(reply: &Reply) -> bool {
 }
 
 fn is_final(reply: &Reply) -> bool {
-    reply.status.is_success() || matches!(refusal(reply), Some(Refusal::Shortage | Refusal::Quota))
+    reply.status.is_success()
+        || matches!(refusal(reply), Some(Refusal::Shortage | Refusal::Quota | Refusal::RateLimit))
 }
 
 impl Machine {

@@ -1,5 +1,7 @@
 //! `applications.jsonl`: every application in the network, one JSON object to a line.
 
+use std::num::NonZeroU32;
+
 use anyhow::{Context, Result};
 use keybraid_core::Priority;
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,9 @@ pub struct Application {
     /// It may ask for keys of under 128 bits.
     #[serde(default, skip_serializing_if = "is_default")]
     pub short_keys: bool,
+    /// The most key that it may ask for as a master.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub max_bits_per_s: Option<NonZeroU32>,
     /// If present, it may pair with these applications only.
     #[serde(default, skip_serializing_if = "is_default")]
     pub peers: Option<Vec<String>>,

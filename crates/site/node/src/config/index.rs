@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::BuildHasher;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub struct Enrolment {
     pub refuse_single_path: bool,
     pub accept_single_path: bool,
     pub short_keys: bool,
+    pub max_bits_per_s: Option<NonZeroU32>,
     restricted: bool,
 }
 
@@ -73,6 +75,7 @@ impl DirectoryIndex {
                 refuse_single_path: application.refuse_single_path,
                 accept_single_path: application.accept_single_path,
                 short_keys: application.short_keys,
+                max_bits_per_s: application.max_bits_per_s,
                 restricted: application.peers.is_some(),
             };
             if application.times_revoked() > 0 {

@@ -1,0 +1,54 @@
+//! An operator's cap on a master's rate, and batches that take more than their share.
+
+use std::num::NonZeroU32;
+
+use keybraid_core::{MILLISECOND, Refusal, SECOND};
+
+use crate::net::*;
+
+#[test]
+fn a_capped_master_gets_its_rate_over_all_its_pairs_and_is_refused_the_rest_at_once() {
+    let mut net = Net::warm();
+    let capped = |number, slave_node, count| {
+        Pair::new(number, A, slave_node).with(|request| {
+            (request.master, request.count) = ("capped".into(), count);
+            request.max_bits_per_s = NonZeroU32::new(2560);
+        })
+    };
+    // The batch is more than a second's worth.
+    let (pairs, until) = ([capped(1, B, 1), capped(2, R1, 16), capped(3, A, 1)], net.now() + 20 * SECOND);
+    let mut keys = 0;
+    for pair in pairs.iter().cycle() {
+        let asked_at = net.now();
+        match net.try_rekey(pair) {
+            Ok(served) => keys += served.keys.len(),
+            refused => {
+                assert!(refusal(&refused) == Some(Refusal::RateLimit) && net.now() < asked_at + MILLISECOND)
+            }
+        }
+        net.rekey(&Pair::a_to_b());
+        net.wait(30 * MILLISECOND);
+        if net.now() >= until {
+            break;
+        }
+    }
+    // Ten keys a second, a second's lead, and the request that overdraws it.
+    assert!((200..=226).contains(&keys), "{keys}");
+}
+
+#[test]
+fn greedy_batches_cost_a_modest_pair_nothing() {
+    let mut net = Net::warm();
+    let greedy = Pair::new(1, A, B).with(|request| request.count = 128);
+    let mut refused = 0;
+    for _ in 0..400 {
+        let batch = net.begin_asking(&greedy);
+        net.rekey(&Pair::a_to_b());
+        match net.finish_asking(&greedy, batch).unwrap() {
+            Ok(keys) => assert!(net.collect(&greedy, &keys).is_ok()),
+            Err(_) => refused += 1,
+        }
+        net.wait(100 * MILLISECOND);
+    }
+    assert!((100..400).contains(&refused), "{refused}");
+}
