@@ -20,6 +20,9 @@ pub fn check_name(name: &str) -> Result<(), String> {
 /// What is left of a name without the differences that a reader cannot see, such as whether `ë` is
 /// one character or two. No two names in use may share it.
 pub fn normal_name(name: &str) -> String {
+    if name.is_ascii() {
+        return name.trim().into();
+    }
     name.chars().filter(|c| !is_invisible(*c)).nfkc().collect::<String>().trim().into()
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use keybraid_core::NodeId;
 use keybraid_node::config::{
     ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, NetworkMap, Revocations, SharedFile, directory_text,
+    parse_directory,
 };
 use keybraid_tls::{Credentials, Pem};
 
@@ -22,9 +23,16 @@ impl Deployment {
     /// Brings every bundle up to date. Running processes hear of it from an [`Operator`](crate::Operator).
     pub fn save(&mut self) -> Result<()> {
         self.merge_revocations()?;
-        let mut change = self.stage_edits()?;
-        let (shared, records) = self.shared_files(&change)?;
-        let edition = self.sign(&change, &shared, &records)?;
+        let directory = directory_text(&self.applications);
+        let stage = || {
+            let change = self.stage_edits(&directory)?;
+            anyhow::Ok((self.shared_files(&change, &directory)?, change))
+        };
+        // Each takes about as long as the others, on a large network.
+        let (staged, (checked, differences)) =
+            rayon::join(stage, || rayon::join(|| self.check(&directory), || self.differences_to(&directory)));
+        let ((shared, records), mut change) = checked.and(staged)?;
+        let edition = self.sign(&change, &shared, &records, differences)?;
         let signed = self.layout.edition_folder();
         for (file, text) in &shared {
             change.update(signed.join(file.name()), text);
@@ -45,13 +53,29 @@ impl Deployment {
 
     /// What the edits so far change in the map and the applications.
     pub fn differences(&self) -> Result<Vec<Difference>> {
+        self.differences_to(&directory_text(&self.applications))
+    }
+
+    /// `directory` is the applications' text. Only the lines that have changed are parsed.
+    fn differences_to(&self, directory: &str) -> Result<Vec<Difference>> {
         let map = self.last_saved(SharedFile::Map).map(|text| NetworkMap::parse(&text)).transpose()?;
         let mut found = differences::of_maps(&map.unwrap_or_default(), &self.map);
-        found.extend(differences::of_applications(&self.last_saved_applications()?, &self.applications));
+        let saved = self.last_saved(SharedFile::Directory).unwrap_or_default();
+        let (mut old_lines, mut old, mut new) = (saved.lines(), Vec::new(), Vec::new());
+        for (line, app) in directory.lines().zip(&self.applications) {
+            let old_line = old_lines.next();
+            if old_line != Some(line) {
+                old.extend(old_line);
+                new.push(app.clone());
+            }
+        }
+        old.extend(old_lines);
+        let old: Result<Vec<_>> = old.into_iter().flat_map(parse_directory).map(|line| Ok(line?.1)).collect();
+        found.extend(differences::of_applications(&old?, &new));
         Ok(found)
     }
 
-    fn stage_edits(&self) -> Result<Transaction> {
+    fn stage_edits(&self, directory: &str) -> Result<Transaction> {
         let (layout, unsaved, mut change) = (&self.layout, &self.unsaved, Transaction::default());
         for bundle in &unsaved.shut_out {
             change.remove(bundle.data());
@@ -74,7 +98,7 @@ impl Deployment {
             }
         }
         change.update(layout.map(), &self.map.to_text());
-        change.update(layout.applications(), &directory_text(&self.applications));
+        change.update(layout.applications(), directory);
         // Written even if it is the same, since `up` watches its time.
         change.write(layout.inventory(), serde_json::to_string_pretty(&self.inventory)? + "\n", Synced);
         if layout.cluster_file().exists() {
@@ -86,11 +110,17 @@ impl Deployment {
     }
 
     /// Checked as a node will check them, since they may have been edited by hand.
-    fn shared_files(&self, change: &Transaction) -> Result<(BTreeMap<SharedFile, String>, Records)> {
+    fn check(&self, directory: &str) -> Result<()> {
         self.map.topology()?;
-        let directory = directory_text(&self.applications);
-        DirectoryIndex::build(&directory, &self.node_ids, NodeId(0))
-            .with_context(|| self.layout.applications().display().to_string())?;
+        let index = DirectoryIndex::build(directory, &self.node_ids, NodeId(0));
+        index.map(drop).with_context(|| self.layout.applications().display().to_string())
+    }
+
+    fn shared_files(
+        &self,
+        change: &Transaction,
+        directory: &str,
+    ) -> Result<(BTreeMap<SharedFile, String>, Records)> {
         let ca = self.layout.ca();
         let trusted = change.read(&ca).with_context(|| format!("cannot read {}", ca.display()))?;
         keybraid_tls::Trust::from_pem(&trusted).with_context(|| ca.display().to_string())?;
@@ -98,7 +128,7 @@ impl Deployment {
         let records = self.records(change)?;
         let shared = [
             (SharedFile::Map, self.map.to_text()),
-            (SharedFile::Directory, directory),
+            (SharedFile::Directory, directory.to_owned()),
             (SharedFile::Ca, trusted.to_string()),
             (SharedFile::Records, serde_json::to_string(&records)? + "\n"),
         ];
@@ -111,6 +141,7 @@ impl Deployment {
         change: &Transaction,
         shared: &BTreeMap<SharedFile, String>,
         records: &Records,
+        differences: Result<Vec<Difference>>,
     ) -> Result<Option<Edition>> {
         let last = self.editions.in_force.as_ref();
         // A node that is behind takes nothing whose signer has since expired, so that is signed afresh.
@@ -127,7 +158,7 @@ impl Deployment {
         let mut what: Vec<String> = Vec::new();
         if self.layout.is_provisioned() {
             what.extend(self.editions.aside.iter().map(|raced| format!("merge the revocations of {raced}")));
-            what.extend(self.differences()?.into_iter().map(|difference| difference.text));
+            what.extend(differences?.into_iter().map(|difference| difference.text));
             what.extend(self.rewritten(shared, records)?.iter().map(|path| format!("write {path}")));
         }
         if last.is_none() {
