@@ -114,6 +114,16 @@ describe("controls", { concurrency: 4 }, () => {
     await sees(page, "#selection li:first-child", before[1]);
   });
 
+  onNetwork("network.toml", "the map keeps its zoom when its size changes", async (page) => {
+    const place = () => page.locator(".node", { hasText: "west" }).getAttribute("transform");
+    await page.getByRole("button", { name: "Zoom in" }).click();
+    await refreshed(page);
+    const zoomed = await place();
+    await page.setViewportSize({ width: 1280, height: 680 });
+    await refreshed(page);
+    assert.equal(await place(), zoomed);
+  });
+
   onNetwork("network.toml", "a followed pair can be unfollowed", async (page, cluster) => {
     cluster.keepRekeying("alice", "bob", 256);
     await page.locator("#path-layer .keys").first().waitFor({ state: "attached" });

@@ -18,7 +18,7 @@ export const reason = (word) => REASONS[word] ?? word;
 /** Commands are in backticks. @type {Record<string, string>} */
 export const ADVICE = {
   unreachable:
-    "It does not answer. Start it, or mend the network to it. For a dead machine, run `keybraid admin replace NODE`.",
+    "Start what has stopped, or mend the network to it. For a dead machine, run `keybraid admin replace NODE`.",
   "catching-up": "It has started, and waits for its witnesses. If this lasts, bring them back.",
   "no-key": "The link yields no key. Both ends' logs say which device fails. If none does, check the fibre.",
   eavesdropping:

@@ -21,7 +21,9 @@ function wants({ nodes, refused, totals }) {
   // A dead node cannot say whom it fails.
   const [site, ...others] = inService.filter(format.strands);
   if (others.length)
-    wants.push(`${site.name} and ${others.length} more are down: their applications get no keys`);
+    wants.push(
+      `${site.name} and ${format.count(others.length, "more site")} are down: their applications get no keys`,
+    );
   else if (site) wants.push(`${site.name} is down: its applications get no keys`);
 
   const [first] = refused.groups;
@@ -49,11 +51,11 @@ export function showHeader(overview, causes) {
   const nodes = overview.nodes.filter((node) => node.state !== "retired");
   const answering = nodes.filter((node) => node.state !== "unreachable").length;
   const working = links.filter((link) => !format.isBroken(link)).length;
-  byId("counts").textContent = [
+  const health = [
     `${answering.toLocaleString("en")} of ${format.count(nodes.length, "node")} up`,
     `${working.toLocaleString("en")} of ${format.count(links.length, "link")} healthy`,
-    `applications get ${format.kbps(totals.issued_kbps)}`,
-  ].join(" · ");
+  ];
+  byId("counts").textContent = `${health.join(" · ")}\napplications get ${format.kbps(totals.issued_kbps)}`;
 }
 
 /** @param {Error} error @param {Date | undefined} lastRead */

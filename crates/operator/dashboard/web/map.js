@@ -9,6 +9,8 @@ const MARGIN = { side: 44, top: 34, bottom: 66 };
 const LABEL_CELL = { width: 8, height: 12 };
 /** A press that moves further than this is a drag, not a click. */
 const DRAG_PIXELS = 4;
+/** More troubled nodes than this are not enlarged, since they would hide one another. */
+const MAX_STANDING = 30;
 const IDLE_KBPS = 0.001;
 
 /** @param {LinkView} link */
@@ -47,6 +49,8 @@ export class NetworkMap {
   #unserved = new Set();
   /** Pixels are `place * scale + offset`. */
   #camera = { scale: 1, x: 0, y: 0 };
+  /** The user has not moved away from the view of the whole network. */
+  #isWhole = true;
   #typicalLinkKm = 1;
   #frame = 0;
   #dragged = 0;
@@ -71,6 +75,7 @@ export class NetworkMap {
     this.#box.onpointermove = ({ buttons, movementX, movementY }) => {
       if (buttons !== 1) return;
       this.#dragged += Math.hypot(movementX, movementY);
+      this.#isWhole = false;
       this.#move({ ...this.#camera, x: this.#camera.x + movementX, y: this.#camera.y + movementY });
     };
     this.#box.onclick = ({ target }) => target === this.#box && this.#clicked([]);
@@ -78,7 +83,7 @@ export class NetworkMap {
       const index = target instanceof Element && target.closest(".badge")?.getAttribute("data-link");
       if (index) this.#clicked(this.#links[Number(index)].view.ends);
     };
-    new ResizeObserver(() => this.#fit()).observe(this.#box);
+    new ResizeObserver(() => (this.#isWhole ? this.#fit() : this.#move(this.#camera))).observe(this.#box);
   }
 
   /** @param {Overview} overview @param {Subject} selected @param {Route | undefined} route */
@@ -144,6 +149,7 @@ export class NetworkMap {
 
   #fit(points = this.#nodes.map((node) => node.at), maxScale = 1e6) {
     if (!points.length) return;
+    this.#isWhole = points.length === this.#nodes.length;
     const [[left, right], [top, bottom]] = [0, 1].map((axis) => {
       const values = points.map((point) => point[axis]);
       return [Math.min(...values), Math.max(...values)];
@@ -157,6 +163,7 @@ export class NetworkMap {
 
   /** @param {number} factor @param {number} atX @param {number} atY */
   #zoom(factor, atX, atY) {
+    this.#isWhole = false;
     const { scale, x, y } = this.#camera;
     this.#move({ scale: scale * factor, x: atX + (x - atX) * factor, y: atY + (y - atY) * factor });
   }
@@ -191,18 +198,26 @@ export class NetworkMap {
   #drawNodes(pixels, size) {
     const busiest = Math.max(1, ...this.#nodes.map(({ view }) => view.issued_per_s));
     const ends = [this.#route?.from, this.#route?.to];
+    const ailing = this.#nodes.map(
+      ({ view }, id) => view.state === "catching-up" || view.refused_per_s > 0 || this.#unserved.has(id),
+    );
+    const troubled = this.#nodes.map(
+      ({ view }, id) => ailing[id] || view.state === "unreachable" || view.covered === false,
+    );
+    const isCrowded = size < 0.5 && troubled.filter(Boolean).length > MAX_STANDING;
+    byId("node-layer").classList.toggle("crowded", isCrowded);
     const marks = this.#nodes.map(({ view, element }, id) => {
       const isSelected = ends.includes(id) || this.#selected.includes(view.name);
-      const isAiling = view.state === "catching-up" || view.refused_per_s > 0 || this.#unserved.has(id);
-      const stands = isSelected || isAiling || view.state === "unreachable" || view.covered === false;
-      const radius = Math.max(stands ? 4 : 0, size * (4 + 4 * Math.sqrt(view.issued_per_s / busiest)));
+      const stands = isSelected || (troubled[id] && !isCrowded);
+      const least = stands ? 4 : troubled[id] ? 2 : 0;
+      const radius = Math.max(least, size * (4 + 4 * Math.sqrt(view.issued_per_s / busiest)));
       // Later elements are drawn on top.
       if (stands && !element.matches(".stands")) element.parentNode?.append(element);
       const classes = [
         view.state,
         stands && "stands",
         isSelected && "selected",
-        isAiling && "ailing",
+        ailing[id] && "ailing",
         !view.issued_per_s && "quiet",
         view.covered !== null && (view.covered ? "covered" : "uncovered"),
       ];

@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { button, byId, hint, html, keyed, list, show, span } from "./dom.js";
 import * as format from "./format.js";
 
-const MAX_FOUND = 8;
+const MAX_FOUND = 5;
 
 /** @param {() => Overview | undefined} latest @param {Actions} actions */
 export function enableSearch(latest, actions) {
@@ -39,7 +39,9 @@ export function enableSearch(latest, actions) {
     );
     const rows = [
       ...nodes.slice(0, MAX_FOUND).map(({ name }) => row(name, "node", [name])),
-      ...(found?.first ?? []).map((app) => row(app.name, `application at ${app.node}`, [app.node], app)),
+      ...(found?.first ?? [])
+        .slice(0, MAX_FOUND)
+        .map((app) => row(app.name, `application at ${app.node}`, [app.node], app)),
       ...links.slice(0, MAX_FOUND).map(({ ends }) => row(format.subject(ends), "link", ends)),
     ];
     const isExact = (/** @type {HTMLElement} */ one) =>

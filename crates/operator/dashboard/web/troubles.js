@@ -39,7 +39,7 @@ export function showUnserved(overview, actions) {
   ];
   show(byId("unserved"), [
     heading("Going without", counts.join(", ")),
-    list("all", [...sites, ...pairs], "Nobody."),
+    list("all", sites.length > 2 ? [...pairs, ...sites] : [...sites, ...pairs], "Nobody."),
   ]);
 }
 
