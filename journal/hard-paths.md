@@ -22,7 +22,7 @@ Each silent relay on a lane still costs 20 ms, so a request can get round about 
 
 ## An empty disk
 
-A node came back empty after 10 ms to 5 s, and was asked ten times over the next second. Of 1,440 rekeys, 247 failed.
+A node came back empty after 10 ms to 5 s, and was asked ten times over the next second. Of 1,440 rekeys, 246 failed.
 
 | Cause | Now |
 |---|---|
