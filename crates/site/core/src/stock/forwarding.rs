@@ -6,9 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::hand_over::Finding;
 use super::ledger::{Ending, Ledger, StoredKey};
-use super::table::Table;
 use crate::env::{Env, MAX_WAITING};
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
 use crate::{AuditEntry, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND};
@@ -61,17 +59,25 @@ impl Seeker {
         self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.claim == *claim)
     }
 
-    /// Asks after a key that is not here. The slave must have moved here.
-    pub fn seek(&mut self, env: &mut Env, table: &mut Table, ledger: &Ledger, claim: KeyClaim) -> Finding {
+    /// Asks after a key that is not here. The slave must have moved here. A refusal may not last.
+    ///
+    /// `tell` sends a message in a stock's session, or returns false if there is none yet.
+    pub fn seek(
+        &mut self,
+        env: &mut Env,
+        mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
+        ledger: &Ledger,
+        claim: KeyClaim,
+    ) -> Denied {
         let moves = env.config.moves.clone();
         let (Some(history), Some((source, grade))) = (moves.of(&claim.slave), claim.id.origin()) else {
-            return Finding::Denied(Denied::NotFound);
+            return Denied::NotFound;
         };
         if self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.stage != Stage::Coming) {
-            return Finding::Denied(Denied::NotFound);
+            return Denied::NotFound;
         }
         if self.searches.len() >= MAX_WAITING && !self.searches.contains_key(&claim) {
-            return Finding::Unsure(Refusal::Overloaded);
+            return Denied::Refused(Refusal::Overloaded);
         }
         let new = || Search { started: env.now, holders: BTreeMap::new(), is_reported: false };
         let search = self.searches.entry(claim.clone()).or_insert_with(new);
@@ -83,26 +89,26 @@ impl Seeker {
             } else if matches!(holder.said, None | Some(Sighting::Coming)) && env.now >= holder.next_ask {
                 let stock = StockId { source: node, destination: env.me(), grade };
                 let message = StockMessage::Seek(claim.clone(), history.earlier.len() as u32);
-                if table.activate(env, stock).tell(env, message) {
+                if tell(env, stock, message) {
                     holder.next_ask = env.now + ASK_EVERY;
                 }
             }
             match holder.said {
-                Some(Sighting::WrongPair) => return Finding::Denied(Denied::WrongPair),
-                Some(Sighting::Finished) => return Finding::Denied(Denied::NotFound),
+                Some(Sighting::WrongPair) => return Denied::WrongPair,
+                Some(Sighting::Finished) => return Denied::NotFound,
                 Some(Sighting::Coming) => is_coming = true,
                 Some(Sighting::Lacking) => {}
                 None => is_unanswered = true,
             }
         }
         if is_coming || is_unanswered {
-            return Finding::Unsure(if is_coming { Refusal::CatchingUp } else { Refusal::PeerUnreachable });
+            return Denied::Refused(if is_coming { Refusal::CatchingUp } else { Refusal::PeerUnreachable });
         }
         let both_are_gone = env.is_retired(source) && history.former_homes().any(|home| env.is_retired(home));
         if both_are_gone && !std::mem::replace(&mut search.is_reported, true) {
             report_lost(env, claim);
         }
-        Finding::Denied(Denied::NotFound)
+        Denied::NotFound
     }
 
     pub fn on_sighting(&mut self, now: Micros, from: NodeId, claim: KeyClaim, sighting: Sighting) {
@@ -135,7 +141,12 @@ impl Seeker {
     }
 
     /// Tells the holders of each guest that is finished, so that they erase it.
-    pub fn tick(&mut self, env: &mut Env, table: &mut Table, ledger: &Ledger) {
+    pub fn tick(
+        &mut self,
+        env: &mut Env,
+        mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
+        ledger: &Ledger,
+    ) {
         let (now, moves) = (env.now, env.config.moves.clone());
         self.searches.retain(|_, search| now < search.started + ANSWERS_LAST);
         self.promises.retain(|&id, promise| {
@@ -146,7 +157,7 @@ impl Seeker {
                 let me = env.me();
                 for node in all.into_iter().flatten().filter(|node| *node != me) {
                     let stock = StockId { source: node, destination: me, grade: guests.grade };
-                    table.activate(env, stock).tell(env, StockMessage::Taken(promise.claim.clone()));
+                    tell(env, stock, StockMessage::Taken(promise.claim.clone()));
                 }
             }
             promise.stage == Stage::Arrived || now < promise.since + PROMISE_LASTS

@@ -99,15 +99,19 @@ impl Stocks {
                 let has_moved_here =
                     env.config.moves.of(&request.slave).is_some_and(|history| history.home == env.me());
                 let elsewhere = match has_moved_here {
-                    true => seeker.seek(env, &mut self.table, ledger, claim),
-                    false => Finding::Denied(Denied::NotFound),
+                    true => seeker.seek(
+                        env,
+                        |env, to, ask| self.table.activate(env, to).tell(env, ask),
+                        ledger,
+                        claim,
+                    ),
+                    false => Denied::NotFound,
                 };
                 let is_absent = ledger.would_hold(stock, id.untagged()) || env.is_retired(stock.source);
                 match elsewhere {
-                    Finding::Denied(Denied::NotFound) if !is_absent => {
-                        (Finding::Unsure(Refusal::CatchingUp), true)
-                    }
-                    finding => (finding, !is_absent),
+                    Denied::NotFound if !is_absent => (Finding::Unsure(Refusal::CatchingUp), true),
+                    Denied::Refused(refusal) => (Finding::Unsure(refusal), !is_absent),
+                    denied => (Finding::Denied(denied), false),
                 }
             }
         };

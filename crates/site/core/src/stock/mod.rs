@@ -195,7 +195,8 @@ impl Stocks {
 
     pub fn tick(&mut self, env: &mut Env) {
         self.common.ledger.tick(env);
-        self.common.seeker.tick(env, &mut self.table, &self.common.ledger);
+        let Common { seeker, ledger, .. } = &mut self.common;
+        seeker.tick(env, |env, to, news| self.table.activate(env, to).tell(env, news), ledger);
         self.table.each(|end| end.tick(env, &self.common.ledger));
     }
 
