@@ -11,6 +11,8 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Mover {
     histories: BTreeMap<AppName, History>,
+    /// Without one, the ceilings rest on the records alone.
+    pub has_clock: bool,
 }
 
 impl Mover {
@@ -19,6 +21,16 @@ impl Mover {
         let history = self.histories.entry(application.clone()).or_insert_with(new);
         history.earlier.push(Stay { node: from, ceiling: None, is_revoked: false });
         history.home = to;
+    }
+
+    pub fn history(&self, application: &str) -> Option<&History> {
+        self.histories.get(application)
+    }
+
+    /// The nodes that it has left, and whose ceilings are not known yet.
+    pub fn open_stays(&self, application: &str) -> Vec<NodeId> {
+        let stays = self.history(application).into_iter().flat_map(|history| &history.earlier);
+        stays.filter(|stay| stay.ceiling.is_none()).map(|stay| stay.node).collect()
     }
 
     /// The name of an application that has moved is revoked, and enrolled again where it is.
@@ -54,8 +66,7 @@ impl Mover {
                 witnesses: &world.config(stay.node).witnesses,
                 heard: &Vec::from_iter(asked.iter().filter_map(ask)),
                 has_stopped,
-                // A clock that is of no help, so that tests rest on the records alone.
-                unix_ms: 0,
+                unix_ms: if self.has_clock { world.unix_ms() } else { 0 },
             };
             stay.ceiling = Some(inquiry.ceiling()?);
         }

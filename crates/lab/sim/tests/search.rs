@@ -100,6 +100,16 @@ mod planted {
     }
 
     #[test]
+    fn issuing_below_a_masters_old_home() {
+        is_caught(Bug::IgnoreOldHome, &[IdOrder]);
+    }
+
+    #[test]
+    fn moving_a_master_whose_old_home_may_still_issue() {
+        is_caught(Bug::MoveUnfenced, &[IdOrder]);
+    }
+
+    #[test]
     fn skipping_authentication() {
         is_caught(Bug::SkipAuthentication, &[KeyMismatch, AlteredInTransit]);
     }

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use super::coverage::{Coverage, Reached};
 use super::draw::{Habits, Trial, pick};
 
+use super::moves::Moving;
 use super::order::Order;
 use super::recovery::Progress;
 use crate::agenda::Agenda;
@@ -30,6 +31,7 @@ pub(super) struct Clients {
     pub pairs: Vec<Habits>,
     pub progress: Vec<Progress>,
     timers: Agenda<Timer>,
+    moving: Moving,
     calls: HashMap<RequestId, Call>,
     /// By call, the numbers under which the quota counts any other keys that it may have been given.
     echoes: HashMap<RequestId, Vec<usize>>,
@@ -80,6 +82,7 @@ impl Clients {
             keys: 0,
             pairs: trial.pairs.clone(),
             timers,
+            moving: Moving::new(trial.scenario.seed, &trial.moves, trial.healed_at),
             calls: HashMap::default(),
             echoes: HashMap::default(),
             echoes_made: 0,
@@ -90,11 +93,12 @@ impl Clients {
     }
 
     pub fn next_at(&self) -> Micros {
-        self.timers.next_at()
+        self.timers.next_at().min(self.moving.next_at())
     }
 
     /// Runs the timer that is due.
-    pub fn act(&mut self, lab: &mut Lab) {
+    pub fn act(&mut self, lab: &mut Lab, coverage: &mut Coverage) {
+        self.moving.act(&mut lab.world, coverage);
         let Some((now, timer)) = self.timers.take_due(lab.world.now()) else { return };
         match timer {
             Timer::NewOrder { pair } if now < self.healed_at || self.needs_proof(pair) => {
@@ -165,7 +169,7 @@ impl Clients {
             }
             (Step::Collect, Some(Ok(served))) => self.collected(call, &served, lab, coverage),
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
-                match lab.safety.turned_away(seconds(now), &order.exchange(&self.pairs), denied) {
+                match lab.safety.turned_away(seconds(now), &order.exchange(), denied) {
                     Some(Excuse::LostWithBothDisks) => coverage.add(Reached::KeyLostWithBothDisks),
                     Some(Excuse::HandedOver) => coverage.add(Reached::RepeatTurnedAway),
                     Some(Excuse::Expired) => coverage.add(Reached::KeyExpired),
@@ -182,11 +186,7 @@ impl Clients {
             (Step::Collect, _) => self.later(now, 300 * MILLISECOND, Step::Collect, call.order),
             (Step::Repeat, Some(Ok(served))) => {
                 lab.safety.handed_over(seconds(now), order.pair as u32, &order.ids, &served);
-                lab.safety.handed_over_again(
-                    seconds(now),
-                    &order.exchange(&self.pairs),
-                    served.possible_repeat,
-                );
+                lab.safety.handed_over_again(seconds(now), &order.exchange(), served.possible_repeat);
             }
             (Step::Repeat, Some(Err(Denied::NotFound))) => coverage.add(Reached::RepeatTurnedAway),
             (Step::Pry, Some(Ok(served))) => lab.collected(u32::MAX, &served),
@@ -197,8 +197,22 @@ impl Clients {
 
     fn take(&mut self, step: Step, index: usize, lab: &mut Lab) {
         let (now, order) = (lab.world.now(), &mut self.orders[index]);
-        let habits @ &Habits { node, flakiness, .. } = &self.pairs[order.pair];
+        let habits @ &Habits { flakiness, .. } = &self.pairs[order.pair];
         let request = order.request(habits);
+        let (node, slave_node) = if step == Step::Issue {
+            // A retry is promised the same keys only between the same nodes.
+            match self.moving.ends(&lab.world, habits) {
+                Some(ends) if ends == *order.ends.get_or_insert(ends) => ends,
+                _ => return,
+            }
+        } else {
+            let Some(node) = self.moving.slave_node(&lab.world, habits) else {
+                return self.timers.add(now + 100 * MILLISECOND, Timer::Take(step, index));
+            };
+            order.has_travelled |=
+                node != order.exchange().ends.1 || self.moving.times_moved(&request.slave) > 1;
+            (node, node)
+        };
         let mut delivery = Delivery::Whole;
         if now < self.healed_at
             && matches!(step, Step::Issue | Step::Collect)
@@ -211,7 +225,7 @@ impl Clients {
         let mut echoes = Vec::new();
         let (node, request) = if step == Step::Issue {
             order.attempts += 1;
-            let request = IssueRequest { retry: order.token, ..request.clone() };
+            let request = IssueRequest { retry: order.token, slave_node, ..request.clone() };
             if lab.world.node(node).is_some() {
                 lab.safety.asked((order.pair as u32, index), node, &request);
             }
@@ -230,7 +244,7 @@ impl Clients {
             let retry = order.token.filter(|_| step == Step::Collect).map(|_| order.ids[0].0.into_bytes());
             let collect =
                 CollectRequest { master: request.master.clone(), slave, ids: order.ids.clone(), retry };
-            (request.slave_node, Request::Collect(collect))
+            (node, Request::Collect(collect))
         };
         // As behind a load balancer, which may pick a machine that has been replaced.
         if lab.world.has_standby(node) && self.rng.random_ratio(1, 3) {
@@ -255,10 +269,13 @@ impl Clients {
     fn acknowledged(&mut self, call: Call, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
         let mut index = call.order;
         let (now, order) = (lab.world.now(), &self.orders[index]);
-        let habits @ &Habits { node, dawdle, .. } = &self.pairs[order.pair];
-        let request = order.request(habits);
+        let habits @ &Habits { dawdle, .. } = &self.pairs[order.pair];
+        let (node, slave_node) = order.ends.expect("it has been asked for");
+        let request = &IssueRequest { slave_node, ..order.request(habits).clone() };
+        let has_moved = self.moving.times_moved(&request.master) > 0;
+        coverage.add_if(node != habits.node, Reached::ServedAtNewHome);
         let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
-        let had = if lab.world.has_standby(node) { call.had } else { lab.safety.last_id(pair) };
+        let had = if lab.world.has_standby(node) || has_moved { call.had } else { lab.safety.last_id(pair) };
         lab.safety.overtaken(pair, had, |safety| {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });
@@ -269,8 +286,13 @@ impl Clients {
             if ids.contains(first) {
                 return coverage.add(Reached::RetryGotSameKeys);
             }
-            lab.safety.retry_got_new_keys(seconds(now), &order.exchange(&self.pairs));
-            self.orders.push(Order { pair: order.pair, asked_at: order.asked_at, ..Order::default() });
+            lab.safety.retry_got_new_keys(seconds(now), &order.exchange());
+            self.orders.push(Order {
+                pair: order.pair,
+                ends: order.ends,
+                asked_at: order.asked_at,
+                ..Order::default()
+            });
             index = self.orders.len() - 1;
         }
         self.keys += ids.len() as u64;
@@ -295,16 +317,20 @@ impl Clients {
     fn collected(&mut self, call: Call, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
         let (now, order) = (lab.world.now(), &mut self.orders[call.order]);
         let Exchange { pair, ends: (master_node, slave_node), asked_s, acknowledged_s, .. } =
-            order.exchange(&self.pairs);
+            order.exchange();
         lab.safety.handed_over(seconds(now), pair, &order.ids, served);
         order.is_unconfirmed = call.delivery == Delivery::Unconfirmed;
-        lab.safety.finished(seconds(now), pair, &order.ids, order.is_unconfirmed || order.token.is_some());
-        if let Some(unread_at) = order.unread_at.filter(|_| order.token.is_none()) {
-            lab.safety.handed_over_after_unread(
+        if !order.has_travelled {
+            lab.safety.finished(
                 seconds(now),
-                &order.exchange(&self.pairs),
-                served.possible_repeat,
+                pair,
+                &order.ids,
+                order.is_unconfirmed || order.token.is_some(),
             );
+        }
+        coverage.add_if(call.node != slave_node, Reached::CollectedAtNewHome);
+        if let Some(unread_at) = order.unread_at.filter(|_| order.token.is_none()) {
+            lab.safety.handed_over_after_unread(seconds(now), &order.exchange(), served.possible_repeat);
             coverage.add(Reached::CollectedAfterUnreadReply);
             let has_restarted = lab.safety.outages.crashed(slave_node, seconds(unread_at)..f64::INFINITY);
             coverage.add_if(has_restarted, Reached::CollectedAfterUnreadReplyAndRestart);

@@ -103,6 +103,10 @@ pub enum Reached {
     AlarmSecondCopy,
     AlarmNoCover,
     AlarmNoActive,
+    Moved,
+    MovedFromStoppedNode,
+    ServedAtNewHome,
+    CollectedAtNewHome,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::mishaps::{Mishaps, Planned};
+use super::moves::{self, Move};
 use super::{restores, standbys};
 use crate::seconds;
 
@@ -26,6 +27,7 @@ pub struct Trial {
     /// The nodes that have one.
     pub(super) standbys: Vec<NodeId>,
     pub(super) faults: Vec<Planned>,
+    pub(super) moves: Vec<Move>,
     /// Every fault has ended by this time.
     pub(super) healed_at: Micros,
     /// Until then, faults last and applications wait this many times longer than usual.
@@ -95,8 +97,9 @@ impl Trial {
         restore_rng.set_stream(7);
         restores::draw(&scenario.network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
+        let moves = moves::draw(seed, &ring, &pairs, &faults, quiet_until.min(healed_at)..healed_at);
         pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.min(healed_at));
-        Self { scenario, limits, sync_time, pairs, standbys, faults, healed_at, slowness, rng }
+        Self { scenario, limits, sync_time, pairs, standbys, faults, moves, healed_at, slowness, rng }
     }
 }
 
@@ -212,6 +215,7 @@ impl fmt::Display for Trial {
         for (index, pair) in self.pairs.iter().enumerate() {
             writeln!(f, "pair {index}: {pair:?}")?;
         }
+        self.moves.iter().try_for_each(|planned| writeln!(f, "{planned:?}"))?;
         for Planned { at, lasts, fault } in &self.faults {
             writeln!(f, "{:.3} to {:.3} s: {fault:?}", seconds(*at), seconds(at + lasts))?;
         }

@@ -5,6 +5,7 @@ mod clients;
 mod coverage;
 mod draw;
 mod mishaps;
+mod moves;
 mod order;
 mod record;
 mod recovery;

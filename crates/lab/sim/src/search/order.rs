@@ -1,7 +1,7 @@
 //! One `enc_keys` and all that follows from it, as its pair saw it.
 
 use keybraid_check::Exchange;
-use keybraid_core::{IssueRequest, KeyId, Micros, RetryToken};
+use keybraid_core::{IssueRequest, KeyId, Micros, NodeId, RetryToken};
 
 use super::draw::Habits;
 use crate::seconds;
@@ -12,6 +12,10 @@ pub(super) struct Order {
     pub is_unusual: bool,
     /// The `Idempotency-Key` of `enc_keys`. That of `dec_keys` is made from it.
     pub token: Option<RetryToken>,
+    /// The master's node and the slave's, as of its first call.
+    pub ends: Option<(NodeId, NodeId)>,
+    /// The slave has asked for the keys at a node that had to fetch them, or has been elsewhere.
+    pub has_travelled: bool,
     pub attempts: u32,
     pub asked_at: Micros,
     pub acknowledged_at: Micros,
@@ -34,16 +38,16 @@ impl Order {
     }
 
     /// What the checker needs to know of an order that has keys.
-    pub fn exchange(&self, pairs: &[Habits]) -> Exchange {
+    pub fn exchange(&self) -> Exchange {
         Exchange {
             pair: self.pair as u32,
             id: self.ids[0],
-            ends: (pairs[self.pair].node, pairs[self.pair].request.slave_node),
+            ends: self.ends.expect("it has been asked for"),
             asked_s: seconds(self.asked_at),
             acknowledged_s: seconds(self.acknowledged_at),
             unread_s: self.unread_at.map(seconds),
             collected_s: self.collected_at.map(seconds),
-            is_unconfirmed: self.is_unconfirmed,
+            is_unconfirmed: self.is_unconfirmed || self.has_travelled,
         }
     }
 }

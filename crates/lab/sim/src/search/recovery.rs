@@ -42,8 +42,7 @@ impl Clients {
     /// `put_off` need not get new keys yet.
     pub fn unmet_need(&self, put_off: &BTreeMap<usize, Micros>, lab: &Lab) -> Option<String> {
         let mut waiting = self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty());
-        let owed =
-            waiting.find(|order| lab.safety.excuse(lab.now_s(), &order.exchange(&self.pairs)).is_none());
+        let owed = waiting.find(|order| lab.safety.excuse(lab.now_s(), &order.exchange()).is_none());
         let starved =
             (0..self.pairs.len()).find(|pair| self.needs_proof(*pair) && !put_off.contains_key(pair));
         owed.map(|order| format!("pair {} cannot collect {}", order.pair, order.ids[0]))
@@ -55,12 +54,14 @@ impl Clients {
     /// undone rightly waits to expire.
     fn unerased_key(&self, lab: &Lab) -> Option<String> {
         let samples: HashMap<_, _> = (self.orders.iter())
-            .filter_map(|order| Some((order.sample?, order.exchange(&self.pairs))))
+            // Word that a fetched key was collected is sent once, so a fault can leave it to expire.
+            .filter(|order| !order.has_travelled)
+            .filter_map(|order| Some((order.sample?, order.exchange())))
             .filter(|(_, exchange)| !lab.safety.may_be_undone(exchange))
             .map(|(sample, exchange)| (sample, exchange.id))
             .collect();
         let ends: BTreeSet<_> =
-            self.pairs.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect();
+            self.orders.iter().filter_map(|order| order.ends).flat_map(<[_; 2]>::from).collect();
         ends.into_iter().find_map(|node| {
             let small = lab
                 .world

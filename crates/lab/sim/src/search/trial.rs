@@ -141,7 +141,7 @@ impl Run {
                     coverage.notice(lab.world.now(), &notice);
                     coverage.machines(&notice, &lab.world);
                 }
-                None if clients.next_at() <= until => clients.act(lab),
+                None if clients.next_at() <= until => clients.act(lab, coverage),
                 None => return true,
             }
         }
@@ -168,6 +168,7 @@ mod tests {
         trial.faults = vec![Planned { at: 0, lasts: trial.healed_at, fault: Fault::Noise(Noise::default()) }];
         trial.pairs.truncate(1);
         trial.standbys.clear();
+        trial.moves.clear();
         let pair = &mut trial.pairs[0];
         (pair.request.count, pair.request.key_bytes, pair.request.refuse_single_path) = (1, 32, false);
         (pair.request.grade, pair.servable) = (Default::default(), true);

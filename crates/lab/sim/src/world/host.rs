@@ -115,6 +115,11 @@ impl Host {
 }
 
 impl World {
+    /// A wall clock that is right.
+    pub fn unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.now / MILLISECOND
+    }
+
     pub(super) fn process(&self, id: HostId) -> Option<Process> {
         let host = &self.hosts[id];
         host.running.as_ref().map(|_| Process { node: host.machine.node, host: id, run: host.runs })

@@ -1,0 +1,163 @@
+//! Moves some of a seed's applications, among its faults. News of each step reaches each node in its own time.
+
+use std::ops::Range;
+
+use keybraid_core::{AppName, MILLISECOND, MachineId, Micros, NodeId, SECOND};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::coverage::{Coverage, Reached};
+use super::draw::{Habits, pick};
+use super::mishaps::Planned;
+use crate::agenda::Agenda;
+use crate::mover::Mover;
+use crate::world::World;
+
+const ASK_AGAIN_AFTER: Micros = 100 * MILLISECOND;
+
+#[derive(Clone, Debug)]
+pub(super) struct Move {
+    pub at: Micros,
+    pub application: AppName,
+    /// Where it was enrolled.
+    pub first_home: NodeId,
+    pub to: NodeId,
+}
+
+/// Only within the ring, where any two nodes can serve any request. Each comes just before or during a fault.
+pub(super) fn draw(
+    seed: u64,
+    ring: &[NodeId],
+    pairs: &[Habits],
+    faults: &[Planned],
+    window: Range<Micros>,
+) -> Vec<Move> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(19);
+    let is_on_ring = |pair: &&Habits| ring.contains(&pair.node) && ring.contains(&pair.request.slave_node);
+    let movable: Vec<_> = pairs.iter().filter(is_on_ring).collect();
+    let homes: Vec<_> = movable.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect();
+    let count = if movable.is_empty() { 0 } else { pick(&mut rng, &[0, 0, 0, 0, 0, 0, 1, 2, 5]) };
+    let draw_one = |_| {
+        let pair = pick(&mut rng, &movable);
+        let (application, first_home) = match rng.random() {
+            true => (pair.request.master.clone(), pair.node),
+            false => (pair.request.slave.clone(), pair.request.slave_node),
+        };
+        let at = faults
+            .choose(&mut rng)
+            .map_or(window.start, |fault| fault.at + rng.random_range(0..=fault.lasts));
+        let at = at.saturating_sub(rng.random_range(0..300 * MILLISECOND)).clamp(window.start, window.end);
+        let among = if rng.random() { &homes } else { ring };
+        Move { at, application, first_home, to: pick(&mut rng, among) }
+    };
+    (0..count).map(draw_one).collect()
+}
+
+enum Step {
+    Begin(Move),
+    Tell(NodeId),
+    Settle(AppName),
+}
+
+pub(super) struct Moving {
+    mover: Mover,
+    steps: Agenda<Step>,
+    healed_at: Micros,
+    rng: ChaCha8Rng,
+}
+
+impl Moving {
+    pub fn new(seed: u64, moves: &[Move], healed_at: Micros) -> Self {
+        let (mut steps, mut rng) = (Agenda::new(), ChaCha8Rng::seed_from_u64(seed));
+        rng.set_stream(20);
+        moves.iter().for_each(|planned| steps.add(planned.at, Step::Begin(planned.clone())));
+        let mut mover = Mover::default();
+        mover.has_clock = true;
+        Self { mover, steps, healed_at, rng }
+    }
+
+    pub fn next_at(&self) -> Micros {
+        self.steps.next_at()
+    }
+
+    pub fn act(&mut self, world: &mut World, coverage: &mut Coverage) {
+        let Some((now, step)) = self.steps.take_due(world.now()) else { return };
+        match step {
+            Step::Begin(Move { application, first_home, to, .. }) => {
+                let from = self.home(&application, first_home);
+                if from != to {
+                    self.mover.relocate(&application, from, to);
+                    self.steps
+                        .add(now + self.rng.random_range(0..ASK_AGAIN_AFTER), Step::Settle(application));
+                    self.announce(world);
+                }
+            }
+            Step::Tell(node) => self.tell(world, node),
+            Step::Settle(application) => {
+                let open = self.mover.open_stays(&application);
+                // The word is true: a node that comes back catches up before it serves.
+                let has_stopped = open.iter().all(|node| world.node(*node).is_none());
+                if has_stopped {
+                    open.iter().for_each(|node| self.tell(world, *node));
+                }
+                let is_silent = |_: &NodeId| now < self.healed_at && self.rng.random_ratio(1, 4);
+                let silent: Vec<_> = nodes(world).filter(is_silent).collect();
+                let answers = |machine: MachineId| !silent.contains(&machine.node);
+                if self.mover.settle(world, &application, has_stopped, answers).is_err() {
+                    return self.steps.add(now + ASK_AGAIN_AFTER, Step::Settle(application));
+                }
+                coverage.add(Reached::Moved);
+                coverage.add_if(has_stopped && !open.is_empty(), Reached::MovedFromStoppedNode);
+                self.announce(world);
+            }
+        }
+    }
+
+    pub fn times_moved(&self, application: &str) -> usize {
+        self.mover.history(application).map_or(0, |history| history.earlier.len())
+    }
+
+    /// The node that the master calls, and where that takes the slave to be. It may be any that still admits it.
+    pub fn ends(&mut self, world: &World, pair: &Habits) -> Option<(NodeId, NodeId)> {
+        let request = &pair.request;
+        let admits = |node: &NodeId| home_as_known(world, *node, &request.master, pair.node) == *node;
+        let node = match self.mover.history(&request.master) {
+            Some(_) => *Vec::from_iter(nodes(world).filter(admits)).choose(&mut self.rng)?,
+            None => pair.node,
+        };
+        Some((node, home_as_known(world, node, &request.slave, request.slave_node)))
+    }
+
+    /// The slave's node, once that has heard of its last move.
+    pub fn slave_node(&self, world: &World, pair: &Habits) -> Option<NodeId> {
+        let (slave, node) = (&pair.request.slave, self.home(&pair.request.slave, pair.request.slave_node));
+        let known = world.config(node).moves.of(slave).map_or(0, |history| history.earlier.len());
+        (known == self.times_moved(slave)).then_some(node)
+    }
+
+    /// Where the operator has put it.
+    fn home(&self, application: &str, first_home: NodeId) -> NodeId {
+        self.mover.history(application).map_or(first_home, |history| history.home)
+    }
+
+    fn announce(&mut self, world: &World) {
+        for node in nodes(world) {
+            let within = pick(&mut self.rng, &[MILLISECOND, MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
+            self.steps.add(world.now() + self.rng.random_range(0..within), Step::Tell(node));
+        }
+    }
+
+    fn tell(&self, world: &mut World, node: NodeId) {
+        world.machines_of(node).for_each(|machine| self.mover.tell(world, machine));
+    }
+}
+
+fn nodes(world: &World) -> impl Iterator<Item = NodeId> + use<> {
+    (0..world.topology().node_slots() as u16).map(NodeId)
+}
+
+fn home_as_known(world: &World, to: NodeId, application: &str, first_home: NodeId) -> NodeId {
+    world.config(to).moves.of(application).map_or(first_home, |history| history.home)
+}
