@@ -50,7 +50,8 @@ impl Masters {
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
         }
         let floor = env.config.moves.floor((&request.master, env.me()), (&request.slave, request.slave_node));
-        if floor.is_none_or(|floor| stocks.serials().is_leased_below(floor)) {
+        let Some(floor) = floor else { return env.refuse(order.id, Refusal::CatchingUp) };
+        if stocks.serials().is_leased_below(floor) {
             return self.defer(env, order, Refusal::CatchingUp);
         }
         match stocks.check_quota(env, &order) {
