@@ -124,7 +124,9 @@ fn decode_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::E
 
         fn visit_str<E: de::Error>(self, text: &str) -> Result<Secret, E> {
             let mut bytes = Secret::zeroed(base64::decoded_len_estimate(text.len()));
-            match BASE64.decode_slice(standard_spelling(text), bytes.expose_mut()) {
+            let decoded = (BASE64.decode_slice(text, bytes.expose_mut()))
+                .or_else(|_| BASE64.decode_slice(standard_spelling(text), bytes.expose_mut()));
+            match decoded {
                 Ok(len @ 1..) => Ok(Secret::copy_of(&bytes.expose()[..len])),
                 _ => Err(E::custom("a key is empty or not base64")),
             }

@@ -2,6 +2,7 @@
 //! before that.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -39,15 +40,21 @@ type Callers = HashMap<(Role, Arc<str>), (Arc<Identity>, i64)>;
 
 /// The callers whose latest request came with a certificate that is due, and when.
 #[derive(Default)]
-pub struct DueCallers(Mutex<Callers>);
+pub struct DueCallers {
+    callers: Mutex<Callers>,
+    /// Spares every request the lock, which the threads would otherwise pass between them.
+    has_any: AtomicBool,
+}
 
 impl DueCallers {
     pub fn note(&self, caller: &Arc<Identity>) {
-        let (now, mut due) = (now_unix_s(), self.0.lock().expect("never poisoned"));
-        if caller.due_certificate(now).is_some() {
-            due.insert((caller.role, caller.name.clone()), (caller.clone(), now));
-        } else if !due.is_empty() {
-            due.remove(&(caller.role, caller.name.clone()));
+        let now = now_unix_s();
+        let is_due = caller.due_certificate(now).is_some();
+        if is_due || self.has_any.load(Ordering::Relaxed) {
+            let mut due = self.callers.lock().expect("never poisoned");
+            let who = (caller.role, caller.name.clone());
+            _ = if is_due { due.insert(who, (caller.clone(), now)) } else { due.remove(&who) };
+            self.has_any.store(!due.is_empty(), Ordering::Relaxed);
         }
     }
 
@@ -60,7 +67,7 @@ impl DueCallers {
         let mut lines: BTreeSet<_> = held.filter_map(|certificate| certificate.warning(now)).collect();
 
         let mut callers: Vec<_> = {
-            let mut due = self.0.lock().expect("never poisoned");
+            let mut due = self.callers.lock().expect("never poisoned");
             due.retain(|_, (caller, seen)| {
                 let is_welcome =
                     config.admit_application(caller).is_ok() || config.admit_reader(caller).is_ok();

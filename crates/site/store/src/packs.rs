@@ -3,8 +3,9 @@
 //! A pack is one sealed list of keys and values. It is never changed: when one of its records is,
 //! the pack is deleted and the rest move to a new one.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
+use hashbrown::HashMap;
 use keybraid_core::{RecordKey, Secret};
 use rusqlite::Connection;
 use serde_bytes::Bytes;
@@ -22,7 +23,7 @@ const PACK_BYTES: usize = 14 << 10;
 type Record<'a> = (&'a Bytes, &'a Bytes);
 
 /// The latest change to each record. `None` deletes.
-pub type Changes<'a> = BTreeMap<&'a Bytes, Option<&'a Bytes>>;
+pub type Changes<'a> = HashMap<&'a Bytes, Option<&'a Bytes>>;
 
 pub struct Packs {
     sealer: Sealer,
@@ -74,7 +75,8 @@ impl Packs {
         }
         // Records that have lasted, or whose keys are alike, tend to be deleted together.
         kept.sort_unstable_by_key(|(key, _)| *key);
-        let fresh: Vec<_> = changes.iter().filter_map(|(key, value)| Some((*key, (*value)?))).collect();
+        let mut fresh: Vec<_> = changes.iter().filter_map(|(key, value)| Some((*key, (*value)?))).collect();
+        fresh.sort_unstable_by_key(|(key, _)| *key);
         self.insert(connection, &kept)?;
         self.insert(connection, &fresh)
     }
