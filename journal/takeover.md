@@ -48,9 +48,13 @@ The price is that a machine cannot take over if most witnesses restart while its
 - **Young links.** All of a young link's key fitted in its working pool, and died with the machine: 26 misses in 1,280 rekeys, on four
   nodes after 3 s of head start. Keeping each direction to an eighth of the link's key made that 0, and changed nothing at saturation. On
   a dry link it shelved old key again and again, so it applies only while the device yields.
-- **Sticky clients hid the fence.** The search missed a planted unfenced reply in 2,000 seeds, since clients never went back to the
+- **Sticky clients hid the fence.** With the fence off, the search showed no low ID in 2,000 seeds, since clients never went back to the
   replaced machine. A third of calls now pick a machine at random.
 - **Unreadable records.** The fuzzer made the two machines hand over to each other without end. A machine whose node cannot start now takes no role.
+- **The first 100,000 seeds** failed 46 times. Four causes were faults of the design: a question and its answer that chased each other after a
+  clock had gone back; a copy that too few witnesses had told; a replaced copy that said "not found"; and a replaced machine whose stale
+  ledger made a rolled-back peer say so. A fifth needed a forged announcement. The rest were the search's own: it combined clock jumps
+  with a restore of every disk, and expected of two copies what the threat model does not promise.
 
 ## Figures
 

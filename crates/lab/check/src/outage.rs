@@ -7,6 +7,8 @@ use keybraid_model::{Disk, FaultKind, Scenario};
 
 const GRACE_S: f64 = 2.0;
 const LOST_DISK_GRACE_S: f64 = 10.0;
+/// Peers have compared ledgers with the process that is left within this long.
+const COPY_UNNOTICED_S: f64 = 3.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Outages {
@@ -138,6 +140,22 @@ impl Outages {
             .any(|(at, span_s)| *at == node && span_s.start <= time_s.end && time_s.start < span_s.end)
     }
 
+    /// Whether two processes may have run as `node` at any of this time.
+    pub fn has_copy(&self, node: NodeId, time_s: Range<f64>) -> bool {
+        self.copies_of(node).any(|copy| copy.at_s <= time_s.end && time_s.start < copy.unnoticed_until_s)
+    }
+
+    /// Whichever process is left lacks what only the other wrote, as it would after this crash.
+    fn copies_of(&self, node: NodeId) -> impl Iterator<Item = Crash> {
+        self.copies.iter().filter(move |(copied, _)| *copied == node).map(move |(_, time_s)| Crash {
+            node,
+            at_s: time_s.start,
+            loses_from_s: time_s.start,
+            unnoticed_until_s: time_s.end + COPY_UNNOTICED_S,
+            restorable_s: f64::INFINITY,
+        })
+    }
+
     pub fn crashed(&self, node: NodeId, time_s: Range<f64>) -> bool {
         self.crashes.iter().any(|crash| crash.node == node && time_s.contains(&crash.at_s))
     }
@@ -167,18 +185,18 @@ impl Outages {
         let together =
             |a: &Crash, b: &Crash| a.at_s < self.restored_s(b, ends) && b.at_s < self.restored_s(a, ends);
         self.losses(ends.0, from_s, to_s)
-            .any(|master| self.losses(ends.1, from_s, to_s).any(|slave| together(master, slave)))
+            .any(|master| self.losses(ends.1, from_s, to_s).any(|slave| together(&master, &slave)))
     }
 
     /// Whether the slave's node could not yet have handed over, by `end_s`, a key issued at `at_s`.
     pub(crate) fn holds_up_key(&self, ends: (NodeId, NodeId), at_s: f64, end_s: f64) -> bool {
         self.silences(ends.1, end_s, end_s)
-            || self.losses(ends.1, at_s, at_s).any(|loss| self.restored_s(loss, ends) > end_s)
+            || self.losses(ends.1, at_s, at_s).any(|loss| self.restored_s(&loss, ends) > end_s)
     }
 
     /// The crashes that may have cost `node` its copy of a key issued between these times.
-    fn losses(&self, node: NodeId, from_s: f64, to_s: f64) -> impl Iterator<Item = &Crash> {
-        self.crashes.iter().filter(move |crash| {
+    fn losses(&self, node: NodeId, from_s: f64, to_s: f64) -> impl Iterator<Item = Crash> {
+        self.crashes.iter().copied().chain(self.copies_of(node)).filter(move |crash| {
             crash.node == node && crash.loses_from_s <= to_s && from_s <= crash.unnoticed_until_s
         })
     }

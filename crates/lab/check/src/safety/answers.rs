@@ -120,7 +120,8 @@ impl Safety {
 
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        if !((exchange.is_unconfirmed || self.may_be_undone(exchange)) && possible_repeat) {
+        let is_marked = possible_repeat || self.outages.has_copy(exchange.ends.1, exchange.asked_s..at_s);
+        if !((exchange.is_unconfirmed || self.may_be_undone(exchange)) && is_marked) {
             let marked = if possible_repeat { "" } else { ", unmarked" };
             let detail = format!("pair {} got {} a second time{marked}", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
@@ -129,7 +130,7 @@ impl Safety {
 
     /// A slave with no `Idempotency-Key` got keys that had been in an earlier reply, which it did not read.
     pub fn handed_over_after_unread(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        if !possible_repeat {
+        if !possible_repeat && !self.outages.has_copy(exchange.ends.1, exchange.asked_s..at_s) {
             let detail = format!("pair {} was sent {} a second time, unmarked", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
         }

@@ -168,6 +168,12 @@ impl Clients {
                 self.later(now, 300 * MILLISECOND, Step::Issue, call.order);
             }
             (Step::Collect, Some(Ok(served))) => self.collected(call, &served, lab, coverage),
+            // A copy that is cut off cannot know that it was replaced. The key must still be there afterwards.
+            (Step::Collect, Some(Err(Denied::NotFound)))
+                if lab.safety.outages.has_copy(call.node, seconds(now)..seconds(now)) =>
+            {
+                self.later(now, 300 * MILLISECOND, Step::Collect, call.order)
+            }
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
                 match lab.safety.turned_away(seconds(now), &order.exchange(), denied) {
                     Some(Excuse::LostWithBothDisks) => coverage.add(Reached::KeyLostWithBothDisks),

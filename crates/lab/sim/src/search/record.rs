@@ -82,7 +82,6 @@ impl Recorder {
                 && unsettled().filter(overlaps).count() == 1
                 && planned.at > SECOND;
             match planned.fault.kind() {
-                Fault::SecondCopy { .. } => Some((node, time_s, seconds(planned.at))),
                 Fault::Kill(_, crash) | Fault::KillAtWrite { crash, .. } if !is_covered => {
                     Some((node, time_s.start..f64::INFINITY, loses_from_s(crash.disk)))
                 }

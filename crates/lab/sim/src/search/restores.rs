@@ -22,7 +22,7 @@ pub(super) fn draw(
     rng: &mut ChaCha8Rng,
 ) {
     if !rng.random_ratio(1, 4)
-        || faults.iter().any(|planned| matches!(planned.fault, Fault::ClockJump { .. }))
+        || faults.iter().any(|planned| matches!(planned.fault.kind(), Fault::ClockJump { .. }))
     {
         return;
     }

@@ -12,7 +12,9 @@ use super::waiting::{DISK_LAG, PATIENCE};
 use crate::journal::decode;
 use crate::planted::{self, Bug};
 use crate::wire::{Incarnation, MachineMessage, Motion};
-use crate::{Batch, DamagedRecord, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, SECOND};
+use crate::{
+    Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal, SECOND,
+};
 
 /// Shorter than the standby's patience, so that a cut between the two costs no takeover.
 const SILENCE: Micros = 70 * MILLISECOND;
@@ -313,8 +315,14 @@ impl Active {
 
     fn perform(&mut self, parts: &mut Parts, output: Output) {
         match output {
+            // Its ledger may be older than one that the partner has kept since.
+            Output::Send { .. }
+                if self.unconfirmed_since.is_some_and(|since| parts.port.time() >= since + SILENCE) => {}
             Output::Send { to, bytes } => parts.directory.send(&mut parts.port, to, bytes),
             Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
+            Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
+                self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
+            }
             Output::Reply(id, reply) => self.fence.hold_reply(self.follower.as_mut(), id, reply),
             Output::Draw { peer, .. } | Output::Fetch { peer, .. } => {
                 parts.devices.give(&mut parts.port, peer, output)

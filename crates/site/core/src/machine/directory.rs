@@ -39,6 +39,7 @@ struct Peer {
     rival: Option<(Process, Micros)>,
     contested_until: Micros,
     next_ask: Micros,
+    next_challenge: Micros,
     unreachable_at: Option<Micros>,
 }
 
@@ -105,7 +106,7 @@ impl Directory {
         let sender =
             peer.lines.iter().find(|process| process.line == from).map(|process| process.incarnation);
         let holder = peer.holder.map(|holder| holder.incarnation);
-        if sender.is_some() && sender == holder {
+        if sender == holder && peer.holder.is_some_and(|it| it.line.machine == from.machine) {
             peer.heard = port.time();
             return true;
         }
@@ -129,8 +130,12 @@ impl Directory {
         let due = peer.rival.map_or(port.time() + ANSWER_WITHIN, |(_, due)| due);
         peer.rival = Some((sender, due));
         self.watched.insert(from.machine.node);
-        let has_copy = is_waiting && from.machine == holder.line.machine;
-        port.answer(holder.line, MachineMessage::Who { has_copy });
+        // If the holder's connection has gone, this reaches the sender, which answers it at once.
+        if port.time() >= peer.next_challenge {
+            peer.next_challenge = port.time() + ASK_SPACING;
+            let has_copy = is_waiting && from.machine == holder.line.machine;
+            port.answer(holder.line, MachineMessage::Who { has_copy });
+        }
         false
     }
 

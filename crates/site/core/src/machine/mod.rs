@@ -131,10 +131,11 @@ impl Machine {
         }
         while !self.poll_role() {}
         self.review_service();
-        let wants_records = self.parts.port.has_partner() || self.node().is_none();
+        let is_running = self.node().is_some();
+        let wants_records = self.parts.port.has_partner() || !is_running;
         let Parts { port, disk, directory, canvass, replaced, .. } = &mut self.parts;
         canvass.poll(port, directory);
-        replaced.poll(port, directory);
+        replaced.poll(port, directory, is_running);
         disk.poll(port, wants_records);
         // A waiting machine must notice that what it was told has lapsed.
         port.wake = port.wake.min(port.time() + PATIENCE);

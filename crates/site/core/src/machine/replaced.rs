@@ -12,6 +12,8 @@ use crate::{AlarmKind, MILLISECOND, Micros, NodeId, SECOND, Side};
 const ASK_EVERY: Micros = 250 * MILLISECOND;
 /// Long enough for a few questions to be lost.
 const WORD_LASTS: Micros = SECOND;
+/// A peer that has dealt with a copy has compared ledgers with this process again within this long.
+const DOUBT_LASTS: Micros = 5 * SECOND;
 /// The alarm outlasts the copy by long enough to be scraped.
 const ALARM_LASTS: Micros = 60 * SECOND;
 
@@ -23,18 +25,29 @@ pub(super) struct Replaced {
     words: BTreeMap<NodeId, (Micros, Side)>,
     next_ask: Micros,
     alarm_until: Micros,
+    doubt_until: Micros,
 }
 
 impl Replaced {
     pub fn begin(&mut self, own: Incarnation) {
         self.own = own;
         self.words.clear();
+        self.doubt_until = 0;
     }
 
     pub fn on_word(&mut self, port: &Port, from: NodeId, replaced: Incarnation, by: Side) {
-        if replaced == self.own && port.config.witnesses.contains(&from) {
+        if replaced != self.own {
+            return;
+        }
+        self.doubt_until = port.time() + DOUBT_LASTS;
+        if port.config.witnesses.contains(&from) {
             self.words.insert(from, (port.time(), by));
         }
+    }
+
+    /// Whether some peer may have given another process keys that this one has not heard of.
+    pub fn is_in_doubt(&self, now: Micros) -> bool {
+        now < self.doubt_until
     }
 
     pub fn is_replaced(&self, port: &Port) -> bool {
@@ -50,17 +63,17 @@ impl Replaced {
         self.alarm_until = now + ALARM_LASTS;
     }
 
-    pub fn poll(&mut self, port: &mut Port, directory: &Directory) {
-        if self.is_copy(port) {
+    /// One peer's word makes a running process ask its witnesses, and theirs keeps it asking.
+    pub fn poll(&mut self, port: &mut Port, directory: &Directory, is_running: bool) {
+        let is_waiting = self.is_copy(port);
+        if is_waiting {
             self.on_copy_seen(port.time());
-            if port.is_due(&mut self.next_ask, ASK_EVERY) {
-                for witness in port.config.witnesses.clone() {
-                    directory.tell(
-                        port,
-                        witness,
-                        MachineMessage::Here { incarnation: self.own, is_waiting: true },
-                    );
-                }
+        }
+        if (is_waiting || is_running && self.is_in_doubt(port.time()))
+            && port.is_due(&mut self.next_ask, ASK_EVERY)
+        {
+            for witness in port.config.witnesses.clone() {
+                directory.tell(port, witness, MachineMessage::Here { incarnation: self.own, is_waiting });
             }
         }
         let is_raised = !port.reached(self.alarm_until);
