@@ -35,12 +35,14 @@ tuning! {
     burst_doubt = 0.1 in 0.0..=1.0;
     /// The fraction of the bridge that is not spare.
     bridge_share = 0.8 in 0.0..=2.0;
+    /// The fraction of it that a detour or a large lot does not count on.
+    held_bridge = 0.4 in 0.0..=2.0;
     /// What a link usually holds is its mean over this long.
     memory_s = 40.0 in 1.0..=3600.0;
     /// A detour may cost this fraction more than the cheapest path.
     detour = 0.1 in 0.0..=10.0;
     /// And this much more for each second of key that all its links hold.
-    detour_per_s = 0.25 in 0.0..=10.0;
+    detour_per_s = 0.15 in 0.0..=10.0;
     /// The floor of a stock that gets nothing. Second lanes use what is below it.
     bottom_s = 0.05 in 0.0..=5.0;
     /// What is added for a stock that gets the whole of a typical link.
@@ -82,4 +84,18 @@ tuning! {
     /// Over a path that holds this many seconds of key, a lot is one second of demand. Lots grow with
     /// the square of the holding, so that stocks do not hoard while pools are thin.
     thin_s = 10.0 in 1.0..=600.0;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_known_values_within_their_range_are_taken() {
+        let mut tuning = Tuning::USUAL;
+        assert!(tuning.set("memory", 5.0).unwrap_err().contains("memory_s"));
+        assert!([0.0, f32::NAN, f32::INFINITY].iter().all(|value| tuning.set("memory_s", *value).is_err()));
+        assert_eq!(tuning, Tuning::USUAL);
+        assert_eq!((tuning.set("memory_s", 5.0), tuning.memory_s), (Ok(()), 5.0));
+    }
 }

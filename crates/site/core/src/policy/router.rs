@@ -246,9 +246,11 @@ impl Router<'_> {
         self.quotes(path).map(|quote| quote.price(self.tuning)).sum()
     }
 
+    /// Only part of a bridge is left out, since few links are used at their full rate.
     fn seconds_held(&self, path: &[NodeId]) -> f32 {
-        let seconds =
-            |quote: Quote| quote.level.saturating_sub(quote.burst.bridge) as f32 / quote.widened_second();
+        let seconds = |quote: Quote| {
+            (quote.level as f32 - self.tuning.held_bridge * quote.burst.bridge as f32).max(0.0) / quote.widened_second()
+        };
         self.quotes(path).map(seconds).fold(f32::MAX, f32::min)
     }
 
