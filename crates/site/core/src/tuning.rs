@@ -59,11 +59,11 @@ tuning! {
     /// The fraction of a floor that a link enforces on a source whose news is fresh.
     enforced_share = 0.5 in 0.0..=1.0;
     /// A link's floors widen while it holds less than this, in widened seconds.
-    dry_s = 0.45 in 0.0..=10.0;
+    dry_s = 0.52 in 0.0..=10.0;
     /// The most that they widen by, as a multiple.
-    most_widening = 6.0 in 0.0..=20.0;
+    most_widening = 5.0 in 0.0..=20.0;
     /// The time that this takes.
-    widen_s = 40.0 in 1.0..=3600.0;
+    widen_s = 25.0 in 1.0..=3600.0;
     /// And the time that it takes to undo.
     narrow_s = 1.0 in 0.1..=3600.0;
     /// Keys are split in half over links whose reserves are this full. At 2, they never are.
@@ -74,7 +74,7 @@ tuning! {
     /// The second lane avoids the first one's relays unless that costs this fraction more.
     overlap_cost = 0.1 in 0.0..=10.0;
     /// A stock is topped up when it falls below this many seconds of demand.
-    low_stock_s = 2.0 in 0.0..=60.0;
+    low_stock_s = 1.5 in 0.0..=60.0;
     /// The seconds of demand that a stock keeps on disk.
     stock_reserve_s = 4.0 in 0.0..=600.0;
     /// A lot holds up to this many seconds of demand, to spread its messages, syncs and check value.

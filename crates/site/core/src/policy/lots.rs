@@ -5,7 +5,7 @@ use super::demand::{MAX_HINTED_BYTES, MAX_LOT};
 use crate::{Micros, Tuning};
 
 /// A shipment of this size spends under 1% on its check value.
-const WORTHWHILE_LOT: f64 = 128.0;
+const WORTHWHILE_LOT: f64 = 160.0;
 /// A large request is met by several shipments, so that it can use several paths.
 const LARGEST_MINIMUM: u32 = 1024;
 /// Every expected pair gets one key before any gets more. Then each gets a number in this range,
@@ -68,7 +68,7 @@ impl Demand {
     /// For a reserve that holds this much, if that is under half of what it should.
     pub fn for_reserve(&self, tuning: &Tuning, now: Micros, held: u64) -> Option<Size> {
         let most = (f64::from(tuning.stock_reserve_s) * self.per_second(now)).min(MAX_LOT.into()) as u32;
-        let least = WORTHWHILE_LOT as u32 / 2;
+        let least = 64;
         (self.is_established() && most >= least && 2 * held < u64::from(most))
             .then(|| Size { rich_s: 30, ..self.size(tuning, now, least, most) })
     }
