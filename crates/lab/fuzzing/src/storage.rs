@@ -82,6 +82,7 @@ fn entry_of(key: u8) -> AuditEntry {
         slave: "s".into(),
         key_bits: 256,
         paths: vec![[NodeId(0), NodeId(1)].into()],
+        path_bits: vec![8],
     }
 }
 

@@ -43,7 +43,8 @@ fn a_thin_margin_serves_bulk_as_well_as_normal_traffic() {
 
 #[test]
 fn a_local_shortage_is_shared_fairly_and_ends_with_its_repair() {
-    let mut scenario = Scenario { head_start_s: 10.0, duration_s: 175.0, ..Scenario::load("shortage").unwrap() };
+    let mut scenario =
+        Scenario { head_start_s: 10.0, duration_s: 175.0, ..Scenario::load("shortage").unwrap() };
     scenario.faults.iter_mut().for_each(|fault| (fault.at_s, fault.for_s) = (5.0, Some(160.0)));
     let report = run(&scenario).report;
     assert!(report.passed() && least_share(&report) >= 0.8, "{report}");

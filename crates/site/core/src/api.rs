@@ -284,6 +284,9 @@ pub struct AuditEntry {
     pub key_bits: u32,
     /// The paths that the key's bytes took.
     pub paths: Vec<Path>,
+    /// How many of its bits took each of them. Release 0.1.0 did not record that.
+    #[serde(default)]
+    pub path_bits: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

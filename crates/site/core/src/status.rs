@@ -112,4 +112,7 @@ pub struct Counters {
     pub messages_sent: u64,
     pub message_bytes_sent: u64,
     pub commits: u64,
+    /// Issued keys of which no relay saw over half.
+    #[serde(default)]
+    pub spread_keys: u64,
 }

@@ -377,18 +377,21 @@ pub struct Binding {
     pub keys: Vec<KeySpans>,
 }
 
+/// The paths that a key took, with its bytes on each.
+pub type Shares = Arc<[(Path, u32)]>;
+
 /// A key: these spans of shipped blocks, joined in order. `id` is [untagged](KeyId::untagged).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeySpans {
     pub id: KeyId,
     pub spans: Vec<Span>,
     pub single_path: bool,
-    /// Those that it first took, for the audit trail. `None` if they are those of the key before.
-    pub paths: Option<Arc<[Path]>>,
+    /// The paths that it first took, for the audit trail. `None` if they are those of the key before.
+    pub paths: Option<Shares>,
 }
 
 impl Binding {
-    pub fn keys_with_paths(&self) -> impl Iterator<Item = (&KeySpans, Arc<[Path]>)> {
+    pub fn keys_with_paths(&self) -> impl Iterator<Item = (&KeySpans, Shares)> {
         self.keys.iter().scan(Arc::default(), |paths, key| {
             *paths = key.paths.clone().unwrap_or_else(|| std::mem::take(paths));
             Some((key, paths.clone()))

@@ -61,6 +61,7 @@ pub fn render(report: &StatusReport) -> String {
         ("keys_delivered_total", "Keys given to slaves.", counters.keys_delivered),
         ("keys_expired_total", "Keys that were never collected.", counters.keys_expired),
         ("single_path_keys_total", "Keys that took only one path.", counters.single_path_keys),
+        ("spread_keys_total", "Keys of which no relay saw over half.", counters.spread_keys),
         ("shipments_total", "Shipments of end-to-end key.", counters.shipments),
         ("urgent_shipments_total", "Shipments that a request waited for.", counters.urgent_shipments),
         ("messages_sent_total", "Messages to other nodes.", counters.messages_sent),

@@ -7,17 +7,18 @@
 //! | an unreadable commit with none after it | torn write, never acknowledged | drop it |
 //! | a gap before a readable commit | damage to a synced commit | refuse to start |
 
+use std::borrow::Cow;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use keybraid_core::{AuditEntry, RecordKey, Secret};
+use keybraid_core::{RecordKey, Secret};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde_bytes::Bytes;
 
-use crate::audit::{Entry, Event, Refusals, Retention};
+use crate::audit::{Entry, Event, Refusals, Retention, Stored};
 use crate::database::Database;
 use crate::journal::{Commit, Journal};
 use crate::migrate::{Step, latest_format};
@@ -112,14 +113,14 @@ impl Folder {
             failure: OnceLock::new(),
             _lock: lock,
         };
-        folder.commit(&[], vec![start])?;
+        folder.commit(&[], vec![(&start).into()])?;
         Ok((folder, records))
     }
 
     pub fn commit(
         &self,
         writes: &[(RecordKey, Option<Secret>)],
-        audit: Vec<Entry<&AuditEntry>>,
+        audit: Vec<Stored>,
     ) -> Result<(), StoreError> {
         let writes = writes.iter().map(|(key, value)| (key, value.as_ref().map(Secret::expose)));
         let writes = writes.map(|(key, value)| (Bytes::new(key), value.map(Bytes::new))).collect();
@@ -139,7 +140,7 @@ impl Folder {
     }
 
     pub fn record(&self, events: impl IntoIterator<Item = Event>) -> Result<(), StoreError> {
-        let entries: Vec<_> = events.into_iter().map(Entry::Event).collect();
+        let entries: Vec<_> = events.into_iter().map(|event| Stored::Event(Cow::Owned(event))).collect();
         if entries.is_empty() { Ok(()) } else { self.commit(&[], entries) }
     }
 
@@ -209,7 +210,7 @@ fn replay(
         }
     }
     let commits: postcard::Result<_> = texts.iter().map(|text| postcard::from_bytes(text)).collect();
-    let mut commits: Vec<Commit<Entry>> = commits.map_err(|error| StoreError::damaged(dir, error))?;
+    let mut commits: Vec<Commit<Stored>> = commits.map_err(|error| StoreError::damaged(dir, error))?;
     commits.retain(|commit| commit.number > database.folded());
     commits.sort_by_key(|commit| commit.number);
     if let Some((_, missing)) = commits.iter().zip(database.folded() + 1..).find(|(c, due)| c.number != *due)

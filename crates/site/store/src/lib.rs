@@ -23,7 +23,7 @@ use std::time::SystemTime;
 use keybraid_core::{Batch, RecordKey, Secret};
 
 pub use audit::{AuditPage, AuditQuery, AuditReader, ExportPage, ExportQuery, Retention};
-use audit::{Entry, Event};
+use audit::{Event, Stored};
 pub use error::StoreError;
 use folder::Folder;
 
@@ -53,7 +53,7 @@ impl Store {
     /// Makes the whole batch durable, or none of it. After an error, stop the node: every later
     /// commit fails too. A failure to erase in the background is also reported here.
     pub fn commit(&self, batch: &Batch) -> Result<(), StoreError> {
-        self.folder.commit(&batch.writes, batch.audit.iter().map(Entry::Key).collect())
+        self.folder.commit(&batch.writes, batch.audit.iter().map(Stored::from).collect())
     }
 
     /// Every record, as of the last commit.
@@ -63,7 +63,7 @@ impl Store {
 
     /// Marks in the audit trail that this disk turned out to be an old copy, so entries are missing.
     pub fn note_rollback(&self) -> Result<(), StoreError> {
-        self.folder.commit(&[], vec![Entry::RolledBack { unix_ms: unix_ms() }])
+        self.folder.commit(&[], vec![Stored::RolledBack(unix_ms())])
     }
 
     /// After a run's last commit. The next start then counts as no gap in the trail.

@@ -31,6 +31,7 @@ fn entry(index: u64, start_ms: u64) -> AuditEntry {
         slave: format!("slave-{}", index % 3).into(),
         key_bits: 256,
         paths: vec![[NodeId(1), NodeId(2)].into(), [NodeId(1), NodeId(3), NodeId(2)].into()],
+        path_bits: vec![248, 8],
     }
 }
 
@@ -225,7 +226,10 @@ fn forgeries(blocks: &[Block], trust: &Trust) -> Vec<Finding> {
 fn rehash(blocks: &mut [Block]) {
     let mut previous = blocks[0].previous;
     for block in blocks {
-        let body = postcard::to_stdvec(&block.entries).unwrap();
+        let body = postcard::to_stdvec(
+            &block.entries.iter().map(keybraid_store::audit::Stored::from).collect::<Vec<_>>(),
+        )
+        .unwrap();
         let parts = [block.trail.as_bytes(), &block.first.to_be_bytes()[..], &previous.0, &body].concat();
         let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts);
         (block.previous, block.hash.0) = (previous, digest.as_ref().try_into().unwrap());

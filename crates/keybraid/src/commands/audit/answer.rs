@@ -76,17 +76,20 @@ impl<Out: Write> Answer<Out> {
     }
 
     fn print_key(&mut self, node: &str, names: &[String], number: u64, entry: AuditEntry) -> Result<()> {
-        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths } = entry;
+        let AuditEntry { unix_ms, event, id, master, slave, key_bits, paths, path_bits } = entry;
         let name = |id: &NodeId| names.get(id.index()).cloned().unwrap_or_else(|| format!("#{}", id.0));
         let paths: Vec<Vec<_>> = paths.iter().map(|path| path.iter().map(name).collect()).collect();
         let time = time_of(unix_ms);
         let line = if self.json {
             let entry = json!({ "time": time, "node": node, "number": number, "event": event, "id": id,
-                "master": master, "slave": slave, "key_bits": key_bits, "paths": paths });
+                "master": master, "slave": slave, "key_bits": key_bits, "paths": paths, "path_bits": path_bits });
             entry.to_string()
         } else {
             let pair = if master.is_empty() { String::new() } else { format!("{master} -> {slave}  ") };
-            let via: String = paths.iter().map(|path| format!("  via {}", path.join(" > "))).collect();
+            let share =
+                |index| path_bits.get(index).map(|bits: &u32| format!(" ({bits})")).unwrap_or_default();
+            let via = |(index, path): (usize, &Vec<_>)| format!("  via {}{}", path.join(" > "), share(index));
+            let via: String = paths.iter().enumerate().map(via).collect();
             printable(&format!("{time}  {node}  {:9}  {id}  {pair}{key_bits} bits{via}", word(event)))
         };
         Ok(writeln!(self.out, "{line}")?)

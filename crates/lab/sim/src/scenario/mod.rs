@@ -61,6 +61,8 @@ pub struct Run {
     #[serde(flatten)]
     pub report: Report,
 
+    /// Keys of which no relay saw over half, as the nodes have counted since they last started.
+    pub spread_keys: u64,
     pub traffic_per_node: TrafficSummary,
     #[serde(skip)]
     pub traffic: Traffic,
@@ -129,7 +131,9 @@ pub fn simulate(
     let Runner { world, checker, traffic, .. } = run;
     let traffic = traffic.over(scenario.duration_s);
     let report = checker.finish(seconds(world.now() - origin))?;
-    Ok(Run { report, traffic_per_node: traffic.summary(), traffic, levels })
+    let running = scenario.network.node_ids().filter_map(|id| world.node(id));
+    let spread_keys = running.map(|node| node.status().counters.spread_keys).sum();
+    Ok(Run { report, spread_keys, traffic_per_node: traffic.summary(), traffic, levels })
 }
 
 /// Every fault ends by `healed`, so that slaves can collect what they are owed.

@@ -249,7 +249,8 @@ impl Router<'_> {
     /// Only part of a bridge is left out, since few links are used at their full rate.
     fn seconds_held(&self, path: &[NodeId]) -> f32 {
         let seconds = |quote: Quote| {
-            (quote.level as f32 - self.tuning.held_bridge * quote.burst.bridge as f32).max(0.0) / quote.widened_second()
+            (quote.level as f32 - self.tuning.held_bridge * quote.burst.bridge as f32).max(0.0)
+                / quote.widened_second()
         };
         self.quotes(path).map(seconds).fold(f32::MAX, f32::min)
     }

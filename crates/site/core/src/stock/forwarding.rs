@@ -173,7 +173,16 @@ fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
 
 fn report_lost(env: &mut Env, KeyClaim { id, master, slave }: KeyClaim) {
     let (unix_ms, event) = (env.unix_ms, AuditEvent::Lost);
-    env.journal.audit(AuditEntry { unix_ms, event, id, master, slave, key_bits: 0, paths: Vec::new() });
+    env.journal.audit(AuditEntry {
+        unix_ms,
+        event,
+        id,
+        master,
+        slave,
+        key_bits: 0,
+        paths: Vec::new(),
+        path_bits: Vec::new(),
+    });
 }
 
 /// A holder's answer to `asker`, who knows of `stays`. `None` if it cannot say yet.

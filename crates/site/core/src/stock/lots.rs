@@ -30,7 +30,8 @@ impl Lot {
 /// Where a key's bytes lie in the working pool.
 pub(super) struct CutKey {
     pub spans: Vec<Span>,
-    pub paths: Vec<Path>,
+    /// With the bytes that took each.
+    pub paths: Vec<(Path, u32)>,
     pub single_path: bool,
 }
 
@@ -88,8 +89,11 @@ impl Lots {
             let spans = [lot.first.split_front(take - from_second), lot.second.split_front(from_second)];
             key.spans.extend(spans.iter().filter(|span| span.len > 0));
             for (path, span) in lot.paths.iter().zip(spans) {
-                if (span.len > 0 || lot.mixed) && !key.paths.contains(path) {
-                    key.paths.push(path.clone());
+                let bytes = if lot.mixed { take } else { span.len };
+                match key.paths.iter_mut().find(|(known, _)| known == path) {
+                    Some((_, earlier)) => *earlier += bytes,
+                    None if bytes > 0 => key.paths.push((path.clone(), bytes)),
+                    None => {}
                 }
             }
             needed -= take;

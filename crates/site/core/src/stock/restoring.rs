@@ -140,14 +140,23 @@ fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<&'a 
 fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
     let Purpose::Restore(keys) = &contents.purpose else { return };
     for key in keys {
+        let (head_bits, tail_bits) = (8 * key.head_bytes, 8 * key.tail_bytes);
+        let path_bits = match route.second {
+            None => vec![head_bits + tail_bits],
+            Some(_) if key.id.origin().is_some_and(|(_, grade)| grade.shielded) => {
+                vec![head_bits + tail_bits; 2]
+            }
+            Some(_) => vec![head_bits, tail_bits],
+        };
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,
             event: AuditEvent::Resent,
             id: key.id,
             master: "".into(),
             slave: "".into(),
-            key_bits: 8 * (key.head_bytes + key.tail_bytes),
+            key_bits: head_bits + tail_bits,
             paths: [&route.first].into_iter().chain(&route.second).cloned().collect(),
+            path_bits,
         });
     }
     env.journal.hurry();

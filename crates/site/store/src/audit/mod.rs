@@ -8,6 +8,7 @@ mod event;
 mod reader;
 mod refusals;
 mod search;
+mod stored;
 pub(crate) mod table;
 mod verify;
 
@@ -22,6 +23,7 @@ pub use reader::{AuditReader, ExportPage, ExportQuery};
 pub use refusals::Caller;
 pub(crate) use refusals::Refusals;
 pub use search::{AuditPage, AuditQuery, Gap, GapCause};
+pub use stored::Stored;
 pub use verify::{Finding, Verifier};
 
 /// The oldest entries are dropped as soon as either limit is passed.
@@ -38,12 +40,11 @@ impl Default for Retention {
     }
 }
 
-/// Hashes cover the postcard form of these, so no variant or field may ever change or move. To
-/// record something more, use an [`Event`], or add a variant at the end.
+/// As it is read and exported. Hashes cover its stored form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Entry<Key = AuditEntry> {
-    Key(Key),
+pub enum Entry {
+    Key(AuditEntry),
     /// The node started with an empty disk. Whatever it did before is in another trail.
     Created {
         unix_ms: u64,
@@ -132,5 +133,5 @@ impl Block {
 }
 
 fn encode(entries: &[Entry]) -> Vec<u8> {
-    postcard::to_stdvec(entries).expect("plain data serialises")
+    postcard::to_stdvec(&entries.iter().map(Stored::from).collect::<Vec<_>>()).expect("plain data serialises")
 }

@@ -106,7 +106,7 @@ impl AuditReader {
         }
         keys.retain(|key| lacking.remove(&name(key)));
         if !keys.is_empty() {
-            self.0.commit(&[], keys.iter().map(Entry::Key).collect())?;
+            self.0.commit(&[], keys.iter().map(Into::into).collect())?;
         }
         Ok(keys.len())
     }

@@ -4,7 +4,7 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Entry, Hash, Retention};
+use super::{Entry, Hash, Retention, Stored};
 
 /// `position` is the size of all blocks before this one, dropped or not. `body` is compressed.
 /// `min_ms` is 0 in a block with a gap, since the entries that were lost may be of any age.
@@ -113,7 +113,7 @@ pub fn mark_gaps(connection: &Connection) -> rusqlite::Result<()> {
 }
 
 pub fn decode(body: &[u8]) -> Vec<Entry> {
-    postcard::from_bytes(body).unwrap_or_default()
+    postcard::from_bytes::<Vec<Stored>>(body).unwrap_or_default().into_iter().map(Entry::from).collect()
 }
 
 /// A block's entries in postcard form. A damaged body reads as empty, and so fails its hash.

@@ -1,11 +1,10 @@
 //! One bound key, as it is stored and as it is kept in memory.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use super::TagKey;
 use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::wire::Shares;
 use crate::{AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Secret};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -19,7 +18,7 @@ pub(crate) struct StoredKey {
     /// A reply with it has been written to its slave.
     pub is_handed_over: bool,
     /// Kept at both nodes, so that either's trail can name the relays.
-    pub paths: Arc<[Path]>,
+    pub paths: Shares,
 }
 
 impl StoredKey {
@@ -37,7 +36,13 @@ pub(crate) struct Issued {
 }
 
 impl Issued {
-    pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: &[Path]) {
+    pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: &[(Path, u32)]) {
+        if event == AuditEvent::Issued
+            && (self.id.origin().is_some_and(|(_, grade)| grade.shielded)
+                || 2 * most_seen(paths) <= key.len() as u32)
+        {
+            env.counters.spread_keys += 1;
+        }
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,
             event,
@@ -45,9 +50,18 @@ impl Issued {
             master: self.master.clone(),
             slave: self.slave.clone(),
             key_bits: 8 * key.len() as u32,
-            paths: paths.into(),
+            paths: paths.iter().map(|(path, _)| path.clone()).collect(),
+            path_bits: paths.iter().map(|(_, bytes)| 8 * bytes).collect(),
         });
     }
+}
+
+/// The most bytes that pass through any one relay.
+fn most_seen(paths: &[(Path, u32)]) -> u32 {
+    let seen_by = |relay| paths.iter().filter(|(path, _)| path.contains(relay)).map(|(_, bytes)| bytes).sum();
+    let relays =
+        paths.iter().flat_map(|(path, _)| path.get(1..path.len().saturating_sub(1)).unwrap_or_default());
+    relays.map(seen_by).max().unwrap_or(0)
 }
 
 /// What the source needs to issue a key that is bound at both nodes, and belongs to no pair yet.

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};
 use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
-use crate::wire::{KeySpans, StockId, StockMessage};
-use crate::{KeyId, Path};
+use crate::wire::{KeySpans, Shares, StockId, StockMessage};
 
 /// Keys that are not yet durable at both nodes.
 struct Bind {
@@ -81,7 +81,7 @@ impl ReadyKeys {
     ) {
         let (stock, tag_key) = (self.stock, TagKey::random(env));
         let (mut stored, mut sent, mut ready) = (Vec::new(), Vec::new(), Vec::new());
-        let mut last_paths = Arc::<[Path]>::default();
+        let mut last_paths = Shares::default();
         for CutKey { spans, paths, single_path } in keys {
             // The destination's messages can remove key that a lot still names.
             let Some(bytes) = shared.pool.working.take(&spans) else { continue };
