@@ -35,7 +35,11 @@ A stock whose pairs are alike has one or two tiers, so it ships as it did before
 | s15 to s18: four pairs, from 5 to 819 kbit/s | 2,251 | 0 | 14% to 225% | 88% to 116% |
 | s04 to s37, and two from s06 to s45, starting late | Not run | 0 | | 86% to 109% |
 
-At 1,500 Hz, 16% of the greedy pair's own refusals took over 10 ms.
+At 1,500 Hz the greedy pair's own rekeys wait, for up to 360 ms. The simulated pair makes one call at a time, and a key that is
+shipped on demand takes longer than the gap between them.
+
+The first case as a `drill`, at `27c5394` on an 8-core machine of its own for 150 s: all 13,634 refusals were the greedy pair's, the
+slowest took 3.9 ms, and it got 98% of its share.
 
 ## The cap
 
