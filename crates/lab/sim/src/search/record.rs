@@ -82,6 +82,10 @@ impl Recorder {
                 && unsettled().filter(overlaps).count() == 1
                 && planned.at > SECOND;
             match planned.fault.kind() {
+                // The copy may have caught up in the original's place, which then counts as in step.
+                Fault::SecondCopy { .. } if standbys.contains(&node) => {
+                    Some((node, time_s.start..f64::INFINITY, f64::NEG_INFINITY))
+                }
                 Fault::Kill(_, crash) | Fault::KillAtWrite { crash, .. } if !is_covered => {
                     Some((node, time_s.start..f64::INFINITY, loses_from_s(crash.disk)))
                 }

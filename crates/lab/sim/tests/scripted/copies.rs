@@ -77,3 +77,16 @@ fn a_restart_is_not_taken_for_a_copy_although_the_clock_has_gone_back() {
     net.rekey_for(2 * SECOND, &pair);
     assert!(!net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
 }
+
+/// Too few witnesses see the copy for the original to stop, but the source has bound keys with it.
+#[test]
+fn a_copy_that_any_peer_calls_replaced_does_not_say_that_a_key_is_unknown() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, R1, B));
+    net.rekey_for(SECOND, &pair);
+    net.begin(Fault::Partition(Partition::of(vec![R1, B])));
+    net.begin(copy_of(B, false));
+    net.wait(SECOND);
+    let keys = net.ask(&pair).unwrap();
+    assert_eq!(net.status(B).machine.role, Role::Active);
+    assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+}
