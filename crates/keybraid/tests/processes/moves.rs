@@ -78,8 +78,9 @@ async fn a_dead_nodes_applications_move_on_an_operators_word_and_lost_keys_are_r
     assert_eq!(local.slave.send(&collect).await.unwrap().status, 503);
     net.run("admin retire-node n0").succeeds();
     assert_eq!(local.slave.send(&collect).await.unwrap().status, 400);
-    let audit = format!("audit --id {}", lost.id);
-    until("the loss is in the trail", async || net.run(&audit).stdout.contains("lost")).await;
+    let id = lost.id.to_string();
+    let query = ["audit", "query", "--dir", net.dir().to_str().unwrap(), "--id", &id];
+    until("the loss is in the trail", async || keybraid(&query).stdout.contains("lost")).await;
 }
 
 #[tokio::test]
@@ -144,6 +145,19 @@ async fn a_network_file_moves_applications_between_nodes_with_standbys() {
     until("the move is finished", async || net.run("admin sync").code == Some(0)).await;
     follow(net.dir(), &mut pair);
     pair.rekey().await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_changed_by_hand_is_a_move_too() {
+    let mut net = Net::start(&ring(4, 80.0)).await;
+    run_ahead(&mut net, "n0").await;
+    let (mut pair, file) = (net.pair(), net.layout().applications());
+    let (waiting, _) = pair.issue().await;
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace("n0", "n1")).unwrap();
+    net.run("admin sync").succeeds();
+    follow(net.dir(), &mut pair);
+    pair.rekey().await;
+    pair.collect(&waiting).await;
 }
 
 #[test]

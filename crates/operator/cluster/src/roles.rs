@@ -22,7 +22,13 @@ impl Operator {
             return Ok(());
         }
         self.wait_for(to, "in step", |status| status.machine.role == Role::Standby).await?;
-        self.order(to.partner(), HAND_OVER_PATH).await?;
+        // The active machine ignores the order until it, too, knows that they are in step.
+        let deadline = Instant::now() + PATIENCE;
+        while self.machine_status(to.partner()).await?.status.machine.role == Role::Active {
+            ensure!(Instant::now() < deadline, "{} has not given way", self.describe(to.partner()));
+            self.order(to.partner(), HAND_OVER_PATH).await?;
+            sleep(10 * POLL_INTERVAL).await;
+        }
         self.wait_for(to, "active", is_serving).await?;
         self.wait_for(to.partner(), "in step", |status| status.machine.role == Role::Standby).await
     }

@@ -218,11 +218,21 @@ fn a_moved_slave_gets_no_lower_id_when_the_masters_node_restarts_without_witness
         net.restart(&[A], DiskFate::Empty);
         net.wait(4 * SECOND);
         net.rekey(&resident);
-        assert_eq!(refusal(&net.try_rekey(&moved)), (!has_bound_since).then_some(Refusal::CatchingUp));
+        let reply = net.try_rekey(&moved);
+        assert!(reply.iter().all(|served| served.keys[0].0 > last), "the ID went back");
+        assert_eq!(refusal(&reply), (!has_bound_since).then_some(Refusal::CatchingUp));
         net.end(cut_off);
         net.wait(5 * SECOND);
         assert!(net.rekey(&moved).keys[0].0 > last);
     }
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "the ID went back")]
+fn a_loan_that_ignored_moves_would_lower_that_id() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::LoanIgnoresMoves));
+    a_moved_slave_gets_no_lower_id_when_the_masters_node_restarts_without_witnesses();
 }
 
 #[test]

@@ -23,6 +23,7 @@ impl Deployment {
     /// Brings every bundle up to date. Running processes hear of it from an [`Operator`](crate::Operator).
     pub fn save(&mut self) -> Result<()> {
         self.merge_revocations()?;
+        self.keep_histories()?;
         let directory = directory_text(&self.applications);
         let stage = || {
             let change = self.stage_edits(&directory)?;
