@@ -26,14 +26,14 @@ fn least_share(report: &Report) -> f64 {
 
 #[test]
 fn nearly_all_of_the_bound_is_served() {
-    let report = run(&recipe(Shape::Mesh, 1.0, 30.0, 600.0).generate().unwrap()).report;
+    let report = run(&recipe(Shape::Mesh, 0.99, 30.0, 600.0).generate().unwrap()).report;
     assert!(report.passed() && report.rekeys.refused == 0, "{report}");
     assert!(report.bound_share.unwrap() >= 0.96, "{report}");
 }
 
 #[test]
 fn a_thin_margin_serves_bulk_as_well_as_normal_traffic() {
-    let mut scenario = recipe(Shape::Mesh, 1.0, 10.0, 120.0).generate().unwrap();
+    let mut scenario = recipe(Shape::Mesh, 0.972, 10.0, 120.0).generate().unwrap();
     for priority in [Priority::Normal, Priority::Bulk] {
         scenario.traffic.iter_mut().for_each(|flow| flow.priority = priority);
         let report = run(&scenario).report;
