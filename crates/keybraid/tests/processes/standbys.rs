@@ -70,6 +70,22 @@ async fn a_client_with_both_addresses_keeps_its_keys_through_a_kill_and_a_pause_
 }
 
 #[tokio::test]
+async fn a_machine_whose_disk_is_full_leaves_the_node_to_its_partner() {
+    let mut net = paired().await;
+    let (operator, alice, bob) =
+        (net.cluster.operator().unwrap(), client(&net, "alice", "west"), client(&net, "bob", "east"));
+    let before = alice.new_key("bob").await.unwrap();
+    let active = covered(&operator, "east").await;
+    // No file can then be written, and the first try ends the process.
+    rlimit::prlimit(net.cluster.pid(active).unwrap() as i32, rlimit::Resource::FSIZE, Some((0, 0)), None)
+        .unwrap();
+    until("it has stopped", async || !net.cluster.newly_ended().is_empty()).await;
+    for key in [before, alice.new_key("bob").await.unwrap()] {
+        assert_eq!(bob.collect_key("alice", key.id).await.unwrap(), key);
+    }
+}
+
+#[tokio::test]
 async fn either_machine_tells_an_encryptor_that_there_is_key() {
     let net = paired().await;
     for url in urls(&net, "west").split(',') {
