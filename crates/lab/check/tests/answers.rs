@@ -12,7 +12,7 @@ const AT_10_S: Exchange = Exchange {
     ends: (MASTER, SLAVE),
     asked_s: 10.0,
     acknowledged_s: 10.0,
-    unread_s: None,
+    unread: None,
     is_unconfirmed: false,
     collected_s: None,
 };
@@ -41,7 +41,8 @@ fn a_key_is_lost_only_with_both_copies_at_once() {
 
 #[test]
 fn an_unread_reply_can_be_had_again_for_three_seconds() {
-    let (safety, unread) = (Safety::new(Vec::new(), false), Exchange { unread_s: Some(11.0), ..AT_10_S });
+    let (safety, unread) =
+        (Safety::new(Vec::new(), false), Exchange { unread: Some((AT_10_S.ends.1, 11.0)), ..AT_10_S });
     assert_eq!([13.9, 14.0].map(|at_s| safety.excuse(at_s, &unread)), [None, Some(Excuse::HandedOver)]);
 }
 

@@ -25,8 +25,8 @@ pub struct Exchange {
     pub ends: (NodeId, NodeId),
     pub asked_s: f64,
     pub acknowledged_s: f64,
-    /// When the node last wrote a reply with the keys that the slave failed to read.
-    pub unread_s: Option<f64>,
+    /// Which node last wrote a reply with the keys that the slave failed to read, and when.
+    pub unread: Option<(NodeId, f64)>,
     /// When the slave made the call that got it the keys.
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
@@ -155,12 +155,12 @@ impl Safety {
     }
 
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
-        let &Exchange { ends, asked_s, acknowledged_s, unread_s, .. } = exchange;
+        let &Exchange { ends, asked_s, acknowledged_s, unread, .. } = exchange;
         let age_s = |since_s: f64| now_s - since_s + self.outages.clock_error_s(ends);
-        let is_final = |at_s| now_s >= self.may_ask_again_until_s(ends.1, at_s);
+        let is_final = |(node, at_s)| now_s >= self.may_ask_again_until_s(node, at_s);
         if self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
-        } else if unread_s.is_some_and(is_final) {
+        } else if unread.is_some_and(is_final) {
             Some(Excuse::HandedOver)
         } else {
             (age_s(asked_s) >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
@@ -197,7 +197,7 @@ impl Safety {
             ends,
             asked_s: at_s,
             acknowledged_s: at_s,
-            unread_s: None,
+            unread: None,
             collected_s: None,
             is_unconfirmed: false,
         };

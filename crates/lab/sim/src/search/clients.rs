@@ -130,9 +130,9 @@ impl Clients {
 
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
-        let Some(&Call { step, order: index, delivery, .. }) = self.calls.get(&id) else { return };
+        let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
         if step == Step::Collect && delivery == Delivery::Unread && reply.is_ok() {
-            self.orders[index].unread_at = Some(lab.world.now());
+            self.orders[index].unread = Some((node, lab.world.now()));
         }
         if step != Step::Issue {
             return;
@@ -335,10 +335,10 @@ impl Clients {
             );
         }
         coverage.add_if(call.node != slave_node, Reached::CollectedAtNewHome);
-        if let Some(unread_at) = order.unread_at.filter(|_| order.token.is_none()) {
+        if let Some((writer, unread_at)) = order.unread.filter(|_| order.token.is_none()) {
             lab.safety.handed_over_after_unread(seconds(now), &order.exchange(), served.possible_repeat);
             coverage.add(Reached::CollectedAfterUnreadReply);
-            let has_restarted = lab.safety.outages.crashed(slave_node, seconds(unread_at)..f64::INFINITY);
+            let has_restarted = lab.safety.outages.crashed(writer, seconds(unread_at)..f64::INFINITY);
             coverage.add_if(has_restarted, Reached::CollectedAfterUnreadReplyAndRestart);
         }
         let outages = &lab.safety.outages;

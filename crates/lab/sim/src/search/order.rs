@@ -20,8 +20,8 @@ pub(super) struct Order {
     pub asked_at: Micros,
     pub acknowledged_at: Micros,
     pub ids: Vec<KeyId>,
-    /// When the node last wrote a reply with the keys that the slave failed to read.
-    pub unread_at: Option<Micros>,
+    /// Which node last wrote a reply with the keys that the slave failed to read, and when.
+    pub unread: Option<(NodeId, Micros)>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
     /// It gave its node no evidence that it had read that reply.
@@ -45,7 +45,7 @@ impl Order {
             ends: self.ends.expect("it has been asked for"),
             asked_s: seconds(self.asked_at),
             acknowledged_s: seconds(self.acknowledged_at),
-            unread_s: self.unread_at.map(seconds),
+            unread: self.unread.map(|(node, at)| (node, seconds(at))),
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
         }

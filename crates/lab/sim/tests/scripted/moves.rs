@@ -159,6 +159,31 @@ fn a_lost_reply_and_a_crash_of_the_new_home_lose_no_key() {
 }
 
 #[test]
+fn a_call_that_waits_while_its_slave_moves_on_is_not_told_that_the_key_is_gone() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let waiting = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut mover, "slave-0", B, R1);
+    relocate(&mut net, &mut mover, "slave-0", R1, R2);
+    assert_eq!(refusal(&net.collect(&Pair::new(0, A, R1), &waiting)), Some(Refusal::CatchingUp));
+    net.collect(&Pair::new(0, A, R2), &waiting).unwrap();
+}
+
+#[test]
+fn a_slave_that_loses_a_reply_at_each_home_has_its_time_to_ask_again_at_the_second() {
+    let (mut net, mut mover, pair, moved) =
+        (Net::warm(), Mover::default(), Pair::a_to_b(), Pair::new(0, A, A));
+    let waiting = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &waiting, Delivery::Unread);
+    relocate(&mut net, &mut mover, "slave-0", B, A);
+    for delivery in [Delivery::Unread, Delivery::Whole] {
+        net.wait(2500 * MILLISECOND);
+        assert!(net.collect_with(&moved, &waiting, delivery).is_none_or(|reply| reply.is_ok()));
+    }
+    net.wait(5 * SECOND);
+    assert!(!is_on_a_disk(&net, &waiting));
+}
+
+#[test]
 fn keys_wait_for_a_silent_holder_and_are_gone_once_it_is_retired() {
     let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
     let [first, second] = [(); 2].map(|()| net.ask(&Pair::new(0, A, A)).unwrap());

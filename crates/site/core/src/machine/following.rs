@@ -9,7 +9,7 @@ use super::parts::Parts;
 use super::vote::Stance;
 use crate::encoding::encode_secret;
 use crate::journal::decode;
-use crate::{Batch, Grade, MILLISECOND, Micros, NodeId, SECOND};
+use crate::{Batch, Denied, Grade, MILLISECOND, Micros, NodeId, Refusal, SECOND};
 
 /// Leaves over half of a rekey's 200 ms for the takeover and the first keys.
 const SILENCE: Micros = 90 * MILLISECOND;
@@ -116,15 +116,20 @@ impl Following {
 
     /// Returns false once this machine should stop following.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        let Parts { port, disk, canvass, .. } = parts;
+        let Parts { port, disk, canvass, calls, .. } = parts;
         while self.unsynced.pop_front_if(|(write, _)| disk.is_durable(*write)).is_some() {}
         let synced = match self.copy {
             Some(_) => 0,
             None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
         };
-        // The active machine would answer these as if nobody had moved. They are refused when they fall due.
+        // The active machine would answer these as if nobody had moved.
         if self.known_moves < port.config.moves.count() {
-            self.calls.retain(|call| !call.involves_any(&port.config.moves));
+            let moves = port.config.moves.clone();
+            for call in self.calls.extract_if(.., |call| call.involves_any(&moves)) {
+                if let Call::Issue(id, _) | Call::Collect(id, _) = call {
+                    calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
+                }
+            }
         }
         while self.reported != (self.received, synced) || !self.calls.is_empty() {
             (self.reported, self.sent) = ((self.received, synced), self.sent + 1);

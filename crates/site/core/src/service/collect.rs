@@ -38,6 +38,10 @@ impl Slaves {
         if self.guesses.are_too_many(env.now, request) {
             return env.refuse(id, Refusal::Overloaded);
         }
+        // The slave has moved on while its call waited, and the key may well be at its new home.
+        if env.config.moves.of(&request.slave).is_some_and(|history| history.home != env.me()) {
+            return env.refuse(id, Refusal::CatchingUp);
+        }
         let (mut denied, mut unsure) = (None, None);
         for key in &request.ids {
             match stocks.find(env, request, *key) {

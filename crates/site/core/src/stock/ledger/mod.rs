@@ -179,6 +179,14 @@ impl Ledger {
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
+        // A slave that has moved to the source has its own time to ask again, whatever its old home says.
+        let is_handed_over = |held: &HeldKey| held.handover.is_sending || held.handover.was_written;
+        if ending == Ending::Reported
+            && stock.source == env.me()
+            && self.get(stock, untagged).is_some_and(is_handed_over)
+        {
+            return;
+        }
         let Some(HeldKey { stored, is_counted, .. }) = self.remove(env, stock, untagged) else { return };
         env.journal.delete(Record::Key(stock, untagged));
         let account = self.account(stock);
