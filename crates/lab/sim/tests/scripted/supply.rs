@@ -179,3 +179,21 @@ fn a_node_that_starts_late_is_used_as_soon_as_its_links_have_key() {
         net.rekey_for(2 * SECOND, &Pair::a_to_b());
     }
 }
+
+#[test]
+fn a_stock_refills_between_bursts_of_requests_and_not_during_them() {
+    let (mut net, mut during) = (Net::warm(), 0);
+    let pairs = Vec::from_iter((0..5).map(|number| Pair::new(number, A, B)));
+    let ahead_of_need = |net: &Net| {
+        let counters = net.status(A).counters;
+        counters.shipments - counters.urgent_shipments
+    };
+    for _ in 0..300 {
+        let before = ahead_of_need(&net);
+        pairs.iter().for_each(|pair| drop(net.rekey(pair)));
+        during += ahead_of_need(&net) - before;
+        net.wait(1013 * MILLISECOND);
+    }
+    let all = ahead_of_need(&net);
+    assert!(all >= 10 && 4 * during <= all, "{during} of {all}");
+}

@@ -292,7 +292,7 @@ impl End {
             env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), false);
         }
         let has_work = |source: &Source| {
-            source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.has_hint(now))
+            source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.is_top_up_due(now))
         };
         account.is_some_and(|account| !account.to_report.is_empty())
             || self.shared.channel.has_output()

@@ -9,7 +9,7 @@ use crate::channel::Channel;
 use crate::env::Env;
 use crate::stock::context::{Context, Order};
 use crate::stock::shared::Shared;
-use crate::{MILLISECOND, Micros, Refusal};
+use crate::{MILLISECOND, Micros, Refusal, SECOND};
 
 /// The most keys that are bound ahead, and the most in one message.
 const MAX_AHEAD: u32 = 32_768;
@@ -127,8 +127,11 @@ impl Source {
         let keys: Vec<_> =
             std::iter::from_fn(next).take(target.saturating_sub(count).min(BATCH) as usize).collect();
         if keys.len() == BATCH as usize {
-            self.bind_paused_until = Some(now + PAUSE);
-            cx.env.wake_at(now + PAUSE);
+            // Keys must still be bound faster than they are taken, or every request waits for a sync.
+            let lasts = f64::from(BATCH * key_bytes) / self.supply.demand.per_second(now) * SECOND as f64;
+            let until = now + PAUSE.min((lasts / 3.0) as Micros);
+            self.bind_paused_until = Some(until);
+            cx.env.wake_at(until);
         }
         if !keys.is_empty() {
             self.ready.bind(cx.env, cx.common, shared, key_bytes, keys);

@@ -94,9 +94,9 @@ impl Source {
         shared.channel.liveness.is_suspect(now) || !self.alarms.is_empty()
     }
 
-    /// Whether key should be shipped on the strength of `status` calls alone.
-    pub fn has_hint(&self, now: Micros) -> bool {
-        self.supply.has_hint(now, self.ready.bytes())
+    /// Whether key should be shipped with no request to prompt it.
+    pub fn is_top_up_due(&self, now: Micros) -> bool {
+        self.supply.is_top_up_due(now, self.ready.bytes())
     }
 
     pub fn hint(&mut self, env: &Env) {

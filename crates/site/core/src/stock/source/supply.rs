@@ -36,6 +36,8 @@ pub(super) struct Supply {
     /// Shipments that have been declined since one last arrived.
     pub declines: u32,
     pub next_top_up: Micros,
+    /// While a top-up is put off, the low-water mark at which it was wanted.
+    pub put_off_at_level: Option<u32>,
     pub next_stocking: Micros,
     grant_started: Micros,
     secret_born: Micros,

@@ -10,13 +10,19 @@ use crate::{MILLISECOND, Micros, SECOND};
 
 /// Large lots that left together would hold up requests at every node on their way.
 const AFTER_LARGE_LOT: Micros = 10 * MILLISECOND;
+/// Requests come in bursts, and shipments that the first ones set off would hold up the rest. So a stock
+/// that can wait lets this long pass, and then ships at its next request or tick.
+const LET_BURST_PASS: Micros = 50 * MILLISECOND;
+/// It can wait if it holds this many seconds of its demand.
+const CAN_WAIT_S: f64 = 0.5;
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const STOCKING_EVERY: Micros = 20 * SECOND;
 
 impl Supply {
-    /// Whether a top-up on the strength of `status` calls alone is due.
-    pub fn has_hint(&self, now: Micros, bound_bytes: u64) -> bool {
-        now >= self.next_top_up && self.demand.lacks_hinted(now, bound_bytes)
+    /// Whether a top-up is due with no request to prompt it.
+    pub fn is_top_up_due(&self, now: Micros, bound_bytes: u64) -> bool {
+        now >= self.next_top_up
+            && (self.put_off_at_level.is_some() || self.demand.lacks_hinted(now, bound_bytes))
     }
 
     pub fn top_up(&mut self, cx: &mut Context, shared: &mut Shared, bound_bytes: u32) {
@@ -25,7 +31,13 @@ impl Supply {
             return;
         }
         let held = bound_bytes + self.lots.bytes() + shared.shipping.bytes_for(&Purpose::Working);
-        let lacking = self.demand.low_water(cx.env.config.limits.tuning, now).saturating_sub(held);
+        let put_off = self.put_off_at_level.take();
+        let low_water = self.demand.low_water(cx.env.config.limits.tuning, now).max(put_off.unwrap_or(0));
+        let lacking = low_water.saturating_sub(held);
+        if put_off.is_none() && self.should_put_off(now, held, lacking) {
+            (self.put_off_at_level, self.next_top_up) = (Some(low_water), now + LET_BURST_PASS);
+            return;
+        }
         let Some((purpose, size)) = self.wish(cx.env, shared, held, lacking) else { return };
         if let Ok(route) = self.route(cx, shared, size, None)
             && !self.second_path.holds_up_top_up(now)
@@ -44,6 +56,12 @@ impl Supply {
         } else {
             self.next_top_up = now + SECOND;
         }
+    }
+
+    fn should_put_off(&self, now: Micros, held: u32, lacking: u32) -> bool {
+        let has_wish = lacking > 0 || self.demand.lacks_hinted(now, held.into()) || now >= self.next_stocking;
+        let rate = self.demand.per_second(now);
+        has_wish && rate > 0.0 && f64::from(held) >= CAN_WAIT_S * rate
     }
 
     /// The shipment that is most worth making. The reserve is looked at only now and then.
