@@ -1,6 +1,7 @@
 """An ETSI GS QKD 014 client: HTTP/1.1 over mutual TLS, on kept connections."""
 
 import asyncio
+import contextlib
 import json
 import re
 import ssl
@@ -10,19 +11,12 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from audit.connection import Connection
-from audit.record import BROKEN, HUNG_UP, TIMED_OUT, UNSENT
+from audit.record import BROKEN, GAVE_UP, HUNG_UP, TIMED_OUT, UNSENT
 
 # Four times the 2 s within which a node promises at least a refusal.
 PATIENCE_S = 8.0
 LENGTH = re.compile(rb"content-length: *(\d+)")
 MOST_IDLE = 4
-
-
-class Identity(NamedTuple):
-    url: str
-    ca: Path
-    cert: Path
-    key: Path
 
 
 class Reply(NamedTuple):
@@ -55,17 +49,38 @@ async def read_reply(connection: Connection) -> Reply:
     return parse(head.lower(), body)
 
 
+def identity(net: Path, app: str) -> ssl.SSLContext:
+    """An application's, from a directory made by `bundle` or `up`."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.load_verify_locations(net / "ca.pem")
+    tls.load_cert_chain(net / "apps" / f"{app}.pem", net / "apps" / f"{app}.key")
+    return tls
+
+
 class Application:
-    def __init__(self, identity: Identity) -> None:
-        self.url = urlsplit(identity.url)
-        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.tls.load_verify_locations(identity.ca)
-        self.tls.load_cert_chain(identity.cert, identity.key)
+    """One application's connections to one machine."""
+
+    def __init__(self, tls: ssl.SSLContext, url: str) -> None:
+        self.tls, self.url = tls, urlsplit(url)
         self.idle: list[Connection] = []
+        self.dialling = False
 
     async def connect(self) -> Connection:
         host, port = str(self.url.hostname), self.url.port or 443
         return await Connection.open(self.tls, host, port)
+
+    def needs_warming(self) -> bool:
+        while self.idle and not self.idle[-1].is_open():
+            self.idle.pop().close()
+        return not self.idle and not self.dialling
+
+    async def warm(self) -> None:
+        """Opens a connection ahead of need, if the machine will have one."""
+        self.dialling = True
+        with contextlib.suppress(OSError, EOFError):
+            async with asyncio.timeout(PATIENCE_S):
+                self.idle.append(await self.connect())
+        self.dialling = False
 
     async def post(
         self, path: str, content: Any, token: str = "", hang_up: bool = False
@@ -87,6 +102,8 @@ class Application:
                     reply = Reply(HUNG_UP, "", [])
                 else:
                     reply = await read_reply(connection)
+        except asyncio.CancelledError:
+            reply = Reply(GAVE_UP, "", [])
         except TimeoutError:
             reply = Reply(TIMED_OUT, "", [])
         except (OSError, EOFError) as error:

@@ -13,32 +13,34 @@ from pathlib import Path
 from typing import Any
 from urllib.request import ProxyHandler, build_opener
 
-from audit.client import Identity
+from audit import operate
+from audit.plan import STANDBY, node_of
 from audit.proxy import Proxy
 from audit.record import Fault
 from audit.recorder import sleep_until
 
 ALARMS = {"link-eavesdrop": "eavesdropping", "link-diverge": "divergence"}
 OLD_DISK_AGE_S = 11.0
+NO_ACTIVE_S = 30.0
 
 
-def deployed_identities(folder: Path, apps: dict[str, str]) -> dict[str, Identity]:
-    """Identities in a directory made by `bundle` or `up`, given each one's node."""
-    config = next(folder.glob("nodes/*/node.toml"))
-    network = config.parent / tomllib.loads(config.read_text())["map"]
-    urls = {n["name"]: n["url"] for n in json.loads(network.read_text())["nodes"]}
-    ca, files = folder / "ca.pem", folder / "apps"
-    return {
-        app: Identity(urls[node], ca, files / f"{app}.pem", files / f"{app}.key")
-        for app, node in apps.items()
-    }
+def urls(net: Path) -> dict[str, str]:
+    """Each machine's, in a directory made by `bundle` or `up`."""
+    nodes = json.loads((net / "map.json").read_text())["nodes"]
+    machines = by_machine({node["name"]: node for node in nodes})
+    return {name: machine["url"] for name, machine in machines.items()}
+
+
+def by_machine(nodes: dict[str, Any]) -> dict[str, Any]:
+    second = {n + STANDBY: v["standby"] for n, v in nodes.items() if v.get("standby")}
+    return nodes | second
 
 
 class Cluster:
     def __init__(self, keybraid: Path, folder: Path) -> None:
         self.keybraid, self.folder, self.dir = keybraid, folder, folder / "net"
         self.children: list[subprocess.Popen[bytes]] = []
-        self.nodes: dict[str, Any] = {}
+        self.nodes: dict[str, Any] = {}  # By machine.
         self.proxy = Proxy()
 
     def spawn(self, command: list[Any], log: Path) -> int:
@@ -55,7 +57,8 @@ class Cluster:
             if self.children[-1].poll() is not None:
                 raise RuntimeError(f"keybraid up failed: {log.read_text()}")
             await asyncio.sleep(0.1)
-        self.nodes = json.loads((self.dir / "cluster.json").read_text())["nodes"]
+        described = json.loads((self.dir / "cluster.json").read_text())
+        self.nodes = by_machine(described["nodes"])
 
     def stop(self) -> None:
         for child in self.children:
@@ -72,7 +75,7 @@ class Cluster:
         configs = {name: tomllib.loads(f.read_text()) for name, f in files.items()}
         dials = {name: "\n[dial]\n" for name in files}
         for a, b in permutations(files, 2):
-            if cut & {a, b} or {a, b} in garbled:
+            if cut & {node_of(a), node_of(b)} or {a, b} in garbled:
                 address = await self.proxy.listen({a, b}, configs[b]["peer_listen"])
                 dials[a] += f'"{b}" = "{address}"\n'
         for name, file in files.items():
@@ -92,8 +95,7 @@ class Cluster:
         return {stat.rsplit(") ", 1)[1][0] for stat in stats} - {"Z"}
 
     def log(self, fault: Fault) -> None:
-        with (self.folder / "faults.jsonl").open("a") as faults:
-            print(json.dumps(fault._asdict()), file=faults)
+        operate.log(self.folder, fault)
 
     def old_disk(self, name: str) -> Path:
         return self.folder / f"old-{name}"
@@ -119,10 +121,7 @@ class Cluster:
             self.old_disk(name).rename(node["data"])
         node["pid"] = self.spawn(node["start"], Path(node["log"]))
 
-    async def kill(self, names: list[str], disk: str, at: float, end: float) -> None:
-        if disk == "old":
-            await asyncio.gather(*map(self.copy_disk, names))
-        await sleep_until(at)
+    async def kill(self, names: list[str], disk: str, end: float) -> None:
         self.signal(names, signal.SIGKILL)
         await sleep_until(end)
         for name in names:
@@ -140,6 +139,25 @@ class Cluster:
             return False
         return True
 
+    def is_active(self, name: str) -> bool:
+        try:
+            return 'role{role="active"} 1' in self.monitor(name, "/metrics")
+        except OSError:
+            return False
+
+    def struck(self, fault: dict[str, Any]) -> list[str]:
+        """A fault's machines: by default both of each node's."""
+        nodes, which = fault["nodes"], fault.get("machine", "both")
+        names = [m for m in self.nodes if nodes == "all" or node_of(m) in nodes]
+        if which == "both":
+            return names
+        give_up = time.time() + NO_ACTIVE_S
+        while not (active := [m for m in names if self.is_active(m)]):
+            if time.time() > give_up:
+                raise RuntimeError(f"{nodes} have no active machine")
+            time.sleep(0.05)  # A takeover is under way.
+        return [m for m in names if (m in active) == (which == "active")]
+
     def alarmed(self, link: list[str], kind: str) -> bool:
         for name, peer in permutations(link):
             for line in self.monitor(name, "/metrics").splitlines():
@@ -150,13 +168,23 @@ class Cluster:
     async def inject(self, fault: dict[str, Any], zero: float) -> None:
         kind, disk, alarm = fault["kind"], fault.get("disk", "kept"), None
         factor = fault.get("factor", 0.0)
-        names = fault.get("link") or fault["nodes"]
-        names = list(self.nodes) if names == "all" else names
         at = zero + fault["at_s"]
         end = at + fault["for_s"]
         await sleep_until(at - OLD_DISK_AGE_S if disk == "old" else at)
+        if kind == "second-copy":
+            bundle = self.dir / "nodes" / fault["of"]
+            return await operate.second_copy(
+                self.keybraid, bundle, fault["port"], fault["for_s"], self.folder
+            )
+        names = fault.get("link") or await asyncio.to_thread(self.struck, fault)
+        copied = 0.0
+        if disk == "old":
+            copied = time.time()
+            await asyncio.gather(*map(self.copy_disk, names))
+            await sleep_until(at)
+        start = time.time()
         if kind == "node-kill":
-            await self.kill(names, disk, at, end)
+            await self.kill(names, disk, end)
         elif kind == "node-pause":
             self.signal(names, signal.SIGSTOP)
             await sleep_until(end)
@@ -184,5 +212,6 @@ class Cluster:
             if kind in ALARMS:
                 alarm = await asyncio.to_thread(self.alarmed, names, ALARMS[kind])
             await sleep_until(end)
-        self.log(Fault(kind, names, at, time.time(), disk, alarm, factor))
+        done = Fault(kind, names, start, time.time(), disk, alarm, factor)
+        self.log(done._replace(copied=copied))
         print(f"{fault['at_s']:>5} s  {kind} {fault.get('link') or fault['nodes']}")

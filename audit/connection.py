@@ -14,6 +14,7 @@ from functools import cache
 from typing import TypeVar
 
 T = TypeVar("T")
+ESTABLISHED = 1
 # A machine that loses power resets nothing until it is sent something. So probe a
 # silent connection, and give up a dial before the kernel's backoff grows long.
 TCP_OPTIONS = {
@@ -80,6 +81,10 @@ class Connection:
         total_retrans = int.from_bytes(info[100:], sys.byteorder)
         before, self.resent = self.resent, total_retrans
         return self.resent > before
+
+    def is_open(self) -> bool:
+        state = self.tls.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        return state[0] == ESTABLISHED
 
     def close(self) -> None:
         self.tls.close()

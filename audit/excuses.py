@@ -1,9 +1,11 @@
-"""What the faults excuse."""
+"""What the faults excuse. A fault strikes machines, and a node has one or two."""
 
+from collections.abc import Iterator
 from functools import cache
+from itertools import product
 
-from audit.plan import Pair
-from audit.record import Call, Fault
+from audit.plan import Pair, node_of
+from audit.record import Call, Fault, Record
 
 AFTER_FAULT_S = 2.0
 AFTER_LOST_DISK_S = 10.0
@@ -20,6 +22,10 @@ def overlaps(fault: Fault, start: float, end: float) -> bool:
     return fault.start <= end and start <= until(fault)
 
 
+def stops(fault: Fault, machine: str) -> bool:
+    return fault.kind.startswith("node-") and machine in fault.nodes
+
+
 def deafens(fault: Fault, listener: str, speaker: str) -> bool:
     if fault.kind != "partition":
         return False
@@ -29,58 +35,136 @@ def deafens(fault: Fault, listener: str, speaker: str) -> bool:
 
 
 def parts(fault: Fault, a: str, b: str) -> bool:
-    """Whether it stops either node, or the traffic between them."""
-    inside = (a in fault.nodes) + (b in fault.nodes)
+    """Whether it stops either machine, or the traffic between them."""
     return (
-        (fault.kind.startswith("node-") and inside > 0)
+        stops(fault, a)
+        or stops(fault, b)
         or deafens(fault, a, b)
         or deafens(fault, b, a)
         # Damage beneath TLS breaks the connection between the two ends.
-        or (fault.kind == "link-corrupt" and inside == 2)
+        or (fault.kind == "link-corrupt" and {a, b} == {*fault.nodes})
     )
 
 
-class Excuses:
-    def __init__(self, faults: list[Fault]) -> None:
-        self.faults = faults
-        self.parting = cache(lambda a, b: [f for f in faults if parts(f, a, b)])
-
-    def node_down(self, node: str, start: float, end: float) -> bool:
-        return any(
-            f.kind.startswith("node-") and overlaps(f, start, end)
-            for f in self.parting(node, node)
+def coinciding(groups: list[list[Fault]]) -> Iterator[Fault]:
+    """Each time during which a fault of every group was in force."""
+    found: list[tuple[Fault, ...]] = [()]
+    for group in groups:
+        found = [
+            (*others, fault)
+            for others, fault in product(found, group)
+            if all(f.start < fault.end and fault.start < f.end for f in others)
+        ]
+    for faults in found:
+        last = max(faults, key=lambda fault: fault.start)
+        # A disk that stopped well before the last has missed writes, and is no cover.
+        covered = any(
+            f.disk == "kept" and f.start > last.start - DYING_S for f in faults
+        )
+        yield last._replace(
+            end=min(fault.end for fault in faults),
+            disk="kept" if covered else last.disk,
         )
 
-    def outlived_node(self, call: Call, node: str) -> bool:
+
+class Excuses:
+    def __init__(self, record: Record) -> None:
+        self.record, self.faults = record, record.faults
+        self.stops = cache(lambda m: [f for f in self.faults if stops(f, m)])
+        self.outages = cache(
+            lambda node: list(coinciding([*map(self.stops, record.machines(node))]))
+        )
+        self.parting = cache(self.find_parting)
+        self.upsets = cache(self.find_upsets)
+
+    def ways(self, a: str, b: str) -> list[tuple[str, str]]:
+        return list(product(self.record.machines(a), self.record.machines(b)))
+
+    def find_parting(self, a: str, b: str) -> list[Fault]:
+        """The times when no running machine of one node could talk to the other's."""
+        groups = [[f for f in self.faults if parts(f, *way)] for way in self.ways(a, b)]
+        cuts = [fault._replace(disk="kept") for fault in coinciding(groups)]
+        return [*cuts, *self.outages(a), *self.outages(b)]
+
+    def find_upsets(self, node: str) -> list[Fault]:
+        """All that may have made the node start again from a disk."""
+        return [
+            fault
+            for fault in self.faults
+            if fault.kind in ("node-kill", "node-pause", "takeover", "second-copy")
+            and node in map(node_of, fault.nodes)
+        ]
+
+    def ran_for(self, node: str, start: float, end: float) -> float:
+        """The longest that the node ran without an upset, from `start` to `end`."""
+        longest = 0.0
+        for fault in sorted(self.upsets(node), key=lambda fault: fault.start):
+            longest = max(longest, min(fault.start, end) - start)
+            start = max(start, fault.end)
+        return max(longest, end - start)
+
+    def machine_down(self, call: Call) -> bool:
+        return any(overlaps(f, call.start, call.end) for f in self.stops(call.machine))
+
+    def outlived_machine(self, call: Call) -> bool:
         """Whether the call went on a connection to a process that was dead by then."""
         return call.found_dead and any(
             f.kind == "node-kill"
             and call.opened < min(f.start + DYING_S, f.end) < call.start
-            for f in self.parting(node, node)
+            for f in self.stops(call.machine)
         )
 
     def pair(self, pair: Pair, start: float, end: float) -> bool:
-        """Whether one of its nodes was dead, paused or cut off from the other."""
+        """Whether one of its nodes had no machine, or was cut off from the other."""
         faults = self.parting(pair.source, pair.target)
         return any(overlaps(fault, start, end) for fault in faults)
 
-    def long_silent(self, pair: Pair, start: float, end: float) -> bool:
-        """Whether, throughout, the master's node had not heard the slave's for 3 s."""
-        return any(
-            deafens(f, pair.source, pair.target)
-            or (f.kind.startswith("node-") and pair.target in f.nodes)
-            for f in self.parting(pair.source, pair.target)
-            if f.start + NOTICED_WITHIN_S + DYING_S < start and end < f.end - DYING_S
+    def moves(self, pair: Pair, start: float, end: float) -> list[Fault]:
+        moves = self.record.moves(pair.master) + self.record.moves(pair.slave)
+        return [fault for fault in moves if overlaps(fault, start, end)]
+
+    def doubt(self, pair: Pair, start: float, end: float) -> bool:
+        """Whether a fault may have made the slave's node forget a delivery."""
+        upset = any(overlaps(f, start, end) for f in self.upsets(pair.target))
+        return (
+            upset or self.pair(pair, start, end) or bool(self.moves(pair, start, end))
         )
 
-    def both_disks_lost(self, pair: Pair, start: float, end: float) -> bool:
-        losses = [
-            f for f in self.faults if f.disk != "kept" and overlaps(f, start, end)
-        ]
+    def copied(self, node: str, start: float, end: float) -> bool:
         return any(
-            pair.source in a.nodes
-            and pair.target in b.nodes
-            and overlaps(a, b.start, until(b))
-            for a in losses
-            for b in losses
+            f.kind == "second-copy"
+            and f.start <= end
+            and start <= f.end + AFTER_FAULT_S
+            for f in self.upsets(node)
+        )
+
+    def long_silent(self, pair: Pair, start: float, end: float) -> bool:
+        """Whether, throughout, the master's node had not heard the slave's for 3 s."""
+        if not self.pair(pair, start, end):
+            return False
+        long = [
+            f
+            for f in self.faults
+            if f.start + NOTICED_WITHIN_S + DYING_S < start and end < f.end - DYING_S
+        ]
+        return not self.moves(pair, start, end) and all(
+            any(stops(f, speaker) or deafens(f, listener, speaker) for f in long)
+            for listener, speaker in self.ways(pair.source, pair.target)
+        )
+
+    def both_disks_lost(self, pair: Pair, issue: Call, end: float) -> bool:
+        """Whether both nodes, at about one time, got disks that lack the issued key."""
+        at_source, at_target = (
+            [
+                f
+                for f in self.outages(node)
+                if f.disk != "kept" and overlaps(f, issue.start, end)
+                if f.copied < issue.end
+            ]
+            for node in (pair.source, pair.target)
+        )
+        return any(
+            overlaps(a, b.start, until(b)) and issue.start < max(a.end, b.end)
+            for a in at_source
+            for b in at_target
         )

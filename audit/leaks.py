@@ -14,11 +14,13 @@ def check(record: Record, files: dict[str, list[Path]]) -> Iterator[Finding]:
     held: dict[str, list[Call]] = defaultdict(list)
     for call in record.calls:
         if call.style == "abandoned" and call.status == 200:
-            pair = record.pairs[call.pair]
+            pair = record.pair_at(call.pair, call.due)
             held[pair.source].append(call)
             held[pair.target].append(call)
     for node, calls in held.items():
-        content = b"".join(file.read_bytes() for file in files[node])
+        content = b"".join(
+            file.read_bytes() for m in record.machines(node) for file in files[m]
+        )
         for call in calls:
             text = call.keys[0][1]
             key = b64decode(text)

@@ -25,13 +25,19 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
     enc, dec = clean[0]
     next_enc = clean[1][0]._replace(pair=enc.pair, due=enc.due + 1)
     key, gone = key_of(enc), dec._replace(status=400, keys=[])
-    again = dec._replace(op="again", token="")
+    again = dec._replace(op="again", token="", start=dec.end, end=dec.end + 0.001)
+    marked = again._replace(note="possible_repeat")
     yield "mismatch", [enc, with_key(dec, key[:-1] + bytes([key[-1] ^ 1]))]
     yield "lost", [enc, gone]
     yield "lost", [enc]
     yield "stolen", [enc, dec._replace(op="steal"), dec]
     yield "delivered-twice", [enc, dec, again]
-    yield "repeat-without-doubt", [enc, dec, again._replace(note="possible_repeat")]
+    yield "repeat-without-doubt", [enc, dec, marked]
+    yield "delivered-twice", [enc, dec._replace(note=marked.note), again]
+    evidence = gone._replace(due=enc.due + 1, start=dec.end, end=dec.end)
+    yield "repeat-without-doubt", [enc, dec, evidence, marked._replace(opened=0)]
+    yield "id-reused", [enc._replace(superseded=True, token=""), enc, dec]
+    yield "unexplained-error", [enc._replace(status=401)]
     yield "inexact-retry", [enc, next_enc._replace(due=enc.due), dec]
     yield "inexact-retry", [enc, dec, gone._replace(op="again", token="t", end=0)]
     yield "id-reused", [enc, enc._replace(pair=enc.pair + 1)]
@@ -55,6 +61,7 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
     yield "dropped-call", [enc._replace(status=BROKEN)]
     yield "no-keys", []
     yield "no-alarm", [enc, dec]
+    yield "step-failed", [enc, dec]
     yield "key-in-file", [enc._replace(style="abandoned")]
     yield "incomplete-record", [enc, dec]
     yield "miss: late; supply was ample", [enc, dec._replace(end=dec.due + 0.21)]
@@ -113,6 +120,41 @@ def misexcused(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
     yield "miss: slow shortage; no path survived", replace(slow, faults=[cut])
 
 
+def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record]]:
+    """Defects that a standby, a move or a second copy does not excuse."""
+    now, gone = enc.due, dec._replace(status=400, keys=[])
+    paired, late = replace(base, standbys=["a", "b"]), dec._replace(end=now + 0.3)
+    for kind in "node-kill", "node-pause", "partition", "takeover":
+        fault = Fault(kind, ["b"], now - 1, now + 1)
+        mutant = replace(paired, calls=[enc, late], faults=[fault])
+        yield "miss: late; supply was ample", mutant
+    stalled = replace(paired, calls=[enc, late], stalls=[Stall("b", now, now + 0.3)])
+    yield "miss: late; supply was ample", stalled
+    one_each = Fault("node-kill", ["a", "b"], now, now + 1, "empty")
+    yield "lost", replace(paired, calls=[enc, gone], faults=[one_each])
+    both = replace(base, calls=[enc, gone])
+    yield "lost", replace(both, faults=[one_each._replace(start=now - 2, end=now - 1)])
+    restored = Fault("node-kill", ["a", "b"], now + 2, now + 3, "old", copied=now + 1)
+    yield (
+        "lost",
+        replace(both, calls=[enc, gone._replace(end=now + 4)], faults=[restored]),
+    )
+    the_others = Fault("node-kill", ["a.standby", "b.standby"], now, now + 1)
+    yield "lost", replace(paired, calls=[enc, gone], faults=[one_each, the_others])
+    reset = enc._replace(status=BROKEN, machine="a.standby", superseded=True)
+    yield "dropped-call", replace(paired, calls=[reset], faults=[one_each])
+    unread = gone._replace(status=BROKEN)
+    retry = gone._replace(start=now + 5, end=now + 5)
+    pause = Fault("node-pause", ["b"], now, now + 4)
+    yield "lost", replace(base, calls=[enc, unread, retry], faults=[pause])
+    move = Fault("move", ["c"], now - 2, now - 1, app=base.pairs[enc.pair].master)
+    yield "served-after-move", replace(base, calls=[enc, dec], faults=[move])
+    shut_out = enc._replace(status=401, machine="c")
+    yield "unexplained-error", replace(base, calls=[shut_out], faults=[move])
+    copies = Fault("second-copy", ["a", "b"], now - 1, now + 1, "old")
+    yield "lost", replace(base, calls=[enc, gone], faults=[copies])
+
+
 def check(record: Record) -> list[tuple[str, bool]]:
     """Each planted defect, and whether it was caught."""
     clean = [
@@ -120,19 +162,30 @@ def check(record: Record) -> list[tuple[str, bool]]:
         for calls in safety.rekeys(replace(record, calls=record.calls[:20_000]))
         if [(c.style, c.status) for c in calls] == [("plain", 200)] * 2
     ]
-    clean = [[call._replace(resent=False) for call in calls] for calls in clean]
+    clean = [
+        [
+            enc._replace(resent=False, machine="a"),
+            dec._replace(resent=False, machine="b"),
+        ]
+        for enc, dec in clean
+        if dec.end < dec.due + service.DEADLINE_S
+    ]
     enc, dec = clean[0]
     # One fat link keeps the sums about supply short.
     pairs = [Pair(n, "a", "b") for n in range(len(record.pairs) + 1)]
     base = Record(pairs, [Link("a", "b", 1e6)], 1, 1, [], [], [])
-    mutants = list(misexcused(enc, dec, base))
+    mutants = [*misexcused(enc, dec, base), *miscovered(enc, dec, base)]
     for kind, calls in spoilt(clean):
         fault = Fault("link-diverge", [], 0, 0, alarm=kind != "no-alarm")
+        fault = fault._replace(failed=kind == "step-failed")
         mutants.append((kind, replace(base, calls=calls, faults=[fault])))
     results = []
     with NamedTemporaryFile(buffering=0) as file:
         file.write(key_of(enc))
-        files = {node: [Path(file.name)] for node in "ab"}
+        files = {
+            node: [Path(file.name)]
+            for node in ("a", "b", "c", "a.standby", "b.standby")
+        }
         for kind, mutant in mutants:
             timing = service.check(mutant)
             found = [

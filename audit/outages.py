@@ -1,8 +1,11 @@
 """Works out from the machines' beacons which faults struck, and when."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from datetime import datetime
 from itertools import pairwise
+from pathlib import Path
 from typing import NamedTuple
 
 from audit.beacon import DEAF_AFTER_S, PERIOD_S, Beat
@@ -135,6 +138,14 @@ def stuck_connections(beats: list[Beat], parted: list[Fault]) -> Iterator[Fault]
     for seen, end, host, peer in spells(unexplained):
         start = seen - FIRST_RETRANSMISSION_S
         yield Fault("blip", nodes[host], start, end, unheard=nodes[peer])
+
+
+def takeovers(folder: Path) -> Iterator[Fault]:
+    """When the machines' logs say that they became active, needlessly or not."""
+    for log in folder.glob("*.log"):
+        for stamp in re.findall(r"(?m)^(\S+Z) .* is now active$", log.read_text()):
+            at = datetime.fromisoformat(stamp).timestamp()
+            yield Fault("takeover", [log.stem], at, at)
 
 
 def faults(beats: list[Beat]) -> list[Fault]:

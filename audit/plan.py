@@ -5,6 +5,9 @@ import tomllib
 from pathlib import Path
 from typing import Any, NamedTuple
 
+# A node's first machine has the node's name. These endings name the others.
+STANDBY, COPY = ".standby", ".copy"
+
 
 class Pair(NamedTuple):
     """Two applications, named after the pair's number, and their nodes."""
@@ -33,6 +36,10 @@ def outsider(node: str) -> str:
     return f"outsider-{node}"
 
 
+def node_of(machine: str) -> str:
+    return machine.removesuffix(COPY).removesuffix(STANDBY)
+
+
 def load(path: Path) -> dict[str, Any]:
     """The plan with its bases merged in, and its network parsed."""
     plan = tomllib.loads(path.read_text("utf-8-sig"))
@@ -51,13 +58,28 @@ def links(plan: dict[str, Any]) -> list[Link]:
     return [Link(row["ends"][0], row["ends"][1], row["kbps"]) for row in rows]
 
 
+def standbys(plan: dict[str, Any]) -> list[str]:
+    """The nodes that have a second machine."""
+    sites = [n["name"] for n in plan["network"]["node"] if not n.get("relay_only")]
+    lone = plan.get("lone", []) if plan.get("standbys") else sites
+    return [site for site in sites if site not in lone]
+
+
+def steps(plan: dict[str, Any], *kinds: str) -> list[dict[str, Any]]:
+    return [step for step in plan.get("fault", []) if step["kind"] in kinds]
+
+
 def network_text(plan: dict[str, Any]) -> str:
     apps: dict[str, list[str]] = {}
     for pair in pairs(plan):
         apps.setdefault(pair.source, [outsider(pair.source)]).append(pair.master)
         apps.setdefault(pair.target, [outsider(pair.target)]).append(pair.slave)
     network = plan["network"]
-    nodes = [n | {"apps": apps.get(n["name"], [])} for n in network["node"]]
+    paired = standbys(plan)
+    nodes = [
+        n | {"apps": apps.get(n["name"], []), "standby": n["name"] in paired}
+        for n in network["node"]
+    ]
     return toml(nodes, network["link"])
 
 

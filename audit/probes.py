@@ -51,6 +51,24 @@ async def quota(rig: Rig, sabotaged: bool) -> Broken:
         yield "a collected key still counts"
 
 
+async def quota_in_all(rig: Rig, sabotaged: bool) -> Broken:
+    """Past ten quotas in all, a master's pairs get 256 keys each. These use no link."""
+    each, spare = 512, 256
+    slaves = {f"slave-{n}": "normal" for n in range(11)}
+    await rig.start(limits={"quota_keys": each}, priorities=slaves)
+    *filled, last = slaves
+    await rig.dec(last, "alice", await rig.key("alice", last))
+    for slave in filled[sabotaged:]:
+        for _ in range(each // 128):
+            if (await rig.enc("alice", slave, number=128)).status != 200:
+                yield "a pair was refused within its quota"
+    for _ in range(spare // 128):
+        if (await rig.enc("alice", last, number=128)).status != 200:
+            yield "other pairs' keys left a pair with too few"
+    if (await rig.enc("alice", last, number=128)).note != "quota":
+        yield "more slaves got round the master's limit"
+
+
 async def flood(rig: Rig, sabotaged: bool) -> Broken:
     """An application with too many connections loses its oldest, and nobody else does."""
     await rig.start()
@@ -209,6 +227,7 @@ async def export(rig: Rig, sabotaged: bool) -> Broken:
 PROBES: list[Callable[[Rig, bool], Broken]] = [
     expiry,
     quota,
+    quota_in_all,
     flood,
     priorities,
     revocation,

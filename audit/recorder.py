@@ -12,10 +12,12 @@ from dataclasses import dataclass, replace
 from functools import cache
 from multiprocessing import get_context
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any, NamedTuple, TextIO
 
-from audit.client import Application, Identity, Reply
-from audit.plan import Link, Pair, outsider
+from audit import failover
+from audit.client import Application, Reply, identity
+from audit.failover import Try
+from audit.plan import COPY, STANDBY, Link, Pair, node_of, outsider
 from audit.record import BROKEN, HUNG_UP, Call, Stall
 
 # How often, in 1,000 rekeys, a pair behaves in each way. audit/README.md explains them.
@@ -42,13 +44,28 @@ COLLECT_AFTER_END_S = 30.0
 # Few enough that a process remakes all its connections well within the 2 s of grace.
 PAIRS_PER_PROCESS = 125
 STALL_S = 0.02
+# For so long after a move begins, the application favours each of its nodes in turn.
+UNDECIDED_S = 10.0
+
+
+class Window(NamedTuple):
+    """A time during which applications know of a further node or machine."""
+
+    name: str
+    start: float
+    end: float
 
 
 @dataclass
 class Job:
     pairs: list[Pair]
     links: list[Link]
-    identities: dict[str, Identity]
+    net: Path  # Made by `bundle` or `up`.
+    urls: dict[str, str]  # By machine.
+    homes: dict[str, str]  # Each application's first node.
+    moves: dict[str, Window]  # By application.
+    copies: list[Window]
+    plain: bool  # Whether no call has an Idempotency-Key.
     folder: Path
     seed: int
     start: float
@@ -58,6 +75,22 @@ class Job:
     @property
     def end(self) -> float:
         return self.start + self.turns
+
+    def nodes(self, app: str, now: float) -> list[str]:
+        home, move = self.homes[app], self.moves.get(app)
+        if not move or now < move.start:
+            return [home]
+        return (
+            [home, move.name] if now < move.end and int(now) % 2 else [move.name, home]
+        )
+
+    def machines(self, node: str, now: float) -> list[str]:
+        copies = [
+            copy.name
+            for copy in self.copies
+            if copy.start <= now < copy.end and node_of(copy.name) == node
+        ]
+        return [m for m in (node, node + STANDBY) if m in self.urls] + copies
 
 
 @dataclass
@@ -77,30 +110,58 @@ async def sleep_until(moment: float) -> None:
 class Player:
     def __init__(self, job: Job, calls: TextIO, tasks: asyncio.TaskGroup) -> None:
         self.job, self.calls, self.tasks = job, calls, tasks
-        self.app = cache(lambda name: Application(job.identities[name]))
+        self.identity = cache(lambda app: identity(job.net, app))
+        self.app = cache(
+            lambda app, machine: Application(self.identity(app), job.urls[machine])
+        )
+        self.answered_last: dict[str, str] = {}
 
-    def write(self, r: Rekey, op: str, token: str, start: float, reply: Reply) -> Call:
+    def write(self, r: Rekey, op: str, token: str, one: Try, superseded: bool) -> Call:
+        reply = one.reply
         due, start, end, opened = (
-            round(moment, 5) for moment in (r.due, start, time.time(), reply.opened)
+            round(moment, 5) for moment in (r.due, one.start, one.end, reply.opened)
         )
         head = r.pair.number, due, r.style, op, token, start, end
-        call = Call(
-            *head, reply.status, reply.note, r.ids, reply.keys, opened, reply.resent
-        )
+        answer = reply.status, reply.note, r.ids, reply.keys
+        call = Call(*head, *answer, opened, reply.resent, one.machine, superseded)
         self.calls.write(json.dumps(call) + "\n")
         return call
+
+    def order(self, app: str) -> list[str]:
+        """Whom to ask. Every other second, a second copy of a machine comes first."""
+        now, last = time.time(), self.answered_last.get(app)
+
+        def rank(machine: str) -> int:
+            return (-1, 2)[int(now) % 2] if machine.endswith(COPY) else machine != last
+
+        return [
+            machine
+            for node in self.job.nodes(app, now)
+            for machine in sorted(self.job.machines(node, now), key=rank)
+        ]
 
     async def call(
         self, r: Rekey, op: str, token: str, caller: str, path: str, request: Any
     ) -> Call:
-        """Repeats a call for as long as kept connections fail it, and records each try."""
-        hang_up = op == "hang-up"
-        while True:
-            start = time.time()
-            reply = await self.app(caller).post(path, request, token, hang_up)
-            call = self.write(r, "dec" if hang_up else op, token, start, reply)
-            if not call.found_dead:
-                return call
+        """Makes a call of as many machines as it takes, and records each try."""
+        hang_up, machines = op == "hang-up", self.order(caller)
+        tries = await failover.ask(
+            machines[:1] if hang_up else machines,
+            lambda m: self.app(caller, m).post(path, request, token, hang_up),
+        )
+        op, deciding = "dec" if hang_up else op, failover.deciding(tries)
+        for one in tries:
+            if one is not deciding:
+                self.write(r, op, token, one, superseded=True)
+        if deciding.reply.status == 200:
+            self.answered_last[caller] = deciding.machine
+        for machine in machines:
+            if (
+                machine != deciding.machine
+                and self.app(caller, machine).needs_warming()
+            ):
+                self.tasks.create_task(self.app(caller, machine).warm())
+        return self.write(r, op, token, deciding, superseded=False)
 
     async def enc(self, r: Rekey) -> Call:
         path, request = f"{r.pair.slave}/enc_keys", REQUESTS.get(r.style, {})
@@ -116,7 +177,7 @@ class Player:
     async def insist(self, r: Rekey, op: str, token: str) -> None:
         """Asks until the node gives the key or a final answer."""
         while time.time() < self.job.end + COLLECT_AFTER_END_S:
-            if 200 <= (await self.dec(r, op, token)).status < 500:
+            if (await self.dec(r, op, token)).status in (200, 400):
                 return
             await asyncio.sleep(0.25)
 
@@ -168,13 +229,23 @@ class Player:
     async def play(self, pair: Pair) -> None:
         chance = random.Random(f"{self.job.seed} {pair.number}")
         phase = chance.random()
+        moves = [
+            m for app, m in self.job.moves.items() if app in (pair.master, pair.slave)
+        ]
         await sleep_until(self.job.start - 5 + 3 * phase)
-        for app in self.app(pair.master), self.app(pair.slave):
-            app.idle.append(await app.connect())
+        for app in pair.master, pair.slave:
+            for machine in self.order(app):
+                await self.app(app, machine).warm()
         for turn in range(self.job.turns):
             due = self.job.start + phase + turn
             style = chance.choices(list(STYLES), list(STYLES.values()))[0]
-            careful = pair.number % 2 == 0 or style == "retried"
+            if self.job.plain and style == "retried":
+                style = "plain"
+            if any(0 < move.start - due < LONGEST_DELAY_S / 2 for move in moves):
+                style = chance.choice([style, "late"])  # So that keys wait across it.
+            careful = not self.job.plain and (
+                pair.number % 2 == 0 or style == "retried"
+            )
             # Pairs share their tokens' values, which nodes must keep apart.
             token = (
                 f"{self.job.start:.0f}-{turn}" if careful and style != "raced" else ""
@@ -184,7 +255,10 @@ class Player:
             if time.time() < due + 1:
                 await self.rekey(r)
             else:
-                self.write(r, "skip", "", due, Reply(HUNG_UP, "skipped", []))
+                skipped = Try(
+                    pair.source, due, time.time(), Reply(HUNG_UP, "skipped", [])
+                )
+                self.write(r, "skip", "", skipped, superseded=False)
 
 
 async def note_stalls(job: Job, name: str, probe: Callable[[], None]) -> None:
@@ -204,7 +278,7 @@ async def play_all(job: Job) -> None:
         async with asyncio.TaskGroup() as tasks:
             player = Player(job, calls, tasks)
             for pair in job.pairs:
-                player.app(pair.master), player.app(pair.slave)
+                player.identity(pair.master), player.identity(pair.slave)
                 tasks.create_task(player.play(pair))
             tasks.create_task(note_stalls(job, name, lambda: None))
 
@@ -228,7 +302,13 @@ def work(task: Callable[[Job], Coroutine[None, None, None]], job: Job) -> None:
 async def record(job: Job, shard: int = 0, shards: int = 1) -> None:
     """Plays one of `shards` equal parts of the pairs. Their files make one record."""
     count = shards * -(-len(job.pairs) // (PAIRS_PER_PROCESS * shards))
-    run = {"pairs": job.pairs, "links": job.links, "turns": job.turns}
+    paired = [node_of(machine) for machine in job.urls if machine.endswith(STANDBY)]
+    run = {
+        "pairs": job.pairs,
+        "links": job.links,
+        "turns": job.turns,
+        "standbys": paired,
+    }
     (job.folder / "run.json").write_text(json.dumps(run | {"processes": count}))
     parts = [replace(job, pairs=job.pairs[n::count]) for n in range(count)]
     work_list = [(play_all, part) for part in parts[shard::shards]]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from audit import leaks, mutations, outages, record, safety, service
 from audit.beacon import Beat
+from audit.plan import COPY
 from audit.record import Fault, Record
 from audit.safety import Finding
 
@@ -27,7 +28,7 @@ def percentiles(waits: list[float]) -> str:
 def read(folder: Path) -> Record:
     seen = record.read(folder)
     beats = [Beat(*row) for row in record.lines(folder, "beats.jsonl")]
-    seen.faults += outages.faults(beats)
+    seen.faults += [*outages.faults(beats), *outages.takeovers(folder)]
     seen.stalls += outages.stalls(beats)
     return seen
 
@@ -37,17 +38,19 @@ def some(nodes: Sequence[str]) -> str:
     return " ".join(nodes[:NODES_SHOWN]) + more
 
 
-def print_timeline(faults: list[Fault], misses: list[Finding], zero: float) -> None:
+def print_timeline(faults: list[Fault], timing: service.Service, zero: float) -> None:
     struck: dict[tuple[int, int, str], list[str]] = defaultdict(list)
     for f in faults:
-        kind = f.kind if f.disk == "kept" else f"{f.kind}, {f.disk} disk"
+        kind = f.command or (f.kind if f.disk == "kept" else f"{f.kind}, {f.disk} disk")
         kind += f", not hearing {some(f.unheard)}," if f.unheard else ""
-        struck[int(f.start - zero), int(f.end - zero), kind] += f.nodes
-    rows = [
-        (start, f"{kind} until {end} s: {some(nodes)}")
-        for (start, end, kind), nodes in struck.items()
-    ]
-    missed = Counter((int(m.calls[0].due - zero), m.kind) for m in misses)
+        if f.end >= zero:
+            struck[int(f.start - zero), int(f.end - zero), kind] += f.nodes
+    rows = []
+    for (start, end, kind), nodes in struck.items():
+        seconds = range(int(zero) + start - 1, int(zero) + end + 3)
+        worst = max(timing.worst.get(second, 0) for second in seconds) * 1000
+        rows += [(start, f"{kind} until {end} s: {some(nodes)} (worst {worst:.0f} ms)")]
+    missed = Counter((int(m.calls[0].due - zero), m.kind) for m in timing.misses)
     rows += [(at, f"    {count} {kind}") for (at, kind), count in missed.items()]
     for second, text in sorted(rows, key=lambda row: row[0]):
         print(f"{second:>5} s  {text}")
@@ -74,10 +77,13 @@ def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
             file.writelines(json.dumps(row) + "\n" for row in rows)
     zero = min(call.due for call in seen.calls)
     print(f"\nTime 0 was {zero:.2f}")
-    print_timeline(seen.faults, timing.misses, zero)
+    print_timeline(seen.faults, timing, zero)
     print(f"\n{len(seen.calls)} calls, {timing.outcomes.total()} rekeys")
     for outcome, count in timing.outcomes.most_common():
         print(f"{count:>9}  {outcome}")
+    by_copies = sum(c.status == 200 and c.machine.endswith(COPY) for c in seen.calls)
+    switched = sum(call.superseded for call in seen.calls)
+    print(f"{switched} tries were superseded, and second copies served {by_copies}")
     print("Wait of served rekeys that had no excuse:", percentiles(timing.waits))
     for reason, waits in timing.refusal_waits.items():
         print(f"Time to {len(waits)} refusals as {reason}:", percentiles(waits))

@@ -8,8 +8,8 @@ from functools import cache
 from typing import Any
 
 from audit import plan
-from audit.client import Application, Reply
-from audit.cluster import Cluster, deployed_identities
+from audit.client import Application, Reply, identity
+from audit.cluster import Cluster, urls
 
 READY_WITHIN_S = 15.0
 
@@ -21,7 +21,9 @@ class Rig:
         self.cluster = cluster
         self.homes = {"alice": "west", "carol": "west", "bob": "east", "dave": "east"}
         self.app = cache(
-            lambda name: Application(deployed_identities(cluster.dir, self.homes)[name])
+            lambda name: Application(
+                identity(cluster.dir, name), urls(cluster.dir)[self.homes[name]]
+            )
         )
 
     async def start(
@@ -30,7 +32,7 @@ class Rig:
         limits: dict[str, int] | None = None,
         priorities: dict[str, str] | None = None,
     ) -> None:
-        """`priorities` enrols more masters at west."""
+        """`priorities` enrols more applications at west."""
         ends, relays = ["west", "east"], ["north", "south"]
         nodes = [
             {

@@ -4,11 +4,12 @@ import re
 from base64 import b64decode
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 from audit.excuses import Excuses
-from audit.plan import Pair
-from audit.record import BROKEN, HUNG_UP, TIMED_OUT, UNSENT, Call, Record
+from audit.plan import COPY, Pair, node_of
+from audit.record import BROKEN, GAVE_UP, HUNG_UP, TIMED_OUT, UNSENT, Call, Record
 from audit.recorder import BATCH_BITS, BATCH_KEYS
 
 UUID_V8 = re.compile(
@@ -36,13 +37,27 @@ def rekeys(record: Record) -> list[list[Call]]:
     return [grouped[key] for key in sorted(grouped)]
 
 
-def check_reply(call: Call, pair: Pair, excuses: Excuses) -> Iterator[str]:
+def is_home(call: Call, excuses: Excuses) -> set[bool]:
+    """Whether the node asked was the caller's own. During a move it may be either."""
+    record = excuses.record
+    pair = record.pair_at(call.pair, call.start)
+    app, home = (
+        (pair.master, pair.source) if call.op == "enc" else (pair.slave, pair.target)
+    )
+    if any(m.start <= call.end and call.start <= m.end for m in record.moves(app)):
+        return {True, False}
+    return {node_of(call.machine) == home}
+
+
+def check_reply(call: Call, excuses: Excuses) -> Iterator[str]:
     if call.status == 200:
         sizes = [len(b64decode(key)) * 8 for _, key in call.keys]
         if sizes != ([BATCH_BITS] * BATCH_KEYS if call.style == "batch" else [256]):
             yield "wrong-size"
         if call.op == "steal":
             yield "stolen"
+        elif True not in is_home(call, excuses):
+            yield "served-after-move"
         if (
             call.op == "enc"
             and call.style == "shielded"
@@ -51,41 +66,72 @@ def check_reply(call: Call, pair: Pair, excuses: Excuses) -> Iterator[str]:
             yield "downgraded"
     elif call.status > 0:
         refused = call.status == 503 and call.note in REASONS
-        if not refused and call.status not in FINAL_REFUSALS[call.op]:
+        moved = call.status == 401 and False in is_home(call, excuses)
+        if not (refused or moved or call.status in FINAL_REFUSALS[call.op]):
             yield "unexplained-error"
-    elif call.status != HUNG_UP and call.op != "steal":
-        node = pair.source if call.op == "enc" else pair.target
-        down = excuses.node_down(node, call.start, call.end)
-        if not down and not excuses.outlived_node(call, node):
-            yield "hang" if call.status == TIMED_OUT else "dropped-call"
+    elif call.status not in (HUNG_UP, GAVE_UP) and call.op != "steal":
+        if excuses.machine_down(call) or excuses.outlived_machine(call):
+            return
+        if call.status == TIMED_OUT:
+            yield "hang"
+        elif not call.machine.endswith(COPY):  # A copy comes and goes unannounced.
+            yield "dropped-call"
 
 
-def check_loss(calls: list[Call], pair: Pair, excuses: Excuses) -> str:
+def check_loss(issue: Call, calls: list[Call], pair: Pair, excuses: Excuses) -> str:
     """Why an acknowledged key never reached its slave."""
-    if excuses.both_disks_lost(pair, calls[0].start, calls[-1].end):
+    if excuses.both_disks_lost(pair, issue, calls[-1].end):
         return "allowed: lost with both disks"
     tries = [c for c in calls if c.op == "dec" and c.status != UNSENT]
-    tries = [c for c in tries if not excuses.outlived_node(c, pair.target)]
-    unheard = [c for c in tries if c.status <= BROKEN]
-    if unheard and tries[-1].status == 400:
-        first, last = unheard[0], tries[-1]
-        if last.end > first.start + RETRY_WITHIN_S:
+    tries = [c for c in tries if not excuses.outlived_machine(c)]
+    for unheard in (c for c in tries if c.status <= BROKEN and tries[-1].status == 400):
+        retries = [c.end for c in tries if c.status > 0 and c.start >= unheard.end]
+        answered = min(retries, default=0)
+        if excuses.ran_for(pair.target, unheard.start, answered) > RETRY_WITHIN_S:
             return "allowed: reply lost, and no retry in 3 s"
     return "lost"
 
 
-def lacked_evidence(first: Call, second: Call) -> bool:
+def lacked_evidence(first: Call, second: Call, slaves_calls: list[Call]) -> bool:
     """Whether the node may not have known by then that the first reply was read."""
     is_prompt = second.start < first.end + RETRY_WITHIN_S + TIMER_LAG_S
-    return is_prompt and second.opened != first.opened
+    return is_prompt and not any(
+        (later.machine, later.opened) == (first.machine, first.opened)
+        and first.end <= later.start
+        and later.status > 0
+        and (later.end <= second.start or later is second)
+        for later in slaves_calls
+    )
 
 
-def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str]:
-    issued = [c for c in calls if c.op == "enc" and c.status == 200]
+def check_repeat(
+    first: Call, second: Call, calls: list[Call], slaves: list[Call], excuses: Excuses
+) -> str:
+    """Why a slave got a key again. `slaves` are all of that slave's calls."""
+    raced = second.start < first.end
+    if "possible_repeat" not in second.note + first.note * raced:
+        return "delivered-twice"
+    # A reply that the slave gave up on is one more of which there is no evidence.
+    unread = [c for c in calls if c.op != "enc" and c.status == GAVE_UP]
+    pair = excuses.record.pair_at(first.pair, first.start)
+    if any(
+        lacked_evidence(reply, second, slaves) for reply in (first, *unread)
+    ) or excuses.doubt(pair, first.start, second.end):
+        return "allowed: repeat marked as possible"
+    return "repeat-without-doubt"
+
+
+def check_rekey(
+    calls: list[Call], slaves: list[Call], excuses: Excuses
+) -> Iterator[str]:
+    issued = [
+        c for c in calls if c.op == "enc" and c.status == 200 and not c.superseded
+    ]
     if not issued:
         return
+    pair = excuses.record.pair_at(issued[0].pair, issued[0].start)
     # A retry may return keys that an earlier try was given.
-    if excuses.long_silent(pair, calls[0].start, issued[0].end):
+    if excuses.long_silent(pair, min(c.start for c in calls), issued[0].end):
         yield "issued-for-absent-node"
     if issued[-1].keys != issued[0].keys:
         yield "inexact-retry"
@@ -93,23 +139,22 @@ def check_rekey(calls: list[Call], pair: Pair, excuses: Excuses) -> Iterator[str
     if any(c.keys != issued[0].keys for c in got):
         yield "mismatch"
     if not got and calls[0].style != "abandoned":
-        yield check_loss(calls, pair, excuses)
-    if len(got) > 1 and not (got[0].token and got[0].token == got[1].token):
-        if not any("possible_repeat" in c.note for c in got):
-            yield "delivered-twice"
-        elif (
-            calls[0].style == "raced"
-            or lacked_evidence(got[0], got[1])
-            or excuses.pair(pair, calls[0].start, calls[-1].end)
-        ):
-            yield "allowed: repeat marked as possible"
-        else:
-            yield "repeat-without-doubt"
+        yield check_loss(issued[0], calls, pair, excuses)
+    for first, second in pairwise(sorted(got, key=lambda call: call.end)):
+        if not (first.token and first.token == second.token):
+            yield check_repeat(first, second, calls, slaves, excuses)
     last = calls[-1]
     if got and last.op == "again" and last.token and last.status == 400:
         prompt = last.end < got[0].start + RETRY_WITHIN_S
-        if prompt and not excuses.both_disks_lost(pair, calls[0].start, last.end):
+        if prompt and not excuses.both_disks_lost(pair, issued[0], last.end):
             yield "inexact-retry"
+
+
+def distinct_issues(calls: list[Call]) -> list[Call]:
+    """The reply that the master used, and any spare one that another machine gave."""
+    issued = [c for c in calls if c.op == "enc" and c.status == 200]
+    spare = [c for c in issued if c.superseded and not c.token]
+    return spare + [c for c in issued if not c.superseded][:1]
 
 
 def check_ids(issues: list[Call]) -> Iterator[Finding]:
@@ -123,7 +168,8 @@ def check_ids(issues: list[Call]) -> Iterator[Finding]:
                 yield Finding("id-reused", [owners[key_id], call])
             if call.pair in latest and key_id <= latest[call.pair][0]:
                 yield Finding("id-order", [latest[call.pair][1], call])
-            latest[call.pair] = key_id, call
+            if not call.superseded:
+                latest[call.pair] = key_id, call
 
 
 def check_bits(issues: list[Call]) -> Iterator[Finding]:
@@ -149,16 +195,20 @@ def check_bits(issues: list[Call]) -> Iterator[Finding]:
 
 
 def check(record: Record) -> list[Finding]:
-    excuses, findings, issues = Excuses(record.faults), [], []
+    excuses, findings, issues = Excuses(record), [], []
     played = rekeys(record)
     if len(played) != len(record.pairs) * record.turns:
         findings.append(Finding("incomplete-record", []))
+    slaves = defaultdict(list)
+    for call in record.calls:
+        if call.op != "enc":
+            slaves[call.pair].append(call)
     for calls in played:
-        pair = record.pairs[calls[0].pair]
-        kinds = {kind for call in calls for kind in check_reply(call, pair, excuses)}
-        kinds.update(check_rekey(calls, pair, excuses))
+        kinds = {kind for call in calls for kind in check_reply(call, excuses)}
+        kinds.update(check_rekey(calls, slaves[calls[0].pair], excuses))
         findings += [Finding(kind, calls) for kind in kinds]
-        issues += [c for c in calls if c.op == "enc" and c.status == 200][:1]
+        issues += distinct_issues(calls)
+    findings += [Finding("step-failed", []) for f in record.faults if f.failed]
     findings += [Finding("no-alarm", []) for f in record.faults if f.alarm is False]
     if not issues:
         findings.append(Finding("no-keys", []))

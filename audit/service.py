@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from audit.excuses import Excuses
+from audit.plan import node_of
 from audit.record import Call, Record, Stall
 from audit.safety import Finding, rekeys
 from audit.supply import Supply
@@ -19,6 +20,8 @@ UNTIMED_SLAVES = {"late", "stolen", "hung-up", "abandoned"}
 class Service:
     outcomes: Counter[str] = field(default_factory=Counter)
     waits: list[float] = field(default_factory=list)
+    # By Unix second.
+    worst: dict[int, float] = field(default_factory=lambda: defaultdict(float))
     refusal_waits: dict[str, list[float]] = field(
         default_factory=lambda: defaultdict(list)
     )
@@ -28,7 +31,7 @@ class Service:
 
 def deciding_call(calls: list[Call]) -> Call:
     """The call that served the rekey, or else the first that failed."""
-    calls = [c for c in calls if not c.found_dead] or calls
+    calls = [c for c in calls if not c.superseded] or calls
     if calls[0].status != 200 or calls[0].style in UNTIMED_SLAVES:
         return calls[0]
     tries = [c for c in calls if c.op == "dec"]
@@ -53,34 +56,31 @@ class Judge:
     def __init__(self, record: Record) -> None:
         self.record, self.supply = record, Supply(record)
         self.blips = [fault for fault in record.faults if fault.kind == "blip"]
-        self.excuses = Excuses(record.faults)
+        self.excuses = Excuses(record)
         self.stalls: dict[tuple[str, int], list[Stall]] = defaultdict(list)
         for stall in record.stalls:
             for second in range(int(stall.start), int(stall.end) + 1):
                 self.stalls[stall.who, second].append(stall)
 
     def prompt_but_for_stalls(self, call: Call) -> bool:
-        pair = self.record.pairs[call.pair]
+        pair = self.record.pair_at(call.pair, call.due)
         player = str(pair.number % self.record.processes)
+        # A standby is there to cover a machine that stalls.
+        lone = {pair.source, pair.target} - {*self.record.standbys}
         stalls = [
             stall
-            for who in (player, pair.source, pair.target, "disk")
+            for who in (player, *lone, "disk")
             for second in range(int(call.due), int(call.end) + 1)
             for stall in self.stalls.get((who, second), [])
         ]
         return call.end - call.due - stalled_s(stalls, call.due, call.end) <= DEADLINE_S
-
-    def asked_node_down(self, call: Call) -> bool:
-        pair = self.record.pairs[call.pair]
-        node = pair.source if call.op == "enc" else pair.target
-        return self.excuses.node_down(node, call.start, call.end)
 
     def excuse(self, call: Call) -> str:
         """A running node must still answer an excused pair promptly."""
         slow = call.status > 0 and call.end - call.start > DEADLINE_S
         if (
             slow
-            and not self.asked_node_down(call)
+            and not self.excuses.machine_down(call)
             and not self.prompt_but_for_stalls(call._replace(due=call.start))
         ):
             return "miss: excused, but a running node was slow to answer"
@@ -100,15 +100,20 @@ class Judge:
         return f"miss: {cause}; {lack.text}"
 
     def circumstance(self, calls: list[Call], deciding: Call) -> str:
-        """What the network was seen to do to a miss. It is a miss all the same."""
+        """What else befell a miss. It is a miss all the same."""
+        pair = self.record.pair_at(deciding.pair, deciding.due)
+        ends, span = {pair.source, pair.target}, (deciding.due, deciding.end)
+        if self.excuses.moves(pair, *span):
+            return "; during its move"
+        if any(self.excuses.copied(node, *span) for node in ends):
+            return "; its node had a second copy"
         if any(c.resent for c in calls if c.start <= deciding.start):
             return "; the client retransmitted"
-        pair = self.record.pairs[deciding.pair]
         for blip in self.blips:
             during = (
                 blip.start <= deciding.end and deciding.due <= blip.end + DEADLINE_S
             )
-            if during and {pair.source, pair.target} & {*blip.nodes, *blip.unheard}:
+            if during and ends & {*map(node_of, [*blip.nodes, *blip.unheard])}:
                 return "; in a blip"
         return ""
 
@@ -119,10 +124,12 @@ def check(record: Record) -> Service:
     for calls in rekeys(record):
         call = deciding_call(calls)
         wait, served = call.end - call.due, call.status == 200
-        excused = judge.excuses.pair(record.pairs[call.pair], call.due, call.end)
+        pair = record.pair_at(call.pair, call.due)
+        excused = judge.excuses.pair(pair, call.due, call.end)
         if served and not excused:
             service.waits.append(wait)
-        if call.status == 503 and not judge.asked_node_down(call):
+            service.worst[int(call.due)] = max(service.worst[int(call.due)], wait)
+        if call.status == 503 and not judge.excuses.machine_down(call):
             service.refusal_waits[call.note].append(call.end - call.start)
         if served and wait <= DEADLINE_S:
             outcome = "served in time"

@@ -7,7 +7,7 @@ from collections import Counter
 from functools import cache
 from typing import NamedTuple
 
-from audit.excuses import parts
+from audit.excuses import Excuses, parts
 from audit.flow import Demand, Graph, bound
 from audit.plan import Link, Pair
 from audit.record import Fault, Record
@@ -34,11 +34,15 @@ AMPLE = Lack(False, "supply was ample")
 WORST_FIRST = [NO_PATH, ONE_PATH, SHORT, THIN, ELSEWHERE, AMPLE]
 
 
-def surviving(links: list[Link], faults: list[Fault]) -> list[Link]:
+def parted(excuses: Excuses, faults: list[Fault], a: str, b: str) -> bool:
+    return all(any(parts(f, *way) for f in faults) for way in excuses.ways(a, b))
+
+
+def surviving(excuses: Excuses, faults: list[Fault]) -> list[Link]:
     left = []
-    for link in links:
+    for link in excuses.record.links:
         for fault in faults:
-            if fault.kind == "devices-down" or parts(fault, link.a, link.b):
+            if fault.kind == "devices-down" or parted(excuses, faults, link.a, link.b):
                 link = link._replace(kbps=0)
             elif fault.kind.startswith("link-") and {link.a, link.b} == {*fault.nodes}:
                 link = link._replace(kbps=link.kbps * fault.factor)
@@ -74,7 +78,7 @@ def two_paths(links: list[Link], a: str, b: str) -> bool:
 
 class Supply:
     def __init__(self, record: Record) -> None:
-        self.record = record
+        self.record, self.excuses = record, Excuses(record)
         self.pairs = Counter((pair.source, pair.target) for pair in record.pairs)
         self.active = cache(self.find_active)
         self.solved: dict[object, dict[tuple[str, str], Lack]] = {}
@@ -91,11 +95,11 @@ class Supply:
         self, active: tuple[int, ...]
     ) -> tuple[list[Link], dict[tuple[str, str], Lack]]:
         faults = [self.record.faults[n] for n in active]
-        links = surviving(self.record.links, faults)
+        links = surviving(self.excuses, faults)
         demand = {
             ends: count * PAIR_KBPS
             for ends, count in self.pairs.items()
-            if not any(parts(fault, *ends) for fault in faults)
+            if not parted(self.excuses, faults, *ends)
         }
         if (state := (*links, *demand)) not in self.solved:
             self.solved[state] = lacks(links, demand)

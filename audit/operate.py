@@ -1,0 +1,81 @@
+"""What an operator does during a run, on purpose or by mistake."""
+
+import asyncio
+import json
+import re
+import shutil
+import time
+from pathlib import Path
+from subprocess import PIPE, STDOUT
+from typing import Any
+
+from audit import plan
+from audit.record import Fault
+from audit.recorder import Job, sleep_until
+
+KINDS = {"admin", "move"}
+TAKEN = (0, 1)  # With 1, a change is saved but some machine has yet to get it.
+
+
+def log(folder: Path, fault: Fault, name: str = "faults") -> None:
+    with (folder / f"{name}.jsonl").open("a") as faults:
+        print(json.dumps(fault._asdict()), file=faults)
+
+
+async def admin(keybraid: Path, chosen: dict[str, Any], job: Job) -> None:
+    """Runs a plan's `admin` and `move` steps in turn, each when it is due."""
+    for step in plan.steps(chosen, *KINDS):
+        words = step.get("command", "").split()
+        app, nodes = step.get("app", ""), [step["node"]] if "node" in step else []
+        if step["kind"] == "move":
+            words = ["move", app, "--node", *nodes, *step.get("options", [])]
+        await sleep_until(job.start + step["at_s"])
+        start = time.time()
+        process = await asyncio.create_subprocess_exec(
+            keybraid, "admin", "--dir", job.net, *words, stdout=PIPE, stderr=STDOUT
+        )
+        output = (await process.communicate())[0].decode().strip()
+        status, command = await process.wait(), " ".join(words)
+        print(f"{step['at_s']:>5} s  admin {command}: exit {status}: {output}")
+        done = Fault(step["kind"], nodes, start, time.time(), app=app, command=command)
+        log(job.folder, done._replace(failed=status not in TAKEN))
+
+
+def copy_live(bundle: Path, copy: Path) -> None:
+    """Copies a running machine's folder, again if a file went away meanwhile."""
+    for tries_left in reversed(range(10)):
+        try:
+            shutil.copytree(bundle, copy, ignore=shutil.ignore_patterns("*.log"))
+            return
+        except shutil.Error:
+            shutil.rmtree(copy)
+            if not tries_left:
+                raise
+
+
+async def second_copy(
+    keybraid: Path, bundle: Path, port: int, seconds: float, folder: Path
+) -> None:
+    """Runs a copy of a machine's bundle and disk beside it, with its API on `port`."""
+    name = bundle.name + plan.COPY
+    copy = bundle.with_name(name)
+    await asyncio.to_thread(copy_live, bundle, copy)
+    config = copy / "node.toml"
+    text = re.sub(r'(?m)^(\w+_listen = ".*):\d+"', r'\1:0"', config.read_text())
+    config.write_text(re.sub(r'(?m)^(api_listen = ".*):0"', rf'\1:{port}"', text))
+    start = time.time()
+    with (folder / f"{name}.log").open("ab") as output:
+        process = await asyncio.create_subprocess_exec(
+            keybraid, "node", "--config", config, stdout=output, stderr=output
+        )
+    try:
+        await asyncio.sleep(seconds)
+    finally:
+        if not (failed := process.returncode is not None):
+            process.kill()
+        await process.wait()
+        shutil.rmtree(copy)
+    fault = Fault(
+        "second-copy", [bundle.name], start, time.time(), "old", failed=failed
+    )
+    log(folder, fault, f"faults-{name}")
