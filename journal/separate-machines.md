@@ -114,6 +114,15 @@ rekey found no key. The lanes themselves were not recorded, so the rest is infer
 - More keys are shipped on a hint only over links that hold 10 s of key. The thinnest on these paths held 17 s at -1 s, but
   a source hears of a far link only when its level doubles, so it may not have known.
 
+### Run 6
+
+At `27c5394`, where [very long lanes do not book](hard-paths.md#far-pairs), all 8,994,000 rekeys were served over two paths, with no violation and
+waits of 1.4 / 2.4 / 21 / 127. The network and the pairs were the same, cold ones included. It was an easier run than the others in three ways:
+
+- It lasted 180 s. Its one fault was a pause of the four busy relays together, from 100 to 140 s. No chain was cut and no city isolated.
+- There were three regions, not four, so a lane round the ring crossed 10 ms less.
+- Each city shared one 8-core machine with its generator and the nearest chain relays, so a master's call crossed no network.
+
 ### Rehearsals
 
 Two short trials of the scripts for run 5 used an earlier build, with the same regions.
