@@ -31,8 +31,8 @@ A node came back empty after 10 ms to 5 s, and was asked ten times over the next
 | A peer that said it had lost its secrets was doubted for 500 ms, and a destination for 250 ms more | One rule: it is probed, and has 40 ms to deny it |
 | A source with no request of its own tried to ship a secret once a tick, while a slave waited for its key | Every 10 ms, for 150 ms |
 
-The test now keeps the node down for 1 s or 5 s, and no rekey fails. It leaves out the shorter times, since all of the node's link key goes
-with its disk, and its devices have then made less than the links' floors.
+No rekey fails now. All of the node's link key goes with its disk, so it serves from what its devices hold. A device that
+releases key in bursts may hold none yet.
 
 ## Far pairs
 

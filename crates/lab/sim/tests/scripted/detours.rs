@@ -50,7 +50,7 @@ fn a_request_finds_its_way_round_relays_that_went_silent_together() {
 fn a_node_that_comes_back_with_an_empty_disk_serves_at_once() {
     let (pair, mut refused) = (Pair::a_to_b(), Vec::new());
     for (node, silent) in [(A, false), (A, true), (B, false), (B, true)] {
-        for down_ms in [1000, 5000] {
+        for down_ms in [10, 100, 1000, 5000] {
             for back_ms in [0, 5, 20, 50, 100, 200, 400, 700, 1500] {
                 let mut net = Net::warm();
                 net.rekey_for(SECOND, &pair);
