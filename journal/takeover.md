@@ -73,3 +73,9 @@ goes from 0.4 to 0.8 ms. We compared at that one load, and did not search again 
 A takeover costs Tidewater about 1.0 Mbit of link key, from `takeovers` against `steady` over the same time: 0.30 in the working pools of its
 links, and 0.73 in unissued keys that are shipped again. So takeovers at one site, seconds apart, can drain its links. The unissued keys
 could be kept only if the standby knew which had been issued, which would put a write in every reply's confirmation. We did not try that.
+
+## Still open
+
+With moves drawn too, seeds 3,000,000 to 3,099,999 failed 180 times at commit 1be9749. All but six have a move. Of those six, four have a second copy,
+one has standbys alone and one has neither. They have not been traced. Two like them in an earlier run were slaves that had missed a reply, and
+asked again after the node had been unable to answer for part of their 3 s.

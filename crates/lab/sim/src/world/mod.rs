@@ -212,9 +212,12 @@ impl World {
         }
     }
 
-    /// The machine that last started the node, or else its partner. `None` while both are down.
+    /// The machine that last started the node, unless only its partner is running it. `None` while both are down.
     pub fn node(&self, node: NodeId) -> Option<&Machine> {
-        [Which::Active, Which::Standby].into_iter().find_map(|which| self.machine(self.resolve(node, which)))
+        let running = [Which::Active, Which::Standby]
+            .into_iter()
+            .filter_map(|which| self.machine(self.resolve(node, which)));
+        running.min_by_key(|machine| machine.node().is_none())
     }
 
     /// What the disk of a node's active machine durably holds.
