@@ -47,9 +47,16 @@ export function showSelection(overview, { subject, application }, routes, action
       pairs,
     ]);
   } else if (node) {
-    const details = nodeDetails(overview, node, application, actions);
+    const details = nodeDetails(node, application);
     const shares = hint(pairsAt(node, routes));
-    show(byId("selection"), [heading("Node", close), ...details, heading("Pairs", count), shares, pairs]);
+    show(byId("selection"), [
+      heading("Node", close),
+      ...details,
+      heading("Pairs", count),
+      shares,
+      pairs,
+      ...linksAt(overview, node, actions),
+    ]);
   } else {
     const advice = hint("Choose a node or a link on the map, or search for one.");
     show(byId("selection"), [heading(routes.hurt ? "Pairs" : "Busiest pairs", count), pairs, advice]);
@@ -82,8 +89,8 @@ function linkDetails(link, simulated, actions) {
   ];
 }
 
-/** @param {Overview} overview @param {NodeView} node @param {Application | undefined} app @param {Actions} actions */
-function nodeDetails(overview, node, app, actions) {
+/** @param {Overview} overview @param {NodeView} node @param {Actions} actions */
+function linksAt(overview, node, actions) {
   const links = overview.links
     .filter(({ ends }) => ends.includes(node.name))
     .map((link) => {
@@ -96,6 +103,11 @@ function nodeDetails(overview, node, app, actions) {
         button(() => actions.reveal(link.ends), "", ...cells),
       );
     });
+  return [heading("Links", String(links.length)), list(["links", node.name], links, "None.")];
+}
+
+/** @param {NodeView} node @param {Application | undefined} app */
+function nodeDetails(node, app) {
   return [
     title(node.name, node.state, node.state === "ready" ? "good" : node.error ? "bad" : "warn"),
     ...(app
@@ -112,8 +124,6 @@ function nodeDetails(overview, node, app, actions) {
           ["Frozen", format.bytes(node.frozen_bytes), node.frozen_bytes ? "warn" : ""],
         ]),
     ...(node.covered === null ? [] : machines(node)),
-    heading("Links", String(links.length)),
-    list(["links", node.name], links, "None."),
   ];
 }
 

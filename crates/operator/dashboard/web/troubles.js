@@ -18,18 +18,14 @@ export function showUnserved(overview, actions) {
   });
   const pairs = refused.groups.slice(0, MAX_ROWS).map((group) => {
     const { nodes: ends, priority, named } = group;
-    const more = group.pairs > named.length ? ` and ${group.pairs - named.length} more` : "";
+    const more = group.pairs > 1 ? ` and ${group.pairs - 1} more` : "";
     const facts = [
       format.pair(format.names(overview, ends)),
       priority,
       `${format.duration(group.ago_s)} ago`,
     ];
-    const who = html(
-      "span",
-      "",
-      named.map(format.pair).join(", ") + more,
-      html("small", "", facts.join(" · ")),
-    );
+    const who = html("span", "", format.pair(named[0]) + more, html("small", "", facts.join(" · ")));
+    who.title = named.map(format.pair).join("\n");
     const follow = () => actions.follow({ from: ends[0], to: ends[1], grade: { priority } });
     return keyed([ends, priority, group.reason], button(follow, "", who, span(reason(group.reason), "bad")));
   });
