@@ -64,5 +64,5 @@ addresses a script handed the node back after each fault, so those columns inclu
 | Cut off from all | 129, 135, **252**, 149, 146, 126, 110 | 161, 176, 127, 152, 165, **203**, **225** | 447, 457, 462, 471, 412, 637, 482, 436 |
 
 The second run was on later code, with the same times and kinds of fault. Its 8 late rekeys, like the first run's 23 refusals, came a second after
-a partition had ended, when the script handed the node to a machine that had just lost all its connections. A handover that waits for that machine
-to dial them again should end this, and has not been tried.
+a partition had ended, when the script handed the node to a machine that had just lost all its connections. `hand-over` now waits until that machine
+has every connection that its partner has. These runs were not repeated with it.

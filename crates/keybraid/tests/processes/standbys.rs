@@ -9,7 +9,7 @@ use keybraid_store::{AuditPage, AuditQuery};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{
-    App, Daemon, Net, PATIENCE, SMALL, Scratch, Up, claim_ports, eventually, keybraid, run_in, until,
+    App, Daemon, Net, PATIENCE, SMALL, Scratch, Up, claim_ports, eventually, keybraid, ring, run_in, until,
 };
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -83,6 +83,24 @@ async fn a_machine_whose_disk_is_full_leaves_the_node_to_its_partner() {
     for key in [before, alice.new_key("bob").await.unwrap()] {
         assert_eq!(bob.collect_key("alice", key.id).await.unwrap(), key);
     }
+}
+
+#[tokio::test]
+async fn a_handover_waits_for_a_returning_machine_to_reach_the_other_nodes() {
+    let mut net =
+        Net::start(&ring(20, 20.0).replace("apps = ['alice']", "standby = true\napps = ['alice']")).await;
+    let operator = net.cluster.operator().unwrap();
+    let active = covered(&operator, "n0").await;
+    until("it has every connection", async || {
+        operator.machine_status(active).await.unwrap().unconnected.is_empty()
+    })
+    .await;
+    net.cluster.kill(active.partner()).unwrap();
+    net.cluster.restart(active.partner()).unwrap();
+    covered(&operator, "n0").await;
+
+    operator.hand_over(active.partner()).await.unwrap();
+    assert_eq!(operator.machine_status(active.partner()).await.unwrap().unconnected, []);
 }
 
 #[tokio::test]

@@ -12,6 +12,8 @@ use crate::Operator;
 
 /// A change of role takes a fraction of a second, and a standby that is catching up a little longer.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A machine tries its missing connections once a minute.
+const CONNECTING: Duration = Duration::from_secs(80);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 impl Operator {
@@ -22,6 +24,7 @@ impl Operator {
             return Ok(());
         }
         self.wait_for(to, "in step", |status| status.machine.role == Role::Standby).await?;
+        self.wait_until_connected(to).await?;
         // The active machine ignores the order until it, too, knows that they are in step.
         let deadline = Instant::now() + PATIENCE;
         while self.machine_status(to.partner()).await?.status.machine.role == Role::Active {
@@ -68,6 +71,23 @@ impl Operator {
     fn require_standby(&self, node: NodeId) -> Result<()> {
         let node = &self.map.nodes[node.index()];
         node.standby.as_ref().map(drop).with_context(|| format!("{:?} has no standby", node.name))
+    }
+
+    /// A machine that has just returned would keep requests waiting while it dialled their nodes.
+    async fn wait_until_connected(&self, machine: MachineId) -> Result<()> {
+        let deadline = Instant::now() + CONNECTING;
+        loop {
+            let out_of_reach = self.machine_status(machine.partner()).await?.unconnected;
+            let mut unconnected = self.machine_status(machine).await?.unconnected.into_iter();
+            let Some(peer) = unconnected.find(|peer| !out_of_reach.contains(peer)) else { return Ok(()) };
+            let name = self.map.machine_name(peer);
+            ensure!(
+                Instant::now() < deadline,
+                "{} cannot reach {name:?}, as its partner can",
+                self.describe(machine)
+            );
+            sleep(10 * POLL_INTERVAL).await;
+        }
     }
 
     async fn order(&self, machine: MachineId, path: &str) -> Result<()> {

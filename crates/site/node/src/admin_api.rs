@@ -71,6 +71,9 @@ pub struct StatusReport {
     pub dec_waits: WaitHistogram,
     pub api_connections: usize,
     pub peer_connections: usize,
+    /// The machines that it means to hold a connection to, and has none to.
+    #[serde(default)]
+    pub unconnected: Vec<keybraid_core::MachineId>,
     /// Key that this machine has handed to masters since it started.
     #[serde(default)]
     pub issued_bytes: u64,

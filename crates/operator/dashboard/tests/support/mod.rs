@@ -92,6 +92,7 @@ impl Ring {
             issued_bytes: total(100.0),
             refused: Default::default(),
             peer_connections: 0,
+            unconnected: Vec::new(),
         }
     }
 }

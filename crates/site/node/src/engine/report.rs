@@ -13,7 +13,7 @@ use crate::metrics::word;
 impl Engine {
     /// All but what only the API sees, which it adds.
     pub(super) fn report(&self) -> StatusReport {
-        let config = self.config.borrow();
+        let config = self.config.borrow().clone();
         let mut status = self.machine.status();
         if self.calls.overloaded > 0 {
             *status.counters.refusals.entry(Refusal::Overloaded).or_default() += self.calls.overloaded;
@@ -37,6 +37,7 @@ impl Engine {
                 .first_to_expire(&config.credentials.identity)
                 .not_after_unix_s,
             expiring: Vec::new(),
+            unconnected: self.peers.unconnected(status.machine.role),
             status,
             names: mentioned.into_iter().map(|node| (node, config.name(node).into())).collect(),
             enc_waits: self.calls.enc_waits.clone(),

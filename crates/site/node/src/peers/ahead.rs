@@ -35,7 +35,7 @@ pub async fn connect_ahead(config: Current, mut role: watch::Receiver<Role>, eve
 }
 
 /// Those that a takeover needs come first: the node's own, its witnesses' and its neighbours'.
-fn wanted(config: &Loaded, role: Role) -> Vec<MachineId> {
+pub(super) fn wanted(config: &Loaded, role: Role) -> Vec<MachineId> {
     let (core, mut seen) = (&config.core, BTreeSet::new());
     let neighbours = core.topology.neighbours(core.id).iter().map(|(node, _)| *node);
     let near = [core.id].into_iter().chain(core.witnesses.iter().copied()).chain(neighbours);
