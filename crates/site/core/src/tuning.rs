@@ -40,8 +40,8 @@ tuning! {
     /// What a link usually holds is its mean over this long.
     memory_s = 40.0 in 1.0..=3600.0;
     /// A detour may cost this fraction more than the cheapest path.
-    detour = 0.1 in 0.0..=10.0;
-    /// And this much more for each second of key that all its links hold.
+    detour = 0.05 in 0.0..=10.0;
+    /// And this much more for each second of key that all its links hold above the floor.
     detour_per_s = 0.15 in 0.0..=10.0;
     /// The floor of a stock that gets nothing. Second lanes use what is below it.
     bottom_s = 0.05 in 0.0..=5.0;
@@ -53,15 +53,15 @@ tuning! {
     firm_share = 0.15 in 0.0..=1.0;
     /// Beside higher classes, bulk leaves this many times their highest floor, so that a fresh block does
     /// not let it in while they are refused.
-    bulk_gap = 2.0 in 0.0..=4.0;
+    bulk_gap = 1.75 in 0.0..=4.0;
     /// It also leaves this many more times its own.
-    bulk_band = 9.0 in 0.0..=16.0;
+    bulk_band = 15.0 in 0.0..=16.0;
     /// The fraction of a floor that a link enforces on a source whose news is fresh.
     enforced_share = 0.5 in 0.0..=1.0;
     /// A link's floors widen while it holds less than this, in widened seconds.
     dry_s = 0.52 in 0.0..=10.0;
     /// The most that they widen by, as a multiple.
-    most_widening = 5.0 in 0.0..=20.0;
+    most_widening = 6.0 in 0.0..=20.0;
     /// The time that this takes.
     widen_s = 25.0 in 1.0..=3600.0;
     /// And the time that it takes to undo.

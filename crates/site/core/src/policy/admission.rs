@@ -15,8 +15,9 @@ impl Quote<'_> {
     /// The bytes that a source must expect a shipment with this claim to leave on the link.
     pub(super) fn floor(&self, tuning: &Tuning, claim: Claim) -> u32 {
         let Claim::Share { priority, bytes_per_s, .. } = claim else { return 0 };
-        // Halfway to a common measure, so that a stock has much the same floor on every link.
-        let measure = (self.spec.bytes_per_s.max(1) as f32 * self.typical_bytes_per_s as f32).sqrt();
+        // Mostly a common measure, so that a stock has much the same floor on every link but a very slow one.
+        let (rate, typical) = (self.spec.bytes_per_s.max(1) as f32, self.typical_bytes_per_s as f32);
+        let measure = (typical * (rate / typical).sqrt().sqrt()).min(3.0 * rate);
         let own = tuning.band_s * (bytes_per_s as f32 / measure).powf(tuning.band_power).min(TOP);
         let (top, [critical, normal]) = (tuning.band_s * TOP, self.terms.taken.map(f32::from));
         // A class leaves the highest floor of those above it, once they take a quarter of the link.

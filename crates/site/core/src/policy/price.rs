@@ -13,7 +13,8 @@ impl Quote<'_> {
     pub(super) fn price(&self, tuning: &Tuning) -> f64 {
         let spare_s = self.spare_s(tuning);
         let usual_s = self.terms.usual_ms.max(10) as f32 / 1000.0;
-        UNIT * f64::from(spare_s.sqrt().sqrt() / (spare_s * usual_s))
+        // The powers are 3/4, 5/4 and 1/4.
+        UNIT * f64::from((spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s))
     }
 
     /// The seconds of key that it has to spare, made smooth so that they never reach 0. Most of what

@@ -99,7 +99,7 @@ impl Router<'_> {
             false => bytes.div_ceil(key_bytes.min(THIN_LANE)),
         };
         let second_bytes = thin.max((f64::from(bytes) * second_share) as u32).min(bytes / 2);
-        let seconds_held = self.seconds_held(&first) as u32;
+        let seconds_held = self.seconds_held(&first, Claim::Essential) as u32;
         Ok(Route {
             first: first.into(),
             second: second.map(Path::from),
@@ -127,7 +127,8 @@ impl Router<'_> {
         let yields =
             matches!(self.query.claim, Claim::Share { priority, .. } if priority != Priority::Critical);
         let is_worthwhile = |path: &Vec<_>| {
-            let extra = self.tuning.detour + self.tuning.detour_per_s * self.seconds_held(path);
+            let extra =
+                self.tuning.detour + self.tuning.detour_per_s * self.seconds_held(path, self.query.claim);
             !yields || self.price(path) <= best_price * f64::from(1.0 + extra)
         };
         match self.cheapest(admitted).filter(is_worthwhile) {
@@ -246,11 +247,12 @@ impl Router<'_> {
         self.quotes(path).map(|quote| quote.price(self.tuning)).sum()
     }
 
-    /// Only part of a bridge is left out, since few links are used at their full rate.
-    fn seconds_held(&self, path: &[NodeId]) -> f32 {
+    /// Above the claim's floor. Only part of a bridge is left out, since few links are used at their full rate.
+    fn seconds_held(&self, path: &[NodeId], claim: Claim) -> f32 {
         let seconds = |quote: Quote| {
-            (quote.level as f32 - self.tuning.held_bridge * quote.burst.bridge as f32).max(0.0)
-                / quote.widened_second()
+            let kept =
+                quote.floor(self.tuning, claim) as f32 + self.tuning.held_bridge * quote.burst.bridge as f32;
+            (quote.level as f32 - kept).max(0.0) / quote.widened_second()
         };
         self.quotes(path).map(seconds).fold(f32::MAX, f32::min)
     }
@@ -263,7 +265,7 @@ impl Router<'_> {
 
     /// The most that it should take.
     fn affordable(&self, path: &[NodeId]) -> u32 {
-        let lot_seconds = (self.seconds_held(path) / self.tuning.thin_s).powi(2);
+        let lot_seconds = (self.seconds_held(path, Claim::Essential) / self.tuning.thin_s).powi(2);
         let prudent = self.query.size.guessed_from.map_or(u32::MAX, |demand| (demand * lot_seconds) as u32);
         (self.spare(path) / SPARE_FRACTION)
             .min(prudent)
