@@ -39,6 +39,8 @@ tuning! {
     held_bridge = 0.4 in 0.0..=2.0;
     /// What a link usually holds is its mean over this long.
     memory_s = 40.0 in 1.0..=3600.0;
+    /// Unless it is widened or holds less now, it counts as at least this.
+    least_usual_s = 1.5 in 0.001..=60.0;
     /// A detour may cost this fraction more than the cheapest path.
     detour = 0.05 in 0.0..=10.0;
     /// And this much more for each second of key that all its links hold above the floor.
@@ -61,7 +63,7 @@ tuning! {
     /// A link's floors widen while it holds less than this, in widened seconds.
     dry_s = 0.52 in 0.0..=10.0;
     /// The most that they widen by, as a multiple.
-    most_widening = 6.0 in 0.0..=20.0;
+    most_widening = 7.0 in 0.0..=20.0;
     /// The time that this takes.
     widen_s = 25.0 in 1.0..=3600.0;
     /// And the time that it takes to undo.

@@ -43,7 +43,12 @@ impl Strain {
             (self.remembered_s, self.widening) = (0.0, 0.0);
         }
         self.remembered_s = (self.remembered_s + seconds).min(tuning.memory_s);
-        self.usual += (link.spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
+        let spare = link.spare_s(tuning).ln();
+        self.usual += (spare - self.usual) * seconds / self.remembered_s;
+        // A link that has stopped holding key back must not stay dear for having done so.
+        if self.widening == 0.0 {
+            self.usual = self.usual.max(spare.min(tuning.least_usual_s.ln()));
+        }
         let is_dry = link.level as f32 + link.in_device() < tuning.dry_s * link.widened_second();
         self.widening += if is_dry { seconds / tuning.widen_s } else { -seconds / tuning.narrow_s };
         self.widening = self.widening.clamp(0.0, 1.0);

@@ -63,6 +63,8 @@ struct Lane {
     booked: bool,
     /// The relay at which its booking is held up.
     silent: Option<NodeId>,
+    /// That relay itself answers, and the destination does not.
+    awaits_last: bool,
 }
 
 pub(super) struct Shipment {
@@ -91,7 +93,8 @@ impl Shipment {
             has_secret: contents.has_secret,
         };
         let total = manifest.header_bytes() + contents.key.len() as u32;
-        let lane = |path, bytes, claim| Lane { path, bytes, claim, booked: false, silent: None };
+        let lane =
+            |path, bytes, claim| Lane { path, bytes, claim, booked: false, silent: None, awaits_last: false };
         let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
         lanes.extend(second_path.map(|path| match shielded {
             true => lane(path, total, route.claim),
@@ -197,6 +200,12 @@ impl Shipping {
 
     /// If a booking is held up at a relay of this path, since when shipments have been overdue.
     pub fn held_up_since(&self, path: &[NodeId]) -> Option<Micros> {
+        // A destination that is silent on both lanes is away, and no path is to blame.
+        let is_away =
+            |lanes: &[Lane]| lanes.len() > 1 && lanes.iter().all(|lane| lane.awaits_last && !lane.booked);
+        if self.shipments.iter().any(|shipment| is_away(&shipment.lanes)) {
+            return None;
+        }
         let oldest = self.shipments.iter().find(|it| it.lanes.iter().any(|lane| lane.silent.is_some()))?;
         self.silent_relays().any(|relay| path.contains(&relay)).then_some(oldest.started + URGENT_STALL)
     }
@@ -264,6 +273,7 @@ impl Shipping {
         if let Some(lane) = lane.filter(|lane| !lane.booked)
             && let [_, relays @ .., last] = &lane.path[..]
         {
+            lane.awaits_last = node == *last;
             // The last node cannot be avoided, but the link that it is silent on can.
             lane.silent =
                 if node == *last { relays.last() } else { relays.iter().find(|relay| **relay == node) }
