@@ -63,13 +63,15 @@ tuning! {
     /// A link's floors widen while it holds less than this, in widened seconds.
     dry_s = 0.52 in 0.0..=10.0;
     /// The most that they widen by, as a multiple.
-    most_widening = 7.0 in 0.0..=20.0;
+    most_widening = 6.0 in 0.0..=20.0;
     /// The time that this takes.
-    widen_s = 25.0 in 1.0..=3600.0;
+    widen_s = 50.0 in 1.0..=3600.0;
     /// And the time that it takes to undo.
     narrow_s = 1.0 in 0.1..=3600.0;
     /// Keys are split in half over links whose reserves are this full. At 2, they never are.
     spread_fill = 0.85 in 0.0..=2.0;
+    /// Added to the fraction by which a reserve is fuller than that, to price it.
+    spread_softness = 0.05 in 0.001..=1.0;
     /// A shipment ahead of need leaves this much more on a link. Thin supply then stays where any
     /// request can use it.
     headroom_s = 3.5 in 0.0..=10.0;

@@ -20,6 +20,8 @@ pub(crate) const THIN_LANE: u32 = 32;
 const SECOND_SHARE_FALLOFF: i32 = 64;
 /// A shipment takes at most this fraction of its thinnest link's spare key beyond what it must.
 const SPARE_FRACTION: u32 = 8;
+/// A key is spread only over paths of at most twice the usual hops, and this many more.
+const SPREAD_SLACK_HOPS: usize = 6;
 /// No floor is higher than this, in widened seconds beyond the bridge.
 const PLENTY_S: f32 = 30.0;
 
@@ -138,20 +140,26 @@ impl Router<'_> {
         }
     }
 
-    /// Two paths with no relay in common, over links that will soon have to throw key away.
+    /// Two paths with no relay in common, on key that links would soon throw away. That surplus has prices
+    /// of its own, since by their levels all such links look alike.
     fn spread_paths(&self, first: &[NodeId]) -> Option<Paths> {
-        let is_full = |quote: &Quote| {
-            let full = self.tuning.spread_fill * pools::reserve_limit(quote.spec, self.limits) as f32;
-            quote.level as f32 + quote.in_device() >= full
-                && self.admits(*quote, self.query.claim, self.query.size.most)
-        };
-        let has_relay = first.len() > 2 && !self.query.shielded && !planted::has(Bug::UnmarkedSinglePath);
-        if !has_relay || !self.quotes(first).all(|quote| is_full(&quote)) {
+        if first.len() <= 2 || self.query.shielded || planted::has(Bug::UnmarkedSinglePath) {
             return None;
         }
-        let cost =
-            |hop| Some(self.cost(hop, self.quote(hop).filter(is_full)?)).filter(|cost| *cost < SHUNNED);
-        self.pair(first, SharedRelay::Forbidden, cost)
+        let cost = |hop| {
+            let quote = self.quote(hop)?;
+            let limit = pools::reserve_limit(quote.spec, self.limits) as f32;
+            let surplus = (quote.level as f32 + quote.in_device()) / limit - self.tuning.spread_fill;
+            let is_fit = surplus >= 0.0
+                && self.cost(hop, quote) < SHUNNED
+                && self.admits(quote, self.query.claim, self.query.size.most);
+            is_fit.then(|| f64::from(surplus + self.tuning.spread_softness).powi(-2))
+        };
+        // Length costs time as well as key.
+        let is_short = |path: &Vec<NodeId>| path.len() <= 2 * first.len() + SPREAD_SLACK_HOPS;
+        let spread = self.cheapest(cost).filter(is_short)?;
+        self.pair(&spread, SharedRelay::Forbidden, cost)
+            .filter(|(a, b)| is_short(a) && b.iter().all(is_short))
     }
 
     fn add_second_path(&self, first: Vec<NodeId>) -> Paths {
