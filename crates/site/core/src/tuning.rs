@@ -74,7 +74,7 @@ tuning! {
     spread_softness = 0.05 in 0.001..=1.0;
     /// A shipment ahead of need leaves this much more on a link. Thin supply then stays where any
     /// request can use it.
-    headroom_s = 3.5 in 0.0..=10.0;
+    headroom_s = 5.0 in 0.0..=10.0;
     /// The second lane avoids the first one's relays unless that costs this fraction more.
     overlap_cost = 0.1 in 0.0..=10.0;
     /// A stock is topped up when it falls below this many seconds of demand.
