@@ -66,3 +66,33 @@ addresses a script handed the node back after each fault, so those columns inclu
 The second run was on later code, with the same times and kinds of fault. Its 8 late rekeys, like the first run's 23 refusals, came a second after
 a partition had ended, when the script handed the node to a machine that had just lost all its connections. `hand-over` now waits until that machine
 has every connection that its partner has. These runs were not repeated with it.
+
+## Every drill, with its figures
+
+These are for Tidewater at 3,000 rekeys a second, with a standby at all 48 sites and the default timers. The drills ran on one
+virtual machine of 8 cores.
+
+| Command | Missed | Wait: p99.9, longest |
+|---|---|---|
+| `drill steady --duration 120`, with no standby. The nodes use 1.0 cores. | 0 of 360,000 | 2.7, 6 ms |
+| The same with `--standbys`. They use 2.0 cores. | 0 of 360,000 | 3.5, 8 ms |
+| The same for 46 minutes, with `--duration 2760`. There was no takeover. | 0 of 8,280,000 | 3.8, 14 ms |
+| `drill crashes --standbys`. Only its partition excuses any. | 0 of 1,260,000 | 5.1, 57 ms |
+| `drill takeovers --standbys`, which kills each site's active machine in turn | 0 of 492,000 | 12, 67 ms |
+| `drill steady --standbys --proxy --pin s15=7 --duration 120`, with 100 busy loops on that core for 80 s: 1 takeover | 0 of 360,000 | 53, 146 ms |
+
+- `simulate saturation --load 1.27` serves every rekey, at 97.5% of the bound, with standbys or without. At 1.275 neither does.
+- A takeover costs about 1 Mbit of link key across the network. One every 20 s at the busiest site, each with a handover back, drained its links.
+- A cluster with too few cores to keep its 20 ms heartbeats changes roles for nothing, and misses rekeys.
+
+On separate virtual machines, the four busiest sites each had two of their own, and the rest shared three. `keybraid load` made the calls.
+
+| Fault at an active machine | Worst wait with both addresses: 39 faults | Behind HAProxy: 32 faults |
+|---|---|---|
+| Power cut | 180 ms | 479 ms |
+| Pause | 166 ms | 827 ms |
+| Cut off from other machines | 168 ms | 286 ms |
+| Cut off from applications too | 225 ms | 637 ms |
+
+No promise was broken. With both addresses, each site was also handed back to its first machine within a second of its return. Of 1,260,000
+rekeys, 8 took over 200 ms, all at two of those handovers. Behind HAProxy, 139 of 720,000 were refused or failed, and 3,478 were late.

@@ -101,3 +101,19 @@ an entry repeats the one before. Over the trails of Tidewater's 48 sites:
 | Zstandard, level 1: kept | 24.7 | 31.5 | 0.34 s |
 
 At 50,000 rekeys/s compression is about 4% of a fold. Hashes cover the uncompressed entries, so exports do not depend on it.
+
+## Cost at format 2
+
+`cargo run --release -p keybraid-store --example measure` gave these figures on ext4, in a virtual
+machine on an AMD EPYC that was busy with other work. CPU includes the kernel's time and the folds.
+
+| | Figure |
+|---|---|
+| Opening, with 15 MB of records | 40 ms |
+| From a delete to its erasure, slowest of 5 | 1.04 s |
+| 150 small commits a second | 210 to 230 µs of CPU a commit |
+| 500 commits a second, with 150,000 writes a second | 350 µs of CPU a commit if records last 4 ms; 620 µs if they last 2 s |
+| Searching a million audit entries for an ID | 0.34 s |
+
+On Tidewater at 3,000 rekeys a second, the 60 nodes made 550 commits a second. Their disk threads took 0.12
+of a core, and their folds 0.11.
