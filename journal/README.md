@@ -1,0 +1,58 @@
+# The journal
+
+Each file records one design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
+those of its day. [Performance](../docs/performance.md) has the current ones.
+
+## Keeping key single-use
+
+- [binding-keys](binding-keys.md): why keys are stored at both nodes before anyone asks.
+- [mixed-sizes](mixed-sizes.md): keeping that speed with mixed key sizes and an `Idempotency-Key`.
+- [witnesses](witnesses.md): telling an old disk from a current one.
+- [frozen-key](frozen-key.md): what to do with stored key when every disk may be a copy.
+- [takeover](takeover.md): one process at a time, and the vote between two machines.
+- [lost-replies](lost-replies.md): when a reply counts as read, and whom a quota stops.
+- [moving-applications](moving-applications.md): keeping keys and the order of IDs through a move.
+- [link-devices](link-devices.md): drawing from devices that disagree.
+
+## Routing and shortage
+
+- [routing](routing.md): the first rules for paths, admission and lot sizes.
+- [rationing](rationing.md): prices with a memory, and floors that widen.
+- [hard-paths](hard-paths.md): refusals on paths that are hard to find or to cross.
+- [sharing-a-stock](sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
+- [solving-the-bound](solving-the-bound.md): computing the most that any routing could carry.
+
+## The node
+
+- [core-layers](core-layers.md): splitting the core into layers.
+- [design-pass](design-pass.md): an earlier reordering of the core's files.
+- [growing-formats](growing-formats.md): messages and records that can gain fields.
+- [daemon](daemon.md): driving the core, and connecting ahead.
+- [http-and-certificates](http-and-certificates.md): the HTTP server, the client, and roles in certificates.
+- [store](store.md): a journal in front of SQLite.
+- [audit-trail](audit-trail.md): a trail that outlives a node, and signed exports.
+
+## Running a network
+
+- [cluster-directory](cluster-directory.md): one directory, from which every change starts.
+- [signed-editions](signed-editions.md): ordering changes without a controller.
+- [revocation-and-trust](revocation-and-trust.md): what a revocation names, and what a CA file trusts.
+- [standby-machines](standby-machines.md): a standby's identity, clients and costs on real machines.
+- [dashboard](dashboard.md): showing who is going without.
+
+## Testing and review
+
+- [checker](checker.md): checking pad from the wire in bounded memory.
+- [judging-shortages](judging-shortages.md): deciding whether a refusal was justified.
+- [fault-search](fault-search.md): the simulator, and the bugs that its search found.
+- [load-generator](load-generator.md): playing 6,000 applications on two cores.
+- [cryptographic-review](cryptographic-review.md): a model's review of the cryptography.
+- [independent-audit](independent-audit.md): a model's audit of the promises, from outside the code.
+- [refusals-and-retries](refusals-and-retries.md): what that audit changed.
+
+## Measurements
+
+- [baseline](baseline.md): the first commit that passed a full drill.
+- [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.
+- [peers](peers.md): side by side with `pqkd-relay`.
+- [separate-machines](separate-machines.md): up to 1,000 nodes on real machines.
