@@ -8,8 +8,8 @@ traffic that had the links to itself.
 
 A throw-away model had the real link yields, gossip steps, lots, check values and second lanes, but no protocol. It ran 30 times faster, and
 agreed with the simulator: 1,186 refusals against 1,227 on bursty Tidewater, and a worst share of 63% against 65%. Values were chosen by hand and
-by an evolution strategy on Tidewater and seeds 31 to 36 of six shapes. Seeds 41 and 42 are the ones reported. They chose nothing but the last
-change below.
+by an evolution strategy on Tidewater and seeds 31 to 36 of six shapes. Seeds 41 and 42 are the ones reported. They chose nothing but the rule
+by which a link forgets its widening.
 
 | Case | `keybraid generate SHAPE --seed N` with |
 |---|---|
@@ -65,6 +65,14 @@ A flow solver at every node was not built. An earlier study found that it halved
 The steeper memory costs 8% more bursty misses, and slowed recovery: links that had been widened stayed dear, so all traffic rushed to the
 repaired one and kept it dry. A link that is no longer widened therefore forgets that it was. A bulk gap under 1.5 times the normal floor
 shared a little better, but let bulk through while normal requests were refused.
+
+## Last changes
+
+| Change | Why |
+|---|---|
+| Widening over 50 s, not 25 | Fast widening swung: 11% more refusals in a small overloaded grid, and a worst share of 54% against 63% |
+| Half the floor until a link has been nearly dry | The largest stock of a small mesh was refused 0 to 5 times at a margin of 3.4%, by the luck of the tuning. Now never, at five settings. With lower classes halved too, bulk got in while normal requests were refused. |
+| Spreading keys on a price for the surplus | Spreading only when the usual path was full did it for 62% of keys over 3,000 s, since scarce links sat at the threshold. Now 99.9%, over 1,200 s. |
 
 ## What is still missed
 

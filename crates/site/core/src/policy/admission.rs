@@ -8,6 +8,8 @@ use crate::levels::Quote;
 use crate::wire::Claim;
 use crate::{Priority, Tuning};
 
+/// Until a link has been nearly dry, the highest class on it has floors this much lower.
+const CALM: f32 = 0.5;
 /// A floor stops rising once a stock gets a little more than the whole link.
 const TOP: f32 = 1.2;
 
@@ -32,7 +34,9 @@ impl Quote<'_> {
         };
         let kept = (4.0 * above).min(1.0) * for_them + above * self.burst.bridge as f32;
         // Key that is waiting in the device counts, so a burst's trough is no shortage.
-        let band = own * self.widened_second();
+        let band = own
+            * self.widened_second()
+            * if self.terms.widening_percent == 0 && above == 0.0 { CALM } else { 1.0 };
         let band = (band - self.in_device()).max(tuning.firm_share * band);
         (tuning.bottom_s * self.widened_second() + band + kept) as u32
     }
