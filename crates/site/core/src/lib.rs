@@ -55,6 +55,8 @@ mod channel;
 mod decay;
 mod encoding;
 mod env;
+#[cfg(test)]
+mod golden;
 mod ids;
 mod inquiry;
 mod journal;

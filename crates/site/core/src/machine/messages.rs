@@ -8,14 +8,14 @@ use crate::{KeyId, Moves, Progress, Secret, Served};
 
 /// How far a disk has come. Of two, the greater is the more recent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Position {
+pub(crate) struct Position {
     /// The last to write to it.
     pub incarnation: Incarnation,
     pub commits: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum ToPartner {
+pub(crate) enum ToPartner {
     /// The sender has no role, and offers to follow.
     Waiting(Candidate),
     /// The sender's disk has stalled, so it will take no role for now.
@@ -33,7 +33,7 @@ pub(super) enum ToPartner {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Candidate {
+pub(crate) struct Candidate {
     /// Drawn afresh when its process starts, and each time that it has been active.
     pub life: u64,
     /// Drawn afresh each time that it begins to wait.
@@ -45,7 +45,7 @@ pub(super) struct Candidate {
 
 /// From the active machine to its follower. Each is numbered from 1, and a gap ends the session.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Lead {
+pub(crate) struct Lead {
     pub session: u64,
     pub number: u64,
     /// Each an [`Order`], encoded on its own so that it can grow.
@@ -58,7 +58,7 @@ pub(super) struct Lead {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Order {
+pub(crate) enum Order {
     /// Gather all writes from here to `Copied`. They make up the whole disk.
     Copy,
     Copied,
@@ -72,7 +72,7 @@ pub(super) enum Order {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Follow {
+pub(crate) struct Follow {
     pub session: u64,
     pub number: u64,
     /// The follower was still following when it had this `Lead`.
@@ -87,7 +87,7 @@ pub(super) struct Follow {
 
 /// What an application does at either machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Call {
+pub(crate) enum Call {
     Issue(RequestId, IssueRequest),
     Collect(RequestId, CollectRequest),
     Replied { ids: Vec<KeyId>, progress: Progress },

@@ -16,7 +16,7 @@ mod fence;
 mod follower;
 mod following;
 mod inputs;
-mod messages;
+pub(crate) mod messages;
 mod parts;
 mod port;
 mod replaced;
