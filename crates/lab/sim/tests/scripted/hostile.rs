@@ -147,6 +147,16 @@ fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
 }
 
 #[test]
+fn a_node_can_report_its_status_after_a_witness_reports_an_absurd_stamp() {
+    let mut net = Net::warm();
+    let note = Note { stamp: Stamp { count: u64::MAX, nonce: 0 }, ..Note::default() };
+    let record = WitnessMessage::Record { run: net.status(A).run, note, witness_run: 0 };
+    net.world().inject(A, R1, Packet::Witness(record).encode());
+    net.wait(100 * MILLISECOND);
+    assert!(!net.status(A).silent_witnesses.contains(&R1));
+}
+
+#[test]
 fn a_replayed_hello_costs_an_idle_stock_no_key() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.rekey(&pair);

@@ -114,7 +114,7 @@ impl Witnesses {
 
     /// The witnesses that have not noted the last two stamps.
     pub fn silent(&self, env: &Env) -> Vec<NodeId> {
-        let is_behind = |kept: &KeptNote| kept.note.stamp.count + 1 < self.note.stamp.count;
+        let is_behind = |kept: &KeptNote| kept.note.stamp.count.saturating_add(1) < self.note.stamp.count;
         let is_overdue = |kept: &KeptNote| !env.may_grant && kept.note.stamp != self.note.stamp;
         let is_silent = |witness: &NodeId| {
             self.answers.latest.get(witness).is_none_or(|kept| is_behind(kept) || is_overdue(kept))
