@@ -25,3 +25,4 @@ pub mod skip;
 
 pub use daemon::{check, run};
 pub use engine::DiskFailure;
+pub use peers::{receive as receive_json, send as send_json};

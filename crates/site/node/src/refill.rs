@@ -9,6 +9,7 @@ use anyhow::Result;
 use keybraid_core::{AuditEntry, MachineId, Role};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
+use keybraid_tls::Identity;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -62,8 +63,13 @@ impl Refill {
     }
 
     async fn give(self, mut stream: Stream) -> Result<()> {
+        let caller = Identity::of_peer(stream.get_ref().1)?;
         loop {
             let ((time_ms, from), audit): (Ask, _) = (receive(&mut stream).await?, self.audit.clone());
+            // The connection may outlast the caller's certificate, or its place in the map.
+            let config = self.config.borrow().clone();
+            config.admit_node(&caller)?;
+            config.trust.check(&caller)?;
             let page: Page = spawn_blocking(move || audit.keys(time_ms, from)).await??;
             send(&mut stream, &page).await?;
         }

@@ -1,5 +1,8 @@
+use std::sync::Arc;
+
 use keybraid_core::NodeId;
-use keybraid_node::framing::{agree_version, read_frame};
+use keybraid_node::framing::{TRAIL_PROTOCOL, agree_version, read_frame};
+use keybraid_node::{receive_json, send_json};
 use keybraid_tls::{Authority, Credentials, Role, ServerName, peer_client};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -10,9 +13,14 @@ use super::*;
 use crate::harness::{chain, until};
 
 async fn dial_west(net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
+    dial_west_for(None, net, caller).await
+}
+
+async fn dial_west_for(protocol: Option<&[u8]>, net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(net.cluster.settings("west").unwrap().peer_listen).await.unwrap();
-    let connector = TlsConnector::from(peer_client(caller, &trust(net), "west").unwrap());
-    connector.connect(ServerName::try_from("west").unwrap(), socket).await.unwrap()
+    let mut tls = peer_client(caller, &trust(net), "west").unwrap();
+    Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.map(Vec::from));
+    TlsConnector::from(tls).connect(ServerName::try_from("west").unwrap(), socket).await.unwrap()
 }
 
 async fn wait_until_closed(stream: &mut TlsStream<TcpStream>) {
@@ -71,6 +79,28 @@ async fn revoking_a_nodes_certificate_ends_its_connection() {
     net.run(&format!("admin revoke-cert {}", file.display())).succeeds();
     wait_until_closed(&mut stream).await;
     assert!(agree_version(&mut dial_west(&net, &stolen).await).await.is_err());
+}
+
+#[tokio::test]
+async fn a_revoked_standby_can_read_no_more_of_the_trail() {
+    let mut net = Net::start(&NETWORK.replace(r#""west", apps"#, r#""west", standby = true, apps"#)).await;
+    // Its calls would take the place of ours.
+    net.cluster.kill(keybraid_core::MachineId::first(NodeId(0)).partner()).unwrap();
+    let stolen = authority(&net).issue(Role::Node, "west.standby", &[]).unwrap().credentials().unwrap();
+    let read_page = async |stream: &mut TlsStream<TcpStream>| {
+        send_json(stream, &(0..u64::MAX, 0)).await?;
+        receive_json::<serde_json::Value>(stream).await
+    };
+    let mut stream = eventually(async || {
+        let mut stream = dial_west_for(Some(TRAIL_PROTOCOL), &net, &stolen).await;
+        read_page(&mut stream).await.map(|_| stream)
+    })
+    .await;
+
+    let file = net.dir().join("stolen.pem");
+    std::fs::write(&file, stolen.identity.to_pem()).unwrap();
+    net.run(&format!("admin revoke-cert {}", file.display())).fails(1, "west");
+    assert!(read_page(&mut stream).await.is_err());
 }
 
 #[tokio::test]

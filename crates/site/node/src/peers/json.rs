@@ -3,19 +3,19 @@
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-use super::establish::Stream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAX_MESSAGE_BYTES: u32 = 64 << 20;
 
-pub async fn send(stream: &mut Stream, message: &(impl Serialize + ?Sized)) -> Result<()> {
+pub async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &(impl Serialize + ?Sized)) -> Result<()> {
     let json = serde_json::to_vec(message)?;
     stream.write_all(&[&u32::try_from(json.len())?.to_le_bytes()[..], &json].concat()).await?;
     Ok(stream.flush().await?)
 }
 
-pub async fn receive<T: DeserializeOwned + Send + 'static>(stream: &mut Stream) -> Result<T> {
+pub async fn receive<T: DeserializeOwned + Send + 'static>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<T> {
     let (length, mut json) = (stream.read_u32_le().await?, Vec::new());
     ensure!(length <= MAX_MESSAGE_BYTES, "a message of {length} bytes is too long");
     stream.take(length.into()).read_to_end(&mut json).await?;
