@@ -1,18 +1,61 @@
-//! The body of an operator's change to a node, which is also the form that news from another node
-//! takes. Queries of the audit trail are in `storage`.
+//! The bodies of an operator's calls to a node. Queries of the audit trail are in `storage`.
 
 use std::path::{Component, PathBuf};
 
 use keybraid_cluster::Deployment;
-use keybraid_node::admin_api::Update;
+use keybraid_core::{Action, AppName, Event, Input, Machine, MachineId, NodeId, Now, Output, Role};
+use keybraid_node::admin_api::{Thaw, Update};
 use keybraid_node::config::{Edition, Editions, Loaded, NodeSettings, change};
 
-use crate::Target;
 use crate::cluster::{copy_of, file};
+use crate::{Target, machines, texts};
 
 /// A node that takes a change must be able to start again, with the same configuration and storage key.
 pub const ADMIN_UPDATE: Target =
     Target { name: "admin_update", run: reconfigure, examples, test_inputs: 2000 };
+
+/// A node with nothing frozen carries on, and has nothing to write, whichever run is named.
+pub const THAW: Target = Target {
+    name: "thaw",
+    run: |input| {
+        let Ok(Thaw { run, discard }) = serde_json::from_slice(input) else { return false };
+        let (mut machine, mut actions) = (lone_machine(), Vec::new());
+        for run in [run, machine.status().run] {
+            machine.handle(START, Event::Node(Input::Thaw { run, discard }));
+            machine.poll(START, &mut actions);
+        }
+        assert!(!actions.iter().any(|action| matches!(action, Action::Node(Output::Commit(_)))));
+        assert_eq!(machine.role(), Role::Active);
+        true
+    },
+    examples: || {
+        texts(&[r#"{"run": 7, "discard": false}"#, r#"{"discard":true,"run":18446744073709551615}"#])
+    },
+    test_inputs: 3000,
+};
+
+/// A new node knows nothing of any application's stay at any node.
+pub const TESTIMONY: Target = Target {
+    name: "testimony",
+    run: |input| {
+        let Ok(stays) = serde_json::from_slice::<Vec<(AppName, NodeId)>>(input) else { return false };
+        let machine = lone_machine();
+        for said in stays.iter().map(|(application, home)| machine.testimony(application, *home)) {
+            assert_eq!((said.stays_ended, said.ceiling, said.sole_copies), (0, Some(0), 0));
+        }
+        true
+    },
+    examples: || texts(&[r#"[["alice", 0], ["Zoë", 1], ["", 65535]]"#]),
+    test_inputs: 3000,
+};
+
+const START: Now = Now { micros: 0, unix_ms: 0 };
+
+fn lone_machine() -> Machine {
+    let mut machine = machines::start(MachineId::first(NodeId(1)));
+    machine.poll(START, &mut Vec::new());
+    machine
+}
 
 fn reconfigure(input: &[u8]) -> bool {
     let Ok(update) = serde_json::from_slice::<Update>(input) else { return false };

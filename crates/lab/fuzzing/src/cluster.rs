@@ -36,7 +36,7 @@ fn scratch() -> TempDir {
     tempfile::tempdir().expect("a temporary folder")
 }
 
-fn files_under(root: &Path, folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn files_under(root: &Path, folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let entries = fs::read_dir(root.join(folder)).expect("the folder").flatten();
     let read = |path: PathBuf| match fs::read(root.join(&path)) {
         Ok(bytes) => vec![(path, bytes)],
@@ -52,12 +52,16 @@ pub fn file(name: &str) -> Vec<u8> {
 /// A new copy of one of the network's folders.
 pub fn copy_of(folder: &str) -> TempDir {
     let dir = scratch();
+    copy_into(dir.path(), folder);
+    dir
+}
+
+pub fn copy_into(dir: &Path, folder: &str) {
     for (path, bytes) in FILES.iter() {
-        let Ok(path) = path.strip_prefix(folder).map(|path| dir.path().join(path)) else { continue };
+        let Ok(path) = path.strip_prefix(folder).map(|path| dir.join(path)) else { continue };
         fs::create_dir_all(path.parent().expect("a file has a folder")).expect("room for the folder");
         fs::write(path, bytes).expect("room for the files");
     }
-    dir
 }
 
 pub const INVENTORY: Target = Target {

@@ -27,20 +27,20 @@ pub const EDITION_ORDER: Target = Target {
 const APPLICATIONS: usize = 6;
 const MAX_STEPS: usize = 32;
 
-fn text(name: &str) -> String {
+pub fn text(name: &str) -> String {
     String::from_utf8(file(name)).expect("text")
 }
 
-fn operator() -> Credentials {
+pub fn operator() -> Credentials {
     Pem { cert: text("operator.pem"), key: text("operator.key").into() }.credentials().expect("an identity")
 }
 
-fn first_edition() -> Edition {
+pub fn first_edition() -> Edition {
     Edition::parse(&text("nodes/a/edition.json")).expect("the network is signed")
 }
 
 /// Gives the node the update, and returns what it then has, which a restart must not change.
-fn offer(path: &Path, old: Loaded, update: Update) -> Loaded {
+pub fn offer(path: &Path, old: Loaded, update: Update) -> Loaded {
     let new = change(path, &old, update).0.unwrap_or(old);
     let restarted = Loaded::read(path).expect("the node would start");
     assert_eq!(restarted.revision, new.revision);
@@ -68,9 +68,12 @@ fn offer_signed(input: &[u8]) -> bool {
     true
 }
 
-fn sign(parents: &[Edition], applications: &[Application]) -> Update {
-    let mut files: BTreeMap<_, _> =
-        SharedFile::ALL.map(|shared| (shared, text(&format!("nodes/a/{}", shared.name())))).into();
+pub fn shared_files() -> BTreeMap<SharedFile, String> {
+    SharedFile::ALL.map(|shared| (shared, text(&format!("nodes/a/{}", shared.name())))).into()
+}
+
+pub fn sign(parents: &[Edition], applications: &[Application]) -> Update {
+    let mut files = shared_files();
     files.insert(SharedFile::Directory, directory_text(applications));
     let revocations = Revocations::of(&NetworkMap::default(), applications);
     let edition = Edition::sign(&operator(), parents, Vec::new(), &files, revocations).expect("an edition");
@@ -117,4 +120,59 @@ fn race(input: &[u8]) -> bool {
         listed.iter().map(|app| Application { revoked_before: times(app), ..app.clone() }).collect();
     assert_eq!(offer(&path, node, sign(&parents, &settled)).alarms().count(), 0);
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use keybraid_node::config::Refused;
+    use keybraid_tls::{Authority, Role};
+
+    use super::*;
+
+    /// The edition after the first, and its directory, which has this one application.
+    fn enrolling(name: &str, signer: &Credentials, revocations: Revocations) -> (Edition, String) {
+        let app = Application { name: name.into(), node: "a".into(), ..Default::default() };
+        let (directory, mut files) = (directory_text([&app]), shared_files());
+        files.insert(SharedFile::Directory, directory.clone());
+        (Edition::sign(signer, &[first_edition()], Vec::new(), &files, revocations).unwrap(), directory)
+    }
+
+    /// As in a catch-up, a node hears of the editions first, and is then sent one's files on their own.
+    fn catch_up(editions: &[&Edition], directory: String) -> Loaded {
+        let bundle = copy_of("nodes/a");
+        let path = bundle.path().join("node.toml");
+        let mut node = Loaded::read(&path).unwrap();
+        for edition in editions {
+            let (new, answer) = change(&path, &node, Update::shared(vec![(*edition).clone()], []));
+            assert!(matches!(answer, Err(Refused::Lacks(_))), "{answer:?}");
+            node = new.unwrap();
+        }
+        offer(&path, node, Update::shared(Vec::new(), [(SharedFile::Directory, directory)]))
+    }
+
+    #[test]
+    fn an_edition_that_awaits_its_files_is_not_put_in_force_once_its_signer_is_revoked() {
+        let ca = Pem { cert: text("authority.pem"), key: text("authority.key").into() };
+        let stolen = Authority::from_pem(ca).unwrap().issue(Role::Operator, "stolen", &[]).unwrap();
+        let stolen = stolen.credentials().unwrap();
+        let certs = [stolen.identity.key_id.clone()].into();
+        let (revoking, _) = enrolling("carol", &operator(), Revocations { certs, ..Default::default() });
+        let (mut forged, directory) = enrolling("mallory", &stolen, Revocations::default());
+        // Its number is the higher.
+        let files = shared_files().into_iter().chain([(SharedFile::Directory, directory.clone())]).collect();
+        forged = Edition::sign(&stolen, &[forged], Vec::new(), &files, Revocations::default()).unwrap();
+
+        let node = catch_up(&[&forged, &revoking], directory);
+        assert!(node.directory.find("mallory").is_none());
+        assert_eq!(node.editions.later().map(Edition::id).collect::<Vec<_>>(), [revoking.id()]);
+    }
+
+    #[test]
+    fn a_node_that_missed_a_race_takes_whichever_side_it_is_sent_the_files_of() {
+        let sides = ["carol", "dave"].map(|name| (name, enrolling(name, &operator(), Default::default())));
+        for (name, (_, directory)) in &sides {
+            let node = catch_up(&sides.each_ref().map(|(_, (edition, _))| edition), directory.clone());
+            assert!(node.directory.find(name).is_some(), "{name}");
+        }
+    }
 }

@@ -5,8 +5,10 @@
 mod admin;
 mod certificates;
 mod cluster;
+mod directory;
 mod edit;
 mod editions;
+mod exchanges;
 mod files;
 mod http;
 mod machines;
@@ -23,7 +25,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 30] = [
+pub const TARGETS: [Target; 36] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -32,6 +34,10 @@ pub const TARGETS: [Target; 30] = [
     storage::AUDIT_EXPORT,
     storage::AUDIT_QUERY,
     admin::ADMIN_UPDATE,
+    admin::THAW,
+    admin::TESTIMONY,
+    exchanges::CATCH_UP,
+    exchanges::TRAIL_REFILL,
     editions::EDITION,
     editions::EDITION_ORDER,
     http::ETSI_REQUEST,
@@ -54,6 +60,8 @@ pub const TARGETS: [Target; 30] = [
     cluster::CLUSTER_FILE,
     cluster::LOAD_KIT,
     cluster::BACKUP,
+    directory::RECORDS,
+    directory::PLAN,
 ];
 
 pub fn target(name: &str) -> &'static Target {

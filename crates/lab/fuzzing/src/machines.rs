@@ -23,7 +23,7 @@ const HAND_OVER_AT: u64 = 10;
 const SILENT_FROM: u64 = 20;
 const MOST_EVENTS: u32 = 20_000;
 
-fn start(id: MachineId) -> Machine {
+pub fn start(id: MachineId) -> Machine {
     let witnesses = vec![if id.node == PAIRED { WITNESS } else { PAIRED }];
     let config = Config {
         id: id.node,

@@ -73,7 +73,7 @@ fn value_of(key: u8) -> Secret {
     vec![key; 40 * usize::from(key)].into()
 }
 
-fn entry_of(key: u8) -> AuditEntry {
+pub fn entry_of(key: u8) -> AuditEntry {
     AuditEntry {
         unix_ms: u64::MAX / 4 + u64::from(key),
         event: AuditEvent::Issued,
@@ -118,10 +118,20 @@ fn edited_folder(edits: &[u8]) -> tempfile::TempDir {
     dir
 }
 
+/// A new store with a short trail.
+pub fn sample_store() -> (tempfile::TempDir, Store) {
+    let dir = edited_folder(&[]);
+    let store = open(&dir);
+    (dir, store)
+}
+
+pub fn open(dir: &tempfile::TempDir) -> Store {
+    Store::open(dir.path(), &IDENTITY, Retention::default()).expect("an undamaged store").0
+}
+
 fn query_trail(input: &[u8]) -> bool {
     let Ok(query) = serde_json::from_slice::<AuditQuery>(input) else { return false };
-    let dir = edited_folder(&[]);
-    let (store, _) = Store::open(dir.path(), &IDENTITY, Retention::default()).expect("an undamaged store");
+    let (_dir, store) = sample_store();
     let all = store.audit().query(&AuditQuery::default()).expect("the whole trail").entries;
     assert_eq!(all.len(), usize::from(RECORDS));
     let is_wanted = |(number, entry): &&(u64, AuditEntry)| {

@@ -78,6 +78,14 @@ pub async fn pull(mut deployment: Deployment) -> Result<(Deployment, Pulled)> {
     Ok((deployment, pulled))
 }
 
+/// The part of [`pull`] that needs no node: puts an edition's files in place of the directory's.
+pub fn adopt_edition(deployment: Deployment, edition: &Edition, files: &Files) -> Result<Deployment> {
+    let mut change = Transaction::default();
+    adopt(&deployment.layout, edition, files, &mut change)?;
+    change.commit(deployment.layout.root())?;
+    deployment.reopen()
+}
+
 /// The changes that led to `editions` but not to `other`.
 pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Change> {
     let mut seen: HashSet<&str> = other.into_iter().flat_map(Edition::changes).map(|(id, _)| id).collect();
@@ -133,6 +141,8 @@ fn adopt(
         ensure!(files::descends(&name), "{edition} has a file outside the directory, {name:?}");
         let path = layout.root().join(name);
         let Ok(cert) = files::only_certificates(&text) else {
+            let is_settings = path.extension().is_some_and(|kind| kind == "toml" || kind == "json");
+            ensure!(is_settings, "{edition} has a file of an unknown kind, {path:?}");
             change.update(path, &text);
             continue;
         };
@@ -140,6 +150,11 @@ fn adopt(
             continue;
         }
         superseded.extend(set_key_aside(&path.with_extension("key"), &cert, change));
+        // A key may share the certificate's file.
+        let is_more = |old: &str| files::has_private_key(old) || files::only_certificates(old).is_err();
+        if change.read(&path).is_some_and(|old| is_more(&old)) {
+            superseded.extend(set_aside(&path, change));
+        }
         change.update(path, &cert);
     }
     Ok(superseded)
@@ -149,8 +164,13 @@ fn adopt(
 fn set_key_aside(path: &Path, cert: &str, change: &mut Transaction) -> Option<PathBuf> {
     let pem = Pem { cert: cert.into(), key: change.read(path)? };
     pem.credentials().err()?;
-    let aside = (1..).map(|n| path.with_added_extension(format!("old{n}"))).find(|aside| !aside.exists())?;
-    change.write(aside.clone(), pem.key, Durability::Synced);
+    set_aside(path, change)
+}
+
+fn set_aside(path: &Path, change: &mut Transaction) -> Option<PathBuf> {
+    let mut names = (1..).map(|n| path.with_added_extension(format!("old{n}")));
+    let aside = names.find(|aside| !change.will_exist(aside))?;
+    change.write(aside.clone(), change.read(path)?, Durability::Synced);
     change.remove(path.into());
     Some(aside)
 }

@@ -93,7 +93,10 @@ fn advance(
 ) -> Result<(Loaded, Vec<Replacement>), Refused> {
     let offered = update.editions.first().cloned();
     let is_offered = |edition: &Edition| offered.as_ref().is_some_and(|offered| offered.id() == edition.id());
-    let next = editions.later().max_by_key(|edition| (is_offered(edition), edition.number())).cloned();
+    // Another node sends the files after their edition, and a signer's CA may be revoked in between.
+    let believed = editions.later().filter(|edition| edition.was_signed_under(&old.trust));
+    let next =
+        believed.max_by_key(|edition| (is_offered(edition), update.fits(edition), edition.number())).cloned();
     next.into_iter().for_each(|next| editions.put_in_force(next));
 
     match &editions.in_force {

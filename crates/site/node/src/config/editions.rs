@@ -62,9 +62,12 @@ impl Editions {
         self.in_force = Some(edition);
     }
 
-    /// Those set aside that come after the one in force.
+    /// Those set aside that come after the one in force, unless their signer has been revoked meanwhile.
     pub fn later(&self) -> impl Iterator<Item = &Edition> {
-        self.aside.iter().filter(|aside| self.in_force.as_ref().is_none_or(|old| aside.supersedes(old)))
+        self.aside.iter().filter(|aside| {
+            self.in_force.as_ref().is_none_or(|old| aside.supersedes(old))
+                && !self.all().any(|held| aside.has_signer_in(&held.revocations))
+        })
     }
 
     /// Those that raced with the one in force, or with each other to follow it.

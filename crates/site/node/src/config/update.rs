@@ -73,6 +73,13 @@ impl Update {
         }
     }
 
+    /// Whether each shared file that it holds is the edition's.
+    pub(super) fn fits(&self, edition: &Edition) -> bool {
+        let texts = [&self.map, &self.directory, &self.ca, &self.records];
+        let mut files = SharedFile::ALL.into_iter().zip(texts);
+        files.all(|(file, text)| text.as_ref().is_none_or(|text| edition.has(file, text)))
+    }
+
     pub(super) fn has_own_files(&self) -> bool {
         self.settings.is_some() || self.cert.is_some() || self.key.is_some() || !self.device_files.is_empty()
     }
