@@ -25,6 +25,8 @@ pub(crate) struct Env {
     pub started_at: Micros,
     /// When the node last ran after being held up, as by a pause.
     pub resumed_at: Micros,
+    /// Until when applications may have been calling an earlier process of this node.
+    pub copy_may_run_until: Option<Micros>,
     pub journal: Journal,
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
@@ -46,6 +48,7 @@ impl Env {
             unix_ms: now.unix_ms,
             started_at: now.micros,
             resumed_at: now.micros,
+            copy_may_run_until: None,
             journal: Journal::default(),
             out: Vec::new(),
             alarms: BTreeSet::new(),

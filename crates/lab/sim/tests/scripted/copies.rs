@@ -1,7 +1,7 @@
 //! Two processes run as one node.
 
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, Refusal, Role, SECOND};
-use keybraid_sim::world::{Fault, Partition};
+use keybraid_sim::world::{DiskFate, Fault, Partition};
 
 use crate::net::*;
 
@@ -89,4 +89,23 @@ fn a_copy_that_any_peer_calls_replaced_does_not_say_that_a_key_is_unknown() {
     let keys = net.ask(&pair).unwrap();
     assert_eq!(net.status(B).machine.role, Role::Active);
     assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+}
+
+#[test]
+fn a_key_that_was_bound_with_a_copy_is_not_called_unknown_however_long_its_source_is_down() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    let (copy, pause) = (net.begin(copy_of(B, false)), net.begin(Fault::Pause(B)));
+    net.wait(SECOND);
+    let keys = net.ask(&pair).unwrap();
+    let source_is_down = net.kill(A, DiskFate::Kept);
+    net.end(copy);
+    net.wait(2 * SECOND);
+    net.end(pause);
+    for _ in 0..20 {
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        net.wait(500 * MILLISECOND);
+    }
+    net.end(source_is_down);
+    net.collect_within(5 * SECOND, &pair, &keys);
 }

@@ -22,6 +22,8 @@ const TICK: Micros = 200 * MILLISECOND;
 /// A driver that leaves the node alone for this long has been held up.
 const HELD_UP: Micros = TICK + 100 * MILLISECOND;
 const EXPIRE_EVERY: Micros = SECOND;
+/// News of a second copy comes several times in this long, while it runs.
+const COPY_NEWS_LASTS: Micros = SECOND;
 
 /// One run of one node. The [crate's page](crate) shows how to drive it.
 pub struct Node {
@@ -188,6 +190,11 @@ impl Node {
         }
     }
 
+    /// A peer says that an earlier process of this node is running.
+    pub(crate) fn on_copy_seen(&mut self) {
+        self.env.copy_may_run_until = Some(self.env.now + COPY_NEWS_LASTS);
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.is_leased()
     }
@@ -275,6 +282,6 @@ impl Node {
         witnesses.advance(env, stocks.serials());
         self.notes_for_others.advance(env);
         carrier.each_link(|link| link.on_progress());
-        stocks.on_progress();
+        stocks.on_progress(env);
     }
 }

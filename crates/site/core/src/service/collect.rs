@@ -44,7 +44,7 @@ impl Slaves {
         }
         let (mut denied, mut unsure) = (None, None);
         for key in &request.ids {
-            match stocks.find(env, request, *key) {
+            match stocks.find(env, request, arrived, *key) {
                 Finding::Unconfirmed if env.now < arrived + EVIDENCE_WAIT => {
                     unsure = unsure.or(Some(Refusal::Overloaded))
                 }

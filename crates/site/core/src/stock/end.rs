@@ -18,11 +18,12 @@ use crate::pool::Ruling;
 use crate::wire::{
     Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
-use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
 const BAD_FRAME_ALARM: Micros = 5 * SECOND;
+const ASK_SPACING: Micros = 30 * MILLISECOND;
 
 enum Role {
     Source(Box<Source>),
@@ -98,6 +99,17 @@ impl End {
         if !self.shared.channel.is_open() {
             self.shared.channel.probe(env);
         }
+    }
+
+    /// Whether the peer has spoken since then, in a session whose ledgers are compared. If not, it is asked to.
+    pub fn is_in_step_since(&mut self, env: &mut Env, since: Micros) -> bool {
+        let channel = &mut self.shared.channel;
+        let is_in_step =
+            channel.is_open() && self.ledger_sync.is_in_step() && channel.liveness.heard >= since;
+        if !is_in_step {
+            channel.probe_every(env, ASK_SPACING);
+        }
+        is_in_step
     }
 
     /// Returns false if a session must open first.

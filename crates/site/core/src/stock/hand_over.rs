@@ -8,7 +8,9 @@ use super::{Order, Stocks};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId};
-use crate::{AppName, CollectRequest, Denied, FullQuota, KeyId, Progress, Refusal, RetryToken, Served};
+use crate::{
+    AppName, CollectRequest, Denied, FullQuota, KeyId, Micros, Progress, Refusal, RetryToken, Served,
+};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -88,7 +90,7 @@ impl Stocks {
 /// For slaves.
 impl Stocks {
     /// If the answer depends on another node, this opens a session with it.
-    pub fn find(&mut self, env: &mut Env, request: &CollectRequest, id: KeyId) -> Finding {
+    pub fn find(&mut self, env: &mut Env, request: &CollectRequest, asked_at: Micros, id: KeyId) -> Finding {
         let Some(stock) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
         let claim = KeyClaim { id, master: request.master.clone(), slave: request.slave.clone() };
         let Common { ledger, seeker, .. } = &mut self.common;
@@ -107,7 +109,11 @@ impl Stocks {
                     ),
                     false => Denied::NotFound,
                 };
-                let is_absent = ledger.would_hold(stock, id.untagged()) || env.is_retired(stock.source);
+                // A later key may have been bound with a second copy of this node, which only the source knows.
+                let is_absent = stock.source == env.me()
+                    || ledger.find_account(stock).is_some_and(|account| id.untagged() <= account.complete_to)
+                    || env.is_retired(stock.source)
+                    || is_caught_up && self.table.activate(env, stock).is_in_step_since(env, asked_at);
                 match elsewhere {
                     Denied::NotFound if !is_absent => (Finding::Unsure(Refusal::CatchingUp), true),
                     Denied::Refused(refusal) => (Finding::Unsure(refusal), !is_absent),

@@ -172,7 +172,10 @@ impl Stocks {
     }
 
     /// A sync has finished, a witness has answered or a timer is due.
-    pub fn on_progress(&mut self) {
+    pub fn on_progress(&mut self, env: &mut Env) {
+        while let Some(stock) = self.common.ledger.next_erased(env) {
+            self.table.activate(env, stock);
+        }
         self.table.activate_waiting();
     }
 

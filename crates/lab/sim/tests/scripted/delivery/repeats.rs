@@ -82,3 +82,49 @@ fn once_a_reply_with_a_token_is_read_only_that_token_gets_it_again() {
     net.restart(&[B], DiskFate::Empty);
     assert!(net.collect_within(5 * SECOND, &with(1), &keys).possible_repeat);
 }
+
+/// The disk is too recent for the witnesses to know it for old, and the source has erased the key.
+#[test]
+fn a_key_that_an_old_disk_brings_back_gets_its_time_again_if_it_is_served() {
+    let (mut net, pair, keys) = unread();
+    net.wait(2900 * MILLISECOND);
+    let old_disk = net.back_up();
+    net.within(SECOND, |net| is_erased(net, &keys));
+    let source_is_down = net.kill(A, DiskFate::Kept);
+    net.restart(&[B], old_disk);
+    net.wait(300 * MILLISECOND);
+    assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
+    net.end(source_is_down);
+    net.wait(2 * SECOND);
+    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+}
+
+#[test]
+fn the_source_keeps_a_key_for_as_long_as_a_crash_could_start_its_time_again() {
+    for restart_source in [false, true] {
+        let (mut net, pair, keys) = unread();
+        net.wait(2900 * MILLISECOND);
+        let slow = net.begin(Fault::SlowDisk { node: B, sync_time: 10 * SECOND });
+        net.wait(SECOND);
+        if restart_source {
+            net.restart(&[A], DiskFate::Kept);
+        }
+        net.wait(SECOND);
+        net.end(slow);
+        net.restart(&[B], DiskFate::Kept);
+        net.wait(2 * SECOND);
+        assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+        net.within(4 * SECOND, |net| is_erased(net, &keys));
+    }
+}
+
+#[test]
+fn the_time_does_not_run_at_a_second_copy_while_the_slave_may_be_calling_the_first() {
+    let (mut net, pair, keys) = unread();
+    net.wait(SECOND);
+    let copy = net.begin(Fault::SecondCopy { node: B, copy_is_left: true });
+    net.wait(10 * SECOND);
+    net.end(copy);
+    net.wait(2900 * MILLISECOND);
+    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+}

@@ -10,11 +10,13 @@
 //! | was read, and had a retry token   | Its slave, with that token              | After [`LINGER`] |
 //! | was read, and had none            | Nobody                                  | At once          |
 
+use std::collections::VecDeque;
+
 use super::key::Handover;
 use super::linger::{LINGER, Lingering};
 use super::{Arrival, Ending, HeldKey, Issued, Ledger};
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
 use crate::{AuditEvent, CollectRequest, KeyId, Micros, Progress, Served};
@@ -24,11 +26,24 @@ pub(super) struct Handovers {
     /// Written since the last tick, or loaded. Most are read so soon that they need no record.
     recent: Vec<(StockId, KeyId)>,
     lingering: Lingering<(StockId, KeyId)>,
+    /// Their time is over, but a crash would bring them back and start it again. Until their erasure
+    /// is durable, the other node must therefore keep its copies.
+    erasing: VecDeque<Pending>,
+    erasing_keys: VecDeque<(StockId, KeyId)>,
 }
 
 impl Handovers {
     pub fn load(&mut self, stock: StockId, untagged: KeyId) {
         self.recent.push((stock, untagged));
+    }
+
+    pub fn await_erasure(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        self.erasing.push_back(env.journal.once_durable(()));
+        self.erasing_keys.push_back((stock, untagged));
+    }
+
+    pub fn erasing(&self, stock: StockId) -> Vec<KeyId> {
+        self.erasing_keys.iter().filter(|(of, _)| *of == stock).map(|(_, untagged)| *untagged).collect()
     }
 }
 
@@ -108,11 +123,28 @@ impl Ledger {
 
     pub(super) fn end_handovers(&mut self, env: &mut Env) {
         while let Some((since, (stock, untagged))) = self.handovers.lingering.pop_due(env) {
-            let is_over = |held: &HeldKey| held.handover.since == Some(since) && !held.handover.is_sending;
-            if self.get(stock, untagged).is_some_and(is_over) {
-                self.finish_collected(env, stock, untagged, since);
+            let Some(HeldKey { handover, .. }) = self.get_mut(stock, untagged) else { continue };
+            if handover.since != Some(since) || handover.is_sending {
+                continue;
+            }
+            // An earlier process wrote the reply, and the slave may still be calling that one.
+            if !handover.was_written && env.copy_may_run_until.is_some_and(|until| env.now < until + LINGER) {
+                handover.since = Some(env.now);
+                self.handovers.lingering.push(env.now, (stock, untagged));
+            } else {
+                self.finish(env, stock, untagged, Ending::Lapsed);
             }
         }
+    }
+
+    /// Returns the stock of a lapsed key that can now be reported.
+    pub fn next_erased(&mut self, env: &Env) -> Option<StockId> {
+        env.journal.release_next(&mut self.handovers.erasing)?;
+        let (stock, untagged) = self.handovers.erasing_keys.pop_front()?;
+        let account = self.account(stock);
+        account.to_report.push(untagged);
+        account.report_by = Some(env.now);
+        Some(stock)
     }
 
     /// Whether the key came from a disk that may be old, and so may have been finished long ago.

@@ -33,6 +33,8 @@ use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
     Collected,
+    /// Its slave's time to ask again is over. The other node is told once the erasure is durable.
+    Lapsed,
     /// It was never issued.
     Unused,
     Expired,
@@ -179,20 +181,24 @@ impl Ledger {
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
-        // A slave that has moved to the source has its own time to ask again, whatever its old home says.
-        let is_handed_over = |held: &HeldKey| held.handover.is_sending || held.handover.was_written;
+        // A reply from this run gives the slave its own time to ask again, whatever its old home or
+        // an earlier run has reported.
         if ending == Ending::Reported
-            && stock.source == env.me()
-            && self.get(stock, untagged).is_some_and(is_handed_over)
+            && let Some(HeldKey { handover, .. }) = self.get_mut(stock, untagged)
+            && (handover.is_sending || handover.was_written)
         {
+            handover.since.get_or_insert(env.now);
             return;
         }
         let Some(HeldKey { stored, is_counted, .. }) = self.remove(env, stock, untagged) else { return };
         env.journal.delete(Record::Key(stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
-        if ending != Ending::Reported && stock.source != stock.destination && !stock.is_for_guests() {
-            account.to_report.push(untagged);
+        match ending {
+            _ if stock.source == stock.destination || stock.is_for_guests() => {}
+            Ending::Reported => {}
+            Ending::Lapsed => self.handovers.await_erasure(env, stock, untagged),
+            _ => account.to_report.push(untagged),
         }
         if let (Ending::Expired, Some(issued), Some(key)) = (ending, &stored.issued, &stored.key)
             && is_counted
@@ -213,10 +219,11 @@ impl Ledger {
         }
     }
 
-    /// The keys that have been handed over since the source last asked, and are not finished.
+    /// The keys that have been handed over since the source last asked, and cannot be reported finished.
     pub fn take_collected(&mut self, stock: StockId) -> Vec<KeyId> {
+        let erasing = self.handovers.erasing(stock);
         let Account { collected, entries, .. } = self.account(stock);
-        collected.drain(..).filter(|untagged| entries.contains_key(untagged)).collect()
+        collected.drain(..).filter(|untagged| entries.contains_key(untagged)).chain(erasing).collect()
     }
 
     /// Erases the keys that this node has issued to an application, or for it.

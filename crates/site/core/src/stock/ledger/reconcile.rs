@@ -44,6 +44,7 @@ impl Listing {
 impl Ledger {
     /// The messages that open a session. They replace any reports that were still to be made.
     pub fn listing(&mut self, stock: StockId) -> Vec<StockMessage> {
+        let erasing = self.handovers.erasing(stock);
         let account = self.account(stock);
         account.to_report.clear();
         let entries: Vec<_> = account.entries.iter().collect();
@@ -56,7 +57,13 @@ impl Ledger {
         };
         let complete_to = Some(account.complete_to);
         let last = StockMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
-        entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]).collect()
+        let still_stored = |ids: &[KeyId]| StockMessage::Ledger {
+            held: ids.to_vec(),
+            missing: Vec::new(),
+            complete_to: None,
+        };
+        let erasing = erasing.chunks(IDS_PER_MESSAGE).map(still_stored);
+        entries.chunks(IDS_PER_MESSAGE).map(part).chain(erasing).chain([last]).collect()
     }
 
     /// Returns the keys that this node must send again.
