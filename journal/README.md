@@ -54,5 +54,6 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 - [baseline](baseline.md): the first commit that passed a full drill.
 - [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.
+- [stalls-and-ceiling](stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
 - [peers](peers.md): side by side with `pqkd-relay`.
 - [separate-machines](separate-machines.md): up to 1,000 nodes on real machines.
