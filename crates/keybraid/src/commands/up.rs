@@ -49,6 +49,7 @@ async fn supervise(cluster: &mut Cluster, started: Instant) -> Result<()> {
         tracing::debug!("{slow:#}");
     }
     announce(cluster, &cluster.publish()?, started)?;
+    mention_frozen_key(cluster).await?;
 
     loop {
         for ended in cluster.newly_ended() {
@@ -76,5 +77,18 @@ fn announce(cluster: &Cluster, file: &ClusterFile, started: Instant) -> Result<(
          Dashboard: {dashboard}",
         path.display()
     );
+    Ok(())
+}
+
+/// Resuming restarts every node, so none can vouch for another's disk.
+async fn mention_frozen_key(cluster: &Cluster) -> Result<()> {
+    let reports = cluster.operator()?.statuses().await;
+    if reports.iter().any(|(_, report)| report.as_ref().is_ok_and(|report| report.status.frozen_bytes > 0)) {
+        let dir = cluster.layout().root().display();
+        let _ = writeln!(
+            std::io::stdout(),
+            "Stored key is frozen. Run `keybraid admin --dir {dir} thaw`, with --discard if this directory is a restored copy."
+        );
+    }
     Ok(())
 }
