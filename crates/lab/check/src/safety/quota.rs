@@ -34,6 +34,8 @@ pub(super) struct Account {
 #[derive(Clone, Copy)]
 struct Keys {
     count: u32,
+    /// The nodes that stored them, which may no longer be the pair's.
+    ends: Option<(NodeId, NodeId)>,
     /// Infinite while the call waits, since a paused node may yet serve it.
     issued_by_s: f64,
     /// The call had an `Idempotency-Key`, so the node's disk says whose keys they are.
@@ -50,6 +52,7 @@ impl Safety {
         let (account, outlive_restarts) = (self.accounts.entry(pair).or_default(), request.retry.is_some());
         let keys = Keys {
             count: request.count,
+            ends: Some((node, request.slave_node)),
             issued_by_s: f64::INFINITY,
             outlive_restarts,
             finished_s: None,
@@ -68,10 +71,16 @@ impl Safety {
         if outlive_restarts && matches!(reply, Err(Denied::Refused(Refusal::Overloaded))) {
             return self.left_in_doubt(at_s, (pair, number));
         }
-        account.in_doubt.remove(&number);
+        let ends = account.in_doubt.remove(&number).map_or(account.ends, |keys| keys.ends);
         for (id, _) in reply.iter().flat_map(|served| &served.keys) {
-            let key =
-                Keys { count: 1, issued_by_s: at_s, outlive_restarts, finished_s: None, lingers: false };
+            let key = Keys {
+                count: 1,
+                ends,
+                issued_by_s: at_s,
+                outlive_restarts,
+                finished_s: None,
+                lingers: false,
+            };
             account.keys.entry(*id).or_insert(key);
         }
         if matches!(reply, Err(Denied::Refused(Refusal::Quota))) {
@@ -116,7 +125,11 @@ impl Safety {
         let ends = account.and_then(|account| account.ends);
         let all =
             account.into_iter().flat_map(|account| account.keys.values().chain(account.in_doubt.values()));
-        all.filter_map(move |keys| Some((keys.count_until_s(ends?, lifetime_s, &self.outages), keys.count)))
+        let until_s = move |keys: &Keys| {
+            let each = [keys.ends, ends].into_iter().flatten();
+            each.map(|ends| keys.count_until_s(ends, lifetime_s, &self.outages)).reduce(f64::max)
+        };
+        all.filter_map(move |keys| Some((until_s(keys)?, keys.count)))
             .filter(move |(until_s, _)| now_s < *until_s)
     }
 }
