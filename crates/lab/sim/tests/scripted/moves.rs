@@ -184,6 +184,22 @@ fn a_slave_that_loses_a_reply_at_each_home_has_its_time_to_ask_again_at_the_seco
 }
 
 #[test]
+fn an_unread_reply_at_the_old_home_does_not_end_a_key_that_the_new_home_has_asked_for() {
+    let (mut net, mut mover, pair, moved) =
+        (Net::warm(), Mover::default(), Pair::a_to_b(), Pair::new(0, A, R1));
+    let waiting = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &waiting, Delivery::Unread);
+    relocate(&mut net, &mut mover, "slave-0", B, R1);
+    net.wait(2 * SECOND);
+    net.collect_with(&moved, &waiting, Delivery::Unread);
+    net.wait(2 * SECOND);
+    net.restart(&[R1], DiskFate::Empty);
+    net.collect_within(5 * SECOND, &moved, &waiting);
+    net.wait(5 * SECOND);
+    assert!(!is_on_a_disk(&net, &waiting));
+}
+
+#[test]
 fn keys_wait_for_a_silent_holder_and_are_gone_once_it_is_retired() {
     let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
     let [first, second] = [(); 2].map(|()| net.ask(&Pair::new(0, A, A)).unwrap());

@@ -217,7 +217,8 @@ impl End {
             }
             (StockMessage::KnownMoves(count), Role::Destination(end)) => end.known_moves = count,
             (StockMessage::Seek(claim, stays), Role::Source(_)) => {
-                let Some(sighting) = forwarding::sight(env, &common.ledger, shared.id, &claim, stays) else {
+                let Some(sighting) = forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays)
+                else {
                     return;
                 };
                 if sighting == Sighting::Coming {

@@ -187,8 +187,8 @@ fn report_lost(env: &mut Env, KeyClaim { id, master, slave }: KeyClaim) {
 
 /// A holder's answer to `asker`, who knows of `stays`. `None` if it cannot say yet.
 pub(super) fn sight(
-    env: &Env,
-    ledger: &Ledger,
+    env: &mut Env,
+    ledger: &mut Ledger,
     asker: StockId,
     claim: &KeyClaim,
     stays: u32,
@@ -203,8 +203,11 @@ pub(super) fn sight(
         Some(Sighting::WrongPair)
     } else if held.handover.is_read {
         Some(Sighting::Finished)
+    } else if ledger.may_be_stale(env, stock, untagged) {
+        None
     } else {
-        (!ledger.may_be_stale(env, stock, untagged)).then_some(Sighting::Coming)
+        ledger.call_off_handover(env, stock, untagged);
+        Some(Sighting::Coming)
     }
 }
 

@@ -103,6 +103,17 @@ impl Ledger {
         }
     }
 
+    /// The slave is asking at a new home, so it did not read this node's reply. Its time to ask again
+    /// now runs there, and this copy must outlast it.
+    pub fn call_off_handover(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        let Some(HeldKey { stored, handover, in_doubt, .. }) = self.get_mut(stock, untagged) else { return };
+        *in_doubt |= std::mem::take(handover).was_written;
+        if std::mem::take(&mut stored.is_handed_over) {
+            env.journal.put(Record::Key(stock, untagged), stored);
+        }
+        self.handovers.recent.retain(|key| *key != (stock, untagged));
+    }
+
     /// Records which keys have been handed over, so that a restart keeps them for [`LINGER`] and
     /// not for their lifetime.
     pub fn store_handovers(&mut self, env: &mut Env) {
