@@ -197,6 +197,9 @@ impl Active {
             parts.disk.is_unreadable = true;
             return false;
         }
+        if !self.is_serving(parts) {
+            self.node.iter_mut().for_each(|node| node.on_fenced(parts.port.now));
+        }
         self.run_node(parts);
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
         let is_covered = self.is_covered(parts);

@@ -190,6 +190,11 @@ impl Node {
         }
     }
 
+    /// No reply can leave the machine at present, which to applications is like a pause.
+    pub(crate) fn on_fenced(&mut self, now: Now) {
+        self.env.resumed_at = now.micros;
+    }
+
     /// A peer says that an earlier process of this node is running.
     pub(crate) fn on_copy_seen(&mut self) {
         self.env.copy_may_run_until = Some(self.env.now + COPY_NEWS_LASTS);

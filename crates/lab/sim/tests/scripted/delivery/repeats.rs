@@ -1,7 +1,7 @@
 //! A slave that does not read its reply, and has no `Idempotency-Key`.
 
-use keybraid_core::{Denied, MILLISECOND, SECOND, Served};
-use keybraid_sim::world::{Delivery, DiskFate, Fault};
+use keybraid_core::{Denied, MILLISECOND, SECOND, Served, Side};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Which};
 
 use crate::net::*;
 
@@ -127,4 +127,23 @@ fn the_time_does_not_run_at_a_second_copy_while_the_slave_may_be_calling_the_fir
     net.end(copy);
     net.wait(2900 * MILLISECOND);
     assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+}
+
+/// The machine that was cut off ends up with the later disk, since its partner's is restored.
+#[test]
+fn the_time_does_not_run_at_a_machine_that_cannot_reply() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().add_standby(B);
+    net.wait(2 * SECOND);
+    let keys = net.ask(&pair).unwrap();
+    let disk = net.back_up();
+    assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
+    net.wait(2 * SECOND);
+    let cut = net.begin(Fault::Cut(B, Cut::Everyone).at(Which::Side(Side::First)));
+    net.wait(SECOND);
+    let down = net.begin(Fault::Kill(B, Crash { disk, ..Crash::default() }).at(Which::Side(Side::Second)));
+    net.wait(2 * SECOND);
+    net.end(cut);
+    net.end(down);
+    assert!(net.collect_within(2 * SECOND, &pair, &keys).possible_repeat);
 }
