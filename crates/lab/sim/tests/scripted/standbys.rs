@@ -233,6 +233,24 @@ fn a_second_copy_of_either_machine_waits_and_raises_an_alarm() {
     }
 }
 
+/// The copy's connections are the newest, and it reads nothing that is meant for the node.
+#[test]
+fn a_second_copy_that_waits_is_sent_none_of_the_nodes_packets() {
+    for which in [Which::Active, Which::Standby] {
+        let (mut net, there) = covered();
+        let pairs = [&there, &Pair::new(1, B, A), &Pair::new(2, R1, A), &Pair::new(3, A, R1)];
+        rekey_closely(&mut net, SECOND, &pairs);
+        let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false }.at(which));
+        rekey_closely(&mut net, 6 * SECOND, &pairs);
+        assert!(net.status(A).links.iter().all(|link| link.usable));
+        // A new incarnation must announce itself to the holder, and not to the copy.
+        net.world().hand_over(R1);
+        rekey_closely(&mut net, SECOND, &pairs);
+        net.end(copy);
+        rekey_closely(&mut net, SECOND, &pairs);
+    }
+}
+
 #[test]
 fn a_collected_key_leaves_both_disks() {
     let (mut net, pair) = covered();

@@ -53,20 +53,27 @@ pub(super) struct Directory {
 
 impl Directory {
     pub fn send(&self, port: &mut Port, to: NodeId, bytes: Vec<u8>) {
-        let (now, peer) = (port.time(), self.peers.get(&to));
-        let holder = peer.and_then(|peer| Some((peer, peer.holder?.line)));
-        let line = holder.filter(|(peer, _)| now < peer.contested_until).map(|(_, line)| line.serial);
         let mut machine = MachineId::first(to);
         if port.is_paired(to) {
-            match holder.filter(|(peer, _)| now < peer.heard + TRUSTED_FOR) {
-                Some((_, line)) => machine = line.machine,
+            let trusted = self.peers.get(&to).filter(|peer| port.time() < peer.heard + TRUSTED_FOR);
+            match trusted.and_then(|peer| peer.holder) {
+                Some(holder) => machine = holder.line.machine,
                 None => {
-                    port.out.push(Action::Send { to: machine.partner(), line: None, bytes: bytes.clone() })
+                    let (to, bytes) = (machine.partner(), bytes.clone());
+                    port.out.push(Action::Send { to, line: self.line_to(port, to), bytes })
                 }
             }
         }
-        let line = line.filter(|_| holder.is_some_and(|(_, line)| line.machine == machine));
-        port.out.push(Action::Send { to: machine, line, bytes });
+        port.out.push(Action::Send { to: machine, line: self.line_to(port, machine), bytes });
+    }
+
+    /// The holder's connection, if the newest one to its machine may be a copy's. Where there is a
+    /// standby that is always so, since a copy waits there without announcing itself.
+    fn line_to(&self, port: &Port, machine: MachineId) -> Option<u64> {
+        let peer = self.peers.get(&machine.node)?;
+        let line = peer.holder?.line;
+        let is_in_doubt = port.is_paired(machine.node) || port.time() < peer.contested_until;
+        (is_in_doubt && line.machine == machine).then_some(line.serial)
     }
 
     pub fn tell(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
@@ -74,7 +81,7 @@ impl Directory {
     }
 
     pub fn tell_connected(&self, port: &mut Port, message: MachineMessage) {
-        self.connected.iter().for_each(|machine| port.send(*machine, None, message));
+        self.connected.iter().for_each(|machine| port.send(*machine, self.line_to(port, *machine), message));
     }
 
     /// Returns whether it may be a connection to the holder.
