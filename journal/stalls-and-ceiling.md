@@ -79,7 +79,10 @@ release, since `enc_keys` must still wait for a sync. `large-keys` served 53,000
 
 The three clusters whose memory was read ran at once on the slowest machine, with one disk. All missed rekeys: the release 123 of 270,000 on
 2 cores, today's build 1,773 on 2, and with standbys 19,303 on 4, where the checker also reported 18 violations. It reported 20 in the
-worse run of `two-cores` with standbys. Those two reports were not kept.
+worse run of `two-cores` with standbys. Those two reports were not kept, so the overload was repeated:
+`taskset -c 0-1 keybraid drill steady --standbys --head-start 35 --duration 30`, at load 1 on the slowest machine and 1.3 on two others.
+Each run had 119 to 202 takeovers, thousands of hung calls, and 43 to 132 keys that were never collected. Whether those keys were lost, or
+the cluster was still overloaded when the slaves gave up, was not traced.
 
 Three alternating runs of 7 s at `4061037`, on a 32-core machine of about half the speed, with the cores that each case names:
 
