@@ -34,3 +34,8 @@ the median of three runs of five.
 
 That removed a third of the extra time, not the half that its commit's subject claims. The profile of the slower build was flat. Each change still
 reads every node's settings and certificate to sign them, links two files into every bundle, and syncs each bundle's folder.
+
+## Cost at 1,000 nodes
+
+With 1,000 real nodes and 2,200 links on one busy 32-core machine, at 450 rekeys a second, a refresh took 45 to 95 ms and 650 kB.
+The page kept Chromium's main thread 36% busy, with no GPU.

@@ -41,3 +41,8 @@ The second path costs Tidewater 0.6% of its bound. On generated 60-node networks
 A link's price times its rate limits what doubling it can add, so we first tried only the 12 highest.
 On Tidewater that found the best (1.299) but missed the next four (1.297 to 1.291), reporting 1.286
 instead: with 63 links full at once, prices hold only for small changes. We now try 64.
+
+## Times of `plan`
+
+With `RAYON_NUM_THREADS=2`, in a release build on a busy AMD EPYC machine: `steady` took 1.9 s, `crashes` (15 phases) 5.1 s, and 1,000
+generated nodes (8 phases) 4.5 s. The slowest network tried, 17 joined copies of Tidewater that are all near their bound, took 51 s.
