@@ -73,6 +73,14 @@ impl Recorder {
     pub fn new(faults: &[Planned], standbys: &[NodeId]) -> Self {
         let unsettled =
             || faults.iter().filter_map(|planned| Some((planned, unsettling(planned, standbys)?)));
+        // A copy of a machine's disk lacks what that machine had missed when it was taken. The faults are in order.
+        let in_step_s = |node, copied_s| {
+            let partings = unsettled().filter(|(planned, (of, _))| *of == node && may_part(&planned.fault));
+            partings.rev().fold(copied_s, |at_s, (_, (_, time_s))| match time_s.contains(&at_s) {
+                true => time_s.start,
+                false => at_s,
+            })
+        };
         let stale_disk = |(planned, (node, time_s)): (&Planned, (NodeId, Range<f64>))| {
             let overlaps = |(_, (other, other_s)): &(_, (NodeId, Range<f64>))| {
                 *other == node && other_s.start < time_s.end && time_s.start < other_s.end
@@ -87,7 +95,7 @@ impl Recorder {
                     Some((node, time_s.start..f64::INFINITY, f64::NEG_INFINITY))
                 }
                 Fault::Kill(_, crash) | Fault::KillAtWrite { crash, .. } if !is_covered => {
-                    Some((node, time_s.start..f64::INFINITY, loses_from_s(crash.disk)))
+                    Some((node, time_s.start..f64::INFINITY, in_step_s(node, loses_from_s(crash.disk))))
                 }
                 _ => None,
             }
@@ -125,6 +133,12 @@ impl Recorder {
             _ => {}
         }
     }
+}
+
+/// Whether one machine may go on writing without the other.
+fn may_part(fault: &Fault) -> bool {
+    matches!(fault, Fault::At(..) | Fault::Cut(..) | Fault::KillAtWrite { .. } | Fault::DiskFull(_))
+        && !matches!(fault.kind(), Fault::ClockJump { .. })
 }
 
 fn loses_from_s(disk: DiskFate) -> f64 {

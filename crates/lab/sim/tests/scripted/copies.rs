@@ -93,15 +93,15 @@ fn a_copy_that_any_peer_calls_replaced_does_not_say_that_a_key_is_unknown() {
 
 #[test]
 fn a_key_that_was_bound_with_a_copy_is_not_called_unknown_however_long_its_source_is_down() {
-    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let (mut net, pair) = (Net::warm(), Pair::new(0, R1, B));
     net.rekey_for(SECOND, &pair);
-    let (copy, pause) = (net.begin(copy_of(B, false)), net.begin(Fault::Pause(B)));
+    let apart = net.begin(Fault::Partition(Partition::of(vec![R1, B])));
+    let copy = net.begin(copy_of(B, false));
     net.wait(SECOND);
     let keys = net.ask(&pair).unwrap();
-    let source_is_down = net.kill(A, DiskFate::Kept);
+    let source_is_down = net.kill(R1, DiskFate::Kept);
     net.end(copy);
-    net.wait(2 * SECOND);
-    net.end(pause);
+    net.end(apart);
     for _ in 0..20 {
         assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
         net.wait(500 * MILLISECOND);
