@@ -113,7 +113,9 @@ def arguments() -> argparse.Namespace:
     copy.add_argument("--seconds", type=float, required=True)
     for command in local, probe, remote, copy:
         built = ROOT / "target/release/keybraid"
-        command.add_argument("--keybraid", type=Path, default=built)
+        command.add_argument(
+            "--keybraid", type=lambda p: Path(p).resolve(), default=built
+        )
     for command in local, probe:
         command.add_argument("--keep", action="store_true", help="keep what passes too")
     remote.add_argument("--dir", type=Path, required=True, help="what `bundle` made")
@@ -140,8 +142,8 @@ def read_plan(name: str) -> dict[str, Any]:
 def on_this_machine(args: argparse.Namespace, folder: Path) -> bool:
     if args.command == "probe":
         print(f"Networks in {folder}")
-        return asyncio.run(probing.run(args.keybraid.resolve(), folder))
-    cluster = Cluster(args.keybraid.resolve(), folder)
+        return asyncio.run(probing.run(args.keybraid, folder))
+    cluster = Cluster(args.keybraid, folder)
     asyncio.run(run(read_plan(args.plan), cluster))
     files = {
         name: [Path(node["log"]), *Path(node["data"]).iterdir()]

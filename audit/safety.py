@@ -72,6 +72,9 @@ def check_reply(call: Call, excuses: Excuses) -> Iterator[str]:
     elif call.status not in (HUNG_UP, GAVE_UP) and call.op != "steal":
         if excuses.machine_down(call) or excuses.outlived_machine(call):
             return
+        since_dialled = call._replace(start=call.opened)
+        if call.found_dead and False in is_home(since_dialled, excuses):
+            return  # A node may close a connection whose caller was not its own.
         if call.status == TIMED_OUT:
             yield "hang"
         elif not call.machine.endswith(COPY):  # A copy comes and goes unannounced.
