@@ -74,6 +74,9 @@ class Excuses:
         self.outages = cache(
             lambda node: list(coinciding([*map(self.stops, record.machines(node))]))
         )
+        self.unaware = cache(
+            lambda m: [f for f in self.faults if f.kind == "unaware" and m in f.nodes]
+        )
         self.parting = cache(self.find_parting)
         self.upsets = cache(self.find_upsets)
 

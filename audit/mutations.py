@@ -151,6 +151,8 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
     yield "served-after-move", replace(base, calls=[enc, dec], faults=[move])
     shut_out = enc._replace(status=401, machine="c")
     yield "unexplained-error", replace(base, calls=[shut_out], faults=[move])
+    others = Fault("unaware", ["b"], now - 2, now + 1)
+    yield "unexplained-error", replace(base, calls=[shut_out], faults=[move, others])
     dropped = shut_out._replace(status=BROKEN, opened=now - 0.5)
     yield "dropped-call", replace(base, calls=[dropped], faults=[move])
     copies = Fault("second-copy", ["a", "b"], now - 1, now + 1, "old")

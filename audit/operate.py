@@ -24,6 +24,7 @@ def log(folder: Path, fault: Fault, name: str = "faults") -> None:
 
 async def admin(keybraid: Path, chosen: dict[str, Any], job: Job) -> None:
     """Runs a plan's `admin` and `move` steps in turn, each when it is due."""
+    unfinished: list[Fault] = []
     for step in plan.steps(chosen, *KINDS):
         words = step.get("command", "").split()
         app, nodes = step.get("app", ""), [step["node"]] if "node" in step else []
@@ -39,6 +40,11 @@ async def admin(keybraid: Path, chosen: dict[str, Any], job: Job) -> None:
         print(f"{step['at_s']:>5} s  admin {command}: exit {status}: {output}")
         done = Fault(step["kind"], nodes, start, time.time(), app=app, command=command)
         log(job.folder, done._replace(failed=status not in TAKEN))
+        if output.startswith("not finished"):
+            unreached = re.findall(r'not updated: node "(.*?)"', output)
+            unfinished.append(Fault("unaware", unreached, start, start))
+        while unfinished and status == 0:
+            log(job.folder, unfinished.pop()._replace(end=done.end))
 
 
 def copy_live(bundle: Path, copy: Path) -> None:

@@ -44,7 +44,9 @@ def is_home(call: Call, excuses: Excuses) -> set[bool]:
     app, home = (
         (pair.master, pair.source) if call.op == "enc" else (pair.slave, pair.target)
     )
-    if any(m.start <= call.end and call.start <= m.end for m in record.moves(app)):
+    # A move that is left half made goes on at the machines that it did not reach.
+    moving = record.moves(app) and record.moves(app) + excuses.unaware(call.machine)
+    if any(m.start <= call.end and call.start <= m.end for m in moving):
         return {True, False}
     return {node_of(call.machine) == home}
 
