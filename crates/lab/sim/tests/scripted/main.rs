@@ -12,6 +12,7 @@ mod lies;
 mod moves;
 mod net;
 mod operations;
+mod reinstating;
 mod restoring;
 mod standbys;
 mod supply;

@@ -85,9 +85,13 @@ impl Directory {
     }
 
     /// Returns whether it may be a connection to the holder.
-    pub fn on_connected(&mut self, line: Line) -> bool {
+    pub fn on_connected(&mut self, port: &mut Port, line: Line) -> bool {
         self.connected.insert(line.machine);
         let peer = self.peers.entry(line.machine.node).or_default();
+        if let Some(survivor) = peer.outliving_holder(line) {
+            (peer.holder, peer.rival) = (None, None);
+            port.answer(line, MachineMessage::Reinstated(survivor));
+        }
         peer.holder.is_none_or(|holder| holder.line.machine == line.machine)
     }
 
@@ -173,6 +177,14 @@ impl Directory {
 }
 
 impl Peer {
+    /// When a connection closes, the newest that is left is reported again. If that is an earlier
+    /// incarnation's, and older than the holder's, then the holder's has closed.
+    fn outliving_holder(&self, left: Line) -> Option<Incarnation> {
+        let (holder, survivor) = (self.holder?, self.lines.iter().find(|process| process.line == left)?);
+        let has_closed = left.machine == holder.line.machine && left.serial < holder.line.serial;
+        (has_closed && survivor.incarnation < holder.incarnation).then_some(survivor.incarnation)
+    }
+
     /// A process's incarnations only rise, so an earlier one on its connection is a late message.
     fn note(&mut self, mut process: Process) -> Process {
         for earlier in self.lines.extract_if(.., |known| known.line == process.line) {

@@ -50,7 +50,7 @@ impl Machine {
 
     pub(super) fn on_connected(&mut self, line: Line) {
         self.announce(line);
-        if self.parts.directory.on_connected(line) {
+        if self.parts.directory.on_connected(&mut self.parts.port, line) {
             self.on_reached(line.machine.node);
         }
     }
@@ -87,6 +87,7 @@ impl Machine {
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
                 replaced.on_word(port, node, incarnation, by)
             }
+            Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
             Some(Ok(MachineMessage::Motion { roll, motion })) => {
                 if let State::Active(active) = &mut self.state {

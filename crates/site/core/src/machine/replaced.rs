@@ -45,6 +45,12 @@ impl Replaced {
         }
     }
 
+    pub fn on_retraction(&mut self, from: NodeId, replaced: Incarnation) {
+        if replaced == self.own {
+            self.words.remove(&from);
+        }
+    }
+
     /// Whether some peer may have given another process keys that this one has not heard of.
     pub fn is_in_doubt(&self, now: Micros) -> bool {
         now < self.doubt_until

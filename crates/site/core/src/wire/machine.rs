@@ -41,6 +41,8 @@ pub enum MachineMessage {
     Motion { roll: u64, motion: Motion },
     /// Answers each `Motion`.
     Tally { roll: u64, tally: Tally },
+    /// Takes back `Replaced` for this incarnation, since the later one's connection has closed.
+    Reinstated(Incarnation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
