@@ -8,9 +8,75 @@ This is a model's audit, not a person's. The model did not read `crates/`, and t
 The project's checker shares its types, its client and its authors' assumptions with the nodes. A mistake common to both
 would pass. So a second client and checker were written in Python, from the brief and the documents alone.
 
-## Where the findings stand
+## Standbys, moves and second copies
 
-The audit ran on `5996cd2`, and once more on `67ac28d`, after [the fixes](refusals-and-retries.md). The workloads, faults and
+These runs had plain clients only, with no `Idempotency-Key`, and a standby at 46 of Tidewater's 48 sites. The 106 processes were on twenty
+4-core machines, placed so that none shared a machine with its partner or its witnesses. One more simulated the links, and four 8-core
+machines played the 3,000 pairs. All were virtual machines on shared hosts, joined by tunnels.
+
+| Run | Commit | Faults |
+|---|---|---|
+| 1, `machines-standbys` | `3d429b9` | 8 power cuts of one machine, one of both machines of six sites, and two of all. Disks came back empty on one machine, and old on one, on both and on all. 4 pauses, one of all; 5 partitions; 11 moves, 2 from a dead node; 4 second copies; `thaw` and `thaw --discard`. |
+| 2, a storm | `3d429b9` | 3 splits that parted every site's two machines; 4 power cuts of all, with old disks on half and on all; 11 of one machine, many while its partner was away; overlapping pauses; an old disk inside a partition; 50 moves throughout, and no thaw |
+
+| Run | Rekeys | In time | Excused | Shed | Late only by a stall | Misses | Broken safety promises | Waits in ms: p50 / p99 |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 636,000 | 594,911 | 39,795 | 81 | 702 | 511 | None | 5.3 / 30 |
+| 2 | 435,000 | 347,983 | 48,199 | 47 | 81 | 38,690 | None | 5.7 / 41 |
+
+No key was mismatched, reused, out of order or given to a wrong pair. About 1,500 keys a run were lost, each when both of its nodes were given
+disks from before it was issued. The waits include this Python client's own. An earlier run, on `693adfe`, ran no operator's step because of a
+wrong path in the audit, and its record was deleted by mistake before it was checked.
+
+**The deadline is not kept through every fault.**
+
+| Finding | Run 1 | Run 2 | Cause |
+|---|---|---|---|
+| **G. Half of every site fails** | | 37,597 | When every site loses one machine at once, the network stops until they return, even if only standbys were lost. Nearly every machine waits and answers `catching_up`. By the documents, a claim needs the witnesses' votes, and a witness's vote waits for its own lost partner. `feeds` shows it on six nodes, where 401 of 960 rekeys were refused. Without standbys, the same first machines would have served. |
+| **H. A copy that waits** | 79 | | A second copy of one of two machines never became active, yet healthy nodes refused with `peer_unreachable` while it ran. `282b3a9` stopped peers from sending it the node's packets. |
+| **I. A lone node's copy ends** | 340 | | The original refuses for its documented second, and `shortage` follows for 2 s. A few of these misses came as the copy started. |
+| **J. A takeover with no reserve** | 56 | 211 | After `thaw --discard`, or while reserves are frozen, a busy site's takeover costs up to 100 `shortage` refusals though supply is ample. Working pools die with the machine. |
+| **K. Every node restarts** | 25 | 70 | `shortage` 2 to 5 s afterwards, on fresh link key alone |
+| **L. Both ends fail together** | 5 | 74 | In run 1, served in 200 to 222 ms: a takeover of about 165 ms, and then the slave's own 50 ms of silence. In run 2, most were `peer_unreachable` between two sites that were taking over. |
+| **M. During a move** | 3 | 4 | For some milliseconds both nodes answer 401. |
+| Others | 3 | 734 | In run 1, refusals after 201 to 244 ms. In run 2, 622 were really cut off, for a second that the beacons did not date, and 112 followed overlapping pauses of a site's two machines. |
+
+### On one busy machine
+
+| Plan, on `3d429b9` unless named | Rekeys | Result |
+|---|---|---|
+| Two storms on four nodes: about 65 kills, pauses and partitions of one machine, and 40 moves, in each | 26,100 | Nothing broken. 308 misses, of which 275 were `shortage` with ample supply, in bursts. |
+| Every disk old, and then a false `thaw` | 3,600 | Nothing seen. This uses link key twice, which no application can see. |
+| Tidewater with standbys, from about `9a7706b`, at a load average of up to 290 on 32 cores | 390,000 | 786 takeovers, nearly all needless, and no key mismatched, reused or out of order. The median wait was 1.7 s, so the run failed every check of time. |
+
+In that starved run 42 keys were lost after the slave had given up on a reply. For 36, it did not ask again within 3 s. The other 6 count as `lost`:
+the slave was refused with 503 within the 3 s, or a takeover should have restarted them, and it next asked 3 s or more later. The
+recorder's stalls of several seconds leave open whose fault that is. No run on separate machines showed it.
+
+### Checks that were reviewed
+
+The nodes' authors had made four edits to the audit since `57f07a3`.
+
+| Edit | Verdict | Now |
+|---|---|---|
+| A slave that hangs up no longer always has an `Idempotency-Key` | Stricter | Kept |
+| A loss is no longer allowed for lack of that header | Stricter, but it ignored that the 3 s restart after a pause, restart or takeover | Allowed only if the node ran undisturbed for 3 s before it answered a retry |
+| A marked repeat is allowed within 3.5 s on another connection | Too loose: a later request on the first connection is evidence | Not allowed once such a request has been answered. The mark must be on the later reply, and every repeat is checked, not only the first. |
+| The quota is the pair's, and frees at once | Right, but it left no check of a master's total | `quota_in_all` is new |
+
+The excuse for losing both disks is narrower too: it no longer covers a key issued after both nodes were back, or one that an old disk must hold.
+
+Three checks were wrong at first for these new faults, and runs failed on them. Each has a planted defect that it must still catch.
+
+| Check | Flagged | Correction |
+|---|---|---|
+| `dropped-call` | 194 in the storms and 2 in run 1. A move closes connections, at the old node and at the new. | A node may close a connection whose caller was not its own when it was dialled. |
+| `unexplained-error` | One 401 in run 2, from the new node of a move that was made while every node was off, before `sync` had reached it | A half-made move goes on at the machines that it missed, until a command exits with 0. That record lacks the list, so this was checked against the command's output. |
+| `lost` | 31 more in the starved run | It took a 503 from the other machine, given before the slave gave up, for the retry, and let a takeover restart 3 s that had already run out. |
+
+## Where the first findings stand
+
+The rest of this page is about nodes without standbys. The audit ran on `5996cd2`, and once more on `67ac28d`, after [the fixes](refusals-and-retries.md). The workloads, faults and
 seeds were the same. On `67ac28d` no safety promise was broken, but the deadline was still missed 291 times in 2,616,000 rekeys.
 
 | Finding | `5996cd2` | `67ac28d` | State |
