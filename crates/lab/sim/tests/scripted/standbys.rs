@@ -271,3 +271,23 @@ fn a_takeover_on_young_links_is_served_from_their_reserves() {
     net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
     rekey_closely(&mut net, SECOND, &[&pair]);
 }
+
+#[test]
+fn what_a_machine_issued_while_it_was_fenced_is_never_replayed() {
+    let (mut net, _) = covered();
+    let (local, old_disk) = (Pair::new(1, A, A), net.back_up());
+    net.rekey(&local);
+    let replaced = net.world().resolve(A, Which::Active);
+    let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Active));
+    net.wait(SECOND);
+    let last = net.rekey(&local).keys[0].0;
+    let retrying = local.clone().with(|request| request.retry = Some([7; 16]));
+    assert_refused(&mut net, replaced, &retrying);
+
+    // The replaced machine's disk is now the later one.
+    let down = net.begin(kill(A, old_disk, false).at(Which::Side(replaced.partner().side)));
+    net.wait(100 * MILLISECOND);
+    [down, cut].into_iter().for_each(|fault| net.end(fault));
+    net.wait(2 * SECOND);
+    assert!(net.rekey(&retrying).keys[0].0 > last);
+}

@@ -13,7 +13,8 @@ use crate::journal::decode;
 use crate::planted::{self, Bug};
 use crate::wire::{Incarnation, MachineMessage, Motion};
 use crate::{
-    Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal, SECOND,
+    Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal,
+    RequestId, SECOND,
 };
 
 /// Shorter than the standby's patience, so that a cut between the two costs no takeover.
@@ -48,6 +49,8 @@ pub(super) struct Active {
     /// Once the partner has synced this, it has all that was done without it, and has no claim under way.
     release_at: Option<Mark>,
     unconfirmed_since: Option<Micros>,
+    /// The first of the masters' calls that the node has not been given.
+    withheld_from: Option<RequestId>,
     outshone_since: Option<Micros>,
     next_declaration: Micros,
     /// The stocks whose size the follower wants to know.
@@ -74,6 +77,7 @@ impl Active {
             probation_until: 0,
             release_at: None,
             unconfirmed_since: None,
+            withheld_from: None,
             outshone_since: None,
             next_declaration: 0,
             outputs: Vec::new(),
@@ -97,6 +101,19 @@ impl Active {
     pub fn give(&mut self, parts: &Parts, input: Input) {
         if let Some(node) = &mut self.node {
             node.handle(parts.port.now, input);
+        }
+    }
+
+    /// A node that may have been replaced is asked for no keys. It would store them for a retry, under IDs
+    /// below its successor's.
+    pub fn on_call(&mut self, parts: &Parts, call: Call) {
+        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + SILENCE;
+        let is_sure = parts.canvass.is_alone() || self.follower.as_ref().is_some_and(is_heard);
+        match call {
+            Call::Issue(id, _) if self.node.is_some() && (!is_sure || self.withheld_from.is_some()) => {
+                self.withheld_from.get_or_insert(id);
+            }
+            _ => self.give(parts, call.into_input()),
         }
     }
 
@@ -199,6 +216,9 @@ impl Active {
         }
         if !self.is_serving(parts) {
             self.node.iter_mut().for_each(|node| node.on_fenced(parts.port.now));
+        } else if let Some(first) = self.withheld_from.take() {
+            let is_withheld = |call: &Call| matches!(call, Call::Issue(id, _) if *id >= first);
+            parts.calls.unanswered().filter(is_withheld).for_each(|call| self.give(parts, call.into_input()));
         }
         self.run_node(parts);
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);

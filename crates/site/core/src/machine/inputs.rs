@@ -21,7 +21,8 @@ impl Machine {
                 calls.note(port.time(), &call);
                 match &mut self.state {
                     State::Following(following) => following.pass_on(call),
-                    _ => self.give(call.into_input()),
+                    State::Active(active) => active.on_call(&self.parts, call),
+                    State::Waiting(_) => {}
                 }
             }
             Err(Input::Synced) => disk.on_synced(),
