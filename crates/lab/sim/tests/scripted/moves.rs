@@ -293,3 +293,20 @@ fn a_standby_that_hears_of_a_move_first_does_not_let_its_partner_issue() {
     net.wait(100 * MILLISECOND);
     ask_machine(&mut net, standby, &moved).unwrap();
 }
+
+#[test]
+fn a_slave_that_asks_again_at_its_masters_node_does_not_bring_the_key_back() {
+    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::new(0, B, A));
+    net.rekey_for(SECOND, &pair);
+    let waiting = net.ask(&pair).unwrap();
+    relocate(&mut net, &mut mover, "slave-0", A, B);
+    pair.request.slave_node = B;
+    net.collect(&pair, &waiting).unwrap();
+    // The old home has yet to hear that the key is finished.
+    for _ in 0..5 {
+        net.wait(10 * MILLISECOND);
+        assert_eq!(net.collect(&pair, &waiting).unwrap_err(), Denied::NotFound);
+    }
+    net.wait(5 * SECOND);
+    assert!(!is_on_a_disk(&net, &waiting));
+}

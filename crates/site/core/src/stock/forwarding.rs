@@ -82,7 +82,10 @@ impl Seeker {
         let new = || Search { started: env.now, holders: BTreeMap::new(), is_reported: false };
         let search = self.searches.entry(claim.clone()).or_insert_with(new);
         let (mut is_coming, mut is_unanswered) = (false, false);
-        for node in holders(env, history, source) {
+        // This node comes first, since it may know that there is nothing to ask for.
+        let mut nodes = Vec::from_iter(holders(env, history, source));
+        nodes.sort_by_key(|node| *node != env.me());
+        for node in nodes {
             let holder = search.holders.entry(node).or_default();
             if node == env.me() {
                 holder.said = Some(absence(env, ledger, history, claim.id));
@@ -112,13 +115,16 @@ impl Seeker {
     }
 
     pub fn on_sighting(&mut self, now: Micros, from: NodeId, claim: KeyClaim, sighting: Sighting) {
-        let Some(holder) = self.searches.get_mut(&claim).and_then(|search| search.holders.get_mut(&from))
-        else {
-            return;
-        };
+        let Some(Search { holders, .. }) = self.searches.get_mut(&claim) else { return };
+        let Some(holder) = holders.get_mut(&from) else { return };
         holder.said = Some(sighting);
-        if sighting == Sighting::Coming {
-            let untagged = claim.id.untagged();
+        let untagged = claim.id.untagged();
+        // One holder may hear later than another that the key is finished, and ship it for nothing.
+        if holders.values().any(|holder| holder.said == Some(Sighting::Finished)) {
+            if self.is_promised(&claim) && self.promises[&untagged].stage == Stage::Coming {
+                self.promises.remove(&untagged);
+            }
+        } else if sighting == Sighting::Coming {
             self.promises.entry(untagged).or_insert(Promise { claim, stage: Stage::Coming, since: now });
         }
     }
