@@ -103,7 +103,7 @@ impl Safety {
     /// A retry under the exchange's `Idempotency-Key` got other keys.
     pub fn retry_got_new_keys(&mut self, at_s: f64, &Exchange { pair, id, ends, asked_s, .. }: &Exchange) {
         let may_forget = self.outages.crashed(ends.0, asked_s..f64::INFINITY)
-            || self.outages.is_unsettled(ends.0, asked_s..at_s)
+            || self.outages.has_copy(ends.0, asked_s..at_s)
             || at_s - asked_s + self.outages.clock_error_s(ends) >= RETRY_WINDOW_S;
         if !may_forget {
             self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair}'s retry did not get {id} again"));

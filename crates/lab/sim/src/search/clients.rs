@@ -31,12 +31,12 @@ pub(super) struct Clients {
     pub pairs: Vec<Habits>,
     pub progress: Vec<Progress>,
     timers: Agenda<Timer>,
-    moving: Moving,
+    pub moving: Moving,
     calls: HashMap<RequestId, Call>,
     /// By call, the numbers under which the quota counts any other keys that it may have been given.
     echoes: HashMap<RequestId, Vec<usize>>,
     echoes_made: usize,
-    healed_at: Micros,
+    pub healed_at: Micros,
     slowness: u64,
     rng: ChaCha8Rng,
 }
@@ -66,6 +66,8 @@ struct Call {
     delivery: Delivery,
     /// The highest ID that the pair had when the call was made.
     had: KeyId,
+    /// How often the master had moved by then.
+    master_moves: usize,
 }
 
 impl Clients {
@@ -119,7 +121,8 @@ impl Clients {
                 let Some(call) = self.calls.get(&id) else { return };
                 // A client may try two machines in turn. The world holds each of them to the deadline.
                 let (from_s, to_s) = (seconds(now - ANSWER_LIMIT), seconds(now));
-                if lab.safety.outages.is_unsettled(call.node, from_s..to_s)
+                if lab.world.has_standby(call.node)
+                    && lab.safety.outages.is_unsettled(call.node, from_s..to_s)
                     || lab.safety.unanswered(call.node, from_s, to_s)
                 {
                     self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
@@ -267,6 +270,7 @@ impl Clients {
                 made_at: now,
                 delivery,
                 had: lab.safety.last_id(order.pair as u32),
+                master_moves: self.moving.times_moved(&habits.request.master),
             },
         );
         self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
@@ -278,7 +282,8 @@ impl Clients {
         let habits @ &Habits { dawdle, .. } = &self.pairs[order.pair];
         let (node, slave_node) = order.ends.expect("it has been asked for");
         let request = &IssueRequest { slave_node, ..order.request(habits).clone() };
-        let has_moved = self.moving.times_moved(&request.master) > 0;
+        // A reply from a node that the master has left can be passed by one from its new node.
+        let has_moved = self.moving.times_moved(&request.master) > call.master_moves;
         coverage.add_if(node != habits.node, Reached::ServedAtNewHome);
         let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
         let had = if lab.world.has_standby(node) || has_moved { call.had } else { lab.safety.last_id(pair) };

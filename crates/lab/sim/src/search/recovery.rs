@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use keybraid_core::Micros;
 
 use super::clients::Clients;
+use super::order::Order;
 use crate::lab::Lab;
 use crate::micros;
 
@@ -50,12 +51,18 @@ impl Clients {
             .or_else(|| self.unerased_key(lab))
     }
 
+    /// Word that a fetched key was collected is sent once, so a fault can leave it to expire. So can
+    /// a second move, at the home between.
+    fn may_be_stranded(&self, order: &Order) -> bool {
+        let moves = self.moving.times_moved(&self.pairs[order.pair].request.slave);
+        order.has_travelled && (order.collected_at <= Some(self.healed_at) || moves > 1)
+    }
+
     /// A collected key that is still on a disk, if any. One whose collection a crash may have
     /// undone rightly waits to expire.
     fn unerased_key(&self, lab: &Lab) -> Option<String> {
         let samples: HashMap<_, _> = (self.orders.iter())
-            // Word that a fetched key was collected is sent once, so a fault can leave it to expire.
-            .filter(|order| !order.has_travelled)
+            .filter(|order| !self.may_be_stranded(order))
             .filter_map(|order| Some((order.sample?, order.exchange())))
             .filter(|(_, exchange)| !lab.safety.may_be_undone(exchange))
             .map(|(sample, exchange)| (sample, exchange.id))
