@@ -7,7 +7,7 @@ seconds=${1:?usage: run.sh SECONDS [TARGET...]}
 shift
 all=$(cargo run -q --manifest-path ../Cargo.toml -p keybraid-fuzzing --example corpus -- corpus)
 # The parsers are safe Rust, so a sanitizer would only slow them.
-cargo +nightly fuzz build --sanitizer none --codegen-units 16
+cargo +nightly fuzz build --fuzz-dir . --sanitizer none --codegen-units 16
 fuzzer=target/$(rustc --print host-tuple)/release/parsers
 mkdir -p artifacts
 # shellcheck disable=SC2016 # The inner shell expands these.

@@ -44,9 +44,10 @@ pub const TRAIL_REFILL: Target = Target {
     examples: || {
         let entries = [3, 40, 41].map(storage::entry_of);
         let early = AuditEntry { unix_ms: 5, ..storage::entry_of(1) };
+        let endless = AuditEntry { unix_ms: u64::MAX, ..storage::entry_of(2) };
         vec![
             lines([json!([{"start": 0, "end": u64::MAX}, 0]), json!([entries, null])]),
-            lines([json!([{"start": 9, "end": 7}, 3]), json!([[early], 12])]),
+            lines([json!([{"start": 9, "end": 7}, 3]), json!([[early, endless], 12])]),
         ]
     },
     test_inputs: 3000,

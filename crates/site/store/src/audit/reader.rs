@@ -93,6 +93,8 @@ impl AuditReader {
     /// Adds those of these entries that the trail lacks, and returns how many that was.
     pub fn merge(&self, mut keys: Vec<AuditEntry>) -> Result<usize, StoreError> {
         let name = |key: &AuditEntry| (key.unix_ms, key.id, key.event as u8);
+        // No clock gives a later time, and the index could not find it again.
+        keys.retain(|key| key.unix_ms < i64::MAX as u64);
         keys.sort_by_key(name);
         let mut lacking: HashSet<_> = keys.iter().map(name).collect();
         // Entries that were merged before lie beside much later ones, and all between need not be read.
