@@ -346,6 +346,8 @@ pub enum StockMessage {
     Sighted(KeyClaim, Sighting),
     /// The slave has had this key from its new home.
     Taken(KeyClaim),
+    /// The source has seen the slave ask for these at a new home, so it read no reply from the destination.
+    SoughtElsewhere(Vec<KeyId>),
 }
 
 /// An ID as a slave has named it, with its tag.

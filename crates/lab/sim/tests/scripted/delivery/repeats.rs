@@ -1,7 +1,8 @@
 //! A slave that does not read its reply, and has no `Idempotency-Key`.
 
 use keybraid_core::{Denied, MILLISECOND, SECOND, Served, Side};
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Which};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
 
 use crate::net::*;
 
@@ -146,4 +147,26 @@ fn the_time_does_not_run_at_a_machine_that_cannot_reply() {
     net.end(cut);
     net.end(down);
     assert!(net.collect_within(2 * SECOND, &pair, &keys).possible_repeat);
+}
+
+/// The new home asks nobody, so the old one's time would run out first. If that one is cut off it does.
+#[test]
+fn a_slave_that_moves_to_the_source_has_its_time_there_through_a_restart() {
+    for (is_cut_off, disk) in [(true, DiskFate::Kept), (false, DiskFate::Empty)] {
+        let ((mut net, pair, keys), moved) = (unread(), Pair::new(0, A, A));
+        let mut mover = Mover::default();
+        mover.relocate(&pair.request.slave, B, A);
+        for machine in Vec::from_iter(EVERY_NODE.iter().flat_map(|node| net.world().machines_of(*node))) {
+            mover.tell(net.world(), machine);
+        }
+        net.wait(2 * SECOND);
+        let apart = is_cut_off.then(|| net.begin(Fault::Partition(Partition::of(vec![B]))));
+        assert!(net.collect_with(&moved, &keys, Delivery::Unread).is_none());
+        net.wait(2 * SECOND);
+        net.restart(&[A], disk);
+        apart.into_iter().for_each(|apart| net.end(apart));
+        net.wait(2500 * MILLISECOND);
+        assert!(net.collect_within(SECOND, &moved, &keys).possible_repeat);
+        net.within(5 * SECOND, |net| is_erased(net, &keys));
+    }
 }

@@ -54,6 +54,7 @@ impl Ledger {
         for &id in &request.ids {
             let stock = self.locate(env.me(), id.untagged()).expect("the key was just found");
             served.possible_repeat |= self.may_have_travelled(env, stock, &request.slave, id.untagged());
+            self.note_sought_elsewhere(env, stock, id.untagged());
             let held = self.get_mut(stock, id.untagged());
             let HeldKey { stored, handover, in_doubt, .. } = held.expect("the key was just found");
             let key = stored.key.clone().expect("the key was just found");
@@ -112,6 +113,7 @@ impl Ledger {
             env.journal.put(Record::Key(stock, untagged), stored);
         }
         self.handovers.recent.retain(|key| *key != (stock, untagged));
+        self.note_sought_elsewhere(env, stock, untagged);
     }
 
     /// Records which keys have been handed over, so that a restart keeps them for [`LINGER`] and

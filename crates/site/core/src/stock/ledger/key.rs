@@ -19,6 +19,8 @@ pub(crate) struct StoredKey {
     pub is_handed_over: bool,
     /// Kept at both nodes, so that either's trail can name the relays.
     pub paths: Shares,
+    /// Only at the source: its slave has asked at a new home, so the destination cannot finish it.
+    pub is_sought_elsewhere: bool,
 }
 
 impl StoredKey {

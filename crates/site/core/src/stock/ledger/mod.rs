@@ -49,6 +49,8 @@ pub(crate) struct Ledger {
     pub pairs: Pairs,
     pub retries: Retries,
     handovers: Handovers,
+    /// Keys that are sought elsewhere, which their destinations have yet to be told.
+    pub newly_sought: Vec<(StockId, KeyId)>,
 }
 
 impl Ledger {
@@ -181,14 +183,17 @@ impl Ledger {
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
-        // A reply from this run gives the slave its own time to ask again, whatever its old home or
-        // an earlier run has reported.
         if ending == Ending::Reported
-            && let Some(HeldKey { handover, .. }) = self.get_mut(stock, untagged)
-            && (handover.is_sending || handover.was_written)
+            && let Some(HeldKey { stored, handover, .. }) = self.get_mut(stock, untagged)
         {
-            handover.since.get_or_insert(env.now);
-            return;
+            // A reply from this run gives the slave its own time to ask again, whatever an earlier run reported.
+            if handover.is_sending || handover.was_written {
+                handover.since.get_or_insert(env.now);
+                return;
+            }
+            if stored.is_sought_elsewhere {
+                return self.on_collected(stock, untagged);
+            }
         }
         let Some(HeldKey { stored, is_counted, .. }) = self.remove(env, stock, untagged) else { return };
         env.journal.delete(Record::Key(stock, untagged));

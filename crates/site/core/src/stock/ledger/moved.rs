@@ -2,6 +2,7 @@
 
 use super::Ledger;
 use crate::env::Env;
+use crate::journal::Record;
 use crate::wire::{KeyClaim, StockId};
 use crate::{KeyId, NodeId};
 
@@ -34,6 +35,28 @@ impl Ledger {
                 && (stock.source != env.me() || held.may_be_issued())
                 && held.stored.tag_key.confirms(claim.id, &claim.master, &claim.slave)
         })
+    }
+
+    /// At the key's source, keeps it from the destination's timer, which may be running for a reply
+    /// that the slave did not read. The new home need not ask the destination before it serves the key.
+    pub(super) fn note_sought_elsewhere(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        if stock.source == env.me()
+            && stock.destination != env.me()
+            && !stock.is_for_guests()
+            && let Some(held) = self.get_mut(stock, untagged)
+            && !std::mem::replace(&mut held.stored.is_sought_elsewhere, true)
+        {
+            env.journal.put(Record::Key(stock, untagged), &held.stored);
+            env.journal.hurry();
+            self.newly_sought.push((stock, untagged));
+        }
+    }
+
+    /// The source's word of that, at the destination.
+    pub fn on_sought_elsewhere(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        if self.get(stock, untagged).is_some_and(|held| !held.handover.is_read && !held.handover.is_sending) {
+            self.call_off_handover(env, stock, untagged);
+        }
     }
 
     /// A slave is back, and may have had any of the present keys at another node.

@@ -63,7 +63,10 @@ impl Ledger {
             complete_to: None,
         };
         let erasing = erasing.chunks(IDS_PER_MESSAGE).map(still_stored);
-        entries.chunks(IDS_PER_MESSAGE).map(part).chain(erasing).chain([last]).collect()
+        let sought = entries.iter().filter(|(_, entry)| entry.stored.is_sought_elsewhere);
+        let sought = Vec::from_iter(sought.map(|(untagged, _)| **untagged));
+        let sought = sought.chunks(IDS_PER_MESSAGE).map(|ids| StockMessage::SoughtElsewhere(ids.to_vec()));
+        entries.chunks(IDS_PER_MESSAGE).map(part).chain(erasing).chain([last]).chain(sought).collect()
     }
 
     /// Returns the keys that this node must send again.
