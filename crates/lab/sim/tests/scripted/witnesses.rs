@@ -238,3 +238,17 @@ fn a_destination_with_no_path_to_it_is_a_shortage_and_says_so_at_once() {
     net.wait(SECOND);
     assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
 }
+
+#[test]
+fn little_piles_up_for_a_witness_that_is_paused_for_long() {
+    let mut net = Net::warm();
+    let pause = net.begin(Fault::Pause(R1));
+    net.wait(20 * SECOND);
+    net.sent.clear();
+    net.wait(60 * SECOND);
+    let is_note = |sent: &&Sent| (sent.from, sent.to) == (A, R1) && matches!(sent.packet, Packet::Witness(_));
+    let notes = net.sent.iter().filter(is_note).count();
+    assert!((1..=16).contains(&notes), "{notes}");
+    net.end(pause);
+    net.within(5 * SECOND, |net| net.status(A).silent_witnesses.is_empty());
+}

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::NodeId;
 use crate::wire::{KeptNote, Note};
+use crate::{Micros, NodeId, SECOND};
 
 #[derive(Default)]
 pub(super) struct Answers {
@@ -11,7 +11,13 @@ pub(super) struct Answers {
     pub first: BTreeMap<NodeId, KeptNote>,
     /// What each has durably noted during this run.
     pub latest: BTreeMap<NodeId, KeptNote>,
+    /// For each that owes an answer, when it was first and last sent something.
+    pub awaited: BTreeMap<NodeId, (Micros, Micros)>,
 }
+
+/// Whatever is sent to a paused witness piles up, so after this long it is sent less.
+const LONG_SILENCE: Micros = 10 * SECOND;
+const LONG_SILENT_RESEND: Micros = 4 * SECOND;
 
 /// Half, rounded up.
 fn write_quorum(witnesses: &[NodeId]) -> usize {
@@ -24,6 +30,16 @@ fn read_quorum(witnesses: &[NodeId]) -> usize {
 }
 
 impl Answers {
+    /// Whether to send the witness something now. One that `is_needed` for a quorum is never spared.
+    pub fn take_turn(&mut self, now: Micros, witness: NodeId, is_needed: bool) -> bool {
+        let (first, last) = self.awaited.entry(witness).or_insert((now, now));
+        let is_due = is_needed || now < *first + LONG_SILENCE || now >= *last + LONG_SILENT_RESEND;
+        if is_due {
+            *last = now;
+        }
+        is_due
+    }
+
     pub fn all_answered(&self, witnesses: &[NodeId]) -> bool {
         witnesses.iter().all(|witness| self.first.contains_key(witness))
     }

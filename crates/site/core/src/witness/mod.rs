@@ -74,6 +74,7 @@ impl Witnesses {
 
     pub fn on_answer(&mut self, env: &Env, serials: &mut Serials, from: NodeId, run: RunId, kept: KeptNote) {
         if self.is_for_this_run(env, from, run) && !self.answers.first.contains_key(&from) {
+            self.answers.awaited.remove(&from);
             self.answers.first.insert(from, kept);
             if self.has_begun {
                 self.next_send = 0;
@@ -94,6 +95,7 @@ impl Witnesses {
             if self.run_of(from) != Some(kept.witness_run) {
                 self.next_send = 0;
             }
+            self.answers.awaited.remove(&from);
             self.answers.latest.insert(from, kept);
             self.compare(serials, kept.note, self.note.stamp);
         }
@@ -103,6 +105,7 @@ impl Witnesses {
     pub fn on_connected(&mut self, env: &Env, peer: NodeId) {
         if env.config.witnesses.contains(&peer) {
             self.next_send = 0;
+            self.answers.awaited.remove(&peer);
             self.answers.latest.entry(peer).and_modify(|kept| kept.first_hand = false);
         }
     }
@@ -263,7 +266,9 @@ impl Witnesses {
                 }
                 Some(_) => continue,
             };
-            env.send(witness, &Packet::Witness(message));
+            if self.answers.take_turn(env.now, witness, !env.may_grant) {
+                env.send(witness, &Packet::Witness(message));
+            }
         }
     }
 }
