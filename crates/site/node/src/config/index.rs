@@ -27,7 +27,6 @@ pub struct Enrolment {
     pub refuse_single_path: bool,
     pub accept_single_path: bool,
     pub short_keys: bool,
-    pub max_bits_per_s: Option<NonZeroU32>,
     restricted: bool,
 }
 
@@ -46,6 +45,7 @@ pub struct DirectoryIndex {
     /// A restricted application and a peer that it allows.
     allowed: HashSet<(u32, u32)>,
     only_certs: HashMap<u32, Vec<Fingerprint>>,
+    caps: HashMap<u32, NonZeroU32>,
     /// Of each name that ever was.
     pub(super) times_revoked: BTreeMap<String, u32>,
     pub(super) moves: Arc<Moves>,
@@ -75,7 +75,6 @@ impl DirectoryIndex {
                 refuse_single_path: application.refuse_single_path,
                 accept_single_path: application.accept_single_path,
                 short_keys: application.short_keys,
-                max_bits_per_s: application.max_bits_per_s,
                 restricted: application.peers.is_some(),
             };
             if application.times_revoked() > 0 {
@@ -93,6 +92,9 @@ impl DirectoryIndex {
             }
             if let Some(certs) = application.only_certs.filter(|_| enrolment.node == here) {
                 index.only_certs.insert(enrolment.name_at, certs);
+            }
+            if let Some(cap) = application.max_bits_per_s.filter(|_| enrolment.node == here) {
+                index.caps.insert(enrolment.name_at, cap);
             }
             ensure!(
                 index.find(&application.name).is_none(),
@@ -167,6 +169,11 @@ impl DirectoryIndex {
     }
 
     /// For an application at this node.
+    pub fn max_bits_per_s(&self, application: Enrolment) -> Option<NonZeroU32> {
+        self.caps.get(&application.name_at).copied()
+    }
+
+    /// Likewise.
     pub fn accepts_certificate(&self, application: Enrolment, fingerprint: &Fingerprint) -> bool {
         self.only_certs.get(&application.name_at).is_none_or(|certs| certs.contains(fingerprint))
     }
