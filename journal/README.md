@@ -47,6 +47,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [fault-search](fault-search.md): the simulator, and the bugs that its search found.
 - [load-generator](load-generator.md): playing 6,000 applications on two cores.
 - [cryptographic-review](cryptographic-review.md): a model's review of the cryptography.
+- [second-review](second-review.md): a model's review of the later code, and of the checker's excuses.
 - [independent-audit](independent-audit.md): a model's audit of the promises, from outside the code.
 - [refusals-and-retries](refusals-and-retries.md): what that audit changed.
 
