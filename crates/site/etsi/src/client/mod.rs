@@ -6,6 +6,7 @@
 mod reply;
 mod request;
 mod site;
+mod unread;
 mod words;
 
 use std::io;
