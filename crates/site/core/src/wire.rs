@@ -347,6 +347,7 @@ pub enum StockMessage {
     /// The slave has had this key from its new home.
     Taken(KeyClaim),
     /// The source has seen the slave ask for these at a new home, so it read no reply from the destination.
+    /// That sends back the ones whose timers it has stopped.
     SoughtElsewhere(Vec<KeyId>),
 }
 

@@ -232,13 +232,16 @@ impl End {
             (StockMessage::Taken(claim), Role::Source(_)) => {
                 forwarding::on_taken(env, &mut common.ledger, shared.id, &claim)
             }
-            (StockMessage::SoughtElsewhere(ids), Role::Destination(_)) => {
-                ids.into_iter().for_each(|id| common.ledger.on_sought_elsewhere(env, shared.id, id))
+            (StockMessage::SoughtElsewhere(mut ids), Role::Destination(_)) => {
+                ids.retain(|id| common.ledger.on_sought_elsewhere(env, shared.id, *id));
+                shared.send(StockMessage::SoughtElsewhere(ids));
+            }
+            (StockMessage::SoughtElsewhere(ids), Role::Source(_)) => {
+                ids.into_iter().for_each(|id| common.ledger.on_called_off(shared.id, id))
             }
             // These are for the other end.
             (StockMessage::Bind(_) | StockMessage::Renumber(_) | StockMessage::Borrow, Role::Source(_))
             | (StockMessage::KnownMoves(_) | StockMessage::Sighted(..), Role::Source(_))
-            | (StockMessage::SoughtElsewhere(_), Role::Source(_))
             | (StockMessage::Seek(..) | StockMessage::Taken(_), Role::Destination(_))
             | (StockMessage::Bound(_) | StockMessage::Lent(..), Role::Destination(_)) => {}
         }

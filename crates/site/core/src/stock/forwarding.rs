@@ -34,6 +34,8 @@ struct Search {
 enum Stage {
     Coming,
     Arrived,
+    /// It is finished, and some holder has no session in which to be told.
+    Telling,
     /// It is finished, and its holders have been told.
     Told,
 }
@@ -158,12 +160,17 @@ impl Seeker {
         self.promises.retain(|&id, promise| {
             let Some(guests) = StockId::of_guest(id) else { return false };
             if promise.stage == Stage::Arrived && ledger.get(guests, id).is_none() {
-                (promise.stage, promise.since) = (Stage::Told, now);
+                (promise.stage, promise.since) = (Stage::Telling, now);
+            }
+            if promise.stage == Stage::Telling {
+                promise.stage = Stage::Told;
                 let all = moves.of(&promise.claim.slave).map(|history| holders(env, history, guests.source));
                 let me = env.me();
                 for node in all.into_iter().flatten().filter(|node| *node != me) {
                     let stock = StockId { source: node, destination: me, grade: guests.grade };
-                    tell(env, stock, StockMessage::Taken(promise.claim.clone()));
+                    if !tell(env, stock, StockMessage::Taken(promise.claim.clone())) {
+                        promise.stage = Stage::Telling;
+                    }
                 }
             }
             promise.stage == Stage::Arrived || now < promise.since + PROMISE_LASTS

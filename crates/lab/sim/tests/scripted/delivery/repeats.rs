@@ -1,6 +1,6 @@
 //! A slave that does not read its reply, and has no `Idempotency-Key`.
 
-use keybraid_core::{Denied, MILLISECOND, SECOND, Served, Side};
+use keybraid_core::{Denied, MILLISECOND, NodeId, SECOND, Served, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
 
@@ -16,6 +16,14 @@ fn unread() -> (Net, Pair, Served) {
 
 fn is_erased(net: &Net, keys: &Served) -> bool {
     [A, B].iter().all(|node| !net.disk_holds(*node, keys.keys[0].1.expose()))
+}
+
+fn move_slave(net: &mut Net, mover: &mut Mover, from: NodeId, to: NodeId) {
+    mover.relocate(&"slave-0".into(), from, to);
+    for machine in Vec::from_iter(EVERY_NODE.iter().flat_map(|node| net.world().machines_of(*node))) {
+        mover.tell(net.world(), machine);
+    }
+    net.wait(MILLISECOND);
 }
 
 #[test]
@@ -153,12 +161,8 @@ fn the_time_does_not_run_at_a_machine_that_cannot_reply() {
 #[test]
 fn a_slave_that_moves_to_the_source_has_its_time_there_through_a_restart() {
     for (is_cut_off, disk) in [(true, DiskFate::Kept), (false, DiskFate::Empty)] {
-        let ((mut net, pair, keys), moved) = (unread(), Pair::new(0, A, A));
-        let mut mover = Mover::default();
-        mover.relocate(&pair.request.slave, B, A);
-        for machine in Vec::from_iter(EVERY_NODE.iter().flat_map(|node| net.world().machines_of(*node))) {
-            mover.tell(net.world(), machine);
-        }
+        let ((mut net, _, keys), moved) = (unread(), Pair::new(0, A, A));
+        move_slave(&mut net, &mut Mover::default(), B, A);
         net.wait(2 * SECOND);
         let apart = is_cut_off.then(|| net.begin(Fault::Partition(Partition::of(vec![B]))));
         assert!(net.collect_with(&moved, &keys, Delivery::Unread).is_none());
@@ -169,4 +173,15 @@ fn a_slave_that_moves_to_the_source_has_its_time_there_through_a_restart() {
         assert!(net.collect_within(SECOND, &moved, &keys).possible_repeat);
         net.within(5 * SECOND, |net| is_erased(net, &keys));
     }
+}
+
+#[test]
+fn a_key_that_was_sought_elsewhere_leaves_both_disks_once_its_slave_has_it_at_the_first_home() {
+    let ((mut net, pair, keys), mut mover) = (unread(), Mover::default());
+    move_slave(&mut net, &mut mover, B, A);
+    assert!(net.collect_with(&Pair::new(0, A, A), &keys, Delivery::Broken).is_none());
+    net.wait(10 * SECOND);
+    move_slave(&mut net, &mut mover, A, B);
+    net.collect(&pair, &keys).unwrap();
+    net.within(5 * SECOND, |net| is_erased(net, &keys));
 }

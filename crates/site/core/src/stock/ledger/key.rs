@@ -19,7 +19,7 @@ pub(crate) struct StoredKey {
     pub is_handed_over: bool,
     /// Kept at both nodes, so that either's trail can name the relays.
     pub paths: Shares,
-    /// Only at the source: its slave has asked at a new home, so the destination cannot finish it.
+    /// Only at the source: its slave has asked at a new home, so the destination's timer must not finish it.
     pub is_sought_elsewhere: bool,
 }
 
@@ -114,6 +114,8 @@ pub(crate) struct HeldKey {
     /// The slave may have had this key already.
     pub in_doubt: bool,
     pub handover: Handover,
+    /// The destination has heard that it is sought elsewhere, so its reports count again.
+    pub(super) is_called_off: bool,
     /// It counts against its pair's quota.
     pub(super) is_counted: bool,
     pub(super) expires: Micros,
@@ -123,7 +125,15 @@ impl HeldKey {
     pub(super) fn new(stored: StoredKey, arrival: Arrival, expires: Micros) -> Self {
         let (in_doubt, is_counted) =
             (arrival != Arrival::Bound, stored.issued.is_some() && !stored.is_handed_over);
-        Self { stored, arrival, in_doubt, handover: Handover::default(), is_counted, expires }
+        Self {
+            stored,
+            arrival,
+            in_doubt,
+            handover: Handover::default(),
+            is_called_off: false,
+            is_counted,
+            expires,
+        }
     }
 
     /// For the source. An earlier run may have issued any key that it stored.

@@ -184,14 +184,14 @@ impl Ledger {
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
         if ending == Ending::Reported
-            && let Some(HeldKey { stored, handover, .. }) = self.get_mut(stock, untagged)
+            && let Some(HeldKey { stored, handover, is_called_off, .. }) = self.get_mut(stock, untagged)
         {
             // A reply from this run gives the slave its own time to ask again, whatever an earlier run reported.
             if handover.is_sending || handover.was_written {
                 handover.since.get_or_insert(env.now);
                 return;
             }
-            if stored.is_sought_elsewhere {
+            if stored.is_sought_elsewhere && !*is_called_off {
                 return self.on_collected(stock, untagged);
             }
         }

@@ -46,17 +46,29 @@ impl Ledger {
             && let Some(held) = self.get_mut(stock, untagged)
             && !std::mem::replace(&mut held.stored.is_sought_elsewhere, true)
         {
+            // Whose key it is goes on the disk only for a retry.
+            let unstored = held.stored.issued.take_if(|issued| issued.retry.is_none());
             env.journal.put(Record::Key(stock, untagged), &held.stored);
+            held.stored.issued = held.stored.issued.take().or(unstored);
             env.journal.hurry();
             self.newly_sought.push((stock, untagged));
         }
     }
 
-    /// The source's word of that, at the destination.
-    pub fn on_sought_elsewhere(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        if self.get(stock, untagged).is_some_and(|held| !held.handover.is_read && !held.handover.is_sending) {
+    /// The source's word of that, at the destination. Returns whether no timer can now finish the key.
+    pub fn on_sought_elsewhere(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
+        let Some(held) = self.get(stock, untagged).filter(|held| !held.handover.is_sending) else {
+            return false;
+        };
+        if !held.handover.is_read {
             self.call_off_handover(env, stock, untagged);
+            env.journal.hurry();
         }
+        true
+    }
+
+    pub fn on_called_off(&mut self, stock: StockId, untagged: KeyId) {
+        self.get_mut(stock, untagged).into_iter().for_each(|held| held.is_called_off = true);
     }
 
     /// A slave is back, and may have had any of the present keys at another node.
