@@ -13,6 +13,7 @@ const AT_10_S: Exchange = Exchange {
     asked_s: 10.0,
     acknowledged_s: 10.0,
     unread: None,
+    lapsed_s: None,
     is_unconfirmed: false,
     collected_s: None,
 };
@@ -68,4 +69,17 @@ fn a_node_whose_calls_fail_at_once_may_not_be_silent() {
         })
     };
     assert_eq!([unanswered(true), unanswered(false)], [vec![], vec![Kind::Hang]]);
+}
+
+#[test]
+fn a_reply_after_the_time_has_run_out_is_excused_only_by_a_restored_disk_and_then_a_crash() {
+    let (restored, kept) = (crash(SLAVE, 15.0, 12.0), |at_s| crash(SLAVE, at_s, f64::INFINITY));
+    let is_excused = |crashes: &[Crash], lapsed_s| {
+        let exchange = Exchange { unread: Some((SLAVE, 16.0)), lapsed_s, ..AT_10_S };
+        after(crashes, |safety| _ = safety.turned_away(18.0, &exchange, Denied::NotFound)).is_empty()
+    };
+    assert!(is_excused(&[restored, kept(17.0)], Some(14.0)));
+    assert!(!is_excused(&[restored, kept(17.0)], None));
+    assert!(!is_excused(&[restored], Some(14.0)));
+    assert!(!is_excused(&[kept(15.0), kept(17.0)], Some(14.0)));
 }

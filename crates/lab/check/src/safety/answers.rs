@@ -27,6 +27,8 @@ pub struct Exchange {
     pub acknowledged_s: f64,
     /// Which node last wrote a reply with the keys that the slave failed to read, and when.
     pub unread: Option<(NodeId, f64)>,
+    /// When the slave first let its time to ask again run out, if it was sent the keys after all.
+    pub lapsed_s: Option<f64>,
     /// When the slave made the call that got it the keys.
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
@@ -155,12 +157,17 @@ impl Safety {
     }
 
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
-        let &Exchange { ends, asked_s, acknowledged_s, unread, .. } = exchange;
+        let &Exchange { ends, asked_s, acknowledged_s, unread, lapsed_s, .. } = exchange;
         let age_s = |since_s: f64| now_s - since_s + self.outages.clock_error_s(ends);
         let is_final = |(node, at_s)| now_s >= self.may_ask_again_until_s(node, at_s);
+        // Both nodes had rightly erased the keys, and a restored disk served them again. After one more
+        // crash, nothing need be left to tell of that reply.
+        let was_last_copy = |((node, at_s), lapsed_s)| {
+            self.outages.lost_write(node, lapsed_s, at_s) && self.outages.crashed(node, at_s..now_s)
+        };
         if self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
-        } else if unread.is_some_and(is_final) {
+        } else if unread.is_some_and(is_final) || unread.zip(lapsed_s).is_some_and(was_last_copy) {
             Some(Excuse::HandedOver)
         } else {
             (age_s(asked_s) >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
@@ -168,7 +175,7 @@ impl Safety {
     }
 
     /// Until when a slave may ask again for keys that `node` wrote at `at_s`.
-    fn may_ask_again_until_s(&self, node: NodeId, at_s: f64) -> f64 {
+    pub fn may_ask_again_until_s(&self, node: NodeId, at_s: f64) -> f64 {
         let pauses = self
             .outages
             .pauses
@@ -198,6 +205,7 @@ impl Safety {
             asked_s: at_s,
             acknowledged_s: at_s,
             unread: None,
+            lapsed_s: None,
             collected_s: None,
             is_unconfirmed: false,
         };

@@ -135,7 +135,10 @@ impl Clients {
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
         let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
         if step == Step::Collect && delivery == Delivery::Unread && reply.is_ok() {
-            self.orders[index].unread = Some((node, lab.world.now()));
+            let order = &mut self.orders[index];
+            let earlier = order.unread.replace((node, lab.world.now()));
+            let until_s = earlier.map(|(node, at)| lab.safety.may_ask_again_until_s(node, seconds(at)));
+            order.lapsed_s = order.lapsed_s.or(until_s.filter(|until_s| *until_s <= lab.now_s()));
         }
         if step != Step::Issue {
             return;

@@ -22,6 +22,8 @@ pub(super) struct Order {
     pub ids: Vec<KeyId>,
     /// Which node last wrote a reply with the keys that the slave failed to read, and when.
     pub unread: Option<(NodeId, Micros)>,
+    /// When the slave first let its time to ask again run out, if it was sent the keys after all.
+    pub lapsed_s: Option<f64>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
     /// It gave its node no evidence that it had read that reply.
@@ -46,6 +48,7 @@ impl Order {
             asked_s: seconds(self.asked_at),
             acknowledged_s: seconds(self.acknowledged_at),
             unread: self.unread.map(|(node, at)| (node, seconds(at))),
+            lapsed_s: self.lapsed_s,
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
         }
