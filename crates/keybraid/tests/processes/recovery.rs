@@ -30,6 +30,17 @@ async fn a_key_can_be_collected_once_while_the_masters_node_is_down() {
     assert_gone(&pair, &key).await;
 }
 
+/// Cuts every link of a ring of four, and waits until its devices have given out what they held.
+async fn stop_fresh_key(net: &Net) {
+    for link in ["n0 n1", "n1 n2", "n2 n3", "n3 n0"] {
+        net.run(&format!("fault link-cut {link}")).succeeds();
+    }
+    let operator = net.cluster.operator().unwrap();
+    let simulator = operator.simulators().next().unwrap();
+    let are_empty = async || simulator.report().await.unwrap().iter().all(|link| link.stored_bytes == 0);
+    until("the devices are empty", are_empty).await;
+}
+
 #[tokio::test]
 async fn restarting_every_node_at_once_keeps_the_reserves_for_an_operator_to_thaw() {
     let mut net = Net::start(&ring(4, 200.0)).await;
@@ -40,9 +51,7 @@ async fn restarting_every_node_at_once_keeps_the_reserves_for_an_operator_to_tha
             async || net.status(node).await.links.iter().all(|link| link.reserve_bytes > 50_000);
         until("every link has a reserve", has_reserves).await;
     }
-    for link in ["n0 n1", "n1 n2", "n2 n3", "n3 n0"] {
-        net.run(&format!("fault link-cut {link}")).succeeds();
-    }
+    stop_fresh_key(&net).await;
     nodes.iter().for_each(|node| net.kill(node));
     nodes.iter().for_each(|node| net.restart(node));
 
@@ -59,13 +68,13 @@ async fn restarting_every_node_at_once_keeps_the_reserves_for_an_operator_to_tha
 #[tokio::test]
 async fn restoring_every_disk_gives_out_no_key_twice() {
     let mut net = Net::start(&ring(4, 200.0)).await;
-    let (nodes, links) = (["n0", "n1", "n2", "n3"], ["n0 n1", "n1 n2", "n2 n3", "n3 n0"]);
+    let nodes = ["n0", "n1", "n2", "n3"];
     for node in nodes {
         let has_reserves =
             async || net.status(node).await.links.iter().all(|link| link.reserve_bytes > 50_000);
         until("every link has a reserve", has_reserves).await;
     }
-    links.iter().for_each(|link| _ = net.run(&format!("fault link-cut {link}")).succeeds());
+    stop_fresh_key(&net).await;
     let folders = nodes.map(|node| (net.layout().node(node).data(), net.dir().join(format!("copy-{node}"))));
     nodes.iter().for_each(|node| net.cluster.pause(net.id(node)).unwrap());
     tokio::time::sleep(Duration::from_millis(100)).await;

@@ -275,3 +275,39 @@ fn an_unreserved_shipment_stays_off_a_quarantined_link() {
     };
     assert!(crossed(9, 10) && !crossed(10, 11));
 }
+
+#[test]
+fn relays_that_decline_every_booking_and_report_plenty_get_only_a_few_tries() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(3 * SECOND, &pair);
+    let held = net.world().node(A).unwrap().stock_bytes(B, pair.request.grade) as u32;
+    let mut last = [R1, R2, R3].map(|relay| {
+        let to_a = net.sent.iter().filter(|sent| (sent.from, sent.to) == (relay, A)).filter_map(envelope);
+        let mut on_link = to_a.filter(|sealed| matches!(sealed.channel, ChannelId::Link(_)));
+        (relay, on_link.next_back().unwrap().clone())
+    });
+    [R1, R2, R3].into_iter().for_each(|relay| _ = net.begin(Fault::Pause(relay)));
+
+    // It lacks less than a whole lot, so the source has a smaller shipment to fall back on.
+    let large = pair.with(|request| request.count = held / request.key_bytes + 1);
+    let (mut seen, asking) = (net.sent.len(), net.begin_asking(&large));
+    let (until, mut declined) = (net.now() + 10 * MILLISECOND, std::collections::BTreeSet::new());
+    while net.step(until) {
+        let new = net.sent[std::mem::replace(&mut seen, net.sent.len())..].iter();
+        let bookings: Vec<_> = (new.filter(|sent| sent.from == A))
+            .flat_map(|sent| sent.packet.messages().iter().map(|message| (sent.to, message.clone())))
+            .collect();
+        for (to, message) in bookings {
+            let Message::Relay(RelayMessage::Book(Booking { ticket, path, .. })) = message else { continue };
+            if declined.insert(ticket) {
+                let (_, last) = last.iter_mut().find(|(relay, _)| *relay == to).unwrap();
+                let decline = RelayMessage::Declined { ticket, path, levels: vec![1 << 20; 2] };
+                lie(&mut net, (to, A), last.clone(), vec![Message::Relay(decline)]);
+                let Body::Stream(segment) = &mut last.body else { unreachable!() };
+                segment.messages.push(Message::Unknown);
+            }
+        }
+    }
+    assert!((6..=24).contains(&declined.len()), "{} bookings", declined.len());
+    assert_eq!(refusal(&net.finish_asking(&large, asking).unwrap()), Some(keybraid_core::Refusal::Shortage));
+}

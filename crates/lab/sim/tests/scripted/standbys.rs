@@ -291,3 +291,18 @@ fn what_a_machine_issued_while_it_was_fenced_is_never_replayed() {
     net.wait(2 * SECOND);
     assert!(net.rekey(&retrying).keys[0].0 > last);
 }
+
+#[test]
+fn an_operators_word_frees_nodes_that_all_lost_a_machine_together() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    EVERY_NODE.into_iter().for_each(|node| net.world().add_standby(node));
+    net.rekey_for(3 * SECOND, &pair);
+    let survivors = EVERY_NODE.map(|node| net.world().resolve(node, Which::Active));
+    EVERY_NODE
+        .into_iter()
+        .for_each(|node| _ = net.begin(kill(node, DiskFate::Kept, true).at(Which::Standby)));
+    net.wait(SECOND);
+    survivors.into_iter().for_each(|id| net.world().take_over(id));
+    net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+    assert!(survivors.into_iter().all(|id| machine(&mut net, id).role == Role::Active));
+}
