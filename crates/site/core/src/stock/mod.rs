@@ -32,7 +32,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Lender, Serials};
-use crate::wire::{ChannelId, Envelope, Hello, StockId, StockMessage, Ticket};
+use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
 use crate::{Micros, Moves, NodeId, StockStatus};
 
 pub(crate) struct Stocks {
@@ -210,8 +210,8 @@ impl Stocks {
 
     /// Runs every stock that has had news. Returns whether there were any.
     pub fn advance(&mut self, env: &mut Env, carrier: &mut Carrier) -> bool {
-        for (stock, untagged) in self.common.ledger.newly_sought.drain(..) {
-            self.table.activate(env, stock).tell(env, StockMessage::SoughtElsewhere(vec![untagged]));
+        for (stock, message) in self.common.ledger.news.drain(..) {
+            self.table.activate(env, stock).tell(env, message);
         }
         let mut cx = Context { env, carrier, common: &mut self.common };
         self.table.run_active(|end| end.advance(&mut cx))

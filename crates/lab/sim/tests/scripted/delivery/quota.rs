@@ -1,7 +1,7 @@
 //! Whom uncollected keys hold up.
 
 use keybraid_core::{AlarmKind, Limits, Refusal, SECOND};
-use keybraid_sim::world::Delivery;
+use keybraid_sim::world::{Delivery, Fault};
 
 use crate::net::*;
 
@@ -50,4 +50,16 @@ fn a_master_with_many_dead_slaves_hoards_little_more_and_keeps_its_live_ones() {
     for _ in 0..10 {
         net.rekey(&to_slave(12, A, 128));
     }
+}
+
+#[test]
+fn a_repeat_does_not_keep_a_key_counted_where_no_recount_can_be_had() {
+    let (mut net, pair) = (with_quota(10), to_slave(0, B, 10));
+    let keys = net.ask(&pair).unwrap();
+    for _ in 0..2 {
+        net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+        net.wait(2 * SECOND);
+    }
+    net.begin(Fault::Pause(B));
+    assert_ne!(refusal(&net.ask(&pair)), Some(Refusal::Quota));
 }

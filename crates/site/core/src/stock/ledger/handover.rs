@@ -18,7 +18,7 @@ use super::{Arrival, Ending, HeldKey, Issued, Ledger};
 use crate::env::Env;
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
-use crate::wire::StockId;
+use crate::wire::{StockId, StockMessage};
 use crate::{AuditEvent, CollectRequest, KeyId, Micros, Progress, Served};
 
 #[derive(Default)]
@@ -138,6 +138,10 @@ impl Ledger {
         while let Some((since, (stock, untagged))) = self.handovers.lingering.pop_due(env) {
             let Some(HeldKey { handover, .. }) = self.get_mut(stock, untagged) else { continue };
             if handover.since != Some(since) || handover.is_sending {
+                // A repeat has put off its report, but must not keep it in its pair's quota.
+                if handover.was_written && stock.destination == env.me() && stock.source != env.me() {
+                    self.news.push((stock, StockMessage::Collected(vec![untagged])));
+                }
                 continue;
             }
             // An earlier process wrote the reply, and the slave may still be calling that one.

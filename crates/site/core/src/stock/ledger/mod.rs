@@ -27,7 +27,7 @@ pub(crate) use tag::TagKey;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
-use crate::wire::StockId;
+use crate::wire::{StockId, StockMessage};
 use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,8 +49,8 @@ pub(crate) struct Ledger {
     pub pairs: Pairs,
     pub retries: Retries,
     handovers: Handovers,
-    /// Keys that are sought elsewhere, which their destinations have yet to be told.
-    pub newly_sought: Vec<(StockId, KeyId)>,
+    /// For the other ends of stocks, at once.
+    pub news: Vec<(StockId, StockMessage)>,
 }
 
 impl Ledger {

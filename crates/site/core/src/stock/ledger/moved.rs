@@ -3,7 +3,7 @@
 use super::Ledger;
 use crate::env::Env;
 use crate::journal::Record;
-use crate::wire::{KeyClaim, StockId};
+use crate::wire::{KeyClaim, StockId, StockMessage};
 use crate::{KeyId, NodeId};
 
 impl Ledger {
@@ -51,7 +51,7 @@ impl Ledger {
             env.journal.put(Record::Key(stock, untagged), &held.stored);
             held.stored.issued = held.stored.issued.take().or(unstored);
             env.journal.hurry();
-            self.newly_sought.push((stock, untagged));
+            self.news.push((stock, StockMessage::SoughtElsewhere(vec![untagged])));
         }
     }
 
