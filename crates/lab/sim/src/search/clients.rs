@@ -360,7 +360,8 @@ impl Clients {
             Reached::CollectedAfterSlaveNodeLostIt,
         );
         self.progress[order.pair].rekeys_since_healed += u32::from(order.asked_at >= self.healed_at);
-        (order.closed, order.collected_at) = (true, Some(call.made_at));
+        (order.closed, order.collected_at, order.collected_from) =
+            (true, Some(call.made_at), Some(call.node));
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());
         if self.rng.random_ratio(1, 4) {
             let within = pick(&mut self.rng, &[0, 100 * MILLISECOND, 2 * SECOND]);

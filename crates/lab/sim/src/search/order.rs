@@ -26,6 +26,7 @@ pub(super) struct Order {
     pub lapsed_s: Option<f64>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
+    pub collected_from: Option<NodeId>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
     /// The start of the first key, if it is too long to turn up by chance.

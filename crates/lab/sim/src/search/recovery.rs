@@ -8,7 +8,7 @@ use keybraid_core::Micros;
 use super::clients::Clients;
 use super::order::Order;
 use crate::lab::Lab;
-use crate::micros;
+use crate::{micros, seconds};
 
 /// Longer records are reserves, which would take too long to look through.
 const MAX_KEY_RECORD_BYTES: usize = 1200;
@@ -53,16 +53,21 @@ impl Clients {
 
     /// Word that a fetched key was collected is sent once, so a fault can leave it to expire. So can
     /// a second move, at the home between.
-    fn may_be_stranded(&self, order: &Order) -> bool {
-        let moves = self.moving.times_moved(&self.pairs[order.pair].request.slave);
-        order.has_travelled && (order.collected_at <= Some(self.healed_at) || moves > 1)
+    fn may_be_stranded(&self, order: &Order, lab: &Lab) -> bool {
+        let habits = &self.pairs[order.pair];
+        // Two machines can still change roles just after the last fault, which restarts the new home.
+        let has_restarted = |(home, at)| lab.safety.outages.crashed(home, seconds(at)..f64::INFINITY);
+        order.has_travelled
+            && (order.collected_at <= Some(self.healed_at)
+                || self.moving.times_moved(&habits.request.slave) > 1
+                || order.collected_from.zip(order.collected_at).is_some_and(has_restarted))
     }
 
     /// A collected key that is still on a disk, if any. One whose collection a crash may have
     /// undone rightly waits to expire.
     fn unerased_key(&self, lab: &Lab) -> Option<String> {
         let samples: HashMap<_, _> = (self.orders.iter())
-            .filter(|order| !self.may_be_stranded(order))
+            .filter(|order| !self.may_be_stranded(order, lab))
             .filter_map(|order| Some((order.sample?, order.exchange())))
             .filter(|(_, exchange)| !lab.safety.may_be_undone(exchange))
             .map(|(sample, exchange)| (sample, exchange.id))
