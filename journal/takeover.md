@@ -74,8 +74,7 @@ A takeover costs Tidewater about 1.0 Mbit of link key, from `takeovers` against 
 links, and 0.73 in unissued keys that are shipped again. So takeovers at one site, seconds apart, can drain its links. The unissued keys
 could be kept only if the standby knew which had been issued, which would put a write in every reply's confirmation. We did not try that.
 
-## Still open
+## Seeds that failed later
 
-With moves drawn too, seeds 3,000,000 to 3,099,999 failed 180 times at commit 1be9749. All but six have a move. Of those six, four have a second copy,
-one has standbys alone and one has neither. They have not been traced. Two like them in an earlier run were slaves that had missed a reply, and
-asked again after the node had been unable to answer for part of their 3 s.
+With moves drawn too, seeds 3,000,000 to 3,099,999 failed 180 times at commit 1be9749. All but six have a move. The
+[fault search's page](fault-search.md#with-standbys-copies-and-moves) has the causes.
