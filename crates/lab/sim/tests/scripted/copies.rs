@@ -109,3 +109,23 @@ fn a_key_that_was_bound_with_a_copy_is_not_called_unknown_however_long_its_sourc
     net.end(source_is_down);
     net.collect_within(5 * SECOND, &pair, &keys);
 }
+
+/// The new node would give the call a whole deadline of its own.
+#[test]
+fn a_call_that_waits_for_the_node_to_start_again_is_still_answered_in_time() {
+    for delay_ms in (0..60).step_by(5) {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.ask(&pair).unwrap();
+        net.kill(A, DiskFate::Kept);
+        net.restart(&[B], DiskFate::Empty);
+        net.wait(SECOND);
+        net.begin(Fault::SlowDisk { node: B, sync_time: 30 * MILLISECOND });
+        let copy = net.begin(copy_of(B, false));
+        net.wait(4 * MILLISECOND);
+        net.end(copy);
+        net.wait(delay_ms * MILLISECOND);
+        let asked_at = net.now();
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        assert!(net.now() <= asked_at + 200 * MILLISECOND);
+    }
+}
