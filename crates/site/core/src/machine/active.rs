@@ -214,7 +214,9 @@ impl Active {
             parts.disk.is_unreadable = true;
             return false;
         }
-        if !self.is_serving(parts) {
+        // After a pause the session is kept a little longer, although the partner may have taken over.
+        let is_silent = |follower: &Follower| parts.port.time() >= follower.heard + SILENCE;
+        if !self.is_serving(parts) || self.follower.as_ref().is_some_and(is_silent) {
             self.node.iter_mut().for_each(|node| node.on_fenced(parts.port.now));
         } else if let Some(first) = self.withheld_from.take() {
             let is_withheld = |call: &Call| matches!(call, Call::Issue(id, _) if *id >= first);
