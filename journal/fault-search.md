@@ -129,3 +129,40 @@ With the core restructured and its floors changed, 2 of 100,000 seeds failed at 
 The search does not catch either of two bugs planted in the [loans of serial numbers](witnesses.md#restarting-in-a-minority) within
 2,000 seeds, since it seldom restarts a source inside a minority with its clock set back. Storms in `scripted/witnesses.rs` do only
 that, and catch both. CI runs 200 of them, and 3,800 more passed once.
+
+## With standbys, copies and moves
+
+At `51b66c0`, 17 of 75,000 seeds failed, 16 of them with an acknowledged key reported unknown. Nearly all had a slave that did not
+read a reply. Its 3 s to ask again were a timer in one process, and each new feature gave the key another process to be served by.
+The first guess, a timer that runs while its machine cannot answer, explained about one in ten.
+
+| Cause | Fix |
+|---|---|
+| The end of the 3 s was reported before the erasure was durable. A crash brought the key back, and the source no longer had it. | The report waits for a sync. That is at most five more a second. |
+| A key that came back was served, and comparing ledgers then erased it at once. | A report does not end a key that this run has sent. |
+| The timer ran at a machine that was cut off, or paused for under 300 ms. Its disk later won. | It stops while the partner is silent and the machine is not alone. |
+| It ran at a second copy while the slave called the first. | For keys from the disk, it stops while peers tell of the first. Stopping every timer would have let memory grow without bound. |
+| It ran at a moved slave's old home. Stopping it on `Seek` cured half: the new home need not ask there, and never does if it is the source. | The source marks the key and sends `SoughtElsewhere`. |
+| A key was bound with a copy. The original doubted itself for 5 s, and the source was down for longer. | A node asks the source about any ID above all that it has entered. |
+| A repeat restarted the timer, and so kept the key in its quota where no recount could be had. | It is reported as collected when its first 3 s end. |
+| A call came just before a node started again, and got a second deadline: 209 ms. | The machine times such calls. |
+| Notes for a witness that was paused for an hour piled up, five a second from each node, and read as a storm. | After 10 s of silence it gets one every 4 s, unless it is needed for a quorum. |
+
+The first version of the source's mark disregarded the old home's reports for good, which left collected keys on the source's disk.
+It also stored whose key it was, so the key counted against the quota after a restart. The old home now confirms, and is then believed again.
+
+Three checks were wrong, and each now excuses one more case:
+
+- **A restored copy of one machine's disk** lacks what that machine had missed before the copy was taken, not only what came after.
+- **A key that only a restored disk still held.** The slave had let its 3 s run out, both nodes had erased the key, and an old disk served
+  it again. If that node crashes once more, nothing need be left that tells of the reply. Refusing to serve from a disk that
+  might be old would instead fail every slave whose master's node is down.
+- **A new home that restarts just after the last fault** drops its guests, whose other copies then wait to expire.
+
+With all but the short pause and the deadline fixed, 2 of 99,000 fresh seeds failed, one of each. Three rarer kinds are still open:
+
+| Seed at `ad9cc44` | What happens |
+|---|---|
+| 23125168 | A source resumes from a pause and serves its former slave, after the old home's timer has run out. The slave then moves back to that home, which does not fetch keys of its own stock. |
+| 23040073 | Every disk that held a key is lost, but the checker does not count a second copy's start from an empty disk as a loss. |
+| 23088189 | A call is not answered within 200 ms as a machine returns from a silent crash. It has not been traced to its end. |
