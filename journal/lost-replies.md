@@ -32,6 +32,33 @@ also stored whose key it was, and a restart then counted it against the quota. T
 The search catches `TakeWrittenAsRead`. It missed `CountPausedTime` while its slaves always asked again within 300 ms, since a long pause had to
 begin in that moment. Half of them now take up to 4 s.
 
+## The client that hung up
+
+Starved standbys, with no fault, left 43 to 132 keys `never-collected` in each of three runs. The guess that the network was merely still
+overloaded when the slaves gave up was wrong. A trace of every answer showed that each such key ended in 400, and that for each the client had
+hung up on one machine 200 ms after the other's 503. For the three keys looked up, the audit trail said `delivered` two to four times. So the
+unread reply had held the key, and the starved slave's next call got through after the 3 s.
+
+| Option | Outcome |
+|---|---|
+| Wait for the slow machine without limit | Not built. A paused machine would turn its partner's refusal into a hang. |
+| Take a reset as proof that the reply was not read, and keep the key for its lifetime | Not built. It would help every client, but a proxy or library that resets after reading would leave used key on disk for an hour. |
+| Read the late reply in the background | Not built. The node would take it for read, and refuse a retry from another process. |
+| Keep the connection open and unread, for the retry to read | Kept, in `70cfe47`. It also covers a caller's own timeout. A client keeps 32 such calls. |
+
+The runs were `taskset -c 30-31 keybraid drill steady --standbys --load 1.3 --head-start 35 --duration 30`, in a release build, on a machine
+whose other work shared those cores. Few keys were issued at all, and so few lost. Stopping the drill's own process for 5 s, three times,
+starved the slaves as in the first three runs.
+
+| `never-collected`, in each run | Before | After |
+|---|---|---|
+| As it is | 1, 1, 3 | 0, 0 |
+| With the slaves stopped | 124, 191 | 0, 0 |
+
+Each later run took 215 to 253 keys from kept calls. Hangs (17,000 to 42,000) and needless takeovers (65 to 264) remain. One likely
+feedback is untested: each call that loses the race between two machines costs a new handshake. A client that closes an unanswered
+`dec_keys`, or exits, still has only the 3 s.
+
 ## The quota
 
 Keys that linger would have held a pair with tokens to 3,100 keys a second, and 0.1.0 already refused batches with 8,192 of
