@@ -70,7 +70,7 @@ fn a_killed_restore_leaves_a_whole_directory_or_room_for_another_try() {
     let file = scratch.path().join("backup.tar");
     net.run(&format!("admin backup {}", file.display())).succeeds();
     let restore = format!("admin restore {}", file.display());
-    for (watched, n) in ["restoring.tmp/apps", "scratch.tmp", "apps/alice.key"].into_iter().zip(0..) {
+    for (watched, n) in ["restoring.tmp/apps", "scratch.tmp", "apps", "apps/alice.key"].into_iter().zip(0..) {
         let dir = scratch.path().join(format!("restored{n}"));
         kill_when(&dir, &restore["admin ".len()..], || dir.join(watched).exists());
         if run_in(&dir, "admin certs").code != Some(0) {

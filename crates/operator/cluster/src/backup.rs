@@ -70,12 +70,22 @@ fn configuration_files(deployment: &Deployment) -> Result<(Vec<PathBuf>, Vec<Pat
     Ok((paths, [listing.certificates, listing.keys, vec![cert, key]].concat()))
 }
 
+fn has_only_folders(path: &Path) -> bool {
+    !path.is_symlink()
+        && fs::read_dir(path).is_ok_and(|mut entries| {
+            entries.all(|entry| entry.is_ok_and(|entry| has_only_folders(&entry.path())))
+        })
+}
+
 /// Recreates a network's directory. Its bundles get new storage keys, so they suit empty disks.
 pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let layout = Layout::new(dir)?;
     let (root, restoring) = (layout.root(), layout.root().join(RESTORING));
-    let is_left_over =
-        |entry: fs::DirEntry| [RESTORING, transaction::SCRATCH].iter().any(|name| entry.file_name() == *name);
+    // A restore that was cut short may also have made the folders for its files.
+    let is_left_over = |entry: fs::DirEntry| {
+        [RESTORING, transaction::SCRATCH].iter().any(|name| entry.file_name() == *name)
+            || has_only_folders(&entry.path())
+    };
     ensure!(
         fs::read_dir(dir).into_iter().flatten().flatten().all(is_left_over),
         "{} is not empty",
