@@ -75,11 +75,6 @@ mod planted {
     }
 
     #[test]
-    fn committing_to_one_disk() {
-        is_caught(Bug::CommitToOneDisk, &[NeverCollected, PadReused, KeyBytesReused]);
-    }
-
-    #[test]
     fn resuming_after_a_takeover() {
         is_caught(Bug::ResumeAfterTakeover, &[IdOrder, NeverCollected]);
     }

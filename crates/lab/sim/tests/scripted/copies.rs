@@ -1,5 +1,6 @@
 //! Two processes run as one node.
 
+use keybraid_core::wire::{Message, PoolMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, Refusal, Role, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};
 
@@ -128,4 +129,29 @@ fn a_call_that_waits_for_the_node_to_start_again_is_still_answered_in_time() {
         assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
         assert!(net.now() <= asked_at + 200 * MILLISECOND);
     }
+}
+
+/// The original wakes with a reserve in memory that its copy has spent, and the other end has it again too.
+#[test]
+fn a_grant_that_is_under_way_when_the_disk_turns_out_old_is_dropped() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.wait(10 * SECOND);
+    net.begin(Fault::DevicesDown);
+    let (old_disk, pause) = (net.back_up(), net.begin(Fault::Pause(R1)));
+    let copy = net.begin(copy_of(R1, false));
+    let large = pair.with(|request| request.count = 64);
+    let spend = |net: &mut Net| (0..10).for_each(|_| _ = net.try_rekey(&large));
+    net.wait(200 * MILLISECOND);
+    spend(&mut net);
+    net.end(copy);
+    net.restart(&[B], old_disk);
+    net.wait(3 * SECOND);
+    let woke = net.sent.len();
+    net.end(pause);
+    net.wait(SECOND);
+    assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(R1)));
+    let mut told =
+        net.sent[woke..].iter().filter(|sent| sent.from == R1).flat_map(|sent| sent.packet.messages());
+    assert!(!told.any(|message| matches!(message, Message::Pool(PoolMessage::Grant(_)))));
+    spend(&mut net);
 }

@@ -306,3 +306,27 @@ fn an_operators_word_frees_nodes_that_all_lost_a_machine_together() {
     net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
     assert!(survivors.into_iter().all(|id| machine(&mut net, id).role == Role::Active));
 }
+
+#[test]
+fn a_key_is_on_the_standbys_disk_before_it_is_acknowledged() {
+    let ((mut net, _), local) = (covered(), Pair::new(1, A, A));
+    let [active, standby] =
+        [Which::Active, Which::Standby].map(|which| Which::Side(net.world().resolve(A, which).side));
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 50 * MILLISECOND }.at(standby));
+    let waiting = net.ask(&local).unwrap();
+    let power_cut = Crash { unsynced_survives: false, ..Crash::default() };
+    let faults = [Fault::Kill(A, power_cut).at(standby), kill(A, DiskFate::Empty, false).at(active)];
+    let down = faults.map(|fault| net.begin(fault));
+    net.wait(SECOND);
+    down.into_iter().chain([slow]).for_each(|fault| net.end(fault));
+    net.wait(3 * SECOND);
+    net.collect(&local, &waiting).expect("the key was lost");
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "the key was lost")]
+fn committing_to_one_disk_would_lose_that_key() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::CommitToOneDisk));
+    a_key_is_on_the_standbys_disk_before_it_is_acknowledged();
+}

@@ -131,7 +131,12 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     /// A follower's erasures are not witnessed, so only the leader's disk can be vouched for.
     pub fn apply(&mut self, env: &mut Env, channel: &mut Channel, ruling: Ruling) {
         match ruling {
-            Ruling::RolledBack if channel.leads => self.trim(env, channel, 0),
+            Ruling::RolledBack if channel.leads => {
+                self.trim(env, channel, 0);
+                // A second copy of this node may have spent what this run has begun to grant.
+                self.discard(env, channel, self.grants.spans.iter().copied().collect());
+                self.grants.erasing.clear();
+            }
             Ruling::RolledBack => self.is_rolled_back = true,
             _ if !channel.leads => {}
             Ruling::Vouched => self.thaw(env, channel, self.reserve.frozen_since_start()),
