@@ -140,12 +140,30 @@ def stuck_connections(beats: list[Beat], parted: list[Fault]) -> Iterator[Fault]
         yield Fault("blip", nodes[host], start, end, unheard=nodes[peer])
 
 
-def takeovers(folder: Path) -> Iterator[Fault]:
-    """When the machines' logs say that they became active, needlessly or not."""
+def logged(folder: Path, phrase: str) -> Iterator[tuple[str, float]]:
+    """Each machine whose log has the phrase, and when."""
     for log in folder.glob("*.log"):
-        for stamp in re.findall(r"(?m)^(\S+Z) .* is now active$", log.read_text()):
-            at = datetime.fromisoformat(stamp).timestamp()
-            yield Fault("takeover", [log.stem], at, at)
+        for stamp in re.findall(rf"(?m)^(\S+Z) .*{phrase}", log.read_text()):
+            yield log.stem, datetime.fromisoformat(stamp).timestamp()
+
+
+def takeovers(folder: Path) -> Iterator[Fault]:
+    """When machines became active, needlessly or not."""
+    for machine, at in logged(folder, " is now active"):
+        yield Fault("takeover", [machine], at, at)
+
+
+def ended_by_logs(faults: list[Fault], folder: Path) -> Iterator[Fault]:
+    """A beacon can start well after its nodes. A kill is over once they all have."""
+    starts = list(logged(folder, " serves https://"))
+    for fault in faults:
+        back = {
+            machine: at
+            for machine, at in starts
+            if machine in fault.nodes and fault.start < at < fault.end
+        }
+        early = fault.kind == "node-kill" and len(back) == len(fault.nodes)
+        yield fault._replace(end=max(back.values())) if early else fault
 
 
 def faults(beats: list[Beat]) -> list[Fault]:

@@ -28,7 +28,8 @@ def percentiles(waits: list[float]) -> str:
 def read(folder: Path) -> Record:
     seen = record.read(folder)
     beats = [Beat(*row) for row in record.lines(folder, "beats.jsonl")]
-    seen.faults += [*outages.faults(beats), *outages.takeovers(folder)]
+    seen.faults += outages.ended_by_logs(outages.faults(beats), folder)
+    seen.faults += outages.takeovers(folder)
     seen.stalls += outages.stalls(beats)
     return seen
 

@@ -18,11 +18,13 @@ machines played the 3,000 pairs. All were virtual machines on shared hosts, join
 |---|---|---|
 | 1, `machines-standbys` | `3d429b9` | 8 power cuts of one machine, one of both machines of six sites, and two of all. Disks came back empty on one machine, and old on one, on both and on all. 4 pauses, one of all; 5 partitions; 11 moves, 2 from a dead node; 4 second copies; `thaw` and `thaw --discard`. |
 | 2, a storm | `3d429b9` | 3 splits that parted every site's two machines; 4 power cuts of all, with old disks on half and on all; 11 of one machine, many while its partner was away; overlapping pauses; an old disk inside a partition; 50 moves throughout, and no thaw |
+| 3, `machines-standbys` | `1e7fc15` | Those of run 1, on other machines, and in 10 further seconds one split that parted every site's two machines |
 
 | Run | Rekeys | In time | Excused | Shed | Late only by a stall | Misses | Broken safety promises | Waits in ms: p50 / p99 |
 |---|---|---|---|---|---|---|---|---|
-| 1 | 636,000 | 594,911 | 39,795 | 81 | 702 | 511 | None | 5.3 / 30 |
+| 1 | 636,000 | 594,911 | 39,656 | 81 | 823 | 529 | None | 5.3 / 35 |
 | 2 | 435,000 | 347,983 | 48,199 | 47 | 81 | 38,690 | None | 5.7 / 41 |
+| 3 | 666,000 | 602,450 | 50,891 | 138 | 2,751 | 9,770 | None | 7.7 / 68 |
 
 No key was mismatched, reused, out of order or given to a wrong pair. About 1,500 keys a run were lost, each when both of its nodes were given
 disks from before it was issued. The waits include this Python client's own. An earlier run, on `693adfe`, ran no operator's step because of a
@@ -30,16 +32,17 @@ wrong path in the audit, and its record was deleted by mistake before it was che
 
 **The deadline is not kept through every fault.**
 
-| Finding | Run 1 | Run 2 | Cause |
-|---|---|---|---|
-| **G. Half of every site fails** | | 37,597 | When every site loses one machine at once, the network stops until they return, even if only standbys were lost. Nearly every machine waits and answers `catching_up`. By the documents, a claim needs the witnesses' votes, and a witness's vote waits for its own lost partner. `feeds` shows it on six nodes, where 401 of 960 rekeys were refused. Without standbys, the same first machines would have served. |
-| **H. A copy that waits** | 79 | | A second copy of one of two machines never became active, yet healthy nodes refused with `peer_unreachable` while it ran. `282b3a9` stopped peers from sending it the node's packets. |
-| **I. A lone node's copy ends** | 340 | | The original refuses for its documented second, and `shortage` follows for 2 s. A few of these misses came as the copy started. |
-| **J. A takeover with no reserve** | 56 | 211 | After `thaw --discard`, or while reserves are frozen, a busy site's takeover costs up to 100 `shortage` refusals though supply is ample. Working pools die with the machine. |
-| **K. Every node restarts** | 25 | 70 | `shortage` 2 to 5 s afterwards, on fresh link key alone |
-| **L. Both ends fail together** | 5 | 74 | In run 1, served in 200 to 222 ms: a takeover of about 165 ms, and then the slave's own 50 ms of silence. In run 2, most were `peer_unreachable` between two sites that were taking over. |
-| **M. During a move** | 3 | 4 | For some milliseconds both nodes answer 401. |
-| Others | 3 | 734 | In run 1, refusals after 201 to 244 ms. In run 2, 622 were really cut off, for a second that the beacons did not date, and 112 followed overlapping pauses of a site's two machines. |
+| Finding | Run 1 | Run 2 | Run 3 | Cause |
+|---|---|---|---|---|
+| **G. Half of every site fails** | | 37,597 | 9,216 | Open, and a stated limit. When every site loses one machine at once, the network stops until they return, even if only standbys were lost. Nearly every machine waits and answers `catching_up`. By the documents, a claim needs the witnesses' votes, and a witness's vote waits for its own lost partner. `feeds` shows it on six nodes, where 401 of 960 rekeys were refused. Without standbys, the same first machines would have served. |
+| **H. A copy that waits** | 79 | | 0 | Fixed. A second copy of one of two machines never became active, yet healthy nodes refused with `peer_unreachable` while it ran. `282b3a9` stopped peers from sending it the node's packets. |
+| **I. A lone node's copy ends** | 340 | | 269 | The original refuses with `catching_up`, for a second in run 1 and about half that in run 3, and `shortage` follows for 2 s. A few of these misses came as the copy started. |
+| **J. A takeover with no reserve** | 56 | 211 | 165 | After `thaw --discard`, or while reserves are frozen, a busy site's takeover costs up to 100 `shortage` refusals though supply is ample. Working pools die with the machine. Run 3's count has 58 of N's kind in it. |
+| **K. Every node restarts** | 43 | 70 | 5 | `shortage` 2 to 5 s afterwards, on fresh link key alone. The recorder stalls then, as it remakes 12,000 connections, so those seconds are only partly audited. |
+| **L. Both ends fail together** | 5 | 74 | In N | In run 1, served in 200 to 222 ms: a takeover of about 165 ms, and then the slave's own 50 ms of silence. In run 2, most were `peer_unreachable` between two sites that were taking over. |
+| **M. During a move** | 3 | 4 | 4 | For some milliseconds both nodes answer 401. |
+| **N. Slow takeovers** | | | 106 | Not traced. Takeovers that were in time in run 1 cost waits of up to 304 ms, and some `catching_up`. Every wait was about half as long again in run 3, so its machines may have been slower, but one run cannot tell that from a slower commit. |
+| Others | 3 | 734 | 5 | In runs 1 and 3, refusals after 201 to 262 ms. In run 2, 622 were really cut off, for a second that the beacons did not date, and 112 followed overlapping pauses of a site's two machines. |
 
 ### On one busy machine
 
@@ -48,6 +51,7 @@ wrong path in the audit, and its record was deleted by mistake before it was che
 | Two storms on four nodes: about 65 kills, pauses and partitions of one machine, and 40 moves, in each | 26,100 | Nothing broken. 308 misses, of which 275 were `shortage` with ample supply, in bursts. |
 | Every disk old, and then a false `thaw` | 3,600 | Nothing seen. This uses link key twice, which no application can see. |
 | Tidewater with standbys, from about `9a7706b`, at a load average of up to 290 on 32 cores | 390,000 | 786 takeovers, nearly all needless, and no key mismatched, reused or out of order. The median wait was 1.7 s, so the run failed every check of time. |
+| `smoke`, `smoke-standbys` and the 12 probes on `1e7fc15`, and `smoke-standbys` on `0f368a0` | 10,440 | Nothing broken, and no miss |
 
 In that starved run 42 keys were lost after the slave had given up on a reply. For 36, it did not ask again within 3 s. The other 6 count as `lost`:
 the slave was refused with 503 within the 3 s, or a takeover should have restarted them, and it next asked 3 s or more later. The
@@ -66,12 +70,13 @@ The nodes' authors had made four edits to the audit since `57f07a3`.
 
 The excuse for losing both disks is narrower too: it no longer covers a key issued after both nodes were back, or one that an old disk must hold.
 
-Three checks were wrong at first for these new faults, and runs failed on them. Each has a planted defect that it must still catch.
+Four checks were wrong at first for these new faults, and runs failed on them. Each has a planted defect that it must still catch.
 
 | Check | Flagged | Correction |
 |---|---|---|
 | `dropped-call` | 194 in the storms and 2 in run 1. A move closes connections, at the old node and at the new. | A node may close a connection whose caller was not its own when it was dialled. |
 | `unexplained-error` | One 401 in run 2, from the new node of a move that was made while every node was off, before `sync` had reached it | A half-made move goes on at the machines that it missed, until a command exits with 0. That record lacks the list, so this was checked against the command's output. |
+| `issued-for-absent-node` | 3 keys in run 3, issued 0.3 s after the node's log says that it started, and 0.6 s before its beacon did | A kill ends when the logs say so. That also shortens excuses: runs 1 and 3 were checked again, and gained 18 and 5 misses. Run 2 was not. |
 | `lost` | 31 more in the starved run | It took a 503 from the other machine, given before the slave gave up, for the retry, and let a takeover restart 3 s that had already run out. |
 
 ## Where the first findings stand
