@@ -175,6 +175,11 @@ impl Outages {
         self.losses(node, from_s, to_s).any(|crash| crash.at_s >= from_s)
     }
 
+    /// The same, for a crash that itself came between these times.
+    pub(crate) fn was_restored(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
+        self.losses(node, from_s, to_s).any(|crash| (from_s..to_s).contains(&crash.at_s))
+    }
+
     /// The most that clock jumps can have added to an age that these nodes work out.
     pub(crate) fn clock_error_s(&self, (a, b): (NodeId, NodeId)) -> f64 {
         self.clock_jumps.iter().filter(|(node, _)| [a, b].contains(node)).map(|(_, by_s)| by_s).sum()

@@ -81,5 +81,6 @@ fn a_reply_after_the_time_has_run_out_is_excused_only_by_a_restored_disk_and_the
     assert!(is_excused(&[restored, kept(17.0)], Some(14.0)));
     assert!(!is_excused(&[restored, kept(17.0)], None));
     assert!(!is_excused(&[restored], Some(14.0)));
+    assert!(!is_excused(&[crash(SLAVE, 17.0, 12.0)], Some(14.0)));
     assert!(!is_excused(&[kept(15.0), kept(17.0)], Some(14.0)));
 }

@@ -163,7 +163,7 @@ impl Safety {
         // Both nodes had rightly erased the keys, and a restored disk served them again. After one more
         // crash, nothing need be left to tell of that reply.
         let was_last_copy = |((node, at_s), lapsed_s)| {
-            self.outages.lost_write(node, lapsed_s, at_s) && self.outages.crashed(node, at_s..now_s)
+            self.outages.was_restored(node, lapsed_s, at_s) && self.outages.crashed(node, at_s..now_s)
         };
         if self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)

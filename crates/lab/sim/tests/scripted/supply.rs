@@ -86,12 +86,12 @@ fn a_dry_link_downstream_wastes_no_pad_upstream() {
     net.wait(20 * SECOND);
     let large = Pair::a_to_b().with(|request| request.key_bytes = 1024);
     net.within(5 * SECOND, |net| net.try_rekey(&large).is_err());
+    let start = net.sent.len();
     // A refused stock's floor falls, and it takes what was left.
     for _ in 0..20 {
         _ = net.try_rekey(&large);
         net.wait(SECOND);
     }
-    let start = net.sent.len();
     for _ in 0..50 {
         assert!(net.ask(&large).is_err());
         net.wait(100 * MILLISECOND);
