@@ -120,3 +120,17 @@ which is [the price](routing.md#recovery) of recovering in 3.1 s and not 6.5. `c
 
 The baseline chose its ports among those that these machines give to outgoing connections, and often could not start. It was started
 again until it did. For `tampering` it failed 13 times, so that run was on 8 cores of another machine. A third `steady` was not retried.
+
+## Beside 0.1.0, with standbys built
+
+`f181e46`, `57f07a3` and `2a4988b` ran in turn, three times, on one 8-core virtual machine for each row.
+
+| | `f181e46` | `57f07a3` | `2a4988b` |
+|---|---|---|---|
+| `bench flat-out-2-hops --duration 8`, thousands of rekeys/s | 46, 33, 36 | 75, 56, 58 | 57, 54, 49 |
+| `drill steady --duration 45`, p99.9 in ms | Did not start: its ports clashed | 2.7, 2.7, 2.8 | 2.7, 2.7, 2.9 |
+| The same, nodes' cores | | 1.29, 1.15, 1.19 | 1.17, 1.18, 1.30 |
+| The same, median node in MB | | 27 | 31 |
+
+So Tidewater's waits and CPU are as they were, a node holds 4 MB more, and the most that two nodes can serve has fallen by about 8%.
+At `67ac28d` the longest waits after the faults of `crashes` were 5, 31, 92, 150, 4, 3 and 14 ms. They are now 8, 59, 44, 58, 6, 3 and 58.

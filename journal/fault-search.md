@@ -166,3 +166,17 @@ With all but the short pause and the deadline fixed, 2 of 99,000 fresh seeds fai
 | 23125168 | A source resumes from a pause and serves its former slave, after the old home's timer has run out. The slave then moves back to that home, which does not fetch keys of its own stock. |
 | 23040073 | Every disk that held a key is lost, but the checker does not count a second copy's start from an empty disk as a loss. |
 | 23088189 | A call is not answered within 200 ms as a machine returns from a silent crash. It has not been traced to its end. |
+
+## With standbys, moves, second copies and restores
+
+At `51b66c0`, 17 of 75,000 fresh seeds failed. After the fixes, [lost replies](lost-replies.md) above all, the rate is about one in 100,000 or less, so a
+clean run of 100,000 shows little more than that. These were seen in other ranges, and are not fixed:
+
+| Kind | Cause |
+|---|---|
+| IDs out of order | Two copies of one machine, and the earlier one cut off from its witnesses. The threat model states it. |
+| A key not found | A slave moves back to a home whose 3 s have run out |
+| A call unanswered for 200 ms | At a node with a standby. Not traced. |
+| A key not found | The checker's fault: it misses a second copy that starts from an empty disk |
+
+About one seed in 25,000 waits out an hour's quota, and takes ten minutes. The planted commit to one disk is no longer met in the first 2,000 seeds, and has a script instead.

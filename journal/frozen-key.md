@@ -31,3 +31,12 @@ drought, 27 of 65 such seeds catch it, against 1 before.
 With every record old, the order of IDs rests on the clock. A lease of serial numbers is worth about a second of it, and a restart takes a new lease, so
 quick restarts run ahead of the clock by up to 2.3 s each. Smaller leases would leave too few spare serials for a node that restarts in a minority. Jumping
 an hour ahead on an unvouched start only moves the window to just after that start. The search keeps restored nodes down for that long.
+
+## A grant that outlived the verdict
+
+One seed in several hundred thousand used pad twice. A node was paused, a second copy of it spent a link's reserve, and the link's other end was
+then restored from an older disk. The original woke, began a grant, and only then heard from a witness that its disk was old. It discarded the
+reserve, but the grant had already left the reserve, and went out once the new stamp was noted. The verdict now drops grants too.
+
+This still rests on one witness with the later stamp answering before half of them have taken the original's. If half of the witnesses were
+restored as well, the paused process is no better than a snapshot of memory.

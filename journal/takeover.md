@@ -78,3 +78,18 @@ could be kept only if the standby knew which had been issued, which would put a 
 
 With moves drawn too, seeds 3,000,000 to 3,099,999 failed 180 times at commit 1be9749. All but six have a move. The
 [fault search's page](fault-search.md#with-standbys-copies-and-moves) has the causes.
+
+## Two late findings
+
+**A fenced machine still stored keys for a retry.** It released no reply, so the fence seemed enough. But if its successor's disk was then
+rolled back, its own disk won, and a retry got an ID below the pair's last. About 1 seed in 50,000 did that. Dropping its last writes
+when it stops would miss the commit already under way, so a machine that is not sure of its role now holds masters' calls back from its node.
+
+**Nodes that all lose a machine at once wait for one another,** since a witness's vote is fenced like any reply. The independent audit found it;
+the model has no witness with a standby, and the search asks only for recovery once the machines are back. An operator's word for a few nodes does
+not free the rest, because a new incarnation counts as having granted both machines. It is not fixed. Two designs were sketched and not built:
+
+| Design | Would survive | Cost |
+|---|---|---|
+| Every machine of a witness votes for itself, unfenced, and the first weighs more | Losing every second machine | Not every first one. No rule can save both halves of an even split. |
+| An active machine counts unfenced votes from the incarnation that it last released | Losing every standby | Needs an order on a witness's incarnations that holds across the claimant's restarts |
