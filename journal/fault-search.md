@@ -169,14 +169,16 @@ With all but the short pause and the deadline fixed, 2 of 99,000 fresh seeds fai
 
 ## With standbys, moves, second copies and restores
 
-At `51b66c0`, 17 of 75,000 fresh seeds failed. After the fixes, [lost replies](lost-replies.md) above all, the rate is about one in 100,000 or less, so a
-clean run of 100,000 shows little more than that. These were seen in other ranges, and are not fixed:
+At `51b66c0`, 17 of 75,000 fresh seeds failed. After the fixes, [lost replies](lost-replies.md) above all, none of 99,850 from 12,000,000 failed at `0f368a0`, and
+3 of 103,900 from 13,000,000 at `8a5b862`. So one clean run of 100,000 shows little. These, from that range and others, are not fixed:
 
 | Kind | Cause |
 |---|---|
 | IDs out of order | Two copies of one machine, and the earlier one cut off from its witnesses. The threat model states it. |
 | A key not found | A slave moves back to a home whose 3 s have run out |
-| A call unanswered for 200 ms | At a node with a standby. Not traced. |
+| A call unanswered for 200 ms | At a node with a standby. Not traced: seed 13064782. |
+| A key not found | At a node that was paused while its second copy ran. Not traced: seed 13056609. |
+| A collected key left on a disk | After two old disks and a move. Not traced: seed 13077556. |
 | A key not found | The checker's fault: it misses a second copy that starts from an empty disk |
 
 About one seed in 25,000 waits out an hour's quota, and takes ten minutes. The planted commit to one disk is no longer met in the first 2,000 seeds, and has a script instead.
