@@ -30,8 +30,7 @@ pub use keybraid_types::{Refusal, Secret};
 pub use uuid::Uuid;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);
-/// A longer silence means a dead connection. It is less than the 3 s for which a node keeps a
-/// collected key for a retry.
+/// A longer silence means a dead connection.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);

@@ -6,7 +6,6 @@
 mod reply;
 mod request;
 mod site;
-mod unread;
 mod words;
 
 use std::io;

@@ -69,15 +69,6 @@ impl Request {
         Self { idempotency_key: Some(utf8_percent_encode(key, BREAKS).collect()), ..self }
     }
 
-    pub(super) fn is_dec_keys(&self) -> bool {
-        self.path.split('?').next().is_some_and(|path| path.ends_with("/dec_keys"))
-    }
-
-    /// Whatever their `Idempotency-Key`s.
-    pub(super) fn asks_the_same_as(&self, other: &Self) -> bool {
-        (&self.path, &self.body) == (&other.path, &other.body)
-    }
-
     fn call(method: Method, peer: &str, name: &str, body: String) -> Self {
         let path = format!("/api/v1/keys/{}/{name}", utf8_percent_encode(peer, RESERVED));
         Self { method, path, body: body.into(), idempotency_key: None }

@@ -11,7 +11,6 @@ use keybraid_types::Refusal;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::unread::Unread;
 use super::{ClientError, Connection, Endpoint, Reply, Request};
 
 /// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
@@ -24,15 +23,12 @@ type Outcome = Result<Reply, ClientError>;
 
 /// Makes one call at a time, on connections that it keeps. A request may be served twice: once more
 /// if a kept connection has closed, and by both machines if one is slow.
-///
-/// A `dec_keys` that is abandoned stays open, and the same request, here or at a twin, gets its reply.
 pub struct Site {
     first: Machine,
     second: Option<Box<Machine>>,
     /// Whichever answered last is asked first. Twins share this.
     prefers_second: Arc<AtomicBool>,
     keeps_spare: bool,
-    unread: Unread,
 }
 
 struct Machine {
@@ -55,7 +51,6 @@ impl Site {
                 second: second.map(Box::new),
                 prefers_second: Arc::default(),
                 keeps_spare: true,
-                unread: Unread::default(),
             }),
             _ => Err(ClientError::Address(urls.into())),
         }
@@ -70,8 +65,7 @@ impl Site {
     pub fn twin(&self) -> Self {
         let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
         let second = self.second.as_deref().map(twin).map(Box::new);
-        let (prefers_second, unread) = (self.prefers_second.clone(), self.unread.clone());
-        Self { first: twin(&self.first), second, prefers_second, unread, ..*self }
+        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone(), ..*self }
     }
 
     /// Connects to each machine ahead of need, and returns when one has answered.
@@ -98,27 +92,13 @@ impl Site {
 
     /// Any status is an `Ok`, as in [`Connection::send`].
     pub async fn send(&mut self, request: &Request) -> Outcome {
-        let unread = self.unread.clone();
-        let outcome = tokio::select! {
-            biased;
-            reply = unread.recover(request) => Ok(reply),
-            outcome = self.send_anew(request) => outcome,
-        };
-        if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
-            unread.close(request);
-        }
-        outcome
-    }
-
-    async fn send_anew(&mut self, request: &Request) -> Outcome {
-        let unread = &self.unread;
-        let Some(second) = self.second.as_deref_mut() else { return self.first.send(request, unread).await };
+        let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
         let preferred = self.prefers_second.load(Ordering::Relaxed);
         let (usual, spare) = if preferred { (second, &mut self.first) } else { (&mut self.first, second) };
         if self.keeps_spare && usual.open.is_some() {
             spare.keep_warm();
         }
-        let (outcome, by_spare) = Box::pin(ask(usual, spare, request, unread)).await;
+        let (outcome, by_spare) = Box::pin(ask(usual, spare, request)).await;
         if !self.keeps_spare {
             let loser = if by_spare { usual } else { spare };
             *loser = Machine::new(loser.endpoint.clone());
@@ -131,18 +111,13 @@ impl Site {
 }
 
 /// Also returns whether the outcome is the spare's. The loser's call is dropped.
-async fn ask(
-    usual: &mut Machine,
-    spare: &mut Machine,
-    request: &Request,
-    unread: &Unread,
-) -> (Outcome, bool) {
-    let mut usual = pin!(usual.send(request, unread));
+async fn ask(usual: &mut Machine, spare: &mut Machine, request: &Request) -> (Outcome, bool) {
+    let mut usual = pin!(usual.send(request));
     let early = match timeout(ASK_OTHER_AFTER, &mut usual).await {
         Ok(Ok(reply)) if !is_unable(&reply) => return (Ok(reply), false),
         early => early.ok(),
     };
-    let mut spare = Box::pin(spare.send(request, unread));
+    let mut spare = Box::pin(spare.send(request));
     let (earlier, by_spare) = match early {
         Some(outcome) => (outcome, false),
         None => tokio::select! {
@@ -219,19 +194,13 @@ impl Machine {
         Ok(())
     }
 
-    async fn send(&mut self, request: &Request, unread: &Unread) -> Outcome {
+    async fn send(&mut self, request: &Request) -> Outcome {
         self.collect_dial();
         let mut is_kept = self.open.is_some();
         loop {
             self.connect().await?;
             let mut connection = self.open.take().expect("just connected");
-            let outcome;
-            if request.is_dec_keys() {
-                (connection, outcome) = unread.send(connection, request).await;
-            } else {
-                outcome = connection.send(request).await;
-            }
-            match outcome {
+            match connection.send(request).await {
                 Err(ClientError::Io(_)) if std::mem::take(&mut is_kept) => {}
                 outcome => {
                     self.open = connection.is_reusable().then_some(connection);
