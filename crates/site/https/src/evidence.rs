@@ -1,15 +1,18 @@
 //! Decides whether a caller has read a reply. That it was written proves nothing: the caller may
 //! have given up already, or may close its connection without looking.
 //!
-//! | After the reply was written, the caller                       | Read?       |
-//! |---------------------------------------------------------------|-------------|
-//! | begins another request on that connection                     | Yes         |
-//! | closes in order, and its kernel has acknowledged every byte   | Yes         |
-//! | resets the connection, as closing with bytes unread does      | No evidence |
-//! | does what it had begun before: another request, or its close  | No evidence |
-//! | does nothing                                                  | No evidence |
+//! | After the reply was written, the caller                          | Read?       |
+//! |------------------------------------------------------------------|-------------|
+//! | begins another request on that connection                        | Yes         |
+//! | closes in order and promptly, with every byte acknowledged       | Yes         |
+//! | closes later, as on a timeout. A proxy may have taken the bytes. | No evidence |
+//! | resets the connection, as closing with bytes unread does         | No evidence |
+//! | does what it had begun before: another request, or its close     | No evidence |
+//! | does nothing                                                     | No evidence |
+//!
+//! The times are the kernel's, so they hold however late this process runs.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -27,9 +30,26 @@ pub trait Receipt: Send {
 
 /// How long a caller may take between two steps of closing its connection.
 const CLOSING_STEP: Duration = Duration::from_millis(10);
+/// A close this soon after the request is no timeout.
+const PROMPTLY: Duration = Duration::from_millis(50);
 
-/// Whether the caller closes in order, having taken all that was sent. It may not return at all.
-pub(crate) async fn closes_in_order(stream: &mut TlsStream, caller_has_begun: bool) -> bool {
+/// When the caller last sent each.
+struct Heard {
+    data: Instant,
+    packet: Instant,
+}
+
+/// When the caller's last bytes reached this machine.
+pub(crate) fn last_asked(stream: &TlsStream) -> Option<Instant> {
+    Some(kernel::heard(stream.get_ref().0)?.data)
+}
+
+/// Whether the caller closes in order and promptly, having taken all that was sent. It may not return at all.
+pub(crate) async fn closes_in_order(
+    stream: &mut TlsStream,
+    asked_at: Instant,
+    caller_has_begun: bool,
+) -> bool {
     // A caller that has closed would answer our goodbye with a reset, so it is sent only to one
     // that waits for it. TCP stays open meanwhile, since after two FINs no reset would be sent.
     if !caller_has_begun || timeout(CLOSING_STEP, drain(stream.get_mut().0)).await.is_err() {
@@ -40,7 +60,9 @@ pub(crate) async fn closes_in_order(stream: &mut TlsStream, caller_has_begun: bo
         drain(stream.get_mut().0).await;
     }
     let tcp = stream.get_ref().0;
-    if !is_all_acknowledged(tcp) {
+    if !kernel::is_all_acknowledged(tcp)
+        || kernel::heard(tcp).is_none_or(|last| last.packet > asked_at + PROMPTLY)
+    {
         return false;
     }
     // Shutting down and then closing with bytes unread sends a FIN first, and then the reset.
@@ -54,17 +76,42 @@ async fn drain(tcp: &mut TcpStream) {
 }
 
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "no safe wrapper offers this request")]
-fn is_all_acknowledged(tcp: &TcpStream) -> bool {
+#[allow(unsafe_code, reason = "no safe wrapper offers these requests")]
+mod kernel {
     use std::os::fd::AsRawFd;
 
-    let mut unacknowledged: libc::c_int = 0;
-    // SAFETY: the socket is open while it is borrowed, and the request writes one `int`.
-    let outcome = unsafe { libc::ioctl(tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged) };
-    outcome == 0 && unacknowledged == 0
+    use super::*;
+
+    pub fn is_all_acknowledged(tcp: &TcpStream) -> bool {
+        let mut unacknowledged: libc::c_int = 0;
+        // SAFETY: the socket is open while it is borrowed, and the request writes one `int`.
+        let outcome = unsafe { libc::ioctl(tcp.as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged) };
+        outcome == 0 && unacknowledged == 0
+    }
+
+    pub fn heard(tcp: &TcpStream) -> Option<Heard> {
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the socket is open, `tcp_info` holds only integers, and at most `size` bytes are written.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
+            (libc::getsockopt(tcp.as_raw_fd(), level, name, (&raw mut info).cast(), &mut size) == 0)
+                .then_some(info)?
+        };
+        let ago = |ms: u32| Instant::now().checked_sub(Duration::from_millis(ms.into()));
+        Some(Heard { data: ago(info.tcpi_last_data_recv)?, packet: ago(info.tcpi_last_ack_recv)? })
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn is_all_acknowledged(_: &TcpStream) -> bool {
-    false
+mod kernel {
+    use super::*;
+
+    pub fn is_all_acknowledged(_: &TcpStream) -> bool {
+        false
+    }
+
+    pub fn heard(_: &TcpStream) -> Option<Heard> {
+        None
+    }
 }

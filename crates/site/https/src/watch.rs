@@ -16,7 +16,7 @@ use hyper::body::{Frame, SizeHint};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, Sleep, timeout};
 
-use crate::evidence::{Receipt, closes_in_order};
+use crate::evidence::{Receipt, closes_in_order, last_asked};
 use crate::response::Body;
 use crate::{TlsStream, lock};
 
@@ -86,18 +86,21 @@ pub(crate) struct Watched {
     write_timer: Option<Pin<Box<Sleep>>>,
     /// Reading has reached the end, or failed.
     ended: bool,
+    /// When the request came whose reply last had a receipt.
+    asked_at: Option<std::time::Instant>,
 }
 
 impl Watched {
     pub fn new(stream: TlsStream, exchange: Exchange, patience: Duration) -> Self {
-        Self { stream, exchange, patience, read_timer: None, write_timer: None, ended: false }
+        Self { stream, exchange, patience, read_timer: None, write_timer: None, ended: false, asked_at: None }
     }
 
     /// Ends the connection once hyper has finished with it.
     pub async fn close(&mut self) {
         let unconfirmed = lock(&self.exchange.0).unconfirmed.take();
-        if let Some(receipt) = unconfirmed
-            && timeout(self.patience, closes_in_order(&mut self.stream, self.ended)).await == Ok(true)
+        if let Some((receipt, asked_at)) = unconfirmed.zip(self.asked_at)
+            && timeout(self.patience, closes_in_order(&mut self.stream, asked_at, self.ended)).await
+                == Ok(true)
         {
             receipt.read();
         }
@@ -107,10 +110,11 @@ impl Watched {
     }
 
     /// Looks for anything that the caller sent before it could have seen the reply. This costs a
-    /// system call only if something has come.
+    /// further system call only if something has come.
     fn note_whether_ahead(&mut self, cx: &mut Context<'_>) {
         let mut progress = lock(&self.exchange.0);
         if !progress.unwritten.is_empty() {
+            self.asked_at = last_asked(&self.stream);
             progress.runs_ahead |= match Pin::new(&mut self.stream).poll_fill_buf(cx) {
                 Poll::Pending => false,
                 Poll::Ready(Ok(bytes)) => !is_line_ends(bytes),

@@ -40,6 +40,7 @@ const ASK: &str = "GET /key HTTP/1.1\r\n\r\n";
 const ASK_AND_CLOSE: &str = "GET /key HTTP/1.1\r\nConnection: close\r\n\r\n";
 /// Its reply waits until the caller has finished.
 const ASK_SLOW: &str = "GET /slow HTTP/1.1\r\n\r\n";
+const TOO_LATE: Duration = Duration::from_millis(100);
 const ASK_OTHER: &str = "GET /other HTTP/1.1\r\n\r\n";
 
 /// What becomes of the reply to `request`. The connection stays open if `caller` returns it.
@@ -69,6 +70,16 @@ async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fa
     let _open = caller(stream).await;
     release.notify_one();
     tokio::time::timeout(HANG, reports.recv()).await.unwrap().unwrap()
+}
+
+/// A busy machine can make any caller late, which is rightly no evidence, so this has a few tries.
+async fn fate_if_prompt(request: &str, caller: impl AsyncFn(Raw) -> Option<Raw>) -> Fate {
+    for _ in 0..4 {
+        if fate(request, &caller).await == Fate::Read {
+            return Fate::Read;
+        }
+    }
+    fate(request, caller).await
 }
 
 async fn having_read(mut stream: Raw) -> Raw {
@@ -115,21 +126,48 @@ async fn a_request_that_did_not_wait_for_the_reply_is_none() {
 }
 
 #[tokio::test]
-async fn every_orderly_close_after_the_reply_is_evidence() {
-    assert_eq!(fate(ASK, async |stream| closing(having_read(stream).await)).await, Fate::Read);
+async fn every_prompt_orderly_close_after_the_reply_is_evidence() {
+    assert_eq!(fate_if_prompt(ASK, async |stream| closing(having_read(stream).await)).await, Fate::Read);
     let says_goodbye = async |stream| closing(then_shutting_down(having_read(stream).await).await);
-    assert_eq!(fate(ASK, says_goodbye).await, Fate::Read);
+    assert_eq!(fate_if_prompt(ASK, says_goodbye).await, Fate::Read);
 
     let reads_to_the_end =
         async |mut stream: Raw| closing(stream.read_to_end(&mut Vec::new()).await.unwrap());
-    assert_eq!(fate(ASK_AND_CLOSE, reads_to_the_end).await, Fate::Read);
+    assert_eq!(fate_if_prompt(ASK_AND_CLOSE, reads_to_the_end).await, Fate::Read);
     let awaits_a_goodbye = async |stream| {
         let mut stream = having_read(stream).await;
         stream.get_mut().1.send_close_notify();
         stream.flush().await.unwrap();
         reads_to_the_end(stream).await
     };
-    assert_eq!(fate(ASK, awaits_a_goodbye).await, Fate::Read);
+    assert_eq!(fate_if_prompt(ASK, awaits_a_goodbye).await, Fate::Read);
+}
+
+#[tokio::test]
+async fn a_close_that_may_be_a_timeout_is_none() {
+    let dawdles = async |stream| {
+        let stream = having_read(stream).await;
+        tokio::time::sleep(TOO_LATE).await;
+        closing(stream)
+    };
+    assert_eq!(fate(ASK, dawdles).await, Fate::Written);
+
+    // The server shares this thread, so it finds the request only after the stall.
+    let waits_out_a_stall = async |stream| {
+        std::thread::sleep(TOO_LATE);
+        closing(having_read(stream).await)
+    };
+    assert_eq!(fate(ASK, waits_out_a_stall).await, Fate::Written);
+}
+
+#[tokio::test]
+async fn a_prompt_close_is_evidence_however_late_the_server_sees_it() {
+    let stalls_the_server = async |stream| {
+        closing(having_read(stream).await);
+        std::thread::sleep(TOO_LATE);
+        None
+    };
+    assert_eq!(fate_if_prompt(ASK, stalls_the_server).await, Fate::Read);
 }
 
 #[tokio::test]
