@@ -26,6 +26,16 @@ async fn keys_flow_over_awkward_devices_and_after_a_cut() {
 }
 
 #[tokio::test]
+async fn keys_flow_over_devices_of_a_real_size_whose_bursts_take_several_draws() {
+    let mut options = Options::default();
+    (options.simulation.devices, options.simulation.burst_s) =
+        (Some(keybraid_model::DeviceSizes::USUAL), 2.0);
+    let net = Net::start_with(&chain(2, 400.0), options).await;
+    until("two bursts are in", async || net.status("n1").await.links[0].intake_bytes > 200_000).await;
+    net.pair().rekey().await;
+}
+
+#[tokio::test]
 async fn a_second_pair_of_devices_feeds_a_running_link() {
     let net = Net::start(&(chain(2, 8.0) + "[[link]]\nends = ['n1', 'n0']\nkbps = 8\n")).await;
     net.run("admin add-link n0 n1 --kbps 400").succeeds();

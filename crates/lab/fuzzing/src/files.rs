@@ -20,6 +20,7 @@ const SCENARIO: &str = r#"seed = 1
 head_start_s = 5
 duration_s = 30.5
 burst_s = 0.2
+devices = { key_bits = 256, max_keys_per_request = 128 }
 traffic = [
   { from = "a", to = "b", pairs = 2, rekey_hz = 2, key_bits = 128, start_s = 1, stop_s = 20, aligned = true },
   { from = "b", to = "a", pairs = 1, priority = "critical" },

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_model::DEFAULT_BURST_S;
+use keybraid_model::{DEFAULT_BURST_S, DeviceSizes};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// Paths are relative to the file.
@@ -27,6 +27,8 @@ pub struct Config {
     /// What each device holds, in seconds of its mean rate. It always has room for a few bursts.
     #[serde(deserialize_with = "positive")]
     pub store_s: f64,
+    /// Serve keys of one size, as real devices do.
+    pub devices: Option<DeviceSizes>,
     /// Behave like the least helpful real devices.
     pub awkward: bool,
     /// How long every answer to a node takes.
@@ -53,6 +55,7 @@ impl Default for Config {
             seed: 0,
             burst_s: DEFAULT_BURST_S,
             store_s: 300.0,
+            devices: None,
             awkward: false,
             delay_s: 0.0,
             wait_for_start: false,

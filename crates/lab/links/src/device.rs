@@ -8,8 +8,8 @@ use keybraid_https::response::json;
 use keybraid_https::{Response, StatusCode};
 use uuid::Uuid;
 
-use crate::awkward;
 use crate::link::{AWKWARD_KEY_BYTES, DrawnKey, Link};
+use crate::{Config, awkward};
 
 /// Small units and large keys, so that one request can take all that a link of any speed has made.
 const HELPFUL: KeyLimits = KeyLimits {
@@ -20,16 +20,13 @@ const HELPFUL: KeyLimits = KeyLimits {
     extensions: &[extension::PARTIAL],
 };
 
-const AWKWARD: KeyLimits = KeyLimits {
-    default_bytes: AWKWARD_KEY_BYTES,
-    min_bytes: AWKWARD_KEY_BYTES,
-    max_bytes: AWKWARD_KEY_BYTES,
-    max_per_request: 1,
-    extensions: &[],
-};
-
-pub fn limits(awkward: bool) -> &'static KeyLimits {
-    if awkward { &AWKWARD } else { &HELPFUL }
+pub fn limits(config: &Config) -> KeyLimits {
+    let (bytes, max_per_request) = match config.devices {
+        _ if config.awkward => (AWKWARD_KEY_BYTES, 1),
+        Some(sizes) => (sizes.key_bytes(), sizes.max_keys_per_request()),
+        None => return HELPFUL,
+    };
+    KeyLimits { default_bytes: bytes, min_bytes: bytes, max_bytes: bytes, max_per_request, extensions: &[] }
 }
 
 pub struct Device<'a> {
@@ -37,6 +34,7 @@ pub struct Device<'a> {
     pub end: usize,
     pub now_s: f64,
     pub awkward: bool,
+    pub limits: &'a KeyLimits,
     /// The request's query, as it was sent.
     pub query: &'a str,
 }
@@ -56,10 +54,12 @@ impl Device<'_> {
 
     fn status(&self) -> Response {
         let (own, other) = (&self.link.config.ends[self.end], &self.link.config.ends[1 - self.end]);
-        let limits = limits(self.awkward);
+        let limits = self.limits;
         let keys_in = |bytes: u64| u32::try_from(bytes / u64::from(limits.default_bytes)).unwrap_or(u32::MAX);
-        let flags =
-            [(extension::EAVESDROPPING, self.link.alarm(self.now_s)), (extension::PARTIAL, !self.awkward)];
+        let flags = [
+            (extension::EAVESDROPPING, self.link.alarm(self.now_s)),
+            (extension::PARTIAL, limits.extensions.contains(&extension::PARTIAL)),
+        ];
         let status = Status {
             source_kme_id: format!("{own}-device"),
             target_kme_id: format!("{other}-device"),

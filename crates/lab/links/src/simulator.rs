@@ -167,7 +167,7 @@ impl State {
             return Ok((awkward::only_get(), delay_s));
         }
         let (number, path) = split_number(request.uri().path());
-        let (query, limits) = (request.uri().query().unwrap_or(""), device::limits(self.config.awkward));
+        let (query, limits) = (request.uri().query().unwrap_or(""), &device::limits(&self.config));
         let call = Call::parse(request.method(), path, query, request.body(), limits)?;
         let (ends, now_s, awkward) = ([node.to_owned(), call.peer], self.now_s(), self.config.awkward);
         let links = self.links(&ends, now_s).map_err(|cause| ApiError::unauthorized(cause.to_string()))?;
@@ -177,7 +177,7 @@ impl State {
         if awkward && now_s >= link.next_stall_s {
             (delay_s, link.next_stall_s) = (delay_s.max(awkward::STALL_S), now_s + awkward::STALL_PERIOD_S);
         }
-        let (response, keys) = Device { link, end, now_s, awkward, query }.answer(call.action);
+        let (response, keys) = Device { link, end, now_s, awkward, limits, query }.answer(call.action);
 
         if let Some(record) = self.record.as_mut().filter(|_| self.config.record_keys) {
             let events = keys.into_iter().map(|key| {

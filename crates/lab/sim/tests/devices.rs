@@ -5,7 +5,7 @@
 mod net;
 
 use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
-use keybraid_model::{Link, Network, Node, Scenario};
+use keybraid_model::{DeviceSizes, Link, Network, Node, Scenario};
 use keybraid_sim::lab::Lab;
 use keybraid_sim::world::{DiskFate, Fault};
 use net::*;
@@ -64,15 +64,25 @@ fn one_dry_device_of_two_raises_an_alarm_until_it_is_removed_and_costs_the_other
     net.within(125 * SECOND, |net| !is_dry(net));
 }
 
+/// What one link of this rate has taken in after so many seconds.
+fn taken_in(seconds: u64, kbps: f64, devices: Option<DeviceSizes>) -> u64 {
+    let nodes = ["a", "b"].map(|name| Node { name: name.into(), ..Node::default() }).into();
+    let network = Network { name: "fast".into(), nodes, links: vec![Link::simulated(A, R1, kbps, 0.0)] };
+    let mut lab = Lab::new(&Scenario { devices, ..Scenario::new(network, 0.0) }, Limits::default());
+    while lab.run_until(seconds * SECOND).is_some() {}
+    lab.world.node(A).unwrap().status().links[0].intake_bytes
+}
+
 #[test]
 fn an_empty_pool_fills_at_the_rate_of_a_fast_link() {
-    let nodes = ["a", "b"].map(|name| Node { name: name.into(), ..Node::default() }).into();
-    let links = vec![Link::simulated(A, R1, 200_000.0, 0.0)];
-    let mut lab =
-        Lab::new(&Scenario::new(Network { name: "fast".into(), nodes, links }, 0.0), Limits::default());
-    while lab.run_until(SECOND).is_some() {}
-    let taken = lab.world.node(A).unwrap().status().links[0].intake_bytes;
+    let taken = taken_in(1, 200_000.0, None);
     assert!(taken >= 16 << 20, "only {taken} bytes, which is less than the reserve holds");
+}
+
+#[test]
+fn a_device_of_small_keys_is_drawn_again_at_once_while_it_has_more() {
+    let taken = taken_in(10, 4000.0, Some(DeviceSizes::USUAL));
+    assert!(taken >= 4_500_000, "only {taken} bytes of 5,000,000");
 }
 
 /// Bugs can be planted only with debug assertions on.

@@ -1,4 +1,5 @@
-//! The real equipment that a link may name in place of the simulator.
+//! The real equipment that a link may name in place of the simulator, and the sizes that simulated
+//! devices take from it.
 
 use std::path::{Path, PathBuf};
 
@@ -63,5 +64,48 @@ impl Device {
                 .map_err(|cause| Mistake::at("ends", format!("bad path {path:?}: {cause}")))?;
         }
         Ok(())
+    }
+}
+
+/// Simulated devices that serve keys of one size, so many to a request, as real ones do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedSizes")]
+pub struct DeviceSizes {
+    key_bits: u32,
+    max_keys_per_request: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table such as { key_bits = 256, max_keys_per_request = 128 }")]
+struct UncheckedSizes {
+    key_bits: Option<u32>,
+    max_keys_per_request: Option<u32>,
+}
+
+impl DeviceSizes {
+    pub const USUAL: Self = Self { key_bits: 256, max_keys_per_request: 128 };
+
+    pub fn key_bytes(self) -> u32 {
+        self.key_bits / 8
+    }
+
+    pub fn max_keys_per_request(self) -> u32 {
+        self.max_keys_per_request
+    }
+}
+
+impl TryFrom<UncheckedSizes> for DeviceSizes {
+    type Error = &'static str;
+
+    fn try_from(sizes: UncheckedSizes) -> Result<Self, Self::Error> {
+        let key_bits = sizes.key_bits.unwrap_or(Self::USUAL.key_bits);
+        let max_keys_per_request = sizes.max_keys_per_request.unwrap_or(Self::USUAL.max_keys_per_request);
+        if !(8..=8192).contains(&key_bits) || !key_bits.is_multiple_of(8) {
+            return Err("`key_bits` must be 8 to 8192, in whole bytes");
+        }
+        if !(1..=1024).contains(&max_keys_per_request) {
+            return Err("`max_keys_per_request` must be 1 to 1024");
+        }
+        Ok(Self { key_bits, max_keys_per_request })
     }
 }

@@ -19,7 +19,7 @@ mod traffic;
 mod write;
 
 pub use builtin::scenario_names as builtin_scenarios;
-pub use device::{Device, DeviceEnd};
+pub use device::{Device, DeviceEnd, DeviceSizes};
 pub use fault::{Disk, Fault, FaultKind, LinkFault, Target};
 pub use link_yield::LinkYield;
 pub use names::{check_name, from_cell, normal_name, to_cell};

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 
 use crate::builtin::Kind;
+use crate::device::DeviceSizes;
 use crate::fault::{Fault, FaultEntry};
 use crate::link_yield::LinkYield;
 use crate::network::{Names, Network};
@@ -27,6 +28,8 @@ pub struct Scenario {
     pub head_start_s: f64,
     pub duration_s: f64,
     pub burst_s: f64,
+    /// `None` for devices that hand over all that they hold in one key.
+    pub devices: Option<DeviceSizes>,
     pub traffic: Vec<Traffic>,
     /// In the file's order, which need not be that of time.
     pub faults: Vec<Fault>,
@@ -41,6 +44,7 @@ struct ScenarioFile {
     head_start_s: Option<f64>,
     duration_s: Option<f64>,
     burst_s: Option<f64>,
+    devices: Option<DeviceSizes>,
     traffic: Option<Vec<Traffic<String>>>,
     fault: Option<Vec<FaultEntry>>,
 }
@@ -56,6 +60,7 @@ impl Scenario {
             head_start_s: 0.0,
             duration_s,
             burst_s: DEFAULT_BURST_S,
+            devices: None,
             traffic,
             faults,
         }
@@ -94,6 +99,7 @@ impl Scenario {
         write_key(&mut text, "head_start_s", self.head_start_s);
         write_key(&mut text, "duration_s", self.duration_s);
         write_key(&mut text, "burst_s", self.burst_s);
+        self.devices.inspect(|devices| write_key(&mut text, "devices", devices));
         let name = |node| &self.network.node(node).name;
         let named = |traffic: &Traffic| traffic.between(name(traffic.from), name(traffic.to));
         write_list(&mut text, "fault", self.faults.iter().map(|fault| FaultEntry::of(fault, &self.network)));
@@ -156,6 +162,7 @@ impl Layers {
             head_start_s: take!(head_start_s),
             duration_s: take!(duration_s),
             burst_s: take!(burst_s),
+            devices: take!(devices),
             traffic: take!(traffic),
             fault: take!(fault),
         };
@@ -192,6 +199,16 @@ impl ScenarioFile {
         })?;
         let faults = each("fault", self.fault.unwrap_or_default(), |entry| entry.resolve(&names, &topology))?;
         let seed = self.seed.unwrap_or(0);
-        Ok(Scenario { name, network, seed, head_start_s, duration_s, burst_s, traffic, faults })
+        Ok(Scenario {
+            name,
+            network,
+            seed,
+            head_start_s,
+            duration_s,
+            burst_s,
+            devices: self.devices,
+            traffic,
+            faults,
+        })
     }
 }

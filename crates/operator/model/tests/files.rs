@@ -116,6 +116,9 @@ fn mistakes_in_a_scenario_name_their_line_and_cause() {
     for (right, wrong, line, cause) in [
         ("duration_s", "duration", 2, "unknown field `duration`"),
         ("duration_s = 30.0", "", 1, "missing `duration_s`"),
+        ("30.0", "30\ndevices = { key_bits = 100 }", 3, "in whole bytes"),
+        ("30.0", "30\ndevices = { max_keys_per_request = 0 }", 3, "must be 1 to 1024"),
+        ("30.0", "30\ndevices = true", 3, "a table such as"),
         ("30.0", "0", 2, "`duration_s` is 0"),
         ("network.toml", "lost.toml", 1, "lost.toml: no such file"),
         ("to = \"b\", pairs = 2", "to = \"r\", pairs = 2", 4, "is `relay_only`"),

@@ -152,7 +152,12 @@ pub struct DeviceState {
     /// The most key that it can hold, or 0 if it does not say.
     pub store_bytes: u64,
     pub eavesdropping: bool,
+    /// The draw ended at a limit on its keys or its time, before the device ran out.
+    pub has_more: bool,
 }
+
+/// A draw asks for no more keys once it has this many, so that one message can name them all.
+pub const MAX_KEYS_PER_DRAW: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct DeviceKey {

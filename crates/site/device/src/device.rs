@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, Secret, canonical_id};
+use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, MAX_KEYS_PER_DRAW, Secret, canonical_id};
 use keybraid_etsi::{ClientError, Endpoint, KeepAlive, Status};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,7 +20,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A key may reach this end after the other has issued it. A refused key is asked for again after
 /// waits that double from the first of these to the last, which is 2.5 s in all.
 const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(1280);
-pub(crate) const MAX_KEYS_PER_DRAW: usize = 1024;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
 const STATUS_AGE_FLOWING: Duration = Duration::from_secs(5);
 const STATUS_AGE_DRY: Duration = Duration::from_millis(500);
@@ -35,6 +34,8 @@ pub struct Device {
     limits: DeviceLimits,
     profile: Option<(Profile, Instant)>,
     last_key: Instant,
+    /// After the last draw.
+    has_more: bool,
     /// By what failed.
     last_complaints: HashMap<&'static str, Instant>,
 }
@@ -48,6 +49,7 @@ impl Device {
             limits,
             profile: None,
             last_key: Instant::now(),
+            has_more: false,
             last_complaints: HashMap::new(),
         }
     }
@@ -55,6 +57,7 @@ impl Device {
     /// Takes what the device has, up to `max_bytes` or one key. Failures are logged.
     pub async fn draw(&mut self, max_bytes: u32) -> Vec<DeviceKey> {
         let mut keys = Vec::new();
+        self.has_more = false;
         let outcome = self.draw_into(&mut keys, max_bytes.into()).await;
         if !keys.is_empty() {
             self.last_key = Instant::now();
@@ -83,6 +86,7 @@ impl Device {
             number: self.number,
             store_bytes: profile.map_or(0, |profile| profile.largest_claim_bytes),
             eavesdropping: profile.is_some_and(|profile| profile.eavesdropping),
+            has_more: self.has_more,
         }
     }
 
@@ -148,7 +152,9 @@ impl Device {
                 Err(cause) => return Err(cause),
             }
             let out_of_time = started.elapsed() > if keys.is_empty() { DRY_DRAW_TIME } else { DRAW_TIME };
-            if wanted < profile.unit_bytes.into() || keys.len() >= MAX_KEYS_PER_DRAW || out_of_time {
+            let is_done = wanted < profile.unit_bytes.into();
+            if is_done || keys.len() >= MAX_KEYS_PER_DRAW || out_of_time {
+                self.has_more = !is_done && !keys.is_empty();
                 return Ok(());
             }
         }

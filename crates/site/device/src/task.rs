@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, Secret};
+use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, MAX_KEYS_PER_DRAW, Secret};
 use keybraid_etsi::Endpoint;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use crate::device::{Device, MAX_KEYS_PER_DRAW};
+use crate::device::Device;
 
 /// A store that lasts longer than this is left to the core's own draws.
 const ROOMY_STORE: Duration = Duration::from_secs(10);

@@ -3,8 +3,11 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, Input, LinkEnds, Micros, NodeId, SECOND, Secret};
-use keybraid_model::{LinkFault, LinkYield, Scenario};
+use keybraid_core::{
+    DeviceKey, DeviceKeyId, DeviceState, Input, LinkEnds, MAX_KEYS_PER_DRAW, MILLISECOND, Micros, NodeId,
+    SECOND, Secret,
+};
+use keybraid_model::{DeviceSizes, LinkFault, LinkYield, Scenario};
 use rand::{Rng, RngCore};
 use uuid::Uuid;
 
@@ -15,6 +18,8 @@ use crate::seconds;
 const STORE_S: f64 = 300.0;
 /// The latest that a device's eavesdropping alarm may come.
 const ALARM_DELAY: Micros = 2 * SECOND;
+/// What a device of a real size takes over each request.
+const REQUEST_TIME: Micros = 2 * MILLISECOND;
 /// A device that repeats itself serves up to 100 keys of this size at a time. With them come the last
 /// few of the reply before, and one from further back.
 const SMALL_KEY_BYTES: u64 = 16;
@@ -35,6 +40,7 @@ pub struct DeviceHabits {
 
 pub(super) struct Device {
     habits: DeviceHabits,
+    sizes: Option<DeviceSizes>,
     /// What it may serve again, with the far end's copies.
     served: VecDeque<(DeviceKey, Secret)>,
     is_twins_turn: bool,
@@ -67,6 +73,7 @@ impl Device {
         let store_bytes = link.bits_per_s() / 8.0 * STORE_S.max(8.0 * scenario.burst_s);
         Self {
             habits: DeviceHabits::default(),
+            sizes: scenario.devices,
             served: VecDeque::new(),
             is_twins_turn: false,
             link: link.link_ends(),
@@ -82,7 +89,7 @@ impl Device {
 
     fn generate(&mut self, now: Micros, notices: &mut VecDeque<Notice>) {
         let made = self.source.release(seconds(now));
-        let kept = made.min(self.capacity - self.store.iter().map(|stored| stored.bytes).sum::<u64>());
+        let kept = made.min(self.capacity - self.stored_bytes());
         if made > 0 && !self.diverging {
             notices.push_back(Notice::Generated { link: self.link, bytes: made });
             notices.extend((kept < made).then_some(Notice::Dropped { link: self.link, bytes: made - kept }));
@@ -92,6 +99,39 @@ impl Device {
             _ if kept > 0 => self.store.push_back(Stored { bytes: kept, diverged: self.diverging }),
             _ => {}
         }
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.store.iter().map(|stored| stored.bytes).sum()
+    }
+
+    /// Removes the bytes of the next key, for a draw that has `keys` and lacks `wanted` bytes. Returns how
+    /// many, and whether any of them diverged.
+    fn take_key(&mut self, keys: usize, wanted: u64) -> Option<(u64, bool)> {
+        let front = self.store.front()?.bytes;
+        let bytes = match self.sizes.map(|sizes| u64::from(sizes.key_bytes())) {
+            Some(size) => {
+                Some(size).filter(|_| size <= self.stored_bytes() && (size <= wanted || keys == 0))?
+            }
+            None if self.habits.repeats_keys && keys < MAX_SMALL_KEYS => {
+                front.min(wanted).min(SMALL_KEY_BYTES)
+            }
+            None => front.min(wanted),
+        };
+        let (mut lacking, mut diverged) = (bytes, false);
+        while let Some(stored) = self.store.front_mut().filter(|_| lacking > 0) {
+            let taken = stored.bytes.min(lacking);
+            (stored.bytes, lacking, diverged) =
+                (stored.bytes - taken, lacking - taken, diverged || stored.diverged);
+            self.store.pop_front_if(|stored| stored.bytes == 0);
+        }
+        (bytes > 0).then_some((bytes, diverged))
+    }
+
+    /// How long it takes to serve so many keys. A device of a real size is asked for its status first.
+    fn time_for(&self, keys: usize) -> Micros {
+        let requests = |sizes: DeviceSizes| 1 + keys.div_ceil(sizes.max_keys_per_request() as usize) as u64;
+        self.sizes.map_or(2 * LOCAL_DELAY, |sizes| requests(sizes) * REQUEST_TIME)
     }
 
     fn repeat(&mut self, rng: &mut impl Rng) -> Vec<DeviceKey> {
@@ -169,12 +209,10 @@ impl World {
             return self.give(2 * LOCAL_DELAY, process, Input::Drawn { peer, device, keys: Vec::new() });
         }
         let (mut keys, mut wanted) = (device.repeat(&mut self.rng), u64::from(max_bytes));
-        while let Some(stored) = device.store.front_mut().filter(|_| wanted > 0) {
-            let is_small = device.habits.repeats_keys && keys.len() < MAX_SMALL_KEYS;
-            let most = if is_small { wanted.min(SMALL_KEY_BYTES) } else { wanted };
-            let (taken, diverged) = (stored.bytes.min(most), stored.diverged);
-            (stored.bytes, wanted) = (stored.bytes - taken, wanted - taken);
-            device.store.pop_front_if(|stored| stored.bytes == 0);
+        while keys.len() < MAX_KEYS_PER_DRAW
+            && let Some((taken, diverged)) = device.take_key(keys.len(), wanted)
+        {
+            wanted = wanted.saturating_sub(taken);
             let mut key =
                 LinkKey { id: Uuid::from_u128(self.rng.random()), bytes: Secret::zeroed(taken as usize) };
             self.rng.fill_bytes(key.bytes.expose_mut());
@@ -190,9 +228,10 @@ impl World {
             self.notices.push_back(Notice::Drawn { link: device.link, key, diverged });
         }
         let alarmed = device.eavesdropped_since.is_some_and(|since| self.now >= since + ALARM_DELAY);
-        let device =
-            DeviceState { number: 0, store_bytes: device.capacity, eavesdropping: alarmed && !device.down };
-        self.give(2 * LOCAL_DELAY, process, Input::Drawn { peer, device, keys });
+        let has_more = keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 && !device.store.is_empty();
+        let (delay, eavesdropping) = (device.time_for(keys.len()), alarmed && !device.down);
+        let device = DeviceState { number: 0, store_bytes: device.capacity, eavesdropping, has_more };
+        self.give(delay, process, Input::Drawn { peer, device, keys });
     }
 
     pub(super) fn fetch(&mut self, process: Process, peer: NodeId, ids: &[DeviceKeyId]) {
@@ -206,6 +245,10 @@ impl World {
         let bytes = keys.map(|keys| Secret::concat(&keys.iter().map(Secret::expose).collect::<Vec<_>>()));
         let DeviceHabits { far_delay, far_end_refuses, .. } = self.devices[index].habits;
         let bytes = bytes.filter(|_| !far_end_refuses);
-        self.give(2 * LOCAL_DELAY + far_delay, process, Input::Fetched { peer, bytes });
+        self.give(
+            self.devices[index].time_for(ids.len()) + far_delay,
+            process,
+            Input::Fetched { peer, bytes },
+        );
     }
 }

@@ -83,8 +83,8 @@ impl Options {
             };
             pair_apps.extend([(pair.from, app(pair.master_name())), (pair.to, app(pair.slave_name()))]);
         }
-        let simulation =
-            keybraid_links::Config { seed: scenario.seed, burst_s: scenario.burst_s, ..Default::default() };
+        let Scenario { seed, burst_s, devices, .. } = *scenario;
+        let simulation = keybraid_links::Config { seed, burst_s, devices, ..Default::default() };
         Self { pair_apps, simulation, ..Self::default() }
     }
 }
