@@ -285,6 +285,7 @@ impl Checker {
             alarms,
             violations,
             violation_counts: safety.log.counts,
+            excuses: safety.excuses,
             notes,
             plots: Plots::new(&scenario, &service.seconds, &supply),
         })

@@ -21,8 +21,8 @@ pub struct Outages {
     pub pauses: Vec<(NodeId, Range<f64>)>,
     /// When a second copy of a node ran, at an address that applications do not know.
     pub copies: Vec<(NodeId, Range<f64>)>,
-    /// By how many seconds, either way.
-    pub clock_jumps: Vec<(NodeId, f64)>,
+    /// In order, times by which no fault has been in force for so long that every lost key must be back.
+    pub calms: Vec<f64>,
 }
 
 /// A time in which messages may not pass between some nodes.
@@ -180,11 +180,6 @@ impl Outages {
         self.losses(node, from_s, to_s).any(|crash| (from_s..to_s).contains(&crash.at_s))
     }
 
-    /// The most that clock jumps can have added to an age that these nodes work out.
-    pub(crate) fn clock_error_s(&self, (a, b): (NodeId, NodeId)) -> f64 {
-        self.clock_jumps.iter().filter(|(node, _)| [a, b].contains(node)).map(|(_, by_s)| by_s).sum()
-    }
-
     /// Whether each end lost its copy of a key, issued between these times, before the other had its own back.
     pub(crate) fn lost_both_copies(&self, ends: (NodeId, NodeId), from_s: f64, to_s: f64) -> bool {
         let together =
@@ -206,12 +201,17 @@ impl Outages {
         })
     }
 
+    /// Infinite if no calm follows.
+    pub fn calm_after(&self, at_s: f64) -> f64 {
+        self.calms.iter().copied().find(|calm_s| *calm_s > at_s).unwrap_or(f64::INFINITY)
+    }
+
     /// A lost copy is back once the two nodes have had time together.
     fn restored_s(&self, loss: &Crash, ends: (NodeId, NodeId)) -> f64 {
         let mut at_s = loss.restorable_s;
         while let Some(next) = self.spans.iter().find(|next| next.touches(at_s, at_s) && next.parts(ends)) {
             at_s = next.recovered_s();
         }
-        at_s
+        self.calm_after(loss.at_s).min(at_s)
     }
 }

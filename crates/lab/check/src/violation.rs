@@ -22,6 +22,8 @@ pub enum ViolationKind {
     KeyMismatch,
     /// The slave never got a key that the master did.
     NeverCollected,
+    /// A key was acknowledged before every disk that should hold it did.
+    NotDurable,
     RepeatedId,
     /// A pair's ID was not above its last.
     IdOrder,

@@ -16,6 +16,7 @@ const AT_10_S: Exchange = Exchange {
     lapsed_s: None,
     is_unconfirmed: false,
     collected_s: None,
+    was_always_stored: false,
 };
 
 fn crash(node: NodeId, at_s: f64, loses_from_s: f64) -> Crash {
@@ -32,12 +33,24 @@ fn after(crashes: &[Crash], act: impl FnOnce(&mut Safety)) -> Vec<Kind> {
 #[test]
 fn a_key_is_lost_only_with_both_copies_at_once() {
     let turned_away =
-        |crashes: &[Crash]| after(crashes, |safety| _ = safety.turned_away(30.0, &AT_10_S, Denied::NotFound));
+        |crashes: &[Crash]| after(crashes, |safety| safety.turned_away(30.0, &AT_10_S, Denied::NotFound));
     let master = crash(MASTER, 11.0, 0.0);
     assert_eq!(turned_away(&[master, crash(SLAVE, 12.0, 9.0)]), []);
     assert_eq!(turned_away(&[master]), [Kind::NeverCollected]);
     assert_eq!(turned_away(&[master, crash(SLAVE, 12.0, 10.5)]), [Kind::NeverCollected], "that copy has it");
     assert_eq!(turned_away(&[master, crash(SLAVE, 17.0, 9.0)]), [Kind::NeverCollected], "it was restored");
+}
+
+#[test]
+fn two_lost_disks_excuse_nothing_across_a_calm_or_for_a_key_that_stayed_on_a_disk() {
+    let mut safety = Safety::new(Vec::new(), false);
+    let unbounded = |node, at_s| Crash { restorable_s: f64::INFINITY, ..crash(node, at_s, 0.0) };
+    safety.outages.crashes = vec![unbounded(MASTER, 11.0), unbounded(SLAVE, 25.0)];
+    safety.turned_away(30.0, &AT_10_S, Denied::NotFound);
+    assert_eq!(safety.excuses, [(Excuse::LostWithBothDisks, 1)].into());
+    assert_eq!(safety.excuse(30.0, &Exchange { was_always_stored: true, ..AT_10_S }), None);
+    safety.outages.calms = vec![22.0];
+    assert_eq!(safety.excuse(30.0, &AT_10_S), None);
 }
 
 #[test]
@@ -76,7 +89,7 @@ fn a_reply_after_the_time_has_run_out_is_excused_only_by_a_restored_disk_and_the
     let (restored, kept) = (crash(SLAVE, 15.0, 12.0), |at_s| crash(SLAVE, at_s, f64::INFINITY));
     let is_excused = |crashes: &[Crash], lapsed_s| {
         let exchange = Exchange { unread: Some((SLAVE, 16.0)), lapsed_s, ..AT_10_S };
-        after(crashes, |safety| _ = safety.turned_away(18.0, &exchange, Denied::NotFound)).is_empty()
+        after(crashes, |safety| safety.turned_away(18.0, &exchange, Denied::NotFound)).is_empty()
     };
     assert!(is_excused(&[restored, kept(17.0)], Some(14.0)));
     assert!(!is_excused(&[restored, kept(17.0)], None));

@@ -2,6 +2,7 @@
 
 use std::thread::available_parallelism;
 
+use keybraid_check::Excuse;
 use keybraid_sim::search::{Trial, search};
 
 #[test]
@@ -11,6 +12,8 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
     assert!(summary.reached.values().all(|seeds| *seeds > 0), "{summary}");
+    let losses = [Excuse::Expired, Excuse::LostWithBothDisks];
+    assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");
 }
 
 #[test]
@@ -41,7 +44,7 @@ mod planted {
 
     #[test]
     fn sending_before_the_sync() {
-        is_caught(Bug::SendBeforeSync, &[NeverCollected, RepeatedKey, PadReused]);
+        is_caught(Bug::SendBeforeSync, &[NotDurable, NeverCollected, RepeatedKey, PadReused]);
     }
 
     #[test]
@@ -67,6 +70,11 @@ mod planted {
     #[test]
     fn replying_without_the_standbys_confirmation() {
         is_caught(Bug::ReplyUnconfirmed, &[IdOrder, NeverCollected, RepeatedKey]);
+    }
+
+    #[test]
+    fn committing_to_one_disk() {
+        is_caught(Bug::CommitToOneDisk, &[NotDurable]);
     }
 
     #[test]

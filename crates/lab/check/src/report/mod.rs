@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use keybraid_core::{AlarmKind, Refusal};
 use serde::Serialize;
 
-use crate::{Violation, ViolationKind};
+use crate::{Excuse, Violation, ViolationKind};
 pub use fault::{FaultReport, WorstSecond};
 pub use plots::Plots;
 pub use refused::Refused;
@@ -45,6 +45,8 @@ pub struct Report {
     /// The first few of each kind.
     pub violations: Vec<Violation>,
     pub violation_counts: BTreeMap<ViolationKind, u64>,
+    /// How often each kept a violation from being reported. Excused rekeys are in `rekeys`.
+    pub excuses: BTreeMap<Excuse, u64>,
     pub notes: Vec<String>,
     #[serde(skip)]
     pub plots: Plots,

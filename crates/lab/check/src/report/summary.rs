@@ -96,6 +96,10 @@ impl Report {
         self.shortages.iter().for_each(|shortage| add("Shortage", shortage_lines(shortage)));
         add("Alarms", alarms::lines(&self.alarms));
         add("Violations", self.violations.iter().map(ToString::to_string).collect());
+        add(
+            "Excuses",
+            self.excuses.iter().map(|(excuse, uses)| format!("{} {excuse}", grouped(*uses))).collect(),
+        );
         add("Notes", self.notes.clone());
         rows
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Served};
 
-use super::{Issued, Safety};
+use super::{Excuse, Issued, Safety};
 use crate::{Digest, ViolationKind as Kind};
 
 /// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
@@ -33,21 +33,14 @@ pub struct Exchange {
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
-}
-
-/// Why an acknowledged key may never be collected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Excuse {
-    LostWithBothDisks,
-    /// The slave did not read a reply that was written whole, and did not ask again in time.
-    HandedOver,
-    Expired,
+    /// The driver has seen the keys on a disk of one of these nodes, each time that either started.
+    pub was_always_stored: bool,
 }
 
 impl Safety {
     /// A call got no answer over this time. That is a hang unless the node may be silent, which is returned.
     pub fn unanswered(&mut self, node: NodeId, from_s: f64, to_s: f64) -> bool {
-        let is_excused = self.outages.silences(node, from_s, to_s);
+        let is_excused = self.excuse_if(self.outages.silences(node, from_s, to_s), Excuse::NodeSilent);
         if !is_excused {
             let (node, waited_s) = (self.log.node(node), to_s - from_s);
             let detail = format!("{node} was running and left a call unanswered for {waited_s:.1} s");
@@ -99,14 +92,17 @@ impl Safety {
     pub fn overtaken(&mut self, pair: u32, had: KeyId, check: impl FnOnce(&mut Self)) {
         let last = self.last_ids.insert(pair, had).unwrap_or_default();
         check(self);
-        self.last_ids.entry(pair).and_modify(|id| *id = last.max(*id));
+        let new = self.last_id(pair);
+        self.excuse_if(had < new && new < last, Excuse::Overtaken);
+        self.last_ids.insert(pair, last.max(new));
     }
 
     /// A retry under the exchange's `Idempotency-Key` got other keys.
     pub fn retry_got_new_keys(&mut self, at_s: f64, &Exchange { pair, id, ends, asked_s, .. }: &Exchange) {
-        let may_forget = self.outages.crashed(ends.0, asked_s..f64::INFINITY)
-            || self.outages.has_copy(ends.0, asked_s..at_s)
-            || at_s - asked_s + self.outages.clock_error_s(ends) >= RETRY_WINDOW_S;
+        let may_forget = at_s - asked_s >= RETRY_WINDOW_S
+            || self
+                .excuse_if(self.outages.crashed(ends.0, asked_s..f64::INFINITY), Excuse::RetryAfterRestart)
+            || self.excuse_by_copy(ends.0, asked_s..at_s);
         if !may_forget {
             self.log.add(at_s, Kind::KeyMismatch, format!("pair {pair}'s retry did not get {id} again"));
         }
@@ -122,8 +118,10 @@ impl Safety {
 
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        let is_marked = possible_repeat || self.outages.has_copy(exchange.ends.1, exchange.asked_s..at_s);
-        if !((exchange.is_unconfirmed || self.may_be_undone(exchange)) && is_marked) {
+        let is_marked = possible_repeat || self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s);
+        let may_repeat =
+            exchange.is_unconfirmed || self.excuse_if(self.may_be_undone(exchange), Excuse::CollectionUndone);
+        if !(may_repeat && is_marked) {
             let marked = if possible_repeat { "" } else { ", unmarked" };
             let detail = format!("pair {} got {} a second time{marked}", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
@@ -132,10 +130,15 @@ impl Safety {
 
     /// A slave with no `Idempotency-Key` got keys that had been in an earlier reply, which it did not read.
     pub fn handed_over_after_unread(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        if !possible_repeat && !self.outages.has_copy(exchange.ends.1, exchange.asked_s..at_s) {
+        if !possible_repeat && !self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s) {
             let detail = format!("pair {} was sent {} a second time, unmarked", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
         }
+    }
+
+    /// Whether two copies of `node` may have run at any of this time, which is then used as an excuse.
+    pub fn excuse_by_copy(&mut self, node: NodeId, time_s: Range<f64>) -> bool {
+        self.excuse_if(self.outages.has_copy(node, time_s), Excuse::SecondCopy)
     }
 
     /// Whether the slave's node has crashed since it handed the keys over, or its machines were parted as it did.
@@ -146,31 +149,32 @@ impl Safety {
         })
     }
 
-    /// The slave was told that the keys are not there for it. That needs an excuse, which is returned.
-    pub fn turned_away(&mut self, at_s: f64, exchange: &Exchange, denied: Denied) -> Option<Excuse> {
-        let excuse = self.excuse(at_s, exchange);
-        if excuse.is_none() {
-            let detail = format!("pair {} got {denied:?} for {}", exchange.pair, exchange.id);
-            self.log.add(at_s, Kind::NeverCollected, detail);
+    /// The slave was told that the keys are not there for it. That needs an excuse.
+    pub fn turned_away(&mut self, at_s: f64, exchange: &Exchange, denied: Denied) {
+        match self.excuse(at_s, exchange) {
+            Some(excuse) => self.use_excuse(excuse),
+            None => {
+                let detail = format!("pair {} got {denied:?} for {}", exchange.pair, exchange.id);
+                self.log.add(at_s, Kind::NeverCollected, detail);
+            }
         }
-        excuse
     }
 
+    /// Why these acknowledged keys may never be collected.
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
         let &Exchange { ends, asked_s, acknowledged_s, unread, lapsed_s, .. } = exchange;
-        let age_s = |since_s: f64| now_s - since_s + self.outages.clock_error_s(ends);
         let is_final = |(node, at_s)| now_s >= self.may_ask_again_until_s(node, at_s);
         // Both nodes had rightly erased the keys, and a restored disk served them again. After one more
         // crash, nothing need be left to tell of that reply.
         let was_last_copy = |((node, at_s), lapsed_s)| {
             self.outages.was_restored(node, lapsed_s, at_s) && self.outages.crashed(node, at_s..now_s)
         };
-        if self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
+        if !exchange.was_always_stored && self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
         } else if unread.is_some_and(is_final) || unread.zip(lapsed_s).is_some_and(was_last_copy) {
             Some(Excuse::HandedOver)
         } else {
-            (age_s(asked_s) >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
+            (now_s - asked_s >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
         }
     }
 
@@ -196,8 +200,12 @@ impl Safety {
         copies.filter_map(at_copy).fold(until_s, f64::min)
     }
 
-    /// Whether a key may be uncollected when a run ends at `end_s`.
-    pub(super) fn may_be_left(&self, &Issued { at_s, pair, id, ends, .. }: &Issued, end_s: f64) -> bool {
+    /// Why a key may be uncollected when a run ends at `end_s`.
+    pub(super) fn why_left(
+        &self,
+        &Issued { at_s, pair, id, ends, .. }: &Issued,
+        end_s: f64,
+    ) -> Option<Excuse> {
         let exchange = Exchange {
             pair,
             id,
@@ -208,7 +216,9 @@ impl Safety {
             lapsed_s: None,
             collected_s: None,
             is_unconfirmed: false,
+            was_always_stored: false,
         };
-        self.excuse(end_s, &exchange).is_some() || self.outages.holds_up_key(ends, at_s, end_s)
+        let held_up = self.outages.holds_up_key(ends, at_s, end_s).then_some(Excuse::HeldUp);
+        self.excuse(end_s, &exchange).or(held_up)
     }
 }

@@ -2,8 +2,11 @@
 //! what was done to the nodes.
 
 mod answers;
+mod excuses;
 mod quota;
 mod repeats;
+
+use std::collections::BTreeMap;
 
 use keybraid_core::wire::Packet;
 use keybraid_core::{KeyId, Limits, LinkEnds, NodeId};
@@ -13,7 +16,8 @@ use uuid::Uuid;
 use crate::violation::Log;
 use crate::wire::Wire;
 use crate::{Digest, KeyPaths, Outages, Violation, ViolationKind as Kind};
-pub use answers::{Exchange, Excuse};
+pub use answers::Exchange;
+pub use excuses::Excuse;
 use quota::Account;
 use repeats::Repeats;
 
@@ -44,6 +48,8 @@ pub struct Safety {
     pub outages: Outages,
     /// Those that the nodes were given.
     pub limits: Limits,
+    /// How often each has kept a check from failing.
+    pub excuses: BTreeMap<Excuse, u64>,
     pub(crate) log: Log,
     pub(crate) wire: Wire,
     has_wire: bool,
@@ -62,6 +68,7 @@ impl Safety {
         Self {
             outages: Outages::default(),
             limits: Limits::default(),
+            excuses: BTreeMap::new(),
             log: Log::new(node_names),
             wire: Wire::default(),
             has_wire: wire,
@@ -131,6 +138,18 @@ impl Safety {
         self.log.add(at_s, kind, detail.into());
     }
 
+    pub fn use_excuse(&mut self, excuse: Excuse) {
+        *self.excuses.entry(excuse).or_default() += 1;
+    }
+
+    /// For a check that would otherwise fail. Returns `applies`.
+    pub fn excuse_if(&mut self, applies: bool, excuse: Excuse) -> bool {
+        if applies {
+            self.use_excuse(excuse);
+        }
+        applies
+    }
+
     /// The first few of each kind so far. Repeats and lost keys show only at the end.
     pub fn violations(&self) -> &[Violation] {
         &self.log.kept
@@ -143,10 +162,13 @@ impl Safety {
 
     /// Slaves have had until `end_s` to collect their keys. Each one that is left needs an excuse.
     pub fn collection_ended(&mut self, end_s: f64) {
-        let left = self.followed.values().filter(|(key, done)| !done && !self.may_be_left(key, end_s));
-        let mut lost: Vec<_> = left.map(|(key, _)| *key).collect();
-        lost.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
-        for Issued { at_s, pair, id, ends, .. } in lost {
+        let mut left = Vec::from_iter(self.followed.values().filter(|(_, done)| !done).map(|(key, _)| *key));
+        left.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        for key @ Issued { at_s, pair, id, ends, .. } in left {
+            if let Some(excuse) = self.why_left(&key, end_s) {
+                self.use_excuse(excuse);
+                continue;
+            }
             let (from, to) = (self.log.node(ends.0), self.log.node(ends.1));
             let detail = format!("pair {pair} ({from} to {to}) could never collect {id}");
             self.log.add(at_s, Kind::NeverCollected, detail);

@@ -2,7 +2,7 @@
 //! show every answer to the checker.
 
 use foldhash::HashMap;
-use keybraid_check::{Exchange, Excuse};
+use keybraid_check::{Exchange, Excuse, ViolationKind};
 use keybraid_core::{
     CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId, SECOND,
     Served, Side,
@@ -11,15 +11,15 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::coverage::{Coverage, Reached};
+use super::disks;
 use super::draw::{Habits, Trial, pick};
-
 use super::moves::Moving;
 use super::order::Order;
 use super::recovery::Progress;
 use crate::agenda::Agenda;
 use crate::lab::Lab;
 use crate::seconds;
-use crate::world::{ASK_BOTH_AFTER, Answer, Delivery, Request};
+use crate::world::{ASK_BOTH_AFTER, Answer, Delivery, Request, World};
 
 /// A node that is neither paused nor on a slow disk answers every call within this long.
 const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
@@ -121,14 +121,21 @@ impl Clients {
                 let Some(call) = self.calls.get(&id) else { return };
                 // A client may try two machines in turn. The world holds each of them to the deadline.
                 let (from_s, to_s) = (seconds(now - ANSWER_LIMIT), seconds(now));
-                if lab.world.has_standby(call.node)
-                    && lab.safety.outages.is_unsettled(call.node, from_s..to_s)
+                let is_parted = lab.world.has_standby(call.node)
+                    && lab.safety.outages.is_unsettled(call.node, from_s..to_s);
+                if lab.safety.excuse_if(is_parted, Excuse::MachinesParted)
                     || lab.safety.unanswered(call.node, from_s, to_s)
                 {
                     self.timers.add(now + ANSWER_LIMIT, Timer::Overdue(id));
                 }
             }
         }
+    }
+
+    /// `node` has started, perhaps from a disk that lacks some keys.
+    pub fn look_at_disks(&mut self, node: NodeId, world: &World) {
+        let is_there = |order: &&mut Order| order.ends.is_some_and(|ends| [ends.0, ends.1].contains(&node));
+        self.orders.iter_mut().filter(is_there).for_each(|order| order.look_at_disks(world));
     }
 
     /// A reply as the node wrote it, whether or not the application reads it.
@@ -176,19 +183,14 @@ impl Clients {
             (Step::Collect, Some(Ok(served))) => self.collected(call, &served, lab, coverage),
             // A copy that is cut off cannot know that it was replaced. The key must still be there afterwards.
             (Step::Collect, Some(Err(Denied::NotFound)))
-                if lab.safety.outages.has_copy(call.node, seconds(now)..seconds(now)) =>
+                if lab.safety.excuse_by_copy(call.node, seconds(now)..seconds(now)) =>
             {
                 self.later(now, 300 * MILLISECOND, Step::Collect, call.order)
             }
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
-                match lab.safety.turned_away(seconds(now), &order.exchange(), denied) {
-                    Some(Excuse::LostWithBothDisks) => coverage.add(Reached::KeyLostWithBothDisks),
-                    Some(Excuse::HandedOver) => coverage.add(Reached::RepeatTurnedAway),
-                    Some(Excuse::Expired) => coverage.add(Reached::KeyExpired),
-                    None => {}
-                }
+                lab.safety.turned_away(seconds(now), &order.exchange(), denied);
                 lab.safety.finished(seconds(now), order.pair as u32, &order.ids, false);
-                self.orders[call.order].closed = true;
+                self.orders[call.order].close();
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
             (Step::Collect, None) if call.delivery == Delivery::Unread => {
@@ -293,6 +295,11 @@ impl Clients {
         lab.safety.overtaken(pair, had, |safety| {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });
+        if !is_retry && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys) {
+            let detail =
+                format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
+            lab.fail(ViolationKind::NotDurable, detail);
+        }
         coverage.add_if(request.grade.shielded, Reached::ServedShielded);
         coverage.add_if(request.slave_node == node, Reached::ServedWithinOneNode);
         let mut ids: Vec<_> = served.keys.iter().map(|(id, _)| *id).collect();
@@ -310,7 +317,9 @@ impl Clients {
             index = self.orders.len() - 1;
         }
         self.keys += ids.len() as u64;
-        self.orders[index].acknowledged_at = now;
+        let order = &mut self.orders[index];
+        (order.acknowledged_at, order.ids, order.keys) = (now, ids.clone(), served.keys.clone().into());
+        order.look_at_disks(&lab.world);
 
         let dawdle = if now < self.healed_at { dawdle } else { 0 };
         if ids.len() > 1 && self.rng.random_ratio(1, 4) {
@@ -360,8 +369,8 @@ impl Clients {
             Reached::CollectedAfterSlaveNodeLostIt,
         );
         self.progress[order.pair].rekeys_since_healed += u32::from(order.asked_at >= self.healed_at);
-        (order.closed, order.collected_at, order.collected_from) =
-            (true, Some(call.made_at), Some(call.node));
+        (order.collected_at, order.collected_from) = (Some(call.made_at), Some(call.node));
+        order.close();
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());
         if self.rng.random_ratio(1, 4) {
             let within = pick(&mut self.rng, &[0, 100 * MILLISECOND, 2 * SECOND]);

@@ -91,8 +91,6 @@ pub enum Reached {
     CollectedWhileMasterNodeDown,
     CollectedAfterSlaveNodeRestarted,
     CollectedAfterSlaveNodeLostIt,
-    KeyExpired,
-    KeyLostWithBothDisks,
     TakenOver,
     HandedOver,
     FaultDuringTakeover,

@@ -19,7 +19,8 @@ pub(super) struct Planned {
 
 impl Planned {
     pub fn over_by(&self) -> Micros {
-        let down_for = if let Fault::KillAtWrite { down_for, .. } = self.fault { down_for } else { 0 };
+        let down_for =
+            if let Fault::KillAtWrite { down_for, .. } = *self.fault.kind() { down_for } else { 0 };
         self.at + self.lasts + down_for
     }
 }

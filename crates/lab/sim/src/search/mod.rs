@@ -3,6 +3,7 @@
 
 mod clients;
 mod coverage;
+mod disks;
 mod draw;
 mod mishaps;
 mod moves;
@@ -21,7 +22,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::{Mutex, PoisonError};
 
-use keybraid_check::{Violation, ViolationKind};
+use keybraid_check::{Excuse, Violation, ViolationKind};
 use serde::Serialize;
 use strum::IntoEnumIterator;
 
@@ -48,7 +49,15 @@ pub struct Summary {
     pub slowest_recovery_s: f64,
     /// In how many seeds each fault and recovery case came up.
     pub reached: BTreeMap<Reached, u64>,
+    pub excuses: BTreeMap<Excuse, Uses>,
     pub failures: BTreeMap<u64, Vec<Violation>>,
+}
+
+/// How often an excuse kept a check from failing.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Uses {
+    pub seeds: u64,
+    pub times: u64,
 }
 
 /// Runs `seeds` on `jobs` threads. The result does not depend on their number.
@@ -91,6 +100,7 @@ impl Default for Summary {
             virtual_s: 0.0,
             slowest_recovery_s: 0.0,
             reached,
+            excuses: BTreeMap::new(),
             failures: BTreeMap::new(),
         }
     }
@@ -104,6 +114,10 @@ impl Summary {
         self.virtual_s += crate::seconds(verdict.ran_for).round();
         self.slowest_recovery_s = self.slowest_recovery_s.max(crate::seconds(verdict.recovered_in));
         verdict.reached.iter().for_each(|case| *self.reached.entry(case).or_default() += 1);
+        for (excuse, times) in verdict.excuses {
+            let uses = self.excuses.entry(excuse).or_default();
+            (uses.seeds, uses.times) = (uses.seeds + 1, uses.times + times);
+        }
         if !verdict.violations.is_empty() {
             self.failures.insert(seed, verdict.violations);
         }
@@ -115,6 +129,10 @@ impl fmt::Display for Summary {
         writeln!(f, "Seeds that reached each fault and recovery case:")?;
         for (case, seeds) in &self.reached {
             writeln!(f, "{seeds:>8}  {case}")?;
+        }
+        writeln!(f, "Seeds that needed each excuse:")?;
+        for (excuse, Uses { seeds, times }) in &self.excuses {
+            writeln!(f, "{seeds:>8}  {excuse}, {times} times")?;
         }
         for (seed, violations) in self.failures.iter().take(FAILURES_SHOWN) {
             let shown = if self.seeds == 1 { violations.len() } else { 1 };

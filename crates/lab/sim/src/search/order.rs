@@ -1,10 +1,14 @@
 //! One `enc_keys` and all that follows from it, as its pair saw it.
 
+use std::rc::Rc;
+
 use keybraid_check::Exchange;
 use keybraid_core::{IssueRequest, KeyId, Micros, NodeId, RetryToken};
 
+use super::disks::{Key, has_survived};
 use super::draw::Habits;
 use crate::seconds;
+use crate::world::World;
 
 #[derive(Clone, Default)]
 pub(super) struct Order {
@@ -20,6 +24,10 @@ pub(super) struct Order {
     pub asked_at: Micros,
     pub acknowledged_at: Micros,
     pub ids: Vec<KeyId>,
+    /// Those of the master's reply, until the order is closed.
+    pub keys: Rc<[Key]>,
+    /// At some moment, one of them was on no disk of either end.
+    pub was_on_no_disk: bool,
     /// Which node last wrote a reply with the keys that the slave failed to read, and when.
     pub unread: Option<(NodeId, Micros)>,
     /// When the slave first let its time to ask again run out, if it was sent the keys after all.
@@ -40,6 +48,16 @@ impl Order {
         if self.is_unusual { &habits.other_request } else { &habits.request }
     }
 
+    pub fn look_at_disks(&mut self, world: &World) {
+        let Some(ends) = self.ends.filter(|_| !self.was_on_no_disk) else { return };
+        let mut own = self.keys.iter().filter(|(id, _)| self.ids.contains(id));
+        self.was_on_no_disk = !own.all(|key| has_survived(world, ends, key));
+    }
+
+    pub fn close(&mut self) {
+        (self.closed, self.keys) = (true, Rc::default());
+    }
+
     /// What the checker needs to know of an order that has keys.
     pub fn exchange(&self) -> Exchange {
         Exchange {
@@ -52,6 +70,7 @@ impl Order {
             lapsed_s: self.lapsed_s,
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
+            was_always_stored: !self.was_on_no_disk,
         }
     }
 }

@@ -15,8 +15,28 @@ const UNNOTICED_FAILURE_S: f64 = 3.0;
 /// A machine that returns has caught up, and has cover again, within this long.
 const CATCHING_UP: Micros = 3 * SECOND;
 
+/// With no fault in force for this long, every lost key has been sent again and every standby is in step.
+const CALM: Micros = 10 * SECOND;
+
+/// All that is known before the run. The faults are in order.
+pub(super) fn planned(faults: &[Planned], standbys: &[NodeId]) -> Outages {
+    let (mut calms, mut over_by) = (Vec::new(), 0);
+    for planned in faults {
+        calms.extend((planned.at >= over_by + CALM).then(|| seconds(over_by + CALM)));
+        over_by = over_by.max(planned.over_by());
+    }
+    Outages {
+        spans: faults.iter().filter_map(outage).collect(),
+        pauses: faults.iter().filter_map(pause).collect(),
+        copies: faults.iter().filter_map(copy).collect(),
+        unsettled: faults.iter().filter_map(|planned| unsettling(planned, standbys)).collect(),
+        calms,
+        ..Outages::default()
+    }
+}
+
 /// The time in which a planned fault may keep nodes apart, if it can.
-pub(super) fn outage(planned: &Planned) -> Option<Outage> {
+fn outage(planned: &Planned) -> Option<Outage> {
     let (kind, grace) = match planned.fault {
         Fault::Kill(node, _) | Fault::KillAtWrite { node, .. } | Fault::DiskFull(node) => {
             (OutageKind::Down { node, silent: false }, 0)
@@ -44,18 +64,18 @@ pub(super) fn outage(planned: &Planned) -> Option<Outage> {
     })
 }
 
-pub(super) fn pause(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
+fn pause(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
     let Fault::Pause(node) = planned.fault else { return None };
     Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
 }
 
-pub(super) fn copy(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
+fn copy(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
     let Fault::SecondCopy { node, .. } = *planned.fault.kind() else { return None };
     Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
 }
 
 /// When a fault may part a node's two machines, or give it two processes.
-pub(super) fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f64>)> {
+fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f64>)> {
     let is_copy = matches!(planned.fault.kind(), Fault::SecondCopy { .. });
     let node = planned.fault.node().filter(|node| is_copy || standbys.contains(node))?;
     Some((node, seconds(planned.at)..seconds(planned.over_by() + CATCHING_UP)))
@@ -65,8 +85,8 @@ pub(super) fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(Node
 pub(super) struct Recorder {
     /// The nodes that can start again without having been killed.
     changeable: Vec<NodeId>,
-    /// Disks that a node may start from while it is unsettled, each with what it lacks.
-    stale_disks: Vec<(NodeId, Range<f64>, f64)>,
+    /// Disks that a node may start from, between some time and the next calm, each with what it lacks.
+    stale_disks: Vec<(NodeId, f64, f64)>,
 }
 
 impl Recorder {
@@ -92,10 +112,10 @@ impl Recorder {
             match planned.fault.kind() {
                 // The copy may have caught up in the original's place, which then counts as in step.
                 Fault::SecondCopy { .. } if standbys.contains(&node) => {
-                    Some((node, time_s.start..f64::INFINITY, f64::NEG_INFINITY))
+                    Some((node, time_s.start, f64::NEG_INFINITY))
                 }
                 Fault::Kill(_, crash) | Fault::KillAtWrite { crash, .. } if !is_covered => {
-                    Some((node, time_s.start..f64::INFINITY, in_step_s(node, loses_from_s(crash.disk))))
+                    Some((node, time_s.start, in_step_s(node, loses_from_s(crash.disk))))
                 }
                 _ => None,
             }
@@ -108,22 +128,18 @@ impl Recorder {
 
     pub fn note(&self, now: Micros, notice: &Notice, outages: &mut Outages) {
         let at_s = seconds(now);
-        // Faults here can leave no link key to restore with, for as long as they last.
+        // Faults here can leave no link key to restore with, so only a calm shows that a key must be back.
         let (unnoticed_until_s, restorable_s) = (at_s + UNNOTICED_FAILURE_S, f64::INFINITY);
         let crash = |node, loses_from_s| Crash { node, at_s, loses_from_s, unnoticed_until_s, restorable_s };
         match *notice {
             Notice::Began(Fault::Kill(node, how)) => {
                 outages.crashes.push(crash(node, loses_from_s(how.disk)))
             }
-            Notice::Began(ref fault) if let Fault::ClockJump { node, by_ms } = *fault.kind() => {
-                outages.clock_jumps.push((node, by_ms.abs() as f64 / 1e3))
-            }
             Notice::Started(node) => {
                 if self.changeable.contains(&node) {
-                    let disks = self
-                        .stale_disks
-                        .iter()
-                        .filter(|(at, time_s, _)| *at == node && time_s.contains(&at_s));
+                    let is_recent = |from_s| (from_s..outages.calm_after(from_s)).contains(&at_s);
+                    let disks =
+                        self.stale_disks.iter().filter(|(at, from_s, _)| *at == node && is_recent(*from_s));
                     outages
                         .crashes
                         .push(crash(node, disks.map(|(.., from_s)| *from_s).fold(f64::INFINITY, f64::min)));

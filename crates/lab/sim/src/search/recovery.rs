@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use keybraid_core::Micros;
+use keybraid_check::Excuse;
+use keybraid_core::{Micros, NodeId};
 
 use super::clients::Clients;
 use super::order::Order;
@@ -42,13 +43,30 @@ impl Clients {
     /// What stands between the applications and a full recovery, if anything. Pairs that are
     /// `put_off` need not get new keys yet.
     pub fn unmet_need(&self, put_off: &BTreeMap<usize, Micros>, lab: &Lab) -> Option<String> {
-        let mut waiting = self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty());
-        let owed = waiting.find(|order| lab.safety.excuse(lab.now_s(), &order.exchange()).is_none());
+        let owed = self.waiting().find(|order| lab.safety.excuse(lab.now_s(), &order.exchange()).is_none());
         let starved =
             (0..self.pairs.len()).find(|pair| self.needs_proof(*pair) && !put_off.contains_key(pair));
         owed.map(|order| format!("pair {} cannot collect {}", order.pair, order.ids[0]))
             .or_else(|| starved.map(|pair| format!("pair {pair} gets no keys")))
-            .or_else(|| self.unerased_key(lab))
+            .or_else(|| {
+                let (node, order) = self
+                    .unerased(lab)
+                    .into_iter()
+                    .find(|(_, order)| self.why_unerased(order, lab).is_none())?;
+                Some(format!("node {} still stores {}, which was collected", node.0, order.ids[0]))
+            })
+    }
+
+    /// Counts what the run's last check has let pass.
+    pub fn use_excuses(&self, lab: &mut Lab) {
+        let uncollected = self.waiting().map(|order| lab.safety.excuse(lab.now_s(), &order.exchange()));
+        let unerased = self.unerased(lab).into_iter().map(|(_, order)| self.why_unerased(order, lab));
+        let excuses = Vec::from_iter(uncollected.chain(unerased).flatten());
+        excuses.into_iter().for_each(|excuse| lab.safety.use_excuse(excuse));
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = &Order> {
+        self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty())
     }
 
     /// Word that a fetched key was collected is sent once, so a fault can leave it to expire. So can
@@ -63,26 +81,26 @@ impl Clients {
                 || order.collected_from.zip(order.collected_at).is_some_and(has_restarted))
     }
 
-    /// A collected key that is still on a disk, if any. One whose collection a crash may have
-    /// undone rightly waits to expire.
-    fn unerased_key(&self, lab: &Lab) -> Option<String> {
-        let samples: HashMap<_, _> = (self.orders.iter())
-            .filter(|order| !self.may_be_stranded(order, lab))
-            .filter_map(|order| Some((order.sample?, order.exchange())))
-            .filter(|(_, exchange)| !lab.safety.may_be_undone(exchange))
-            .map(|(sample, exchange)| (sample, exchange.id))
-            .collect();
+    /// Why a collected key may wait on a disk until it expires.
+    fn why_unerased(&self, order: &Order, lab: &Lab) -> Option<Excuse> {
+        let stranded = self.may_be_stranded(order, lab).then_some(Excuse::Stranded);
+        lab.safety.may_be_undone(&order.exchange()).then_some(Excuse::CollectionUndone).or(stranded)
+    }
+
+    /// The collected orders whose keys are still on a disk, each with one node that has them.
+    fn unerased(&self, lab: &Lab) -> Vec<(NodeId, &Order)> {
+        let orders = self.orders.iter().enumerate();
+        let samples: HashMap<_, _> =
+            orders.filter_map(|(index, order)| Some((order.sample?, index))).collect();
         let ends: BTreeSet<_> =
             self.orders.iter().filter_map(|order| order.ends).flat_map(<[_; 2]>::from).collect();
-        ends.into_iter().find_map(|node| {
-            let small = lab
-                .world
-                .machines_of(node)
-                .flat_map(|machine| lab.world.machine_disk(machine).values())
-                .filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
-            let held =
-                small.flat_map(|record| record.expose().array_windows()).filter_map(|run| samples.get(run));
-            Some(format!("node {} still stores {}, which was collected", node.0, held.min()?))
-        })
+        let mut found = BTreeMap::new();
+        for machine in ends.into_iter().flat_map(|node| lab.world.machines_of(node)) {
+            let records = lab.world.machine_disk(machine).values();
+            let small = records.filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
+            let runs = small.flat_map(|record| record.expose().array_windows());
+            found.extend(runs.filter_map(|run| Some((*samples.get(run)?, machine.node))));
+        }
+        found.into_iter().map(|(index, node)| (node, &self.orders[index])).collect()
     }
 }

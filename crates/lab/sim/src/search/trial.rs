@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_check::{Violation, ViolationKind};
+use keybraid_check::{Excuse, Violation, ViolationKind};
 use keybraid_core::{MILLISECOND, Micros, NodeId, Role, SECOND};
 
 use super::clients::Clients;
@@ -27,6 +27,7 @@ const REPEATING_DEVICES_EVERY: u64 = 5;
 pub struct Verdict {
     pub violations: Vec<Violation>,
     pub reached: ReachedSet,
+    pub excuses: BTreeMap<Excuse, u64>,
     pub keys: u64,
     pub ran_for: Micros,
     pub recovered_in: Micros,
@@ -41,11 +42,7 @@ impl Trial {
 
     fn run_in(self, mut lab: Lab) -> Verdict {
         (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
-        lab.safety.outages.spans = self.faults.iter().filter_map(record::outage).collect();
-        lab.safety.outages.pauses = self.faults.iter().filter_map(record::pause).collect();
-        lab.safety.outages.copies = self.faults.iter().filter_map(record::copy).collect();
-        lab.safety.outages.unsettled =
-            self.faults.iter().filter_map(|planned| record::unsettling(planned, &self.standbys)).collect();
+        lab.safety.outages = record::planned(&self.faults, &self.standbys);
         self.standbys.iter().for_each(|node| lab.world.add_standby(*node));
         self.faults
             .iter()
@@ -61,14 +58,17 @@ impl Trial {
         let room_at = run.recover(self.healed_at, true);
         let recovered_in = run.lab.world.now().saturating_sub(self.healed_at);
         if let Some(room_at) = room_at {
+            run.lab.safety.use_excuse(Excuse::QuotaFull);
             run.recover(room_at, false);
         }
 
         let Run { mut lab, clients, coverage, .. } = run;
         let ran_for = lab.world.now();
+        clients.use_excuses(&mut lab);
 
         let violations = lab.safety.finish().expect("a seed's keys fit in memory");
-        Verdict { violations, reached: coverage.reached, keys: clients.keys, ran_for, recovered_in }
+        let (reached, excuses) = (coverage.reached, lab.safety.excuses);
+        Verdict { violations, reached, excuses, keys: clients.keys, ran_for, recovered_in }
     }
 }
 
@@ -138,6 +138,9 @@ impl Run {
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
                 Some((notice, _)) => {
                     recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
+                    if let Notice::Started(node) = notice {
+                        clients.look_at_disks(node, &lab.world);
+                    }
                     coverage.notice(lab.world.now(), &notice);
                     coverage.machines(&notice, &lab.world);
                 }

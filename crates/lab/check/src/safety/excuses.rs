@@ -1,0 +1,38 @@
+//! Every case in which a check is waived. Each use is counted, so that a broad excuse shows.
+
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Excuse {
+    /// An acknowledged key is gone: each of its nodes lost its disk before the other had the key back.
+    LostWithBothDisks,
+    /// The slave did not read a reply that was written whole, and did not ask again in time.
+    HandedOver,
+    /// An acknowledged key is gone, and its lifetime is over.
+    Expired,
+    /// A key is uncollected when the run ends, and the slave's node is out or has only just come back.
+    HeldUp,
+    /// A call is unanswered at a node that is paused, without power or waiting for its disk.
+    NodeSilent,
+    /// A call is unanswered while its client tries one machine after the other. Each still has its own deadline.
+    MachinesParted,
+    /// A retry got new keys, since the master's node has restarted.
+    RetryAfterRestart,
+    /// A key was served again or left on a disk, since its node lost the record of its collection.
+    CollectionUndone,
+    /// A key was left on a disk, since the one message that told of its collection at a new home may be lost.
+    Stranded,
+    /// A wrong "not found", new keys for a retry or an unmarked repeat, while two copies of a machine ran.
+    SecondCopy,
+    /// An ID is below one that the pair got while the call was under way, from another machine.
+    Overtaken,
+    /// A pair gets no keys long after the last fault, since keys whose replies it lost fill its quota.
+    QuotaFull,
+}
+
+impl std::fmt::Display for Excuse {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}

@@ -1,0 +1,41 @@
+//! Looks for keys on the modelled disks, so that a verdict rests on what was really stored.
+
+use keybraid_core::wire::StockId;
+use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
+
+use crate::world::{Which, World};
+
+/// The place of a ledger's keys among the kinds of record, which is part of the stored format.
+const KEY_RECORD: u8 = 5;
+
+/// A key's ID and bytes.
+pub(super) type Key = (KeyId, Secret);
+/// The master's node and the slave's.
+type Ends = (NodeId, NodeId);
+
+/// Whether either end has the key on the disk that it runs from, or on one that it may start from.
+pub(super) fn has_survived(world: &World, ends: Ends, key: &Key) -> bool {
+    [ends.0, ends.1].into_iter().any(|node| {
+        let active = world.resolve(node, Which::Active);
+        let is_running = world.machine(active).is_some_and(|machine| machine.node().is_some());
+        let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
+        disks.any(|machine| holds(world, machine, ends, key))
+    })
+}
+
+/// A machine of the master's node whose disk must have these keys by the time they are acknowledged, and does not.
+pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<MachineId> {
+    let active = world.resolve(ends.0, Which::Active);
+    let in_role = |id, role| world.machine(id).filter(|machine| machine.role() == role);
+    let serving = in_role(active, Role::Active)?;
+    let lacks = |machine: &MachineId| !keys.iter().all(|key| holds(world, *machine, ends, key));
+    let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
+    Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))
+}
+
+fn holds(world: &World, machine: MachineId, (source, destination): Ends, (id, bytes): &Key) -> bool {
+    let (_, grade) = id.origin().expect("a node issued it");
+    let name = postcard::to_stdvec(&(KEY_RECORD, StockId { source, destination, grade }, id.untagged()));
+    let record = world.machine_disk(machine).get(&name.expect("writing to a Vec cannot fail"));
+    record.is_some_and(|record| record.expose().windows(bytes.len()).any(|run| run == bytes.expose()))
+}
