@@ -29,8 +29,27 @@ a shortage that lacks one key. So early refusals are shed up to what the shortag
 - With only open refusals charged, a shortage found a second time, after the sums started again, had its allowance twice. A
   case solved by hand showed it: 180 shed where 150 was right.
 
-After the key has run out there is no such limit. A real router spends about 2% on tags and second paths, so an exact count would
-fail them all. `delivered_share` measures that instead.
+## Refusals after it has run out
+
+At first there was no limit on these, since a real router spends about 2% on tags and an exact count would fail them all. That let
+through a 309 s blackout of s15, a badly tuned router, critical refusals beside served normal ones, and any collapse: the sums started again
+from the pools that the router had emptied, and found a fresh shortage each time.
+
+| History, from the router of `7c3bf81` | Refused | Missed before | Missed now |
+|---|---|---|---|
+| `shortage` | 94,711 | 0 | 0 |
+| `steady --load 1.5 --duration 200 --head-start 10` | 112,744 | 4,505 | 4,505 |
+| `shortage --duration 500`, with floors tuned five times too high | 120,469 | 0 | 25,709 |
+| A generated overload in which 2,505 critical rekeys were refused | 72,541 | 1,970 | 4,469 |
+
+Options that were set aside, by argument and not by a run:
+
+- **A tenth of all key since the run began.** After a long quiet spell that would pay for a blackout. The tenth is of what the
+  shortage itself could serve, which includes the pools and stocks that it began with.
+- **Starting again with the scarce links empty,** as a perfect router would leave them. With bursts that empties a link which has just
+  been filled, and proves a new shortage, as the real pools did.
+- **No shedding while any lower class is served on a priced link,** with one set of prices for all classes. Those prices span many
+  links, so bulk served on one would condemn normal refusals on another. Each class gets its own prices instead.
 
 ## Fair shares
 

@@ -95,8 +95,8 @@ impl Checker {
     }
 
     /// A link's device threw good key away.
-    pub fn link_dropped(&mut self, link: LinkEnds, bytes: u64) {
-        self.supply.drop(link, bytes);
+    pub fn link_dropped(&mut self, at_s: f64, link: LinkEnds, bytes: u64) {
+        self.supply.drop(at_s, link, bytes);
     }
 
     /// See [`Safety::link_key`].

@@ -15,8 +15,8 @@ pub(crate) struct Supply {
     pub topology: Topology,
     /// Good bytes, by link: first the head start's, then those in time for each step's rekeys.
     pub generated: Series<u64>,
-    /// By link.
-    dropped_bytes: Vec<u64>,
+    /// Those of them that a device had no room for, or lost.
+    pub dropped: Series<u64>,
     /// How things stood at the start of each step, by the wire.
     pub inventories: Vec<Inventory>,
     /// Bytes in each link's pools and reserve, where sampled.
@@ -27,7 +27,7 @@ pub(crate) struct Supply {
 }
 
 pub(crate) struct Inventory {
-    /// For each link, all the good bytes that have been used or lost.
+    /// For each link, all the good bytes that its nodes have used or lost.
     pub gone_bytes: Vec<u64>,
     /// For each pair of sites, the end-to-end bytes that it holds.
     pub stock_bytes: Vec<u32>,
@@ -43,10 +43,11 @@ struct Reported {
 impl Supply {
     pub fn new(scenario: &Scenario, step_s: f64) -> Self {
         let (time_s, links) = (-scenario.head_start_s..scenario.duration_s, scenario.network.links.len());
+        let by_step = Series::with_step(-step_s..scenario.duration_s, links, step_s);
         Self {
             topology: scenario.network.topology(),
-            generated: Series::with_step(-step_s..scenario.duration_s, links, step_s),
-            dropped_bytes: vec![0; links],
+            generated: by_step.clone(),
+            dropped: by_step,
             inventories: Vec::new(),
             levels: Series::new(time_s, links),
             next_sample_s: f64::MIN,
@@ -55,26 +56,17 @@ impl Supply {
     }
 
     pub fn generate(&mut self, at_s: f64, link: LinkEnds, bytes: u64) {
-        if let Some(index) = self.topology.link_index(link.leader, link.follower) {
-            // A rekey may wait for key, and key released at the very end of a step belongs to it.
-            self.generated.at(at_s - LATE_S - 1e-6)[index] += bytes;
-        }
+        book(&mut self.generated, &self.topology, at_s, link, bytes);
     }
 
-    pub fn drop(&mut self, link: LinkEnds, bytes: u64) {
-        if let Some(index) = self.topology.link_index(link.leader, link.follower) {
-            self.dropped_bytes[index] += bytes;
-        }
+    pub fn drop(&mut self, at_s: f64, link: LinkEnds, bytes: u64) {
+        book(&mut self.dropped, &self.topology, at_s, link, bytes);
     }
 
     pub fn sample(&mut self, at_s: f64, wire: &Wire, sites: &SitePairs) {
         while at_s >= self.inventories.len() as f64 * self.generated.step_s {
-            let gone = self.topology.links().iter().zip(&self.dropped_bytes).map(|(spec, dropped)| {
-                dropped
-                    + wire
-                        .links
-                        .get(&spec.ends)
-                        .map_or(0, |link| link.drawn_bytes.saturating_sub(link.level_bytes))
+            let gone = self.topology.links().iter().map(|spec| {
+                wire.links.get(&spec.ends).map_or(0, |link| link.drawn_bytes.saturating_sub(link.level_bytes))
             });
             let mut stock_bytes = vec![0; sites.len()];
             for (stock, bytes) in wire.stocks.held() {
@@ -136,9 +128,10 @@ impl Supply {
     }
 
     pub fn account(&self, wire: Option<&Wire>) -> LinkBits {
-        let generated =
-            self.generated.rows().map(|(_, row)| 8 * row.iter().sum::<u64>()).reduce(|a, b| a + b);
-        let dropped = 8 * self.dropped_bytes.iter().sum::<u64>();
+        let total = |bytes: &Series<u64>| {
+            bytes.rows().map(|(_, row)| 8 * row.iter().sum::<u64>()).reduce(|a, b| a + b)
+        };
+        let (generated, dropped) = (total(&self.generated), total(&self.dropped).unwrap_or(0));
         let mut bits =
             LinkBits { generated, dropped_by_devices: generated.map(|_| dropped), ..LinkBits::default() };
         let reported: Option<Vec<_>> = self.reported.iter().copied().collect();
@@ -176,5 +169,12 @@ impl Supply {
             return bits;
         };
         LinkBits { in_devices: generated.map(|generated| generated.saturating_sub(dropped + drawn)), ..bits }
+    }
+}
+
+fn book(series: &mut Series<u64>, topology: &Topology, at_s: f64, link: LinkEnds, bytes: u64) {
+    if let Some(index) = topology.link_index(link.leader, link.follower) {
+        // A rekey may wait for key, and key released at the very end of a step belongs to it.
+        series.at(at_s - LATE_S - 1e-6)[index] += bytes;
     }
 }

@@ -109,6 +109,44 @@ fn early_refusals_may_save_only_what_the_shortage_will_lack() {
 }
 
 #[test]
+fn no_more_is_shed_than_the_shortage_lacks_and_a_tenth_of_what_it_leaves() {
+    // From 10 s to 50 s, 230 keys can be served and 90 cannot.
+    let run = |pairs: &[u32]| shed_and_missed(run_with(TRAFFIC, "", slowed, refusing(pairs, 20.0..50.0)));
+    assert_eq!(run(&[2, 3, 5]), (90, 0));
+    assert_eq!(run(&[2, 3, 4, 5, 6, 7]), (90 + 23, 67));
+}
+
+#[test]
+fn a_class_is_not_shed_while_a_lower_one_is_served_over_the_same_links() {
+    let run = |pairs: &[u32]| shed_and_missed(run_with(TRAFFIC, "", slowed, refusing(pairs, 20.0..50.0)));
+    assert_eq!(run(&[0, 2, 3]), (60, 30));
+    // Now the link cannot carry even the two critical pairs.
+    let trickle = |second| if second < 50 { 1 } else { 11 };
+    let run = |pairs: &[u32]| shed_and_missed(run_with(TRAFFIC, "", trickle, refusing(pairs, 0.0..50.0)));
+    assert_eq!(run(&[0, 2, 3, 4, 5, 6, 7]), (7 * 50, 0));
+    assert_eq!(run(&[0, 1, 3, 4, 5, 6, 7]), (6 * 50, 50));
+}
+
+#[test]
+fn key_that_a_full_store_dropped_is_no_supply() {
+    let run = |dropped_keys: u64| {
+        let mut checker = checker(TRAFFIC, "");
+        for (a, b) in [(0, 1), (1, 2), (0, 2)] {
+            checker.link_generated(-1.0, LinkEnds::new(NodeId(a), NodeId(b)), 1 << 20);
+        }
+        checker.link_generated(-1.0, LinkEnds::new(NodeId(1), NodeId(3)), 32 * 1000);
+        checker.link_dropped(-1.0, LinkEnds::new(NodeId(1), NodeId(3)), 32 * dropped_keys);
+        for (due_s, pair) in
+            (0..100).flat_map(|second| (0..9).map(move |pair| (f64::from(second) + 0.5, pair)))
+        {
+            checker.rekey(refusing(&[0, 1, 2, 3, 4, 5, 6, 7], 50.0..100.0)(pair, due_s));
+        }
+        shed_and_missed(checker.finish(100.0).unwrap())
+    };
+    assert_eq!([run(0), run(600)], [(0, 400), (400, 0)]);
+}
+
+#[test]
 fn a_second_shortage_starts_from_what_the_first_left() {
     // The first leaves nothing. By 70 s 60 keys are saved, which last until 90 s.
     let twice = |second| if second >= 70 { 5 } else { slowed(second) };
@@ -117,7 +155,8 @@ fn a_second_shortage_starts_from_what_the_first_left() {
     let report = run_with(TRAFFIC, "", twice, rekey);
     let times: Vec<_> = report.shortages.iter().map(|s| [s.from_s, s.dry_s, s.to_s]).collect();
     assert_eq!(times, [[10.0, 20.0, 50.0], [70.0, 90.0, 100.0]]);
-    assert_eq!(shed_and_missed(report), (90 + 30 + 30, 60));
+    // The second lacks 30 keys, and could have served 210.
+    assert_eq!(shed_and_missed(report), (90 + 30 + 21, 69));
 }
 
 #[test]
@@ -143,7 +182,8 @@ fn without_a_record_of_the_links_their_key_comes_from_the_scenario() {
         checker.rekey(refusing(&[0, 1, 2, 3, 4, 5, 6, 7], 10.0..60.0)(pair, due_s));
     }
     let report = checker.finish(100.0).unwrap();
-    assert_eq!((report.shortages[0].to_s, report.rekeys.shed, report.rekeys.missed), (50.0, 8 * 45, 8 * 5));
+    // The link had saved about 30 keys by the cut, which were never served.
+    assert_eq!((report.shortages[0].to_s, report.rekeys.shed, report.rekeys.missed), (50.0, 330, 70));
 }
 
 #[test]
@@ -160,7 +200,9 @@ fn a_fair_shortage_measures_well() {
 #[test]
 fn each_measure_of_a_shortage_can_go_wrong() {
     assert_eq!(shortage(&[2, 3, 4], 50.0).least_fair_share.unwrap().fraction, 0.0);
-    assert_eq!(shortage(&[0], 50.0).class_inversion_s, 30.0);
+    let critical_first =
+        |pair, due_s| refusing(if due_s < 50.0 { &[0] } else { &[2] }, 20.0..51.0)(pair, due_s);
+    assert_eq!(run_with(TRAFFIC, "", slowed, critical_first).shortages[0].class_inversion_s, 30.0);
     assert!(is_near(shortage(&[2, 3, 4, 5, 6, 7], 50.0).delivered_share.unwrap(), 0.4));
     assert_eq!(shortage(&[2, 3, 5], 70.0).recovery_s.map(f64::floor), Some(19.0));
     assert_eq!(shortage(&[5, 6, 8], 50.0).refused_elsewhere, 30);
@@ -179,7 +221,7 @@ fn a_greedy_application_is_due_only_what_the_modest_ones_leave() {
 #[test]
 fn the_report_of_a_shortage_says_who_went_without_and_why() {
     let rekey = |pair, due_s| {
-        let rekey = refusing(&[0, 5, 6], 20.0..50.0)(pair, due_s);
+        let rekey = refusing(&[2, 5, 6], 20.0..50.0)(pair, due_s);
         Rekey { refusal: rekey.key_id.is_none().then_some(Refusal::Shortage), ..rekey }
     };
     let report = run_with(TRAFFIC, "", slowed, rekey);
@@ -192,7 +234,7 @@ fn the_report_of_a_shortage_says_who_went_without_and_why() {
     assert_eq!(report.refusal_reasons, [(Refusal::Shortage, 90)].into());
     let (text, html) = (report.to_string(), report.html());
     assert!(text.contains("shed: refused at once") && !text.contains("excused:"), "{text}");
-    assert!(text.contains("30 in class critical, between 1 pair of sites: shortage"), "{text}");
+    assert!(text.contains("90 in class normal, between 2 pairs of sites: shortage"), "{text}");
     let row = ["b", "far", "normal", "shortage", "60", "20.0%", "shed", "20 to 50"].join("</td><td>");
     assert!(html.contains(&row), "{html}");
 }

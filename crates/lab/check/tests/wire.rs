@@ -188,7 +188,7 @@ fn a_sound_run_passes_and_every_link_bit_is_accounted_for() {
         4,
         Message::Pool(PoolMessage::Holdings(vec![Span { block: 1, offset: 100, len: 300 }])),
     );
-    script.checker.link_dropped(ends(0, 1), 5);
+    script.checker.link_dropped(0.0, ends(0, 1), 5);
 
     let report = script.report();
     assert!(report.passed(), "{report}");

@@ -36,11 +36,10 @@ impl LinkRecord {
             let [a, b] =
                 ends.map(|name| self.ids.get(&name).context("the link simulator has an unknown node"));
             let link = LinkEnds::new(*a?, *b?);
+            let at_s = unix_s - zero_unix_s - PERIOD.as_secs_f64();
             match event {
-                Event::Generated { bytes } => {
-                    checker.link_generated(unix_s - zero_unix_s - PERIOD.as_secs_f64(), link, bytes)
-                }
-                Event::Dropped { bytes } => checker.link_dropped(link, bytes),
+                Event::Generated { bytes } => checker.link_generated(at_s, link, bytes),
+                Event::Dropped { bytes } => checker.link_dropped(at_s, link, bytes),
                 Event::Key { id, bytes, far_bytes } => {
                     checker.link_key(link, id, &bytes, !far_bytes.is_empty())
                 }

@@ -21,6 +21,8 @@ pub(super) struct Books<'a> {
     pub end: usize,
     /// For each moment, then each link.
     released: Vec<Vec<f64>>,
+    /// The same, less what devices dropped.
+    stored: Vec<Vec<f64>>,
     /// For each moment, then each pair of sites.
     asked: Vec<Vec<f64>>,
     got: Vec<Vec<f64>>,
@@ -33,6 +35,9 @@ pub(super) struct Books<'a> {
 pub(super) struct Takeover<'a> {
     books: &'a Books<'a>,
     pub at: usize,
+    released: &'a [Vec<f64>],
+    /// The pairs of sites whose refusals are no loss, since a higher class is being judged.
+    outranked: &'a [bool],
     /// For each link, the key that it had released and no longer held. Infinite if it is blocked.
     gone: Vec<f64>,
     /// For each pair of sites, the demand that was past, and that its stock covered.
@@ -62,10 +67,17 @@ impl<'a> Books<'a> {
             (0..links.len()).filter(is_parted).map(|link| (link, steps(outage.from_s, outage.to_s)))
         });
         let before = |moment: usize| traffic.row(moment.checked_sub(1)?);
+        let [released, dropped] = [&supply.generated, &supply.dropped]
+            .map(|bytes| totals(end, links.len(), |moment| bytes.row(moment), |bytes| 8 * bytes));
         Self {
             step_s,
             end,
-            released: totals(end, links.len(), |moment| supply.generated.row(moment), |bytes| 8 * bytes),
+            stored: released
+                .iter()
+                .zip(dropped)
+                .map(|(released, dropped)| minus(released, &dropped))
+                .collect(),
+            released,
             asked: totals(end, sites, before, |traffic| traffic.asked_bits),
             got: totals(end, sites, before, |traffic| traffic.got_bits),
             inventories: &supply.inventories,
@@ -95,30 +107,38 @@ impl<'a> Books<'a> {
         Takeover {
             books: self,
             at: 0,
+            released: &self.released,
+            outranked: &[],
             gone: vec![0.0; self.released[0].len()],
             covered: self.asked[0].clone(),
         }
     }
 
-    pub fn takeover(&self, at: usize) -> Takeover<'_> {
-        let (mut takeover, asked) = (Takeover { at, ..self.whole_run() }, &self.asked[at]);
-        if let Some(Inventory { gone_bytes, stock_bytes }) = self.inventories.get(at).filter(|_| at > 0) {
+    /// The pools hold what they held as this stretch began and all that came since, less the least that
+    /// the keys served since can have cost. So key that the real router wasted meanwhile is still there.
+    pub fn takeover<'b>(&'b self, at: usize, outranked: &'b [bool]) -> Takeover<'b> {
+        let start =
+            self.stretches().iter().rev().map(|steps| steps.start).find(|&start| start <= at).unwrap_or(0);
+        let mut takeover = Takeover { at, released: &self.stored, outranked, ..self.whole_run() };
+        let mut paid_for = self.got[start].clone();
+        if let Some(Inventory { gone_bytes, stock_bytes }) = self.inventories.get(start).filter(|_| start > 0)
+        {
             takeover.gone = gone_bytes.iter().map(|&bytes| 8.0 * bytes as f64).collect();
-            takeover.covered =
-                asked.iter().zip(stock_bytes).map(|(past, &bytes)| past + 8.0 * f64::from(bytes)).collect();
-        } else if self.blocked_at(at).next().is_none() {
-            // Without the wire the pools are unknown, but the keys that were served came out of them.
-            takeover.covered = minus(asked, &self.got[at]);
-        } else {
-            takeover.covered = asked.clone();
+            paid_for.iter_mut().zip(stock_bytes).for_each(|(bits, &bytes)| *bits += 8.0 * f64::from(bytes));
+        } else if self.blocked_at(start).next().is_none() {
+            // Without the wire the pools are unknown, but all keys ever served came out of them.
+            paid_for.fill(0.0);
         }
-        self.blocked_at(at).for_each(|link| takeover.gone[link] = f64::INFINITY);
+        let refused = minus(&takeover.wanted(at), &self.got[at]);
+        takeover.covered =
+            refused.iter().zip(paid_for).map(|(refused, paid_for)| refused + paid_for).collect();
+        self.blocked_at(start).for_each(|link| takeover.gone[link] = f64::INFINITY);
         takeover
     }
 
-    /// What each link released over these steps, unless it was blocked.
+    /// What each link released over these steps and had room for, unless it was blocked.
     pub fn released(&self, steps: &Range<usize>) -> Vec<f64> {
-        let mut bits = minus(&self.released[steps.end], &self.released[steps.start]);
+        let mut bits = minus(&self.stored[steps.end], &self.stored[steps.start]);
         self.blocked_at(steps.start).for_each(|link| bits[link] = 0.0);
         bits
     }
@@ -151,12 +171,37 @@ impl<'a> Books<'a> {
 impl Takeover<'_> {
     /// The key that each link held, and released by this moment.
     pub fn supply(&self, by: usize) -> Vec<f64> {
-        minus(&self.books.released[by], &self.gone)
+        minus(&self.released[by], &self.gone)
     }
 
     /// The key that each pair of sites asked for by this moment, beyond its stock.
     pub fn demand(&self, by: usize) -> Vec<f64> {
-        minus(&self.books.asked[by], &self.covered)
+        minus(&self.wanted(by), &self.covered)
+    }
+
+    /// All that was asked for by this moment. Of the outranked, only what they got.
+    pub fn wanted(&self, by: usize) -> Vec<f64> {
+        let mut bits = self.books.asked[by].clone();
+        self.outranked().for_each(|at| bits[at] = self.books.got[by][at]);
+        bits
+    }
+
+    /// The key that the outranked took from the links in one step: what they got, and added to their stocks.
+    pub fn taken_by_outranked(&self, step: usize) -> Vec<f64> {
+        let Books { got, inventories, .. } = self.books;
+        let stocks = inventories.get(step).zip(inventories.get(step + 1));
+        let mut bits = vec![0.0; got[step].len()];
+        for at in self.outranked() {
+            let stocked = stocks.map_or(0.0, |(before, after)| {
+                8.0 * (f64::from(after.stock_bytes[at]) - f64::from(before.stock_bytes[at]))
+            });
+            bits[at] = (got[step + 1][at] - got[step][at] + stocked).max(0.0);
+        }
+        bits
+    }
+
+    fn outranked(&self) -> impl Iterator<Item = usize> {
+        (0..self.outranked.len()).filter(|&at| self.outranked[at])
     }
 }
 

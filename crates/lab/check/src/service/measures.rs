@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use keybraid_core::{NodeId, Priority};
+use keybraid_core::NodeId;
 use keybraid_model::{Network, Pair};
 use keybraid_plan::{Solver, water_level};
 
 use super::books::Books;
 use super::shortage::Shortage;
-use super::{Finding, Keyless, PairTally, Service};
+use super::{CLASSES, Finding, Keyless, PairTally, Service};
 use crate::report::{FairShare, ShortageReport};
-
-const CLASSES: [Priority; 3] = [Priority::Critical, Priority::Normal, Priority::Bulk];
 
 /// Shortages that overlap in time, which are reported as one.
 struct Spell<'a> {

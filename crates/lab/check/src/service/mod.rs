@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hdrhistogram::Histogram;
-use keybraid_core::{LinkEnds, Refusal};
+use keybraid_core::{LinkEnds, Priority, Refusal};
 use keybraid_model::{Network, Pair, Scenario};
 
 use crate::report::{Margin, Refused, RekeyCounts, ShortageReport, Waits};
@@ -23,6 +23,7 @@ use shortage::Judge;
 pub(crate) const REFUSAL_TARGET_MS: f64 = 10.0;
 /// Supply is weighed against demand at the end of each step, so a very long run gets longer steps.
 const MOST_STEPS: f64 = 10_000.0;
+const CLASSES: [Priority; 3] = [Priority::Critical, Priority::Normal, Priority::Bulk];
 
 pub(crate) struct Service {
     pairs: Vec<PairTally>,
@@ -72,8 +73,8 @@ enum Finding {
     Excused,
     /// A prompt refusal, which a shortage may yet justify.
     Open,
-    /// By the search for shortages that began at this moment.
-    Shed(u32),
+    /// By the search for shortages that began at this moment, for this class.
+    Shed(Priority, u32),
     Missed,
 }
 
@@ -177,12 +178,12 @@ impl Service {
             let books = Books::new(scenario, supply, &self.traffic, self.sites.len(), outages);
             let mut solver = self.sites.solver(&scenario.network);
             let mut judge = Judge::new(&books, &mut solver, scenario.burst_s, &self.pairs, &mut self.keyless);
-            let (margin, shortages) = (judge.margin(), judge.shed());
+            let (margin, shortages) = (judge.margin(), judge.shed(&self.sites));
             (margin, measures::reports(self, &scenario.network, &books, &mut solver, &shortages))
         });
         for Keyless { due_s, finding, .. } in &mut self.keyless {
             let second = &mut self.seconds.at(*due_s)[0];
-            if let Finding::Shed(_) = finding {
+            if let Finding::Shed(..) = finding {
                 self.counts.shed += 1;
                 second.shed += 1;
             } else if *finding == Finding::Open {
@@ -218,7 +219,7 @@ impl Service {
             (row.refused, row.last_s) = (row.refused + 1, due_s);
             *match finding {
                 Finding::Excused => &mut row.excused,
-                Finding::Shed(_) => &mut row.shed,
+                Finding::Shed(..) => &mut row.shed,
                 Finding::Open | Finding::Missed => &mut row.missed,
             } += 1;
         }

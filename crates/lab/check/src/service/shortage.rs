@@ -6,14 +6,18 @@
 
 use std::ops::Range;
 
+use keybraid_core::Priority;
 use keybraid_plan::{Prices, Solver};
 
 use super::books::{Books, Takeover};
-use super::{Finding, Keyless, PairTally};
+use super::{CLASSES, Finding, Keyless, PairTally};
 use crate::report::Margin;
+use crate::site_pairs::SitePairs;
 
 /// Refusals are still justified this long after a shortage.
 const AFTERMATH_S: f64 = 5.0;
+/// The share of the scarce key that a router may fail to deliver, for tags, second lanes and lack of foresight.
+const SLACK: f64 = 0.1;
 /// How closely the tightest moment is looked for.
 const GAP: f64 = 1e-3;
 /// Traffic that needs scarce links is cut to this much of what they can carry, which takes it out of
@@ -32,6 +36,8 @@ pub(super) struct Shortage {
     /// When demand was furthest ahead, and by what cost.
     pub to: usize,
     deficit: f64,
+    /// The cost of the demand between `from` and `to` that could be met.
+    servable: f64,
 }
 
 pub(super) struct Judge<'a> {
@@ -41,6 +47,9 @@ pub(super) struct Judge<'a> {
     pairs: &'a [PairTally],
     /// In order of time.
     rekeys: &'a mut [Keyless],
+    /// Whose refusals are being judged, and for each pair of sites whether its class is lower.
+    class: Priority,
+    outranked: Vec<bool>,
 }
 
 impl<'a> Judge<'a> {
@@ -51,7 +60,7 @@ impl<'a> Judge<'a> {
         pairs: &'a [PairTally],
         rekeys: &'a mut [Keyless],
     ) -> Self {
-        Self { books, solver, burst_s, pairs, rekeys }
+        Self { books, solver, burst_s, pairs, rekeys, class: Priority::Bulk, outranked: Vec::new() }
     }
 
     pub fn margin(&mut self) -> Option<Margin> {
@@ -62,14 +71,25 @@ impl<'a> Judge<'a> {
     }
 
     /// Marks the refusals that are shed, and returns the shortages that justify them.
-    pub fn shed(&mut self) -> Vec<Shortage> {
+    ///
+    /// Each class is judged apart: that a lower one went without proves no shortage for it.
+    pub fn shed(&mut self, sites: &SitePairs) -> Vec<Shortage> {
+        let shortages = CLASSES.into_iter().flat_map(|class| {
+            self.class = class;
+            self.outranked = sites.iter().map(|stock| stock.grade.priority > class).collect();
+            self.shed_class()
+        });
+        shortages.collect()
+    }
+
+    fn shed_class(&mut self) -> Vec<Shortage> {
         let mut found = Vec::new();
         for stretch in self.books.stretches() {
             let mut start = Some(stretch.start);
             while let Some(at) = start {
                 let mut shortages = self.search(at..stretch.end);
                 shortages.sort_by_key(|(shortage, _)| shortage.dry);
-                // Start again from the real pools as soon as every shortage has let up.
+                // Refused demand does not come back, so start again as soon as every shortage has let up.
                 start = shortages.first().map(|(first, _)| {
                     let overlapping = |to: usize, (next, _): &(Shortage, _)| {
                         if next.dry < to { to.max(next.to) } else { to }
@@ -87,19 +107,23 @@ impl<'a> Judge<'a> {
     /// Finds the worst shortage, then the worst that remains once the traffic in that one is cut to fit,
     /// and so on while any refusal is open. Each comes with whether it justified one.
     fn search(&mut self, steps: Range<usize>) -> Vec<(Shortage, bool)> {
-        let takeover = self.books.takeover(steps.start);
+        let (books, pairs, class, outranked) = (self.books, self.pairs, self.class, self.outranked.clone());
+        let takeover = books.takeover(steps.start, &outranked);
+        let is_open = |rekey: &Keyless| {
+            rekey.finding == Finding::Open && pairs[rekey.pair as usize].pair.grade.priority == class
+        };
         let (mut kept, mut found) = (vec![1.0; takeover.demand(steps.start).len()], Vec::new());
         for _ in 0..MOST_SHORTAGES_AT_ONCE {
             let near =
                 self.due_within(self.books.time_s(steps.start)..self.books.time_s(steps.end) + AFTERMATH_S);
-            if near.iter().all(|rekey| rekey.finding != Finding::Open) {
+            if !near.iter().any(is_open) {
                 break;
             }
             let Some((supply, _, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
             let mut start = steps.start;
             while let Some(shortage) = self.next_shortage(&prices, start..steps.end) {
                 start = shortage.to;
-                let is_needed = self.justify(&shortage, Finding::Shed(steps.start as u32));
+                let is_needed = self.justify(&shortage, &takeover, Finding::Shed(class, steps.start as u32));
                 found.push((shortage, is_needed));
             }
             let needy = kept.iter_mut().zip(&prices.demands).filter(|(_, cost)| **cost > 0.0);
@@ -149,7 +173,7 @@ impl<'a> Judge<'a> {
 
     /// The first shortage that these prices prove, for a router that takes over as `steps` begin.
     fn next_shortage(&self, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
-        let takeover = self.books.takeover(steps.start);
+        let takeover = self.books.takeover(steps.start, &self.outranked);
         let deficit =
             |by: usize| prices.cost(&takeover.demand(by)) - (1.0 + 1e-9) * prices.worth(&takeover.supply(by));
         let (mut from, mut dry) = ((steps.start, deficit(steps.start)), steps.start);
@@ -168,31 +192,40 @@ impl<'a> Judge<'a> {
             (to, worst) = Some((by, deficit(by))).filter(|next| next.1 > worst).unwrap_or((to, worst));
         }
         to = if self.books.time_s(steps.end - to) < self.burst_s { steps.end } else { to };
-        Some(Shortage { prices: prices.clone(), from: from.0, dry, to, deficit: worst })
+        let servable = prices.cost(&takeover.wanted(to)) - prices.cost(&takeover.wanted(from.0)) - worst;
+        Some(Shortage { prices: prices.clone(), from: from.0, dry, to, deficit: worst, servable })
     }
 
-    /// Sheds the refusals of pairs that need the scarce links. Returns whether any was still open.
-    ///
-    /// A node may refuse before the key has run out, to keep it for a higher class. But such early
-    /// refusals may together save no more key than the shortage will lack.
-    fn justify(&mut self, shortage: &Shortage, shed: Finding) -> bool {
-        let (books, pairs) = (self.books, self.pairs);
+    /// Sheds this class's refusals of pairs that need the scarce links, latest first, as far as the shortage
+    /// explains them. Returns whether it shed any.
+    fn justify(&mut self, shortage: &Shortage, takeover: &Takeover, shed: Finding) -> bool {
+        let (books, pairs, class) = (self.books, self.pairs, self.class);
+        let &Shortage { ref prices, from, dry, to, deficit, servable } = shortage;
         // The step before holds the moment itself of a fault.
-        let time_s = books.time_s(shortage.from) - books.step_s..books.time_s(shortage.to) + AFTERMATH_S;
-        let (mut to_save, mut is_needed) = (shortage.deficit, false);
+        let time_s = books.time_s(from) - books.step_s..books.time_s(to) + AFTERMATH_S;
+        let mut lacking = deficit + SLACK * servable.max(0.0);
+        // A node may refuse before the key has run out, but gains nothing by saving more than will be lacking.
+        let mut worth_saving = deficit;
+        // Key that went to a lower class in this step, and could have served those refused in it.
+        let (mut step, mut misgiven) = (usize::MAX, 0.0);
         // This search has already cut the traffic that it shed. An earlier one may have found this
         // very shortage, so what that one shed counts.
-        let counts = |finding| matches!(finding, Finding::Open | Finding::Shed(_)) && finding != shed;
+        let counts = |finding| matches!(finding, Finding::Open | Finding::Shed(..)) && finding != shed;
+        let mut is_needed = false;
         for rekey in self.due_within(time_s).iter_mut().rev().filter(|rekey| counts(rekey.finding)) {
             let PairTally { pair, sites, .. } = &pairs[rekey.pair as usize];
-            let cost = shortage.prices.demands[*sites] * f64::from(pair.key_bits);
-            if rekey.due_s < books.time_s(shortage.dry) {
-                if to_save <= 0.0 {
-                    break;
-                }
-                to_save -= cost;
+            let cost = prices.demands[*sites] * f64::from(pair.key_bits);
+            if cost == 0.0 || pair.grade.priority > class {
+                continue;
             }
-            if cost > 0.0 && rekey.finding == Finding::Open {
+            if step != books.step_of(rekey.due_s) {
+                step = books.step_of(rekey.due_s);
+                misgiven = prices.cost(&takeover.taken_by_outranked(step));
+            }
+            let is_open = rekey.finding == Finding::Open && pair.grade.priority == class;
+            let is_explained = (step >= dry || draw(&mut worth_saving, cost))
+                && (!(from..to).contains(&step) || draw(&mut lacking, cost));
+            if is_open && !draw(&mut misgiven, cost) && is_explained {
                 (rekey.finding, is_needed) = (shed, true);
             }
         }
@@ -203,6 +236,13 @@ impl<'a> Judge<'a> {
         let found = Keyless::due_within(self.rekeys, time_s);
         &mut self.rekeys[found]
     }
+}
+
+/// Takes `cost` from an allowance, if any of it is left.
+fn draw(allowance: &mut f64, cost: f64) -> bool {
+    let is_left = *allowance > 1e-6 * cost;
+    *allowance -= cost;
+    is_left
 }
 
 impl Keyless {

@@ -202,7 +202,7 @@ impl Runner {
                 }
             }
             Notice::Generated { link, bytes } if now <= self.end => checker.link_generated(at_s, link, bytes),
-            Notice::Dropped { link, bytes } => checker.link_dropped(link, bytes),
+            Notice::Dropped { link, bytes } => checker.link_dropped(at_s, link, bytes),
             Notice::Drawn { link, key, diverged } => {
                 checker.link_key(link, key.id, key.bytes.expose(), diverged)
             }
