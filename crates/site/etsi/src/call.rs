@@ -195,8 +195,7 @@ fn key_ids(members: &Members, limits: &KeyLimits) -> Result<Vec<Uuid>, ApiError>
     let parse = |item: &Value| {
         let text = item.get("key_ID").unwrap_or(item).as_str();
         let text = text.ok_or_else(|| ApiError::bad_request("each of key_IDs shall have a key_ID"))?;
-        // No key has an ID that is not a UUID.
-        Uuid::try_parse(text).map_err(|_| ApiError::KEYS_NOT_FOUND)
+        Uuid::try_parse(text).map_err(|_| ApiError::bad_request("each key_ID shall be a UUID"))
     };
     let ids: Vec<Uuid> = items.iter().map(parse).collect::<Result<_, _>>()?;
     if ids.len() > 1 && ids.iter().collect::<HashSet<_>>().len() < ids.len() {

@@ -97,7 +97,7 @@ fn key_ids_are_compared_by_value() {
         collect("", &format!(r#"{{"key_IDs":[{{"key_ID":"{ID}","master_SAE_ID":"alice"}}]}}"#)),
         expected
     );
-    assert_eq!(collect("key_ID=seven", ""), Err(ApiError::KEYS_NOT_FOUND));
+    assert_eq!(collect("key_ID=seven", ""), Err(ApiError::bad_request("each key_ID shall be a UUID")));
 
     let too_many: Vec<_> = (0..129).map(|n| format!("key_ID={}", Uuid::from_u128(n))).collect();
     for query in ["".into(), format!("key_ID={ID}&key_ID={upper}"), too_many.join("&")] {

@@ -10,6 +10,7 @@ use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Incoming};
 use hyper_util::rt::TokioIo;
 use keybraid_tls::{Identity, Role, ServerConfig};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
@@ -58,8 +59,13 @@ struct Shared {
     roster: Roster,
     last_warning: Mutex<Option<Instant>>,
     on_refusal: OnceLock<Box<RefusalHandler>>,
+    on_caller: OnceLock<Box<CallerHandler>>,
 }
 
+/// How long a refused caller has to read its alert and close.
+const LINGER: Duration = Duration::from_secs(1);
+
+type CallerHandler = dyn Fn(&Identity) + Send + Sync;
 type RefusalHandler = dyn Fn(IpAddr, &std::io::Error) + Send + Sync;
 
 impl Server {
@@ -72,12 +78,18 @@ impl Server {
             roster,
             last_warning: Mutex::default(),
             on_refusal: OnceLock::new(),
+            on_caller: OnceLock::new(),
         }))
     }
 
     /// Has `handler` told of each caller whose handshake fails. There can be only one.
     pub fn on_refusal(&self, handler: impl Fn(IpAddr, &std::io::Error) + Send + Sync + 'static) {
         self.0.on_refusal.get_or_init(|| Box::new(handler));
+    }
+
+    /// Likewise for each caller whose handshake succeeds.
+    pub fn on_caller(&self, handler: impl Fn(&Identity) + Send + Sync + 'static) {
+        self.0.on_caller.get_or_init(|| Box::new(handler));
     }
 
     /// Applies to new connections. Open ones carry on.
@@ -180,11 +192,21 @@ impl Server {
         socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
 
         let acceptor = TlsAcceptor::from(lock(&self.0.tls).clone());
+        let accept = async {
+            match acceptor.accept(stream).into_fallible().await {
+                Ok(stream) => Ok(stream),
+                Err((cause, stream)) => {
+                    let _ = tokio::time::timeout(LINGER, drain(stream)).await;
+                    Err(cause)
+                }
+            }
+        };
         let stream = tokio::select! {
-            accepted = tokio::time::timeout(self.0.limits.patience, acceptor.accept(stream)) => accepted??,
+            accepted = tokio::time::timeout(self.0.limits.patience, accept) => accepted??,
             () = seat.lost() => return Err(std::io::Error::other("too many handshakes are in progress")),
         };
         let caller = Identity::of_peer(stream.get_ref().1).map_err(std::io::Error::other)?;
+        self.0.on_caller.get().inspect(|handler| handler(&caller));
         Ok((stream, Arc::new(caller)))
     }
 
@@ -196,6 +218,13 @@ impl Server {
             tracing::warn!("{message}");
         }
     }
+}
+
+/// In TLS 1.3 a caller sends its request before it hears that it is refused. Closing with that unread
+/// would reset the connection, and the caller would not get the alert that says why.
+async fn drain(mut stream: TcpStream) -> std::io::Result<u64> {
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
 async fn read_body(request: http::Request<Incoming>, limit: usize) -> Result<HttpRequest, HttpError> {

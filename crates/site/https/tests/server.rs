@@ -129,3 +129,18 @@ async fn a_stray_line_end_does_not_start_the_clock_on_an_idle_connection() {
         assert_eq!(Reply::read(&mut stream).await.unwrap().status, 200);
     }
 }
+
+#[tokio::test]
+async fn a_refused_caller_gets_its_alert_although_it_goes_on_sending() {
+    let site = greeter(ServeLimits::default()).await;
+    site.server.set_tls({
+        let own =
+            site.ca.issue(keybraid_tls::Role::Node, "a", &["127.0.0.1"]).unwrap().credentials().unwrap();
+        keybraid_tls::api_server(&own, &keybraid_tls::Authority::create("other").unwrap().trust().unwrap())
+            .unwrap()
+    });
+    let mut stream = site.raw().await;
+    stream.write_all(&vec![b' '; 4 << 20]).await.unwrap();
+    let cause = tokio::io::AsyncReadExt::read_u8(&mut stream).await.unwrap_err();
+    assert!(cause.to_string().contains("UnknownCA"), "{cause}");
+}
