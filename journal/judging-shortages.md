@@ -42,6 +42,9 @@ from the pools that the router had emptied, and found a fresh shortage each time
 | `shortage --duration 500`, with floors tuned five times too high | 120,469 | 0 | 25,709 |
 | A generated overload in which 2,505 critical rekeys were refused | 72,541 | 1,970 | 4,469 |
 
+Bulk is judged against the inflow alone. Once bulk must leave the reserves to others, it is rightly refused while they are full.
+Its sums count key that devices dropped, or a router could refuse bulk, let the devices overflow, and be excused by that.
+
 Options that were set aside, by argument and not by a run:
 
 - **A tenth of all key since the run began.** After a long quiet spell that would pay for a blackout. The tenth is of what the

@@ -128,6 +128,17 @@ fn a_class_is_not_shed_while_a_lower_one_is_served_over_the_same_links() {
 }
 
 #[test]
+fn bulk_is_shed_when_the_inflow_falls_short_whatever_is_stored() {
+    let traffic =
+        r#"{ from = "a", to = "far", pairs = 5 }, { from = "a", to = "far", pairs = 3, priority = "bulk" }"#;
+    let stored = |second| if second == 0 { 1000 } else { slowed(second) };
+    let run = |pairs: &[u32], time_s| shed_and_missed(run_with(traffic, "", stored, refusing(pairs, time_s)));
+    assert_eq!(run(&[5, 6, 7], 10.0..50.0), (120, 0));
+    assert_eq!(run(&[5, 6, 7], 60.0..70.0), (0, 30));
+    assert_eq!(run(&[0, 5, 6, 7], 10.0..50.0), (120, 40));
+}
+
+#[test]
 fn key_that_a_full_store_dropped_is_no_supply() {
     let run = |dropped_keys: u64| {
         let mut checker = checker(TRAFFIC, "");

@@ -136,6 +136,13 @@ impl<'a> Books<'a> {
         takeover
     }
 
+    /// With no stored key but each link's last burst.
+    pub fn takeover_of_inflow(&self, at: usize, burst_s: f64) -> Takeover<'_> {
+        let mut gone = self.released[at.saturating_sub((burst_s / self.step_s).ceil() as usize)].clone();
+        self.blocked_at(at).for_each(|link| gone[link] = f64::INFINITY);
+        Takeover { at, gone, covered: self.asked[at].clone(), ..self.whole_run() }
+    }
+
     /// What each link released over these steps and had room for, unless it was blocked.
     pub fn released(&self, steps: &Range<usize>) -> Vec<f64> {
         let mut bits = minus(&self.stored[steps.end], &self.stored[steps.start]);

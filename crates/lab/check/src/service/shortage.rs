@@ -86,7 +86,7 @@ impl<'a> Judge<'a> {
         let mut found = Vec::new();
         for stretch in self.books.stretches() {
             let mut start = Some(stretch.start);
-            while let Some(at) = start {
+            while let Some(at) = start.and_then(|at| self.first_step_to_judge(at..stretch.end)) {
                 let mut shortages = self.search(at..stretch.end);
                 shortages.sort_by_key(|(shortage, _)| shortage.dry);
                 // Refused demand does not come back, so start again as soon as every shortage has let up.
@@ -104,26 +104,49 @@ impl<'a> Judge<'a> {
         found
     }
 
+    /// The reserves are kept for the higher classes, so bulk has only what flows in from when it is refused.
+    fn first_step_to_judge(&mut self, steps: Range<usize>) -> Option<usize> {
+        if self.class != Priority::Bulk {
+            return Some(steps.start);
+        }
+        let first = self.first_open(self.books.time_s(steps.start)..self.books.time_s(steps.end))?;
+        Some(self.books.step_of(first))
+    }
+
+    fn takeover<'b>(&self, at: usize, outranked: &'b [bool]) -> Takeover<'b>
+    where
+        'a: 'b,
+    {
+        match self.class {
+            Priority::Bulk => self.books.takeover_of_inflow(at, self.burst_s),
+            _ => self.books.takeover(at, outranked),
+        }
+    }
+
+    /// When the first of this class's refusals that are still open fell due.
+    fn first_open(&mut self, time_s: Range<f64>) -> Option<f64> {
+        let (pairs, class) = (self.pairs, self.class);
+        let mut open = self.due_within(time_s).iter().filter(|rekey| rekey.finding == Finding::Open);
+        open.find(|rekey| pairs[rekey.pair as usize].pair.grade.priority == class).map(|rekey| rekey.due_s)
+    }
+
     /// Finds the worst shortage, then the worst that remains once the traffic in that one is cut to fit,
     /// and so on while any refusal is open. Each comes with whether it justified one.
     fn search(&mut self, steps: Range<usize>) -> Vec<(Shortage, bool)> {
-        let (books, pairs, class, outranked) = (self.books, self.pairs, self.class, self.outranked.clone());
-        let takeover = books.takeover(steps.start, &outranked);
-        let is_open = |rekey: &Keyless| {
-            rekey.finding == Finding::Open && pairs[rekey.pair as usize].pair.grade.priority == class
-        };
+        let outranked = self.outranked.clone();
+        let takeover = self.takeover(steps.start, &outranked);
+        let near_s = self.books.time_s(steps.start)..self.books.time_s(steps.end) + AFTERMATH_S;
         let (mut kept, mut found) = (vec![1.0; takeover.demand(steps.start).len()], Vec::new());
         for _ in 0..MOST_SHORTAGES_AT_ONCE {
-            let near =
-                self.due_within(self.books.time_s(steps.start)..self.books.time_s(steps.end) + AFTERMATH_S);
-            if !near.iter().any(is_open) {
+            if self.first_open(near_s.clone()).is_none() {
                 break;
             }
             let Some((supply, _, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
             let mut start = steps.start;
             while let Some(shortage) = self.next_shortage(&prices, start..steps.end) {
                 start = shortage.to;
-                let is_needed = self.justify(&shortage, &takeover, Finding::Shed(class, steps.start as u32));
+                let is_needed =
+                    self.justify(&shortage, &takeover, Finding::Shed(self.class, steps.start as u32));
                 found.push((shortage, is_needed));
             }
             let needy = kept.iter_mut().zip(&prices.demands).filter(|(_, cost)| **cost > 0.0);
@@ -173,7 +196,7 @@ impl<'a> Judge<'a> {
 
     /// The first shortage that these prices prove, for a router that takes over as `steps` begin.
     fn next_shortage(&self, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
-        let takeover = self.books.takeover(steps.start, &self.outranked);
+        let takeover = self.takeover(steps.start, &self.outranked);
         let deficit =
             |by: usize| prices.cost(&takeover.demand(by)) - (1.0 + 1e-9) * prices.worth(&takeover.supply(by));
         let (mut from, mut dry) = ((steps.start, deficit(steps.start)), steps.start);
