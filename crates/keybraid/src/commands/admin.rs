@@ -145,7 +145,7 @@ enum Change {
     },
     /// Remove a link with all its devices, and with it the key that its ends hold
     RetireLink { a: String, b: String },
-    /// Make a bundle for a new node. `up` starts it by itself
+    /// Make a bundle for a new node, which with no link is an arbiter. `up` starts it by itself
     AddNode {
         /// A name that no node has had
         name: String,
@@ -177,9 +177,11 @@ enum Change {
     RetireNode { name: String },
     /// Revoke and forget the link simulator on a dead machine. Its links go to others
     RetireSimulator { host: String },
-    /// Give nodes new witnesses in place of retired ones, and of those named. It thaws nothing
+    /// Give nodes new witnesses in place of retired ones, of those named, and of those with standbys
+    ///
+    /// Only a node that has a standby avoids witnesses that have one, and only where there are others. It thaws nothing.
     ReplaceWitnesses {
-        /// Nodes that will not come back
+        /// Nodes that have stopped and will not come back
         gone: Vec<String>,
     },
     /// Route around a node, ahead of maintenance
@@ -274,7 +276,11 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
         if let Change::Move { name, stopped: true, .. } = &change { Some(name.clone()) } else { None };
 
     let (simulators, paired) = (deployment.simulator_folders(), deployment.paired_nodes());
-    let notes = edit(&mut deployment, change)?;
+    let nodes = deployment.next_node_id();
+    let mut notes = edit(&mut deployment, change)?;
+    if (nodes, &paired) != (deployment.next_node_id(), &deployment.paired_nodes()) {
+        notes.extend(deployment.improve_voters()?);
+    }
     for node in deployment.unpaired(&paired).into_iter().filter(|_| !offline) {
         Operator::open(dir)?.stop_standby(node).await.context("nothing was changed")?;
     }

@@ -1,6 +1,6 @@
 //! Packets fed to live nodes, and records fed to a starting one.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use keybraid_core::wire::{Body, Envelope, Packet};
 use keybraid_core::*;
@@ -167,7 +167,7 @@ fn edited(mut packet: Packet, sent: &[u8], edit: Edit, trusted: bool) -> Option<
 }
 
 /// What each end of the pair has on its disk after a run, and the keys that wait there.
-type Disks = ([Vec<(RecordKey, Secret)>; 2], Vec<KeyId>, Arc<Topology>);
+type Disks = ([Vec<(RecordKey, Secret)>; 2], Vec<KeyId>, [Config; 2]);
 
 static DISKS: LazyLock<Disks> = LazyLock::new(|| {
     let Run { lab, uncollected, .. } = Run::with_packets_edited(&[], false);
@@ -176,12 +176,12 @@ static DISKS: LazyLock<Disks> = LazyLock::new(|| {
         records.sort_by(|a, b| a.0.cmp(&b.0));
         records
     });
-    (disks, uncollected, Arc::new(lab.world.topology().clone()))
+    (disks, uncollected, [MASTER_NODE, SLAVE_NODE].map(|node| lab.world.config(node).clone()))
 });
 
 fn start_from_edited_records(input: &[u8]) -> bool {
-    let (disks, uncollected, topology) = &*DISKS;
-    let start = |(id, disk): (NodeId, &Vec<(RecordKey, Secret)>)| {
+    let (disks, uncollected, configs) = &*DISKS;
+    let start = |(config, disk): (&Config, &Vec<(RecordKey, Secret)>)| {
         let mut records = disk.clone();
         for edit in Edit::list(input) {
             let (key, value) = &mut records[edit.subject() % disk.len()];
@@ -189,8 +189,7 @@ fn start_from_edited_records(input: &[u8]) -> bool {
             edit.apply(if edit.flag() { key } else { &mut bytes });
             *value = bytes.into();
         }
-        let (topology, witnesses) = (topology.clone(), topology.choose_witnesses(id));
-        let config = Config { id, topology, moves: Default::default(), witnesses, limits: Limits::default() };
+        let config = Config { limits: Limits::default(), ..config.clone() };
         let at = |micros: Micros| Now { micros, unix_ms: 1_800_000_000_000 + micros / MILLISECOND };
         let Ok(mut node) = Node::new(config, records, Box::new(StdRng::seed_from_u64(1)), at(0)) else {
             return false;
@@ -211,5 +210,5 @@ fn start_from_edited_records(input: &[u8]) -> bool {
         }
         true
     };
-    [MASTER_NODE, SLAVE_NODE].into_iter().zip(disks).map(start).filter(|&started| started).count() == 2
+    configs.iter().zip(disks).map(start).filter(|&started| started).count() == 2
 }

@@ -16,6 +16,7 @@ mod schedule;
 mod seeded;
 mod source;
 mod traffic;
+mod witnesses;
 mod write;
 
 pub use builtin::scenario_names as builtin_scenarios;
@@ -28,3 +29,4 @@ pub use scenario::{DEFAULT_BURST_S, Scenario};
 pub use schedule::Pair;
 pub use source::{FileError, exactly_two, load_toml};
 pub use traffic::Traffic;
+pub use witnesses::{Candidate, Candidates};

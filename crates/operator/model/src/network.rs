@@ -117,9 +117,13 @@ impl Network {
         text
     }
 
-    /// Gives a standby to every node that is not `relay_only`.
+    /// Gives a standby to every node that is not `relay_only`, or an arbiter: one with no links and no applications.
     pub fn add_standbys(&mut self) {
-        self.nodes.iter_mut().for_each(|node| node.standby |= !node.relay_only);
+        let topology = self.topology();
+        for (node, id) in self.nodes.iter_mut().zip((0..=u16::MAX).map(NodeId)) {
+            let is_arbiter = topology.neighbours(id).is_empty() && node.apps.is_empty();
+            node.standby |= !node.relay_only && !is_arbiter;
+        }
     }
 
     pub fn node(&self, id: NodeId) -> &Node {

@@ -1,11 +1,8 @@
 //! The map of nodes and links that every node is given.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use crate::{LinkEnds, NodeId};
-
-/// Enough that two can fail at once, few enough that noting a write stays cheap.
-const MAX_WITNESSES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LinkSpec {
@@ -53,29 +50,5 @@ impl Topology {
 
     pub fn is_drained(&self, node: NodeId) -> bool {
         self.drained.contains(&node)
-    }
-
-    /// The witnesses for a new node: those fewest hops away, which a partition is least likely to
-    /// part from it. Four are cut to three, since a quorum of four is no safer.
-    pub fn choose_witnesses(&self, node: NodeId) -> Vec<NodeId> {
-        self.choose_witnesses_except(node, &[])
-    }
-
-    /// The same, passing over nodes that are `gone`.
-    pub fn choose_witnesses_except(&self, node: NodeId, gone: &[NodeId]) -> Vec<NodeId> {
-        let (mut found, mut seen, mut frontier) =
-            (Vec::new(), BTreeSet::from([node]), VecDeque::from([node]));
-        while let Some(next) = frontier.pop_front() {
-            for &(peer, _) in self.neighbours(next) {
-                if found.len() < MAX_WITNESSES && seen.insert(peer) {
-                    found.extend(Some(peer).filter(|peer| !gone.contains(peer)));
-                    frontier.push_back(peer);
-                }
-            }
-        }
-        if found.len() == 4 {
-            found.pop();
-        }
-        found
     }
 }

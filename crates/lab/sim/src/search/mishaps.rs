@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND, Topology};
-use keybraid_model::{LinkFault, Network};
+use keybraid_model::{Candidates, LinkFault, Network};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -28,6 +28,7 @@ impl Planned {
 pub(super) struct Mishaps<'a> {
     nodes: Vec<NodeId>,
     topology: Topology,
+    candidates: Candidates,
     pairs: &'a [Habits],
     slowness: u64,
     rng: &'a mut ChaCha8Rng,
@@ -46,7 +47,16 @@ impl<'a> Mishaps<'a> {
         rng: &'a mut ChaCha8Rng,
     ) -> Vec<Planned> {
         let (nodes, topology) = (network.node_ids().collect(), network.topology());
-        let mut all = Self { nodes, topology, pairs, slowness, rng, losers: Vec::new(), planned: Vec::new() };
+        let mut all = Self {
+            nodes,
+            topology,
+            candidates: network.candidates(),
+            pairs,
+            slowness,
+            rng,
+            losers: Vec::new(),
+            planned: Vec::new(),
+        };
         for _ in 0..all.rng.random_range(3..=8) {
             // Two faults a moment apart find what two a second apart do not.
             let at = match all.planned.choose(all.rng).filter(|_| all.rng.random_ratio(1, 3)) {
@@ -163,7 +173,7 @@ impl<'a> Mishaps<'a> {
     fn may_lose_disk(&mut self, node: NodeId) -> bool {
         self.losers.push(node);
         let within_limit = self.losers.iter().all(|loser| {
-            let witnesses = self.topology.choose_witnesses(*loser);
+            let witnesses = self.candidates.witnesses(*loser);
             2 * witnesses.iter().filter(|witness| self.losers.contains(witness)).count() < witnesses.len()
         });
         if !within_limit {

@@ -118,7 +118,7 @@ impl Draw<'_> {
     }
 
     fn some_witnesses(&mut self, node: NodeId) -> Vec<NodeId> {
-        let mut witnesses = self.network.topology().choose_witnesses(node);
+        let mut witnesses = self.network.candidates().witnesses(node);
         witnesses.retain(|_| self.rng.random_ratio(2, 3));
         witnesses
     }

@@ -129,12 +129,12 @@ impl World {
     /// Takes the scenario's network, seed and bursts, but not its traffic or faults.
     pub fn new(scenario: &Scenario, limits: Limits) -> Self {
         let network = &scenario.network;
-        let topology = Arc::new(network.topology());
+        let (topology, candidates) = (Arc::new(network.topology()), network.candidates());
         let config = |id| Config {
             id,
             topology: topology.clone(),
             moves: Arc::default(),
-            witnesses: topology.choose_witnesses(id),
+            witnesses: candidates.witnesses(id),
             limits,
         };
         let mut world = Self {

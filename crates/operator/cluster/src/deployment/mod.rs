@@ -18,6 +18,7 @@ mod requests;
 mod save;
 mod simulators;
 mod standbys;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;

@@ -27,7 +27,7 @@ impl Deployment {
         NodeId(self.map.nodes.len() as u16)
     }
 
-    /// A node comes with its first links, since its witnesses are found along them.
+    /// A node comes with its first links, since its witnesses are found along them. One with none is an arbiter.
     pub fn add_node(&mut self, node: &Node, links: &[Link]) -> Result<()> {
         node.host.iter().chain(&node.standby_host).try_for_each(|host| self.check_may_use(host))?;
         let normal = normal_name(&node.name);
@@ -130,36 +130,6 @@ impl Deployment {
         }
     }
 
-    pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
-        let topology = self.map.topology()?;
-        for node in nodes {
-            let names = topology.choose_witnesses(node).into_iter().map(|id| self.name(id).into()).collect();
-            self.settings(node)?.witnesses = names;
-        }
-        Ok(())
-    }
-
-    /// Chooses afresh for every node with a witness that is retired or `gone`. Returns a line for each.
-    pub fn replace_witnesses(&mut self, gone: &[String]) -> Result<Vec<String>> {
-        let gone = gone.iter().map(|name| self.node_id(name)).collect::<Result<Vec<_>>>()?;
-        let nodes = (0..self.next_node_id().0).map(NodeId);
-        let (gone, left): (Vec<_>, Vec<_>) =
-            nodes.partition(|node| gone.contains(node) || self.map.nodes[node.index()].retired);
-        let gone_names: Vec<_> = gone.iter().map(|node| self.name(*node).to_owned()).collect();
-        let (topology, mut lines) = (self.map.topology()?, Vec::new());
-        for node in left {
-            let chosen = topology.choose_witnesses_except(node, &gone);
-            let names: Vec<String> = chosen.into_iter().map(|id| self.name(id).into()).collect();
-            let line = format!("The witnesses of {:?} are now {names:?}.", self.name(node));
-            let witnesses = &mut self.settings(node)?.witnesses;
-            if witnesses.iter().any(|witness| gone_names.contains(witness)) {
-                *witnesses = names;
-                lines.push(line);
-            }
-        }
-        Ok(lines)
-    }
-
     /// A drained node relays for others only where there is no other way.
     pub fn set_drained(&mut self, name: &str, drained: bool) -> Result<()> {
         let node = self.node_id(name)?;
@@ -182,6 +152,7 @@ impl Deployment {
             let settings = self.machine_settings(machine)?;
             (settings.api_listen, settings.peer_listen, settings.monitor_listen) = (api, peer, Some(monitor));
         }
+        self.map.nodes[machine.node.index()].gone = false;
         self.shut_out(machine)?;
         self.certify(&[Holder::Node(machine)])?;
         if self.has_only_a_simulator(&old_host) {

@@ -38,6 +38,9 @@ pub struct MapNode {
     /// Has no links, and its certificate is refused.
     #[serde(default, skip_serializing_if = "is_default")]
     pub retired: bool,
+    /// An operator has said that it will not come back, so it is nobody's witness.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub gone: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub standby: Option<MapStandby>,
     /// A load balancer in front of its machines, which their certificates name too. Nodes do not use this.
@@ -53,6 +56,10 @@ pub struct MapStandby {
 }
 
 impl MapNode {
+    pub fn is_gone(&self) -> bool {
+        self.gone || self.retired
+    }
+
     pub fn sides(&self) -> impl Iterator<Item = Side> + use<> {
         [Side::First].into_iter().chain(self.standby.as_ref().map(|_| Side::Second))
     }

@@ -34,7 +34,7 @@ pub struct NodeSettings {
     pub key: PathBuf,
     /// A file of random text under which the data folder is encrypted. It outlives certificates.
     pub storage_key: PathBuf,
-    /// From `Topology::choose_witnesses` when the node is created, and then kept.
+    /// The nodes that vouch for this one's disk, and vote on which of its machines serves.
     pub witnesses: Vec<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub limits: Limits,

@@ -1,0 +1,58 @@
+//! Giving nodes their witnesses, and better ones as the network changes.
+
+use anyhow::Result;
+use keybraid_core::NodeId;
+use keybraid_model::{Candidate, Candidates};
+use keybraid_node::config::MapNode;
+
+use super::Deployment;
+
+impl Deployment {
+    pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
+        let candidates = self.candidates()?;
+        nodes.into_iter().try_for_each(|node| self.set_witnesses(node, &candidates).map(drop))
+    }
+
+    /// Records that the nodes named will not come back, and chooses afresh for every node with a witness
+    /// that is gone, or that has a standby where one without could be had. Returns a line for each.
+    pub fn replace_witnesses(&mut self, gone: &[String]) -> Result<Vec<String>> {
+        for name in gone {
+            let node = self.node_id(name)?;
+            self.map.nodes[node.index()].gone = true;
+        }
+        self.improve_witnesses(self.nodes_in_service())
+    }
+
+    /// For after a node or a standby has been added or removed.
+    pub fn improve_voters(&mut self) -> Result<Vec<String>> {
+        self.improve_witnesses(self.paired_nodes())
+    }
+
+    fn improve_witnesses(&mut self, nodes: Vec<NodeId>) -> Result<Vec<String>> {
+        let (candidates, mut lines) = (self.candidates()?, Vec::new());
+        for node in nodes {
+            let names = self.settings(node)?.witnesses.clone();
+            let witnesses = Vec::from_iter(names.iter().filter_map(|name| self.node_ids.get(name).copied()));
+            if candidates.can_improve(node, &witnesses) {
+                let names = self.set_witnesses(node, &candidates)?;
+                lines.push(format!("The witnesses of {:?} are now {names:?}.", self.name(node)));
+            }
+        }
+        Ok(lines)
+    }
+
+    fn set_witnesses(&mut self, node: NodeId, candidates: &Candidates) -> Result<Vec<String>> {
+        let names = Vec::from_iter(candidates.witnesses(node).into_iter().map(|id| self.name(id).to_owned()));
+        self.settings(node)?.witnesses.clone_from(&names);
+        Ok(names)
+    }
+
+    fn candidates(&self) -> Result<Candidates> {
+        let candidate = |node: &MapNode| Candidate {
+            at_km: node.at_km,
+            has_standby: node.standby.is_some(),
+            is_gone: node.is_gone(),
+        };
+        Ok(Candidates::new(self.map.topology()?, self.map.nodes.iter().map(candidate).collect()))
+    }
+}

@@ -1,0 +1,159 @@
+//! Chooses each node's witnesses: the nodes that vouch for its disk, and vote on which of its machines serves.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use keybraid_core::{NodeId, Topology};
+
+use crate::Network;
+
+/// Enough that two can fail at once, few enough that noting a write stays cheap.
+const MOST: usize = 5;
+
+/// What the choice needs to know of a node.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub at_km: [f64; 2],
+    pub has_standby: bool,
+    /// It will not come back.
+    pub is_gone: bool,
+}
+
+pub struct Candidates {
+    topology: Topology,
+    /// By node number.
+    nodes: Vec<Candidate>,
+    /// The nodes that have no links, and so exist to vote.
+    arbiters: Vec<NodeId>,
+}
+
+impl Network {
+    pub fn candidates(&self) -> Candidates {
+        let candidate =
+            |node: &crate::Node| Candidate { at_km: node.at_km, has_standby: node.standby, is_gone: false };
+        Candidates::new(self.topology(), self.nodes.iter().map(candidate).collect())
+    }
+}
+
+impl Candidates {
+    pub fn new(topology: Topology, nodes: Vec<Candidate>) -> Self {
+        let is_arbiter = |(node, id): &(&Candidate, NodeId)| {
+            topology.neighbours(*id).is_empty() && !node.has_standby && !node.is_gone
+        };
+        let arbiters = nodes.iter().zip((0..=u16::MAX).map(NodeId)).filter(is_arbiter).map(|(_, id)| id);
+        Self { arbiters: arbiters.collect(), topology, nodes }
+    }
+
+    /// A node without a standby gets those fewest hops away, which a partition is least likely to part
+    /// from it. One with a standby gets the nearest that have none, since the others may lose a machine
+    /// just when it does.
+    pub fn witnesses(&self, node: NodeId) -> Vec<NodeId> {
+        let mut chosen: Vec<_> = if self.has_standby(node) {
+            let single = self.nearest_without_standby(node);
+            // Two outvote a third. One cannot, and must not be the only witness of a whole network.
+            let places = [MOST, MOST, 3].get(single.len()).map_or(single.len(), |places| *places);
+            let paired = self.by_hops(node).filter(|other| self.has_standby(*other));
+            single.into_iter().chain(paired).take(places).collect()
+        } else {
+            self.by_hops(node).take(MOST).collect()
+        };
+        // A majority of four is no easier to find than one of three, nor of two than of one.
+        let is_tied = chosen.len() == 2 && self.has_standby(node) && self.count_paired(&chosen) == 1;
+        if chosen.len() == 4 || is_tied {
+            chosen.pop();
+        }
+        chosen
+    }
+
+    /// Whether [`witnesses`](Self::witnesses) would serve the node better than those that it has.
+    pub fn can_improve(&self, node: NodeId, witnesses: &[NodeId]) -> bool {
+        let single = |list: &[NodeId]| list.len() - self.count_paired(list);
+        let is_better = || {
+            let chosen = self.witnesses(node);
+            single(&chosen) > single(witnesses) || self.count_paired(&chosen) == 0 && !chosen.is_empty()
+        };
+        witnesses.iter().any(|witness| self.nodes[witness.index()].is_gone)
+            || self.has_standby(node)
+                && (self.count_paired(witnesses) > 0 || witnesses.is_empty())
+                && is_better()
+    }
+
+    fn has_standby(&self, node: NodeId) -> bool {
+        self.nodes[node.index()].has_standby
+    }
+
+    fn count_paired(&self, list: &[NodeId]) -> usize {
+        list.iter().filter(|node| self.has_standby(**node)).count()
+    }
+
+    fn nearest_without_standby(&self, node: NodeId) -> Vec<NodeId> {
+        let mut found = Vec::from_iter(self.by_hops(node).filter(|it| !self.has_standby(*it)).take(MOST));
+        if !self.arbiters.is_empty() {
+            // No hops lead to an arbiter, so distance decides.
+            let [x, y] = self.nodes[node.index()].at_km;
+            let km = |other: &NodeId| {
+                let [other_x, other_y] = self.nodes[other.index()].at_km;
+                (other_x - x).hypot(other_y - y)
+            };
+            found.extend(&self.arbiters);
+            found.sort_by(|a, b| km(a).total_cmp(&km(b)));
+            found.truncate(MOST);
+        }
+        found
+    }
+
+    /// Every node that links lead to and that is not gone, nearest first.
+    fn by_hops(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let (mut seen, mut frontier) = (BTreeSet::from([node]), VecDeque::from([node]));
+        let reached = std::iter::from_fn(move || {
+            let next = frontier.pop_front()?;
+            let neighbours = self.topology.neighbours(next).iter().map(|(peer, _)| *peer);
+            frontier.extend(neighbours.filter(|peer| seen.insert(*peer)));
+            Some(next)
+        });
+        reached.skip(1).filter(|other| !self.nodes[other.index()].is_gone)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Link, Node};
+
+    /// A line of nodes: `s` has a standby, `r` has none, and `a` has no links either.
+    fn line(kinds: &str) -> Candidates {
+        let node = |(kind, x)| Node { standby: kind == 's', at_km: [f64::from(x), 0.0], ..Node::default() };
+        let linked = kinds.trim_end_matches('a').len() as u16;
+        let links = (1..linked).map(|to| Link::simulated(NodeId(to - 1), NodeId(to), 1.0, 0.0));
+        let nodes = kinds.chars().zip(0..).map(node).collect();
+        Network { name: String::new(), nodes, links: links.collect() }.candidates()
+    }
+
+    #[test]
+    fn a_node_with_a_standby_gets_a_majority_that_has_none_where_there_are_enough() {
+        let cases: [(&str, &[u16]); 10] = [
+            ("rsssrrr", &[1, 2, 3, 4, 5]),
+            ("ssrsrrrrr", &[2, 4, 5, 6, 7]),
+            ("sssrrrr", &[3, 4, 5]),
+            ("ssssssrr", &[6, 7, 1]),
+            ("ssssssr", &[6, 1, 2, 3, 4]),
+            ("sssssss", &[1, 2, 3, 4, 5]),
+            ("ssssaaa", &[4, 5, 6]),
+            ("srsaa", &[1, 3, 4]),
+            ("ssa", &[2]),
+            ("s", &[]),
+        ];
+        for (kinds, expected) in cases {
+            let chosen = line(kinds).witnesses(NodeId(0));
+            assert_eq!(Vec::from_iter(chosen.iter().map(|id| id.0)), expected, "{kinds}");
+            assert!(!line(kinds).can_improve(NodeId(0), &chosen), "{kinds}");
+        }
+    }
+
+    #[test]
+    fn a_list_is_kept_unless_it_has_standbys_that_could_be_avoided() {
+        let candidates = line("sssrrrrrr");
+        assert!(candidates.can_improve(NodeId(0), &[1, 2, 3, 4, 5].map(NodeId)));
+        assert!(!candidates.can_improve(NodeId(0), &[8, 7, 6].map(NodeId)));
+        assert!(!candidates.can_improve(NodeId(3), &[0, 1, 2].map(NodeId)));
+    }
+}
