@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 fn audit(words: &str) -> Outcome {
-    keybraid(&["audit"].into_iter().chain(words.split(' ')).collect::<Vec<_>>())
+    keybraid(&["audit"].into_iter().chain(words.split_whitespace()).collect::<Vec<_>>())
 }
 
 fn query(net: &Net, filters: &str) -> Outcome {
@@ -193,4 +193,100 @@ async fn a_query_warns_of_a_crash_but_not_of_a_stop_and_the_log_can_be_json() {
 
     let failed = keybraid(&["node", "--log-format", "json", "--config", "no \"such\"\nfile"]);
     assert_eq!((failed.code, &lines(&failed.stderr)[0]["level"]), (Some(2), &json!("ERROR")));
+}
+
+fn with_standbys() -> String {
+    ["alice", "bob"].iter().fold(SMALL.into(), |network: String, app| {
+        network.replace(&format!("apps = [\"{app}\"]"), &format!("apps = [\"{app}\"], standby = true"))
+    })
+}
+
+/// Several, so that no commit is likely to fall after the last.
+async fn rekeys(pair: &mut Pair) -> Vec<String> {
+    let mut ids = Vec::new();
+    for _ in 0..10 {
+        let (key, _) = pair.issue().await;
+        pair.collect(&key).await;
+        ids.push(key.id.to_string());
+    }
+    ids
+}
+
+fn verify_network(dir: &Path) -> Outcome {
+    audit(&format!("verify --dir {}", dir.display()))
+}
+
+#[tokio::test]
+async fn losing_one_machine_of_two_loses_no_entry() {
+    let mut net = Net::start(&with_standbys()).await;
+    let ends = [("west", "issued"), ("east", "delivered")];
+    for (node, _) in ends {
+        until("it has cover", async || net.status(node).await.machine.covered).await;
+    }
+    let (operator, mut pair) = (net.cluster.operator().unwrap(), net.pair());
+    let mut active = Vec::new();
+    for (node, _) in ends {
+        active.push(operator.active(net.id(node)).await.unwrap());
+    }
+    let ids = rekeys(&mut pair).await;
+    active.iter().for_each(|machine| net.cluster.kill(*machine).unwrap());
+
+    for (node, event) in ends {
+        until("the other machine has every entry", async || {
+            let found = lines(&query(&net, &format!("--node {node}")).stdout);
+            ids.iter().all(|id| found.iter().any(|entry| entry["id"] == **id && entry["event"] == event))
+        })
+        .await;
+    }
+    let verdict = verify_network(net.dir());
+    assert!(verdict.code == Some(1) && verdict.stdout.contains("This leaves out"), "{verdict:?}");
+}
+
+#[tokio::test]
+async fn after_a_blackout_each_id_is_recorded_or_listed_as_in_doubt() {
+    let mut net = Net::start(&with_standbys()).await;
+    let (mut pair, saved) = (net.pair(), Scratch::new());
+    let recorded = rekeys(&mut pair).await;
+    until("they are recorded", async || lines(&query(&net, "").stdout).len() == 20).await;
+    let calm = verify_network(net.dir()).succeeds().stdout;
+    assert!(
+        calm.ends_with("No ID went to two pairs, of the 10 that these trails record.\nNo ID is in doubt.\n")
+    );
+
+    let (last, operator) = (rekeys(&mut pair).await, net.cluster.operator().unwrap());
+    let machines = Vec::from_iter(operator.map.machines());
+    machines.iter().for_each(|machine| net.cluster.kill(*machine).unwrap());
+    machines.iter().for_each(|machine| net.cluster.restart(*machine).unwrap());
+    net.cluster.wait_ready(PATIENCE).await.unwrap();
+    pair.rekey().await;
+
+    let (verdict, found) = (verify_network(net.dir()).succeeds().stdout, query(&net, "").stdout);
+    let is_in_doubt = |id: &String| verdict.contains(&format!("in doubt   {}", &id[..25]));
+    let is_delivered =
+        |id: &String| lines(&found).iter().any(|e| e["id"] == **id && e["event"] == "delivered");
+    for id in last.iter().chain(&recorded) {
+        assert_ne!(is_in_doubt(id), is_delivered(id), "{id}: {verdict}");
+    }
+    for id in last.iter().filter(|id| is_in_doubt(id)) {
+        assert!(query(&net, &format!("--id {id}")).stdout.contains("\"in-doubt\""));
+    }
+
+    // The exports of several nodes are no sign of a lost disk.
+    let files =
+        machines.iter().map(|machine| export(&net, &operator.map.machine_name(*machine), saved.path()));
+    let offline = audit(&format!("verify {}", Vec::from_iter(files).join(" "))).succeeds().stdout;
+    let doubts = |text: &str| text.lines().filter(|line| line.starts_with("in doubt")).collect::<String>();
+    assert!(doubts(&offline) == doubts(&verdict) && !offline.contains("leaves out"), "{offline}");
+}
+
+#[tokio::test]
+async fn an_auditors_old_folder_says_that_it_lacks_newer_nodes() {
+    let (net, saved) = (Net::start(SMALL).await, Scratch::new());
+    net.run("admin add-auditor eve").succeeds();
+    let old = saved.path().join("eve");
+    copy_folder(&net.dir().join("auditors/eve"), &old);
+    audit(&format!("verify --since 1h --dir {}", old.display())).succeeds();
+    net.run("admin add-node centre --relay-only --link west=10");
+    verify_network(&old).fails(1, "knows of machines that are newer");
+    audit(&format!("query --dir {}", old.display())).fails(1, "knows of machines that are newer");
 }

@@ -307,6 +307,8 @@ pub enum AuditEvent {
     Resent,
     /// Asked for by a slave that has moved, when the nodes that would hold it have all been retired.
     Lost,
+    /// Held when the node came back from a crash, so its other entries may be lost. It has no tag or pair.
+    InDoubt,
 }
 
 /// A stored record that this version cannot read.

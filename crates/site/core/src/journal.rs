@@ -99,6 +99,10 @@ impl Journal {
         self.open.audit.push(entry);
     }
 
+    pub fn uncommitted_audit(&self) -> &[AuditEntry] {
+        &self.open.audit
+    }
+
     /// Commits what has been written without the usual delay.
     pub fn hurry(&mut self) {
         self.wanted = self.committed + 1;

@@ -20,7 +20,7 @@ pub const EDITIONS_PATH: &str = "/admin/v1/editions";
 pub const THAW_PATH: &str = "/admin/v1/thaw";
 /// `POST` a list of an application and a node that it has left: a [`Testimony`](keybraid_core::Testimony) for each.
 pub const TESTIMONY_PATH: &str = "/admin/v1/testimony";
-/// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditPage`](keybraid_store::AuditPage).
+/// `POST` an [`AuditQuery`](keybraid_store::AuditQuery): an [`AuditAnswer`].
 pub const AUDIT_PATH: &str = "/admin/v1/audit";
 /// `POST` an [`ExportQuery`](keybraid_store::ExportQuery): an [`ExportPage`](keybraid_store::ExportPage).
 pub const AUDIT_EXPORT_PATH: &str = "/admin/v1/audit/export";
@@ -37,6 +37,17 @@ pub const METRICS_PATH: &str = "/metrics";
 pub const HEALTH_PATH: &str = "/healthz";
 /// 200 while this machine can issue keys, itself or through its partner, and otherwise 503.
 pub const READY_PATH: &str = "/readyz";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AuditAnswer {
+    #[serde(flatten)]
+    pub page: keybraid_store::AuditPage,
+    /// How many the network has ever had. With the next, it shows a caller that its map is out of date.
+    #[serde(default)]
+    pub nodes: usize,
+    #[serde(default)]
+    pub has_partner: bool,
+}
 
 /// An operator's word on the disk that one run of a node started from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -38,6 +38,7 @@ const MAX_JOURNAL_BYTES: u64 = 128 << 20;
 
 pub struct Folder {
     dir: PathBuf,
+    pub(crate) had_crashed: bool,
     sealer: Sealer,
     pub(crate) front: Mutex<Front>,
     /// Wakes the thread that folds, when `front` is full or closing.
@@ -98,13 +99,16 @@ impl Folder {
         database.migrate(steps)?;
 
         let (records, committed, unix_ms) = (database.records()?, database.folded(), crate::unix_ms());
+        let started = Entry::Event(Event::by_the_node(Event::STARTED));
         let start = match committed {
-            0 => Entry::Created { unix_ms },
-            _ if database.was_stopped()? => Entry::Event(Event::by_the_node("started")),
-            _ => Entry::Restarted { unix_ms },
+            0 => vec![Entry::Created { unix_ms }],
+            _ if database.was_stopped()? => vec![started],
+            // The second entry tells this start from one by a release that listed no IDs in doubt.
+            _ => vec![Entry::Restarted { unix_ms }, started],
         };
         let folder = Self {
             dir: dir.clone(),
+            had_crashed: matches!(start[0], Entry::Restarted { .. }),
             sealer,
             front: Mutex::new(Front { journal, committed, closing: false }),
             due: Condvar::new(),
@@ -113,7 +117,7 @@ impl Folder {
             failure: OnceLock::new(),
             _lock: lock,
         };
-        folder.commit(&[], vec![(&start).into()])?;
+        folder.commit(&[], start.iter().map(Stored::from).collect())?;
         Ok((folder, records))
     }
 

@@ -21,6 +21,8 @@ pub type Step = fn(&Connection, &mut Packs) -> Result<(), Failure>;
 pub const STEPS: &[Step] = &[
     // 3: events in the trail, and blocks with a gap are found by every search.
     |connection, _| Ok(table::mark_gaps(connection)?),
+    // 4: entries for keys that a crash has left in doubt.
+    |_, _| Ok(()),
 ];
 
 pub fn latest_format(steps: &[Step]) -> i32 {

@@ -54,7 +54,7 @@ fn search(store: &Store, mut query: AuditQuery) -> Vec<AuditEntry> {
 fn export(store: &Store) -> Vec<Block> {
     let (mut blocks, mut next) = (Vec::new(), Some(0));
     while let Some(from) = next {
-        let page = store.audit().export(&ExportQuery { from, start: None }).unwrap();
+        let page = store.audit().export(&ExportQuery { from, ..ExportQuery::default() }).unwrap();
         blocks.extend(page.blocks);
         next = page.next;
     }
@@ -87,12 +87,24 @@ fn queries_by_id_pair_and_time_agree_with_a_plain_filter() {
 }
 
 #[test]
+fn an_export_can_start_at_a_time() {
+    let (dir, start) = (tempdir().unwrap(), now_ms() + 60_000);
+    let store = open(dir.path(), Retention::default());
+    record(&store, 0..2999, start);
+    let first = |since_ms| {
+        let query = ExportQuery { since_ms: Some(since_ms), ..ExportQuery::default() };
+        store.audit().export(&query).unwrap().blocks[0].first
+    };
+    assert_eq!([0, start + 1500, u64::MAX].map(first), [0, 1000, 2000]);
+}
+
+#[test]
 fn the_size_limit_drops_the_oldest_and_leaves_no_gap() {
     let dir = tempdir().unwrap();
     let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
     for round in 0..160 {
         record(&store, round * 2500..(round + 1) * 2500, now_ms());
-        store.audit().export(&ExportQuery { from: u64::MAX, start: None }).unwrap();
+        store.audit().export(&ExportQuery { from: u64::MAX, ..ExportQuery::default() }).unwrap();
     }
     let blocks = export(&store);
     // About 13 bytes an entry. Uncompressed, each would take over 50.
@@ -121,7 +133,7 @@ fn an_export_shows_removed_and_altered_entries() {
     record(&open(dir.path(), Retention::default()), 0..2999, now_ms());
     let blocks = export(&open(dir.path(), Retention::default()));
     assert!(matches!(blocks[0].entries[0], Entry::Created { .. }));
-    assert!(matches!(blocks.last().unwrap().entries[..], [Entry::Restarted { .. }]));
+    assert!(matches!(blocks.last().unwrap().entries[..], [Entry::Restarted { .. }, Entry::Event(_)]));
     assert_eq!(findings(&[&blocks[..2], &blocks[1..]]), []);
 
     let (first, end) = (blocks[1].first, blocks[1].end());
@@ -149,7 +161,7 @@ fn exports_show_an_old_or_empty_disk() {
     record(&store, 20..25, now_ms());
     assert!(matches!(findings(&[&before, &export(&store)])[..], [Finding::Forked { .. }]));
     store.note_rollback().unwrap();
-    assert_eq!(findings(&[&export(&store)]), [Finding::RolledBack { number: 17 }]);
+    assert_eq!(findings(&[&export(&store)]), [Finding::RolledBack { number: 18 }]);
 
     let after = export(&open(empty.path(), Retention::default()));
     assert_eq!(findings(&[&before, &after]), [Finding::NewTrail { trail: after[0].trail }]);
@@ -207,7 +219,7 @@ fn signed_export(store: &Store, authority: &Authority, role: Role) -> Vec<Block>
     let (mut blocks, mut next) = (Vec::<Block>::new(), Some(0));
     while let Some(from) = next {
         let start = blocks.first().map(|block| block.first);
-        let mut page = store.audit().export(&ExportQuery { from, start }).unwrap();
+        let mut page = store.audit().export(&ExportQuery { from, start, since_ms: None }).unwrap();
         page.attest(start, vec!["west".into()], None, &node).unwrap();
         blocks.extend(page.blocks);
         next = page.next;

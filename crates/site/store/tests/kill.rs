@@ -30,7 +30,9 @@ fn write_until_killed(dir: &Path) {
     let (store, records) = open(dir);
     let reader = store.audit();
     // Each read of the trail folds first.
-    std::thread::spawn(move || while reader.export(&ExportQuery { from: u64::MAX, start: None }).is_ok() {});
+    std::thread::spawn(move || {
+        while reader.export(&ExportQuery { from: u64::MAX, ..ExportQuery::default() }).is_ok() {}
+    });
     for number in counter(&records) + 1.. {
         let writes = writes(number).into_iter().map(|(key, value)| (key, Some(value))).collect();
         store.commit(&Batch { writes, audit: vec![] }).unwrap();

@@ -1,15 +1,12 @@
 //! Reads and checks the files that `audit export` writes.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use keybraid_dashboard::printable;
-use keybraid_store::audit::{Block, Finding, Signatures, Signed, Verifier};
+use keybraid_store::audit::{Block, Finding, Signatures, Signed};
 use keybraid_tls::Trust;
-
-use super::time_of;
 
 /// Far above any block that a node writes.
 const MAX_LINE_BYTES: u64 = 16 << 20;
@@ -34,6 +31,24 @@ impl Signers {
     pub fn policy(&self, default_ca: Option<PathBuf>) -> Result<Policy> {
         let trust = self.ca.clone().or(default_ca).map(|ca| Trust::load([ca])).transpose()?;
         Ok(Policy { allow_unsigned: self.allow_unsigned || trust.is_none(), trust })
+    }
+}
+
+impl Policy {
+    pub fn signatures(&self) -> Signatures<'_> {
+        Signatures::new(self.trust.as_ref(), self.allow_unsigned)
+    }
+
+    /// Once `signatures` has had every line of the export `name`.
+    pub fn vouch(&self, name: &str, signatures: Signatures) -> Vouched {
+        let doubt = if signatures.has_unsigned {
+            Some(format!("{name} is not signed, so it may have been rewritten whole or cut short"))
+        } else {
+            let is_unchecked = self.trust.is_none() && !signatures.signed.is_empty();
+            is_unchecked
+                .then(|| format!("anyone could have made the certificate that signed {name}: give --ca"))
+        };
+        Vouched { signed: signatures.signed, doubt }
     }
 }
 
@@ -62,7 +77,7 @@ impl<'a> Export<'a> {
 
     /// `visit` also gets the block's place in the file.
     pub fn for_each(&self, mut visit: impl FnMut(Block, &str) -> Result<()>) -> Result<()> {
-        let mut file = BufReader::new(&self.file);
+        let (mut file, mut is_empty) = (BufReader::new(&self.file), true);
         for number in 1.. {
             let (place, mut line) = (format!("{}, line {number}", self.path.display()), String::new());
             match file.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).context(place.clone())? {
@@ -72,8 +87,10 @@ impl<'a> Export<'a> {
             let line = line.trim_start_matches('\u{feff}').trim();
             if !line.is_empty() {
                 visit(serde_json::from_str(line).context(place.clone())?, &place)?;
+                is_empty = false;
             }
         }
+        ensure!(!is_empty, "{} is empty", self.path.display());
         Ok(())
     }
 
@@ -84,54 +101,13 @@ impl<'a> Export<'a> {
         mut check_chain: impl FnMut(&Block) -> Vec<Finding>,
         mut report: impl FnMut(Finding, &str) -> Result<()>,
     ) -> Result<Vouched> {
-        let (mut signatures, mut is_empty) =
-            (Signatures::new(policy.trust.as_ref(), policy.allow_unsigned), true);
+        let mut signatures = policy.signatures();
         self.for_each(|block, place| {
-            is_empty = false;
             let findings = check_chain(&block).into_iter().chain(signatures.check(&block));
             findings.into_iter().try_for_each(|finding| report(finding, place))
         })?;
         let name = self.path.display().to_string();
-        ensure!(!is_empty, "{name} is empty");
         signatures.finish().map(|finding| report(finding, &name)).transpose()?;
-        let doubt = if signatures.has_unsigned {
-            Some(format!("{name} is not signed, so it may have been rewritten whole or cut short"))
-        } else {
-            let is_unchecked = policy.trust.is_none() && !signatures.signed.is_empty();
-            is_unchecked
-                .then(|| format!("anyone could have made the certificate that signed {name}: give --ca"))
-        };
-        Ok(Vouched { signed: signatures.signed, doubt })
+        Ok(policy.vouch(&name, signatures))
     }
-}
-
-/// Returns whether the trail is unbroken.
-pub fn verify(exports: &[PathBuf], signers: &Signers, out: &mut impl Write) -> Result<bool> {
-    let (policy, mut verifier, mut breaks) = (signers.policy(None)?, Verifier::default(), 0);
-    for path in exports {
-        let report = |finding: Finding, place: &str| {
-            breaks += usize::from(finding.is_break());
-            Ok(writeln!(out, "{}", printable(&format!("{place}: {finding}")))?)
-        };
-        let vouched = Export::open(path)?.check(&policy, |block| verifier.check(block), report)?;
-        for Signed { by, attestation } in vouched.signed {
-            writeln!(out, "{}: signed by {by} at {}", path.display(), time_of(attestation.unix_ms))?;
-            if let Some(partner) = attestation.partner {
-                writeln!(out, "The node's other machine, {partner:?}, has a trail of its own.")?;
-            }
-        }
-        vouched.doubt.inspect(|doubt| eprintln!("warning: {doubt}"));
-    }
-    let (span, hash) = verifier.span().context("the exports are empty")?;
-    let verdict = if breaks == 0 { "Unbroken" } else { "Broken" };
-    writeln!(
-        out,
-        "{verdict}: entries {} to {}, ending in hash {hash}",
-        span.start,
-        span.end.saturating_sub(1)
-    )?;
-    if span.start > 0 {
-        writeln!(out, "The {} entries before these were past retention or not exported.", span.start)?;
-    }
-    Ok(breaks == 0)
 }

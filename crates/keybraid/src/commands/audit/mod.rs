@@ -1,20 +1,23 @@
 mod answer;
 mod exports;
 mod query;
+mod verify;
 
 use std::io::{self, BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use keybraid_cluster::Operator;
+use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::AUDIT_EXPORT_PATH;
+use keybraid_store::audit::Block;
 use keybraid_store::{ExportPage, ExportQuery};
 
-use exports::{Signers, verify};
 use query::Query;
+use verify::Verify;
 
 /// Search, export and verify the record of which pair got which key ID, and who changed what
 #[derive(clap::Args)]
@@ -39,14 +42,19 @@ enum Action {
         #[arg(long, default_value_t = 0, value_name = "NUMBER")]
         from: u64,
     },
-    /// Check one node's exports for gaps, alterations, lost disks and bad signatures. Exits with 1 if there are any
-    Verify {
-        /// Oldest first. They may overlap
-        #[arg(required = true)]
-        exports: Vec<PathBuf>,
-        #[command(flatten)]
-        signers: Signers,
-    },
+    /// Check that no ID went to two pairs, and list the IDs in doubt and any gap or forgery in the trails.
+    /// Exits with 1 for anything but doubt
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+struct Period {
+    /// A UTC time such as 2027-01-05T09:30:00Z, or an age such as 10m
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u64>,
+    /// Like --since; entries at this very time are left out
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -55,7 +63,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let outcome = match args.action {
         Action::Query(query) => query.run(&mut out).await,
         Action::Export { dir, node, from } => export(&dir, &node, from, &mut out).await.map(|()| true),
-        Action::Verify { exports, signers } => verify(&exports, &signers, &mut out),
+        Action::Verify(verify) => verify.run(&mut out).await,
     };
     let is_whole = outcome.and_then(|is_whole| Ok(out.flush().map(|()| is_whole)?));
     match is_whole {
@@ -70,16 +78,42 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn export(dir: &Path, node: &str, from: u64, out: &mut impl Write) -> Result<()> {
-    let operator = Operator::open(dir)?;
-    let (machine, mut next, mut start) = (operator.map.machine_named(node)?, Some(from), None);
-    while let Some(from) = next {
-        let request = Request::post(AUDIT_EXPORT_PATH, serde_json::to_vec(&ExportQuery { from, start })?);
-        let page: ExportPage = operator.call_machine(machine, &request).await?.json()?;
-        for block in &page.blocks {
-            writeln!(out, "{}", serde_json::to_string(block)?)?;
-        }
-        (next, start) = (page.next, start.or(page.blocks.first().map(|block| block.first)));
+    let (operator, query) = (Operator::open(dir)?, ExportQuery { from, ..ExportQuery::default() });
+    let print = |block| Ok(writeln!(out, "{}", serde_json::to_string(&block)?)?);
+    fetch_export(&operator, operator.map.machine_named(node)?, query, print).await?
+}
+
+/// The outer error is `visit`'s, and the inner one the machine's.
+async fn fetch_export(
+    operator: &Operator,
+    machine: MachineId,
+    mut query: ExportQuery,
+    mut visit: impl FnMut(Block) -> Result<()>,
+) -> Result<Result<()>> {
+    loop {
+        let request = Request::post(AUDIT_EXPORT_PATH, serde_json::to_vec(&query)?);
+        let reply = operator.call_machine(machine, &request).await;
+        let page: ExportPage = match reply.and_then(|reply| Ok(reply.json()?)) {
+            Ok(page) => page,
+            Err(cause) => return Ok(Err(cause)),
+        };
+        let start = query.start.or(page.blocks.first().map(|block| block.first));
+        page.blocks.into_iter().try_for_each(&mut visit)?;
+        let Some(from) = page.next else { return Ok(Ok(())) };
+        query = ExportQuery { from, start, since_ms: None };
     }
+}
+
+/// Fails if `machine` knows of more nodes than the folder does, or of a partner that the folder lacks.
+fn check_folder(operator: &Operator, machine: MachineId, nodes: usize, has_partner: bool) -> Result<()> {
+    let lacks_partner = has_partner && operator.machines_of(machine.node).count() == 1;
+    ensure!(
+        nodes <= operator.map.nodes.len() && !lacks_partner,
+        "{:?} knows of machines that are newer than {}. Get a new copy of an auditor's folder, or run \
+         `keybraid admin pull` in an operator's",
+        operator.map.machine_name(machine),
+        operator.layout.root().display()
+    );
     Ok(())
 }
 
@@ -87,4 +121,13 @@ fn time_of(unix_ms: u64) -> String {
     // A file can claim any time, and RFC 3339 ends with the year 9999.
     let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(253_402_300_799_999));
     humantime::format_rfc3339_millis(time).to_string()
+}
+
+/// Unix milliseconds.
+fn parse_time(text: &str) -> Result<u64> {
+    let age = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
+    let time = age.or_else(|| humantime::parse_rfc3339_weak(text).ok());
+    let time =
+        time.context("it is neither a UTC time such as 2027-01-05T09:30:00Z nor an age such as 10m")?;
+    Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

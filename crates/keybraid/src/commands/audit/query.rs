@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use keybraid_cluster::Operator;
 use keybraid_core::{KeyId, MachineId};
 use keybraid_dashboard::printable;
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::AUDIT_PATH;
+use keybraid_node::admin_api::{AUDIT_PATH, AuditAnswer};
 use keybraid_store::audit::{Block, Finding, GapCause, Verifier};
 use keybraid_store::{AuditPage, AuditQuery};
 
 use super::answer::Answer;
 use super::exports::{Export, Signers};
+use super::{Period, check_folder};
 
 #[derive(clap::Args)]
 pub struct Query {
@@ -42,12 +42,8 @@ pub struct Query {
     /// The application that the key was for
     #[arg(long)]
     slave: Option<String>,
-    /// A UTC time such as 2027-01-05T09:30:00Z, or an age such as 10m
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<u64>,
-    /// Like --since; entries at this very time are left out
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<u64>,
+    #[command(flatten)]
+    period: Period,
     /// Print one JSON object to a line
     #[arg(long)]
     json: bool,
@@ -71,22 +67,24 @@ impl Query {
             master: self.master.as_deref().map(Into::into),
             slave: self.slave.as_deref().map(Into::into),
             events: self.events.clone(),
-            since_ms: self.since,
-            until_ms: self.until,
+            since_ms: self.period.since,
+            until_ms: self.period.until,
             from,
         }
     }
 
     async fn ask_nodes(&self, operator: &Operator, answer: &mut Answer<impl Write>) -> Result<bool> {
         let named = self.node.iter().map(|name| operator.node_id(name)).collect::<Result<Vec<_>>>()?;
-        let (names, mut all_answered) = (names_in(operator), true);
+        let (names, mut all_answered, mut outdated) = (names_in(operator), true, None);
         for node in if named.is_empty() { operator.node_ids().collect() } else { named.clone() } {
             answer.expect_copies(operator.machines_of(node).count() > 1);
             for machine in operator.machines_of(node) {
                 let (name, mut next) = (operator.map.machine_name(machine), Some(0));
                 while let Some(from) = next.take() {
                     match self.page(operator, machine, from).await {
-                        Ok(page) => {
+                        Ok(AuditAnswer { page, nodes, has_partner }) => {
+                            let nodes = if named.is_empty() { nodes } else { 0 };
+                            outdated = outdated.or(check_folder(operator, machine, nodes, has_partner).err());
                             next = page.next;
                             answer.add(&name, &names, page)?;
                         }
@@ -101,10 +99,11 @@ impl Query {
         for retired in operator.map.nodes.iter().filter(|node| node.retired && named.is_empty()) {
             eprintln!("note: {:?} is retired, so only its exports have its entries", retired.name);
         }
-        Ok(all_answered)
+        outdated.iter().for_each(|cause| eprintln!("warning: entries may be missing: {cause}"));
+        Ok(all_answered && outdated.is_none())
     }
 
-    async fn page(&self, operator: &Operator, machine: MachineId, from: u64) -> Result<AuditPage> {
+    async fn page(&self, operator: &Operator, machine: MachineId, from: u64) -> Result<AuditAnswer> {
         let request = Request::post(AUDIT_PATH, serde_json::to_vec(&self.filters(from))?);
         Ok(operator.call_machine(machine, &request).await?.json()?)
     }
@@ -166,13 +165,4 @@ impl Query {
 
 fn names_in(operator: &Operator) -> Vec<String> {
     operator.map.nodes.iter().map(|node| node.name.clone()).collect()
-}
-
-/// Unix milliseconds.
-fn parse_time(text: &str) -> Result<u64> {
-    let age = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
-    let time = age.or_else(|| humantime::parse_rfc3339_weak(text).ok());
-    let time =
-        time.context("it is neither a UTC time such as 2027-01-05T09:30:00Z nor an age such as 10m")?;
-    Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }

@@ -6,8 +6,8 @@ use std::mem::take;
 use foldhash::HashMap;
 use keybraid_core::wire::Incarnation;
 use keybraid_core::{
-    Action, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros, NodeId,
-    Now, Output, RecordKey, Secret,
+    Action, AuditEntry, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros,
+    NodeId, Now, Output, RecordKey, Secret,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -31,6 +31,8 @@ pub(super) struct Host {
     pub config: Config,
     /// `None` if nothing will ever read them.
     records: Option<Records>,
+    /// The audit entries on its disk, once a test has asked for them.
+    pub trail: Option<Vec<AuditEntry>>,
     pub paused: bool,
     pub resumed_at: Micros,
     pub clock_error_ms: i64,
@@ -72,6 +74,7 @@ impl Host {
             is_powerless: false,
             config,
             records: Some(Records::default()),
+            trail: None,
             paused: false,
             resumed_at: 0,
             clock_error_ms: 0,
@@ -103,7 +106,8 @@ impl Host {
         Now { micros: now - started, unix_ms }
     }
 
-    fn write(&mut self, batch: Batch) {
+    fn write(&mut self, mut batch: Batch) {
+        self.trail.iter_mut().for_each(|trail| trail.append(&mut batch.audit));
         let Some(records) = &mut self.records else { return };
         for (key, value) in batch.writes {
             match value {
@@ -134,7 +138,11 @@ impl World {
         let entropy = move || Box::new(ChaCha8Rng::from_rng(&mut seeds)) as _;
         let host = &mut self.hosts[id];
         match Machine::new(host.config.clone(), machines, host.stored(), entropy, host.clock(self.now)) {
-            Ok(machine) => {
+            Ok(mut machine) => {
+                // No process here stops in good order.
+                if host.runs > 0 {
+                    machine.handle(host.clock(self.now), MachineEvent::Crashed);
+                }
                 let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
                 host.running =
                     Some(Running { machine, incarnation: None, started, wake_at, unsynced: None, backlog });
@@ -184,6 +192,12 @@ impl World {
     /// Saves the time and memory of keeping what a node writes. It must then never be restarted.
     pub(crate) fn never_read_disk(&mut self, id: NodeId) {
         self.hosts_of(id).for_each(|host| self.hosts[host].records = None);
+    }
+
+    /// The audit entries that this machine has made durable since this was first called.
+    pub fn trail(&mut self, machine: MachineId) -> &[AuditEntry] {
+        let host = self.host_of(machine);
+        self.hosts[host].trail.get_or_insert_default()
     }
 
     /// Takes the copy that [`DiskFate::CopyFrom`] restores, given the present time.

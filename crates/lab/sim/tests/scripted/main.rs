@@ -17,4 +17,5 @@ mod restoring;
 mod standbys;
 mod supply;
 mod tampering;
+mod trail;
 mod witnesses;

@@ -327,7 +327,13 @@ impl Active {
                 .drain(..)
                 .map(Call::into_input)
                 .for_each(|input| node.handle(parts.port.now, input));
+            if !std::mem::replace(&mut parts.has_all_entries, true) {
+                node.record_doubt();
+            }
             node.poll(parts.port.now, &mut outputs);
+            if let Some(follower) = self.follower.as_mut().filter(|_| !node.uncommitted_audit().is_empty()) {
+                follower.audit(&mut parts.port, node.uncommitted_audit());
+            }
             parts.port.wake = parts.port.wake.min(node.wake_at());
             outputs.drain(..).for_each(|output| self.perform(parts, output));
             self.fence.release(parts, self.follower.as_mut());

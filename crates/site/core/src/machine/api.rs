@@ -65,6 +65,8 @@ pub enum Event {
     HandOver,
     /// An operator's word that the node's other machine has stopped. It is ignored if that one is heard.
     TakeOver,
+    /// The last process on this disk did not [stop](super::Machine::stop). It comes before the first poll.
+    Crashed,
 }
 
 #[derive(Debug)]

@@ -7,7 +7,7 @@ use super::disk::Records;
 use super::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use super::port::Port;
 use crate::encoding::encode_secret;
-use crate::{Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, Secret};
+use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, Secret};
 
 const BEAT_EVERY: Micros = 20 * MILLISECOND;
 /// A copy goes in parts of this size, one at a time, so that replies do not wait behind it.
@@ -37,6 +37,8 @@ pub(super) struct Follower {
     pub is_covered: bool,
     sent: Mark,
     received: u64,
+    /// How many of the next commit's audit entries it has.
+    audited: usize,
     orders: Vec<Secret>,
     order_bytes: usize,
     next_beat: Micros,
@@ -56,6 +58,7 @@ impl Follower {
             is_covered: false,
             sent: 0,
             received: 0,
+            audited: 0,
             orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
             order_bytes: 0,
             next_beat: 0,
@@ -78,11 +81,18 @@ impl Follower {
         self.orders.push(order);
     }
 
-    pub fn commit(&mut self, port: &mut Port, batch: &Batch) -> Mark {
-        let writes = batch.writes.iter().map(|(key, value)| Order::Write(key.clone(), value.clone()));
-        for order in writes.chain(batch.audit.iter().cloned().map(Order::Audit)).chain([Order::Commit]) {
-            self.push(port, order);
+    /// Sends entries ahead of their commit, so that the partner has them before it confirms a reply.
+    pub fn audit(&mut self, port: &mut Port, uncommitted: &[AuditEntry]) {
+        for entry in &uncommitted[std::mem::replace(&mut self.audited, uncommitted.len())..] {
+            self.push(port, Order::Audit(entry.clone()));
         }
+    }
+
+    pub fn commit(&mut self, port: &mut Port, batch: &Batch) -> Mark {
+        self.audit(port, &batch.audit);
+        self.audited = 0;
+        let writes = batch.writes.iter().map(|(key, value)| Order::Write(key.clone(), value.clone()));
+        writes.chain([Order::Commit]).for_each(|order| self.push(port, order));
         self.mark()
     }
 

@@ -69,6 +69,13 @@ impl Following {
         self.reported.1 > 0
     }
 
+    /// Stores the entries of the replies that it has confirmed, since their commit may never come.
+    pub fn stop(&mut self, parts: &mut Parts) {
+        if !self.batch.audit.is_empty() {
+            parts.disk.write(Batch { audit: std::mem::take(&mut self.batch.audit), ..Batch::default() });
+        }
+    }
+
     pub fn pass_on(&mut self, call: Call) {
         if let Call::Expect { node, grade } = call {
             self.asked.insert((node, grade));
@@ -83,6 +90,7 @@ impl Following {
         }
         (self.heard, self.is_ready, self.is_covered) = (parts.port.time(), lead.is_ready, lead.is_covered);
         self.known_moves = lead.moves;
+        parts.has_all_entries |= lead.is_ready;
         lead.orders
             .iter()
             .filter_map(|order| decode(order.expose()))

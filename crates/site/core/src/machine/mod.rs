@@ -69,8 +69,20 @@ impl Machine {
         let mut port = Port::new(config, machines, entropy(), now);
         let (directory, canvass, calls, devices, replaced, latest) = Default::default();
         let (life, disk, entropy) = (port.random(), Disk::new(stored)?, Box::new(entropy));
-        let mut parts =
-            Parts { port, disk, directory, canvass, calls, devices, replaced, entropy, life, latest };
+        let has_all_entries = true;
+        let mut parts = Parts {
+            port,
+            disk,
+            directory,
+            canvass,
+            calls,
+            devices,
+            replaced,
+            entropy,
+            life,
+            latest,
+            has_all_entries,
+        };
         let mut waiting = Waiting::new(&mut parts, false);
         let state = if !parts.port.has_partner() && waiting.poll(&mut parts) {
             parts.take_stance(Stance::Alone);
@@ -128,6 +140,7 @@ impl Machine {
                 }
             }
             Event::TakeOver => self.take_over_on_word(),
+            Event::Crashed => self.parts.has_all_entries = false,
         }
     }
 
@@ -158,10 +171,13 @@ impl Machine {
 
     /// Ends the process. Commit the batch after any that is outstanding.
     pub fn stop(mut self) -> Batch {
-        if let State::Active(active) = &mut self.state {
-            active.stop(&mut self.parts);
-        }
+        self.step_down();
         self.parts.disk.into_batch()
+    }
+
+    /// False after [`Event::Crashed`], until the node has run here or at the partner.
+    pub fn has_all_entries(&self) -> bool {
+        self.parts.has_all_entries
     }
 
     /// `None` unless this machine is running it.

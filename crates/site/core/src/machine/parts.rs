@@ -27,6 +27,8 @@ pub(super) struct Parts {
     pub life: u64,
     /// The latest incarnation of this node that this machine knows of.
     pub latest: Incarnation,
+    /// Each key that the node has given out has an audit entry at one of its machines, or is listed as in doubt.
+    pub has_all_entries: bool,
 }
 
 impl Parts {

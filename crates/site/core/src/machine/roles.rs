@@ -73,15 +73,20 @@ impl Machine {
                 self.step_down();
                 self.go_alone();
             }
-            _ => {}
+            _ => return,
         }
+        // The partner may have served alone.
+        self.parts.has_all_entries = false;
     }
 
     pub(super) fn step_down(&mut self) {
         let parts = &mut self.parts;
         self.state = State::Waiting(match &mut self.state {
             State::Waiting(_) => return,
-            State::Following(following) => Waiting::new(parts, following.has_caught_up()),
+            State::Following(following) => {
+                following.stop(parts);
+                Waiting::new(parts, following.has_caught_up())
+            }
             State::Active(active) => {
                 active.stop(parts);
                 let mut waiting = Waiting::new(parts, false);
@@ -134,6 +139,7 @@ impl Machine {
                 parts.latest = parts.latest.max(candidate.position.incarnation);
                 if waiting.outranks(parts, &candidate) {
                     self.takeovers += u64::from(candidate.gives_way);
+                    parts.has_all_entries &= candidate.has_all_entries || candidate.gives_way;
                     self.state = State::Active(Active::new(parts).into());
                     self.on_partner_message(line, ToPartner::Waiting(candidate));
                 }

@@ -200,6 +200,15 @@ impl Node {
         self.env.copy_may_run_until = Some(self.env.now + COPY_NEWS_LASTS);
     }
 
+    pub(crate) fn uncommitted_audit(&self) -> &[crate::AuditEntry] {
+        self.env.journal.uncommitted_audit()
+    }
+
+    /// An earlier run may have lost its last audit entries.
+    pub(crate) fn record_doubt(&mut self) {
+        self.stocks.record_doubt(&mut self.env);
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.is_leased()
     }

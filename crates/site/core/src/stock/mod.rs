@@ -189,6 +189,10 @@ impl Stocks {
         });
     }
 
+    pub fn record_doubt(&self, env: &mut Env) {
+        self.common.ledger.record_doubt(env);
+    }
+
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         self.table.each(|end| {
             end.apply(env, ruling);

@@ -15,9 +15,9 @@ use tokio::task::spawn_blocking;
 
 use super::Api;
 use crate::admin_api::{
-    AUDIT_EXPORT_PATH, AUDIT_PATH, CONFIGURATION_PATH, EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH,
-    METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
-    Update,
+    AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CONFIGURATION_PATH, EDITIONS_PATH, HAND_OVER_PATH,
+    HEALTH_PATH, METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH,
+    Thaw, Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -43,7 +43,12 @@ impl Api {
         match (method, path) {
             (&Method::GET, STATUS_PATH) => Ok(response::json(StatusCode::OK, &self.status().await?)),
             (&Method::POST, AUDIT_PATH) => {
-                self.read_audit(request, |audit, query| Ok(audit.query(query)?)).await
+                let (nodes, has_partner) =
+                    (config.names().len(), config.machines.paired.contains(&config.core.id));
+                let search = move |audit: &AuditReader, query: &_| {
+                    Ok(AuditAnswer { page: audit.query(query)?, nodes, has_partner })
+                };
+                self.read_audit(request, search).await
             }
             (&Method::POST, AUDIT_EXPORT_PATH) => {
                 let export = move |audit: &AuditReader, query: &ExportQuery| {

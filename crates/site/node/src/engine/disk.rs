@@ -44,7 +44,6 @@ impl Disk {
 
     /// Waits for the last write, and for the store to erase what is due.
     pub fn close(self) -> Result<(), DiskFailure> {
-        self.submit(Job::NoteStop);
         drop(self.jobs);
         self.thread.join().expect("the disk's thread does not panic").map_err(DiskFailure)
     }

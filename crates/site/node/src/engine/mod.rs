@@ -72,8 +72,11 @@ impl Engine {
     pub fn start(config: Loaded, store: Store, records: Records) -> Result<(Self, Inlets)> {
         let started = Instant::now();
         let entropy = || Box::<SystemEntropy>::default() as _;
-        let machine =
+        let mut machine =
             Machine::new(config.core.clone(), config.machines.clone(), records, entropy, now(started))?;
+        if store.had_crashed() {
+            machine.handle(now(started), MachineEvent::Crashed);
+        }
         let (sender, events) = mpsc::unbounded_channel();
         let handle = EngineHandle(sender);
         let devices = Devices::new(&config, handle.clone());
@@ -162,7 +165,9 @@ impl Engine {
     }
 
     fn finish(self) -> Result<(), DiskFailure> {
-        self.disk.submit(Job::Commit(self.machine.stop()));
+        // Until the IDs in doubt are listed, the next start must still count as one after a crash.
+        let stop = self.machine.has_all_entries().then_some(Job::NoteStop);
+        [Job::Commit(self.machine.stop())].into_iter().chain(stop).for_each(|job| self.disk.submit(job));
         self.disk.close()
     }
 

@@ -21,6 +21,7 @@ pub struct Event {
 }
 
 impl Event {
+    pub(crate) const STARTED: &str = "started";
     pub(crate) const STOPPED: &str = "stopped";
 
     /// Dated now. Nothing in an event may be secret.

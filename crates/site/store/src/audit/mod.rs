@@ -4,6 +4,7 @@
 //! Entries are numbered from 0 and kept in blocks. Each block's hash covers the one before it.
 
 mod attest;
+mod census;
 mod event;
 mod reader;
 mod refusals;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub use attest::{Attestation, Signatures, Signed};
+pub use census::{Census, Doubt};
 pub use event::Event;
 pub use reader::{AuditReader, ExportPage, ExportQuery};
 pub use refusals::Caller;

@@ -36,6 +36,9 @@ pub struct ExportQuery {
     pub from: u64,
     /// For each page but the first: where the first began, which the signature covers.
     pub start: Option<u64>,
+    /// For the first page: skip the blocks before the first that has an entry this late.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub since_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -116,12 +119,22 @@ impl AuditReader {
     /// The page has yet to be [attested](ExportPage::attest).
     pub fn export(&self, query: &ExportQuery) -> Result<ExportPage, StoreError> {
         let (mut blocks, mut entries) = (Vec::new(), 0);
-        let next = self.scan(&AuditQuery { from: query.from, ..AuditQuery::default() }, |block, _| {
+        let from = query.since_ms.map_or(Ok(0), |since_ms| self.first_since(since_ms))?.max(query.from);
+        let next = self.scan(&AuditQuery { from, ..AuditQuery::default() }, |block, _| {
             entries += block.entries.len();
             blocks.push(block);
             entries
         })?;
         Ok(ExportPage { blocks, next })
+    }
+
+    /// Where the first block with an entry this late starts, or else the last block.
+    fn first_since(&self, since_ms: u64) -> Result<u64, StoreError> {
+        let database = &self.0.fold()?.database;
+        let first = "SELECT coalesce((SELECT first FROM audit WHERE max_ms >= ? ORDER BY first LIMIT 1),
+            (SELECT max(first) FROM audit), 0)";
+        let first = database.connection.query_row(first, [clamp(since_ms)], |row| row.get::<_, i64>(0));
+        Ok(first.map_err(StoreError::sqlite(&database.path))? as u64)
     }
 
     /// Gives `take` each block that may match, as [`AuditQuery::search`] wants it. That returns how

@@ -90,10 +90,10 @@ impl AuditQuery {
     }
 
     fn wants_key(&self, entry: &AuditEntry) -> bool {
-        let is_resent = entry.event == AuditEvent::Resent;
+        let has_no_pair = matches!(entry.event, AuditEvent::Resent | AuditEvent::InDoubt);
         self.events.is_none()
-            && (self.id.is_some() || !is_resent)
-            && self.id.is_none_or(|id| id == entry.id || (is_resent && id.untagged() == entry.id))
+            && (self.id.is_some() || !has_no_pair)
+            && self.id.is_none_or(|id| id == entry.id || (has_no_pair && id.untagged() == entry.id))
             && self.master.as_ref().is_none_or(|master| *master == entry.master)
             && self.slave.as_ref().is_none_or(|slave| *slave == entry.slave)
     }

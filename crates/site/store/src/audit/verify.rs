@@ -5,7 +5,7 @@ use std::fmt;
 
 use uuid::Uuid;
 
-use super::{Block, Entry, Hash};
+use super::{Block, Entry, Event, Hash};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
@@ -25,12 +25,14 @@ pub enum Finding {
     /// The node started again. Entries that it had not yet synced, and so not numbered, are lost.
     Restarted {
         number: u64,
+        /// It was of a release that records which keys that leaves in doubt.
+        lists_doubt: bool,
     },
     /// The node noticed that it had started from an old disk.
     RolledBack {
         number: u64,
     },
-    /// The node lost its disk, or the exports come from different nodes.
+    /// The node lost its disk.
     NewTrail {
         trail: Uuid,
     },
@@ -71,7 +73,8 @@ impl fmt::Display for Finding {
                     "the history changes at entry {first}: the disk was rolled back or the trail rewritten"
                 )
             }
-            Self::Restarted { number } => {
+            Self::Restarted { number, lists_doubt: true } => write!(f, "entry {number} records a crash"),
+            Self::Restarted { number, lists_doubt: false } => {
                 write!(f, "entry {number} records a restart: the last half second before it may be missing")
             }
             Self::RolledBack { number } => {
@@ -135,8 +138,10 @@ impl Verifier {
             findings.push(Finding::Missing { first: block.end(), end: later });
         }
         self.blocks.insert(first, (block.end(), block.hash));
+        let is_start = |entry: &Entry| matches!(entry, Entry::Event(event) if event.kind == Event::STARTED);
+        let lists_doubt = |number| block.entries.get((number - first) as usize + 1).is_some_and(is_start);
         findings.extend((first..block.end()).zip(&block.entries).filter_map(|(number, entry)| match entry {
-            Entry::Restarted { .. } => Some(Finding::Restarted { number }),
+            Entry::Restarted { .. } => Some(Finding::Restarted { number, lists_doubt: lists_doubt(number) }),
             Entry::RolledBack { .. } => Some(Finding::RolledBack { number }),
             Entry::Key(_) | Entry::Event(_) | Entry::Created { .. } => None,
         }));

@@ -100,6 +100,16 @@ impl Ledger {
         self.insert(env, stock, untagged, HeldKey::new(stored, Arrival::Loaded, expires));
     }
 
+    /// Names every key that an earlier run could have given out and lost the entry for. A key is durable
+    /// before it is given out, and is erased no sooner than its entry is durable, so it is still here.
+    pub fn record_doubt(&self, env: &mut Env) {
+        for (&id, HeldKey { stored, .. }) in self.accounts.values().flat_map(|account| &account.entries) {
+            let nobody = Issued { id, master: "".into(), slave: "".into(), retry: None };
+            nobody.audit(env, AuditEvent::InDoubt, &stored.key.clone().unwrap_or_default(), &stored.paths);
+        }
+        env.journal.hurry();
+    }
+
     /// Enters newly bound keys, and holds `value` until they are durable.
     pub fn bind<T>(
         &mut self,
