@@ -135,7 +135,8 @@ fn bulk_is_shed_when_the_inflow_falls_short_whatever_is_stored() {
     let run = |pairs: &[u32], time_s| shed_and_missed(run_with(traffic, "", stored, refusing(pairs, time_s)));
     assert_eq!(run(&[5, 6, 7], 10.0..50.0), (120, 0));
     assert_eq!(run(&[5, 6, 7], 60.0..70.0), (0, 30));
-    assert_eq!(run(&[0, 5, 6, 7], 10.0..50.0), (120, 40));
+    // The 40 normal refusals are all misses, and left key over that 22 of the bulk ones could have had.
+    assert_eq!(run(&[0, 5, 6, 7], 10.0..50.0), (120 - 22, 40 + 22));
 }
 
 #[test]
