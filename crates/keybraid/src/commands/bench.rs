@@ -10,7 +10,7 @@ use super::scenario::within;
 /// Measure waits, cost and throughput on this machine, with one drill for each case
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cases to run [default: all, which takes about 20 minutes]
+    /// The cases to run [default: all, which takes about 25 minutes]
     #[arg(value_name = "CASE", value_parser = PossibleValuesParser::new(CASES.map(|case| case.name)))]
     cases: Vec<String>,
     /// Run each case's load for this long, in place of its own duration
@@ -22,14 +22,21 @@ pub struct Args {
     /// Give every site a second machine
     #[arg(long)]
     standbys: bool,
+    /// Load the overload cases by this capacity [default: the rate of the `capacity` case]
+    #[arg(long, value_name = "REKEYS_PER_S", value_parser = within(1.0, 1e7))]
+    capacity: Option<f64>,
     /// Keep each drill's JSON report in this folder
     #[arg(long, value_name = "DIR")]
     reports: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let changes =
-        Changes { duration_s: args.duration, head_start_s: args.head_start, standbys: args.standbys };
+    let changes = Changes {
+        duration_s: args.duration,
+        head_start_s: args.head_start,
+        standbys: args.standbys,
+        capacity: args.capacity,
+    };
     let bench = Bench::new(std::env::current_exe()?, changes, args.reports)?;
     println!("{}", Row::HEADER);
     let mut passed = true;

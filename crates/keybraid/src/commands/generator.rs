@@ -27,6 +27,9 @@ pub struct ConductArgs {
     /// Have the first pair ask for this size in one rekey of a hundred
     #[arg(long, value_name = "BITS", value_parser = clap::value_parser!(u32).range(128..=8192))]
     odd_size: Option<u32>,
+    /// At this time, have every other pair close its connections and dial again
+    #[arg(long, value_name = "SECONDS", value_parser = super::scenario::within(0.0, 1e7))]
+    reconnect_at: Option<f64>,
     /// The generator's threads [default: enough for the scheduled load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
@@ -34,7 +37,16 @@ pub struct ConductArgs {
 
 impl From<ConductArgs> for Conduct {
     fn from(
-        ConductArgs { handshake_per_call, cold, closed_loop, batch, threads, idempotent, odd_size }: ConductArgs,
+        ConductArgs {
+            handshake_per_call,
+            cold,
+            closed_loop,
+            batch,
+            threads,
+            idempotent,
+            odd_size,
+            reconnect_at,
+        }: ConductArgs,
     ) -> Self {
         Self {
             handshake_per_call,
@@ -43,6 +55,7 @@ impl From<ConductArgs> for Conduct {
             batch,
             idempotent,
             odd_bits: odd_size,
+            reconnect_at_s: reconnect_at,
             threads: threads.map(usize::from),
         }
     }

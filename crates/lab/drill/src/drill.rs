@@ -214,9 +214,9 @@ impl Drill {
             simulator.report().await?;
         }
         self.record()?;
-        let (now_s, threads) = (self.now_s(), self.generator.threads());
+        let (now_s, threads, calls) = (self.now_s(), self.generator.threads(), self.generator.calls());
         drop(self.generator);
         self.rig.cluster.stop()?;
-        self.recorder.finish(now_s, threads, self.resources)
+        self.recorder.finish(now_s, threads, calls, self.resources)
     }
 }

@@ -24,7 +24,7 @@ mod workers;
 
 pub use clock::unix_now_s;
 pub use drill::{Drill, Settings};
-pub use load::{Cause, Conduct, GeneratorReport};
+pub use load::{CallReport, Cause, Conduct, GeneratorReport};
 pub use play::{Share, play};
 pub use report::{DrillReport, Restart, Takeover};
 pub use resources::{Resources, Sample, Spread, Usage};

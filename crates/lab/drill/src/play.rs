@@ -69,7 +69,7 @@ pub async fn play(
         recorder.record(clock, journal.take());
         progress(clock.now_s(), recorder.checker.counts());
         if is_over {
-            return recorder.finish(clock.now_s(), generator.threads(), None);
+            return recorder.finish(clock.now_s(), generator.threads(), generator.calls(), None);
         }
         clock.reach(clock.now_s() + RECORD_PERIOD_S).await;
     }

@@ -12,7 +12,7 @@ use keybraid_model::{Pair, Scenario};
 use crate::clock::Clock;
 use crate::journal::Event;
 use crate::load::Tally;
-use crate::{DrillReport, Resources, Restart, Takeover};
+use crate::{CallReport, DrillReport, GeneratorReport, Resources, Restart, Takeover};
 
 /// How often the journal is read. Short, so that no batch keeps a core from the nodes for long.
 pub(crate) const RECORD_PERIOD_S: f64 = 0.05;
@@ -93,8 +93,14 @@ impl Recorder {
         }
     }
 
-    pub fn finish(mut self, end_s: f64, threads: usize, resources: Option<Resources>) -> Result<DrillReport> {
-        let generator = self.tally.finish(threads);
+    pub fn finish(
+        mut self,
+        end_s: f64,
+        threads: usize,
+        calls: CallReport,
+        resources: Option<Resources>,
+    ) -> Result<DrillReport> {
+        let generator = GeneratorReport { calls, ..self.tally.finish(threads) };
         generator.warning().into_iter().for_each(|warning| self.checker.note(warning));
         let restarts = self.restarts.into_iter().map(|(_, restart)| restart).collect();
         Ok(DrillReport {

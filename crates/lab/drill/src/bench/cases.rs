@@ -1,5 +1,7 @@
 //! What the benchmark measures.
 
+use super::overload::Pressure;
+
 #[derive(Clone, Copy)]
 pub struct Case {
     pub name: &'static str,
@@ -19,10 +21,12 @@ pub(super) enum Workload {
     Aligned { cores: usize },
     /// Two sites joined by two paths of fast links. The sites' machines have four cores each.
     TwoPaths(TwoPaths),
-    /// The same, but all the nodes share four cores.
-    FourCores(TwoPaths),
+    /// The same, but all the nodes share this many cores.
+    FewCores(TwoPaths, usize),
     /// The same pairs in a closed loop, against a server on four cores that gives a fixed reply.
     DoNothing(TwoPaths),
+    /// Two sites joined by two paths, all on two cores, under a load that is set by their capacity.
+    Overload(Pressure),
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +41,7 @@ pub(super) struct TwoPaths {
 }
 
 /// These links carry over 150,000 such keys a second.
-const SMALL_KEYS: TwoPaths = TwoPaths {
+pub(super) const SMALL_KEYS: TwoPaths = TwoPaths {
     hops: 2,
     pairs: 256,
     rekeys_per_s: 50_000.0,
@@ -70,7 +74,22 @@ const fn on_two_paths(name: &'static str, load: TwoPaths, options: &'static [&'s
     Case { name, workload: Workload::TwoPaths(load), duration_s: 20.0, options, sync_ms: None }
 }
 
-pub const CASES: [Case; 20] = [
+const fn overload(name: &'static str, pressure: Pressure) -> Case {
+    Case {
+        workload: Workload::Overload(pressure),
+        ..on_two_paths(name, SMALL_KEYS, &["--no-proxy", "--threads=5"])
+    }
+}
+
+/// The closed loop whose rate is the capacity of the overload cases.
+pub(super) const CAPACITY: Case = Case {
+    workload: Workload::FewCores(TwoPaths { pairs: 1000, ..SMALL_KEYS }, OVERLOAD_CORES),
+    duration_s: 8.0,
+    ..on_two_paths("capacity", SMALL_KEYS, &["--closed-loop", "--threads=5"])
+};
+pub(super) const OVERLOAD_CORES: usize = 2;
+
+pub const CASES: [Case; 25] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -81,7 +100,10 @@ pub const CASES: [Case; 20] = [
     two_paths("50000-2-hops", 2, 1000, &[]),
     two_paths("flat-out-2-hops", 2, 256, &["--closed-loop"]),
     two_paths("flat-out-4-hops", 4, 256, &["--closed-loop"]),
-    Case { workload: Workload::FourCores(SMALL_KEYS), ..two_paths("four-cores", 2, 256, &["--closed-loop"]) },
+    Case {
+        workload: Workload::FewCores(SMALL_KEYS, 4),
+        ..two_paths("four-cores", 2, 256, &["--closed-loop"])
+    },
     Case { workload: Workload::DoNothing(SMALL_KEYS), ..two_paths("do-nothing", 2, 256, &[]) },
     on_two_paths("batches", BATCHES, &["--closed-loop", "--batch=128", "--threads=4"]),
     on_two_paths("large-keys", LARGE_KEYS, &["--closed-loop"]),
@@ -95,4 +117,9 @@ pub const CASES: [Case; 20] = [
     on_two_paths("idempotent", TWO_CLIENTS, &["--closed-loop", "--threads=2", "--idempotent"]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
+    CAPACITY,
+    overload("near-capacity", Pressure::NearCapacity),
+    overload("overload", Pressure::Peak { kills: false }),
+    overload("overload-kill", Pressure::Peak { kills: true }),
+    overload("reconnect", Pressure::Reconnect),
 ];

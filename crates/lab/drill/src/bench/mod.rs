@@ -2,6 +2,7 @@
 
 mod cases;
 mod ceiling;
+mod overload;
 mod row;
 
 use std::path::PathBuf;
@@ -16,8 +17,9 @@ use tempfile::TempDir;
 
 use crate::Conduct;
 use crate::pin::{allowed_cores, pin_thread};
+use cases::{CAPACITY, OVERLOAD_CORES, SMALL_KEYS, TwoPaths, Workload};
 pub use cases::{CASES, Case};
-use cases::{TwoPaths, Workload};
+use overload::Pressure;
 pub use row::Row;
 
 const CORES_PER_GROUP: usize = 4;
@@ -31,6 +33,8 @@ pub struct Changes {
     pub head_start_s: Option<f64>,
     /// Every site has a second machine.
     pub standbys: bool,
+    /// The rekeys a second that the overload cases take for capacity, in place of measuring it.
+    pub capacity: Option<f64>,
 }
 
 pub struct Bench {
@@ -50,33 +54,51 @@ impl Bench {
     }
 
     pub fn run(&self, case: &Case) -> Result<Row> {
-        let report = self.measure(case, &TempDir::new()?)?;
+        let mut changes = self.changes.clone();
+        if let Workload::Overload(pressure) = case.workload {
+            changes.standbys |= pressure == Pressure::Peak { kills: true };
+            if changes.capacity.is_none() {
+                let report =
+                    self.measure(&CAPACITY, &Changes { duration_s: None, ..changes }, &TempDir::new()?)?;
+                changes.capacity = Some(Row { case: CAPACITY.name, report }.rekeys_per_s());
+            }
+        }
+        let report = self.measure(case, &changes, &TempDir::new()?)?;
         if let Some(folder) = &self.reports {
             std::fs::write(folder.join(format!("{}.json", case.name)), format!("{report:#}\n"))?;
         }
         Ok(Row { case: case.name, report })
     }
 
-    fn measure(&self, case: &Case, scratch: &TempDir) -> Result<Value> {
-        let Changes { duration_s, head_start_s, standbys } = self.changes;
+    fn measure(&self, case: &Case, changes: &Changes, scratch: &TempDir) -> Result<Value> {
+        let Changes { duration_s, head_start_s, standbys, capacity } = *changes;
+        let (capacity, history) = (capacity.unwrap_or_default(), scratch.path().join("history.csv"));
+        let mut drill = Command::new(&self.program);
+        drill.arg("drill");
+        let together = |scenario: &Scenario, cores| -> Result<_> {
+            let relays = scenario.network.nodes.iter().filter(|node| node.relay_only);
+            let machines = Vec::from_iter(machines(standbys).chain(relays.map(|relay| relay.name.clone())));
+            Ok((save(scenario, scratch)?, self.share_out(machines.chunks(machines.len()), cores)))
+        };
         let duration_s = duration_s.unwrap_or(case.duration_s);
         let first = |count: usize| &self.cores[..count.min(self.cores.len())];
         let (scenario, (pins, shared_cores)) = match case.workload {
             Workload::Tidewater { scenario, cores } => (scenario.into(), (vec![], first(cores))),
             Workload::Aligned { cores } => (save(&aligned()?, scratch)?, (vec![], first(cores))),
             Workload::TwoPaths(load) => {
-                let machines = self.machines();
-                (save(&two_paths(load, duration_s), scratch)?, self.share_out(machines.chunks(1)))
+                let machines = Vec::from_iter(machines(standbys));
+                let pinned = self.share_out(machines.chunks(1), CORES_PER_GROUP);
+                (save(&two_paths(load, duration_s), scratch)?, pinned)
             }
-            Workload::FourCores(load) => {
-                let scenario = two_paths(load, duration_s);
-                let mut machines = self.machines();
-                let relays = scenario.network.nodes.iter().filter(|node| node.relay_only);
-                machines.extend(relays.map(|relay| relay.name.clone()));
-                (save(&scenario, scratch)?, self.share_out(machines.chunks(machines.len())))
+            Workload::FewCores(load, cores) => together(&two_paths(load, duration_s), cores)?,
+            Workload::Overload(pressure) => {
+                let mut scenario = two_paths(SMALL_KEYS, duration_s);
+                pressure.apply(&mut scenario, capacity);
+                drill.arg("--history").arg(&history).args(pressure.drill_options(duration_s));
+                together(&scenario, OVERLOAD_CORES)?
             }
             Workload::DoNothing(load) => {
-                let (own, rest) = self.set_aside(1);
+                let (own, rest) = self.set_aside(CORES_PER_GROUP);
                 pin_thread(rest)?;
                 let conduct = Conduct { closed_loop: true, ..Conduct::default() };
                 let own = if own.is_empty() { rest } else { own };
@@ -84,8 +106,7 @@ impl Bench {
             }
         };
 
-        let mut drill = Command::new(&self.program);
-        drill.arg("drill").arg(scenario).args(["--json", &format!("--duration={duration_s}")]);
+        drill.arg(scenario).args(["--json", &format!("--duration={duration_s}")]);
         drill.args(case.options).args(pins).args(standbys.then_some("--standbys"));
         drill.args(head_start_s.map(|head_start_s| format!("--head-start={head_start_s}")));
         if let Some(sync_ms) = case.sync_ms {
@@ -94,19 +115,17 @@ impl Bench {
         pin_thread(shared_cores)?;
         let output = drill.stderr(Stdio::inherit()).output()?;
         ensure!(matches!(output.status.code(), Some(0 | 1)), "the drill for {} could not run", case.name);
-        Ok(serde_json::from_slice(&output.stdout)?)
+        let mut report: Value = serde_json::from_slice(&output.stdout)?;
+        if let Workload::Overload(pressure) = case.workload {
+            report["overload"] = serde_json::to_value(pressure.judge(capacity, &report, &history)?)?;
+        }
+        Ok(report)
     }
 
-    /// The names of the two sites' machines.
-    fn machines(&self) -> Vec<String> {
-        let standbys = SITES.iter().filter(|_| self.changes.standbys).map(|site| format!("{site}.standby"));
-        SITES.map(String::from).into_iter().chain(standbys).collect()
-    }
-
-    /// Gives each group of machines four cores. Returns the drill's options for that, and the cores left.
-    fn share_out(&self, groups: Chunks<String>) -> (Vec<String>, &[usize]) {
-        let (own, rest) = self.set_aside(groups.len());
-        let pins = groups.zip(own.chunks(CORES_PER_GROUP)).flat_map(|(machines, cores)| {
+    /// Gives each group of machines `each` cores. Returns the drill's options for that, and the cores left.
+    fn share_out(&self, groups: Chunks<String>, each: usize) -> (Vec<String>, &[usize]) {
+        let (own, rest) = self.set_aside(groups.len() * each);
+        let pins = groups.zip(own.chunks(each)).flat_map(|(machines, cores)| {
             let cores = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
             machines.iter().map(move |machine| format!("--pin={machine}={cores}"))
         });
@@ -114,10 +133,16 @@ impl Bench {
     }
 
     /// The groups' cores, and those for all else. On a small machine everything shares them all.
-    fn set_aside(&self, groups: usize) -> (&[usize], &[usize]) {
-        let has_room = self.cores.len() >= (groups + 1) * CORES_PER_GROUP;
-        self.cores.split_at(if has_room { groups * CORES_PER_GROUP } else { 0 })
+    fn set_aside(&self, cores: usize) -> (&[usize], &[usize]) {
+        let has_room = self.cores.len() >= cores + CORES_PER_GROUP;
+        self.cores.split_at(if has_room { cores } else { 0 })
     }
+}
+
+/// The names of the two sites' machines.
+fn machines(standbys: bool) -> impl Iterator<Item = String> {
+    let standbys = SITES.iter().filter(move |_| standbys).map(|site| format!("{site}.standby"));
+    SITES.map(String::from).into_iter().chain(standbys)
 }
 
 fn save(scenario: &Scenario, scratch: &TempDir) -> Result<PathBuf> {

@@ -17,7 +17,28 @@ impl Row {
         | Cores busy with other work | Sync median / max (ms) | Also |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 
     pub fn passed(&self) -> bool {
-        self.number("/rekeys/missed") == 0.0 && self.list("violations").is_empty()
+        let has_served = match self.report["overload"]["unmet"].as_array() {
+            Some(unmet) => unmet.is_empty(),
+            None => self.number("/rekeys/missed") == 0.0,
+        };
+        has_served && self.list("violations").is_empty()
+    }
+
+    pub(super) fn rekeys_per_s(&self) -> f64 {
+        self.number("/rekeys/served") / self.number("/duration_s")
+    }
+
+    fn overload(&self) -> Option<String> {
+        let unmet = self.report["overload"]["unmet"].as_array()?.iter().filter_map(Value::as_str);
+        let [capacity, share, after_s] = ["capacity", "served_share", "normal_after_s"]
+            .map(|name| self.number(&format!("/overload/{name}")));
+        let [slow, made] = ["slow", "made"].map(|name| self.number(&format!("/generator/calls/{name}")));
+        let share =
+            (share > 0.0).then(|| format!("served {:.0}% of a capacity of {capacity:.0}", 100.0 * share));
+        let figures =
+            [format!("{slow} of {made} calls took over 200 ms"), format!("normal after {after_s:.1} s")];
+        let parts = share.into_iter().chain(figures).chain(unmet.map(|unmet| format!("**{unmet}**")));
+        Some(Vec::from_iter(parts).join("; "))
     }
 
     fn number(&self, pointer: &str) -> f64 {
@@ -43,6 +64,7 @@ impl Row {
         let (restart, behind) =
             (self.largest("restarts", "/served_after_s"), self.number("/generator/behind"));
         let remarks = [
+            self.overload(),
             worst.map(|wait_ms| format!("worst wait after a fault {wait_ms:.0} ms")),
             restart.map(|after_s| format!("restarted nodes served within {after_s:.2} s")),
             (behind > 0.0).then(|| format!("the generator fell behind on {behind} rekeys")),
@@ -56,7 +78,7 @@ impl fmt::Display for Row {
         let resource = |name: &str| self.number(&format!("/resources/{name}"));
         let cells = [
             self.case.into(),
-            format!("{:.0}", self.number("/rekeys/served") / self.number("/duration_s")),
+            format!("{:.0}", self.rekeys_per_s()),
             self.number("/rekeys/missed").to_string(),
             self.list("violations").len().to_string(),
             self.numbers(["p50", "p99", "p999", "max"].map(|name| format!("/wait_ms/{name}")), 2),

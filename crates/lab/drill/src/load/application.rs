@@ -35,6 +35,12 @@ impl Application {
         }
     }
 
+    /// Closes its connections, and dials again without waiting.
+    pub fn reconnect(&mut self) {
+        *self = self.twin();
+        futures_util::FutureExt::now_or_never(self.connect());
+    }
+
     pub async fn call(&mut self, request: &Request) -> Result<Reply, ClientError> {
         match self.keep_alive {
             true => self.site.send(request).await,

@@ -1,7 +1,7 @@
 //! The load generator: every pair is two applications with certificates and connections of their own.
 
 mod application;
-
+mod calls;
 mod pair;
 mod tally;
 
@@ -23,6 +23,8 @@ use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::workers::{Workers, cores};
 use application::Application;
+pub use calls::CallReport;
+use calls::CallTimes;
 use pair::PairTask;
 pub(crate) use tally::Tally;
 pub use tally::{Cause, GeneratorReport};
@@ -55,6 +57,8 @@ pub struct Conduct {
     pub idempotent: bool,
     /// The first pair asks for keys of this many bits in one rekey of a hundred.
     pub odd_bits: Option<u32>,
+    /// At this time, both applications of every other pair close their connections and dial again.
+    pub reconnect_at_s: Option<f64>,
     /// By default, enough for the scheduled load.
     pub threads: Option<usize>,
 }
@@ -62,6 +66,12 @@ pub struct Conduct {
 /// Each pair that is running, or still trying for a key, holds one reference to this.
 struct Shared {
     journal: Journal,
+    calls: CallTimes,
+}
+
+/// Whether [`Conduct::reconnect_at_s`] applies to this pair.
+pub(crate) fn reconnects(pair: u32) -> bool {
+    pair % 2 == 1
 }
 
 pub(crate) struct Generator {
@@ -110,7 +120,8 @@ impl Generator {
                 !conduct.handshake_per_call,
             ))
         };
-        let (shared, wrong_slaves) = (Arc::new(Shared { journal }), wrong_slaves(pairs));
+        let (shared, wrong_slaves) =
+            (Arc::new(Shared { journal, calls: CallTimes::default() }), wrong_slaves(pairs));
         let task = |pair: &Pair| {
             let ends =
                 [application(pair.master_name(), pair.from)?, application(pair.slave_name(), pair.to)?];
@@ -126,6 +137,10 @@ impl Generator {
 
     pub fn threads(&self) -> usize {
         self.workers.len()
+    }
+
+    pub fn calls(&self) -> CallReport {
+        self.shared.calls.report()
     }
 
     /// Connects every application, and says so if some could not. Those try again at each rekey.

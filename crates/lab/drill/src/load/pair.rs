@@ -82,6 +82,7 @@ impl PairTask {
         // A connection apart from the pair's own, so that new rekeys never wait for old ones.
         let mut retrier = Box::new(slave.twin());
         let mut next_probe_s = pair.first_due_s + f64::from(pair.to.0) % PROBE_PERIOD_S;
+        let mut reconnect_at_s = conduct.reconnect_at_s.filter(|_| super::reconnects(pair.index));
         while script.is_busy() || script.wake_at().is_some() {
             let wake_at = script.wake_at();
             tokio::select! {
@@ -105,6 +106,11 @@ impl PairTask {
                     script.answered(micros(clock.now_s()), call, answer);
                 }
                 () = clock.reach(seconds(wake_at.unwrap_or(0))), if wake_at.is_some() => script.wake(micros(clock.now_s())),
+                () = clock.reach(reconnect_at_s.unwrap_or(0.0)), if reconnect_at_s.is_some() && !script.is_busy() => {
+                    reconnect_at_s = None;
+                    master.lock().await.reconnect();
+                    slave.reconnect();
+                }
             }
             while let Some(step) = script.take_step() {
                 match step {
@@ -115,8 +121,11 @@ impl PairTask {
                             .idempotent
                             .then(|| request.clone().with_idempotency_key(&rekeys.to_string()));
                         issuing.set(
-                            async move { master.lock().await.fetch(named.as_ref().unwrap_or(request)).await }
-                                .fuse(),
+                            async move {
+                                let _timed = shared.calls.begin();
+                                master.lock().await.fetch(named.as_ref().unwrap_or(request)).await
+                            }
+                            .fuse(),
                         );
                     }
                     Step::Make(call @ (Call::Collect(id) | Call::Retry(id))) => {
@@ -138,6 +147,7 @@ impl PairTask {
                                 let handed_over = reply.status.is_success();
                                 shared.journal.push(Event::WrongSlave { at_s: now_s, id, handed_over });
                             }
+                            let _timed = shared.calls.begin();
                             let answer = collect(&mut caller, &request, batch).await;
                             (call, caller, answer)
                         });

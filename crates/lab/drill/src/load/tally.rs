@@ -7,6 +7,8 @@ use hdrhistogram::Histogram;
 use keybraid_check::{LATE_MS, Outcome, Rekey};
 use serde::Serialize;
 
+use super::CallReport;
+
 /// A tenth of the time that a rekey is allowed.
 const BEHIND_MS: f64 = LATE_MS / 10.0;
 
@@ -21,6 +23,7 @@ pub struct GeneratorReport {
     pub behind: u64,
     /// Of those, the ones that were late or failed.
     pub behind_and_slow: u64,
+    pub calls: CallReport,
     /// Why rekeys were refused or failed, whether or not they were excused.
     pub causes: BTreeMap<String, Cause>,
 }
@@ -85,6 +88,12 @@ impl fmt::Display for GeneratorReport {
             f,
             "Generator     its part of a wait: p50 {lag_p50_ms:.1} ms, p99.9 {lag_p999_ms:.1} ms, max {lag_max_ms:.1} ms"
         )?;
+        if let CallReport { made, slow: slow @ 1.., longest_ms } = self.calls {
+            writeln!(
+                f,
+                "              {slow} of {made} calls took over {LATE_MS} ms, the longest {longest_ms:.0}"
+            )?;
+        }
         self.causes.iter().try_for_each(|(text, Cause { rekeys, first_s, last_s })| {
             writeln!(f, "              {rekeys} times {text} (from {first_s:.1} s to {last_s:.1} s)")
         })
