@@ -65,6 +65,27 @@ async fn the_best_answer_is_taken_and_nobody_waits_for_a_silent_machine() {
 }
 
 #[tokio::test]
+async fn an_overloaded_site_is_not_asked_everything_twice() {
+    let overloaded = (0, Some(503), "overloaded");
+    let (mut site, calls) = site([overloaded, overloaded]).await;
+    site.connect().await.unwrap();
+    for _ in 0..200 {
+        assert_eq!(status(&mut site).await, Some(503));
+    }
+    assert!(calls.iter().map(|calls| calls.load(Ordering::Relaxed)).sum::<usize>() < 250);
+}
+
+#[tokio::test]
+async fn a_slow_site_is_not_asked_everything_twice() {
+    let slow = (80, Some(200), "");
+    let (mut site, calls) = site([slow, slow]).await;
+    for _ in 0..8 {
+        assert_eq!(status(&mut site).await, Some(200));
+    }
+    assert!(calls.iter().map(|calls| calls.load(Ordering::Relaxed)).sum::<usize>() < 13);
+}
+
+#[tokio::test]
 async fn a_twin_first_asks_the_machine_that_answered() {
     let (mut site, [first, _]) = site([(0, Some(503), "catching_up"), SERVES]).await;
     site.connect().await.unwrap();

@@ -74,10 +74,11 @@ const fn on_two_paths(name: &'static str, load: TwoPaths, options: &'static [&'s
     Case { name, workload: Workload::TwoPaths(load), duration_s: 20.0, options, sync_ms: None }
 }
 
+/// With an even number of threads, pairs that reconnect hold up no others in the generator.
 const fn overload(name: &'static str, pressure: Pressure) -> Case {
     Case {
         workload: Workload::Overload(pressure),
-        ..on_two_paths(name, SMALL_KEYS, &["--no-proxy", "--threads=5"])
+        ..on_two_paths(name, SMALL_KEYS, &["--no-proxy", "--threads=6"])
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use keybraid_tls::{ClientConfig, Identity, ServerName, now_unix_s};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -102,6 +102,7 @@ impl Endpoint {
             authority: self.authority.clone(),
             prefix: self.prefix.clone(),
             reusable: true,
+            owes_reply: false,
         })
     }
 
@@ -136,6 +137,8 @@ pub struct Connection {
     authority: Arc<str>,
     prefix: Arc<str>,
     reusable: bool,
+    /// A whole request has gone, and none of its reply has been read.
+    owes_reply: bool,
 }
 
 impl Connection {
@@ -147,6 +150,13 @@ impl Connection {
         }
         self.stream.write_all(&request.encode(&self.authority, &self.prefix)).await?;
         self.stream.flush().await?;
+        self.owes_reply = true;
+        self.read_reply().await
+    }
+
+    async fn read_reply(&mut self) -> Result<Reply, ClientError> {
+        self.stream.fill_buf().await?;
+        self.owes_reply = false;
         let reply = Reply::read(&mut self.stream).await?;
         self.reusable = reply.keep_alive;
         Ok(reply)

@@ -11,12 +11,18 @@ use keybraid_types::Refusal;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::{ClientError, Connection, Endpoint, Reply, Request};
+use super::{ClientError, Connection, DIAL_LIMIT, Endpoint, Reply, Request};
 
 /// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
 const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
 /// Once one machine has said no, the other has this long to say yes. A running one answers sooner.
 const SECOND_OPINION_LIMIT: Duration = Duration::from_millis(200);
+/// For this long after a slow answer, silence counts only once it is twice as long. Otherwise all the
+/// callers of a busy site would double its load.
+const SLOWNESS_LASTS: Duration = Duration::from_secs(2);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(500);
+/// For the same reason, `overloaded` is put to the other machine only this often.
+const DOUBT_OVERLOAD_EVERY: Duration = Duration::from_secs(10);
 const REDIAL_SPARE_EVERY: Duration = Duration::from_secs(1);
 
 type Outcome = Result<Reply, ClientError>;
@@ -29,6 +35,9 @@ pub struct Site {
     /// Whichever answered last is asked first. Twins share this.
     prefers_second: Arc<AtomicBool>,
     keeps_spare: bool,
+    /// When the last call ended, and how long it took.
+    last_call: Option<(Instant, Duration)>,
+    doubted_overload_at: Option<Instant>,
 }
 
 struct Machine {
@@ -51,6 +60,8 @@ impl Site {
                 second: second.map(Box::new),
                 prefers_second: Arc::default(),
                 keeps_spare: true,
+                last_call: None,
+                doubted_overload_at: None,
             }),
             _ => Err(ClientError::Address(urls.into())),
         }
@@ -92,29 +103,65 @@ impl Site {
 
     /// Any status is an `Ok`, as in [`Connection::send`].
     pub async fn send(&mut self, request: &Request) -> Outcome {
+        Tidy(self).0.ask_best(request).await
+    }
+
+    async fn ask_best(&mut self, request: &Request) -> Outcome {
         let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
         let preferred = self.prefers_second.load(Ordering::Relaxed);
         let (usual, spare) = if preferred { (second, &mut self.first) } else { (&mut self.first, second) };
         if self.keeps_spare && usual.open.is_some() {
             spare.keep_warm();
         }
-        let (outcome, by_spare) = Box::pin(ask(usual, spare, request)).await;
+        let began = Instant::now();
+        let slowness = self.last_call.filter(|(ended, _)| began < *ended + SLOWNESS_LASTS);
+        let patience =
+            slowness.map_or(ASK_OTHER_AFTER, |(_, took)| (2 * took).clamp(ASK_OTHER_AFTER, LONGEST_PATIENCE));
+        let (may_doubt, mut is_overloaded) = (spare.open.is_some(), false);
+        let is_worth_asking_other = |reply: &Reply| {
+            is_overloaded = refusal(reply) == Some(Refusal::Overloaded);
+            if !is_overloaded {
+                return is_unable(reply);
+            }
+            self.doubted_overload_at.take_if(|at| began >= *at + DOUBT_OVERLOAD_EVERY);
+            may_doubt && *self.doubted_overload_at.get_or_insert(began) == began
+        };
+        let (outcome, by_spare) = Box::pin(ask(usual, spare, request, patience, is_worth_asking_other)).await;
+        self.last_call = Some((Instant::now(), began.elapsed()));
+        let loser = if by_spare { usual } else { spare };
         if !self.keeps_spare {
-            let loser = if by_spare { usual } else { spare };
             *loser = Machine::new(loser.endpoint.clone());
+        } else if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
+            loser.let_call_finish();
         }
-        if by_spare {
+        if by_spare && !is_overloaded {
             self.prefers_second.store(!preferred, Ordering::Relaxed);
         }
         outcome
     }
 }
 
+/// Closes the connections that a call leaves unusable, also if it is abandoned.
+struct Tidy<'a>(&'a mut Site);
+
+impl Drop for Tidy<'_> {
+    fn drop(&mut self) {
+        self.0.first.close_if_spoilt();
+        self.0.second.iter_mut().for_each(|second| second.close_if_spoilt());
+    }
+}
+
 /// Also returns whether the outcome is the spare's. The loser's call is dropped.
-async fn ask(usual: &mut Machine, spare: &mut Machine, request: &Request) -> (Outcome, bool) {
+async fn ask(
+    usual: &mut Machine,
+    spare: &mut Machine,
+    request: &Request,
+    patience: Duration,
+    is_worth_asking_other: impl FnOnce(&Reply) -> bool,
+) -> (Outcome, bool) {
     let mut usual = pin!(usual.send(request));
-    let early = match timeout(ASK_OTHER_AFTER, &mut usual).await {
-        Ok(Ok(reply)) if !is_unable(&reply) => return (Ok(reply), false),
+    let early = match timeout(patience, &mut usual).await {
+        Ok(Ok(reply)) if !is_worth_asking_other(&reply) => return (Ok(reply), false),
         early => early.ok(),
     };
     let mut spare = Box::pin(spare.send(request));
@@ -176,6 +223,17 @@ impl Machine {
         }
     }
 
+    /// Saves a busy machine the handshake that would follow a close. Reusing the connection says that its
+    /// reply was read, so call this only once the other machine has given the key.
+    fn let_call_finish(&mut self) {
+        if let Some(mut connection) = self.open.take_if(|open| open.owes_reply) {
+            self.opening = Some(tokio::spawn(async move {
+                timeout(DIAL_LIMIT, connection.read_reply()).await??;
+                Ok(connection)
+            }));
+        }
+    }
+
     /// A dial that failed while nobody waited says nothing about the machine as it is now.
     fn collect_dial(&mut self) {
         if let Some(ended) = self.opening.take_if(|opening| opening.is_finished()) {
@@ -199,15 +257,15 @@ impl Machine {
         let mut is_kept = self.open.is_some();
         loop {
             self.connect().await?;
-            let mut connection = self.open.take().expect("just connected");
-            match connection.send(request).await {
-                Err(ClientError::Io(_)) if std::mem::take(&mut is_kept) => {}
-                outcome => {
-                    self.open = connection.is_reusable().then_some(connection);
-                    return outcome;
-                }
+            match self.open.as_mut().expect("just connected").send(request).await {
+                Err(ClientError::Io(_)) if std::mem::take(&mut is_kept) => self.close_if_spoilt(),
+                outcome => return outcome,
             }
         }
+    }
+
+    fn close_if_spoilt(&mut self) {
+        self.open.take_if(|open| !open.is_reusable());
     }
 }
 
