@@ -4,6 +4,7 @@
 //! [`Response`]. A reply that must not be lost carries a [`Receipt`], which is told what became of it.
 
 mod evidence;
+mod line;
 mod listen;
 pub mod response;
 mod roster;
@@ -12,6 +13,7 @@ mod watch;
 
 pub use evidence::Receipt;
 pub use http::{Method, StatusCode};
+pub use line::Backlog;
 pub use listen::listen;
 pub use response::{HttpError, Response};
 pub use server::{ServeLimits, Server};

@@ -14,6 +14,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
+use crate::line::Line;
 use crate::roster::{Roster, Seat, SeatLimits};
 use crate::watch::{Exchange, Watched};
 use crate::{HttpError, HttpRequest, Response, TlsStream, lock};
@@ -42,7 +43,7 @@ impl Default for ServeLimits {
             body_bytes: 64 << 10,
             operator_body_bytes: 64 << 20,
             patience: Duration::from_secs(10),
-            handshakes: 4096,
+            handshakes: 8192,
             connections_per_identity: 256,
             connections: 16_384,
         }
@@ -57,6 +58,7 @@ struct Shared {
     limits: ServeLimits,
     tls: Mutex<Arc<ServerConfig>>,
     roster: Roster,
+    line: Arc<Line>,
     last_warning: Mutex<Option<Instant>>,
     on_refusal: OnceLock<Box<RefusalHandler>>,
     on_caller: OnceLock<Box<CallerHandler>>,
@@ -76,6 +78,7 @@ impl Server {
             limits,
             tls: Mutex::new(tls),
             roster,
+            line: Arc::default(),
             last_warning: Mutex::default(),
             on_refusal: OnceLock::new(),
             on_caller: OnceLock::new(),
@@ -113,6 +116,8 @@ impl Server {
         H: Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Response> + Send + 'static,
     {
+        // Open connections need it even once no more are accepted.
+        tokio::spawn(self.0.line.clone().run());
         loop {
             tokio::spawn(self.clone().connection(self.accept(&listener).await, handler.clone()));
         }
@@ -131,8 +136,8 @@ impl Server {
         }
     }
 
-    /// Serves one connection to its end. The handler need not be `Send`.
-    pub async fn connection<F>(self, stream: TcpStream, handler: impl Fn(Arc<Identity>, HttpRequest) -> F)
+    /// Serves one connection to its end.
+    async fn connection<F>(self, stream: TcpStream, handler: impl Fn(Arc<Identity>, HttpRequest) -> F)
     where
         F: Future<Output = Response>,
     {
@@ -151,12 +156,17 @@ impl Server {
         let limits = self.0.limits;
         let body_limit =
             if caller.role == Role::Operator { limits.operator_body_bytes } else { limits.body_bytes };
-        let exchange = Exchange::default();
+        let (exchange, ticket) = (Exchange::default(), self.0.line.requests());
         let service = hyper::service::service_fn(|request| async {
             let request = read_body(request, body_limit).await;
             exchange.request_read();
             let response = match request {
-                Ok(request) => handler(caller.clone(), request).await,
+                Ok(mut request) => {
+                    if let Some(backlog) = ticket.take_backlog() {
+                        request.extensions_mut().insert(backlog);
+                    }
+                    handler(caller.clone(), request).await
+                }
                 Err(error) => error.into(),
             };
             Ok::<_, Infallible>(response.map(|body| exchange.outgoing(body)))
@@ -170,7 +180,7 @@ impl Server {
                 // Otherwise hyper copies the body, key and all, into a buffer that it never wipes.
                 .writev(true)
                 .auto_date_header(false)
-                .serve_connection(TokioIo::new(&mut watched), service)
+                .serve_connection(TokioIo::new(ticket.queue(&mut watched)), service)
                 .await;
             if let Err(cause) = ended {
                 tracing::debug!("connection from {caller} ended: {cause}");
@@ -202,7 +212,7 @@ impl Server {
             }
         };
         let stream = tokio::select! {
-            accepted = tokio::time::timeout(self.0.limits.patience, accept) => accepted??,
+            accepted = tokio::time::timeout(self.0.limits.patience, self.0.line.handshake(accept)) => accepted??,
             () = seat.lost() => return Err(std::io::Error::other("too many handshakes are in progress")),
         };
         let caller = Identity::of_peer(stream.get_ref().1).map_err(std::io::Error::other)?;

@@ -1,7 +1,7 @@
 //! What every adapter between HTTP and the key service needs.
 
 use keybraid_etsi::ApiError;
-use keybraid_https::{HttpRequest, Response};
+use keybraid_https::{Backlog, HttpRequest, Response};
 
 use crate::key_service::{Receipt, Rejection};
 
@@ -9,6 +9,10 @@ use crate::key_service::{Receipt, Rejection};
 pub fn retry_name(request: HttpRequest) -> Option<Vec<u8>> {
     let header = request.headers().get("idempotency-key").filter(|header| !header.is_empty())?;
     Some(header.as_bytes().to_vec())
+}
+
+pub fn backlog(request: &HttpRequest) -> Backlog {
+    request.extensions().get().copied().unwrap_or_default()
 }
 
 pub fn api_error(rejection: Rejection) -> ApiError {

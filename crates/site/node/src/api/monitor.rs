@@ -9,7 +9,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keybraid_core::{Alarm, AlarmKind, AlarmSubject};
+use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Refusal};
 use keybraid_https::{HttpError, StatusCode};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -33,6 +33,9 @@ impl Api {
         let expiring = self.due_callers.warnings(&self.config());
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
+        }
+        if let shed @ 1.. = self.keys.shed() {
+            *report.status.counters.refusals.entry(Refusal::Overloaded).or_default() += shed;
         }
         let (issued_bytes, refused) = (self.keys.issued_bytes(), self.keys.refused_pairs());
         let config = self.config();

@@ -12,7 +12,7 @@ use rand::TryRngCore;
 use rand::rngs::OsRng;
 use serde_json::json;
 
-use super::adapter::{api_error, retry_name, with_receipt};
+use super::adapter::{api_error, backlog, retry_name, with_receipt};
 use crate::key_service::{Answer, Ask, Call, KeyService};
 use crate::skip::{Request, entropy_reply, key_reply};
 
@@ -33,7 +33,14 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
         }
         Request::Collect { remote, id } => (remote, Ask::Collect(vec![id])),
     };
-    let call = Call { caller, peer: peer.into(), ask, retry: retry_name(request), shows_marks: false };
+    let call = Call {
+        caller,
+        peer: peer.into(),
+        ask,
+        backlog: backlog(&request),
+        retry: retry_name(request),
+        shows_marks: false,
+    };
     let (Answer::Keys(served), receipt) = keys.answer(call).await.map_err(api_error)? else {
         unreachable!("keys were asked for");
     };

@@ -1,6 +1,7 @@
 //! A call and its answer. All of it is plain data, so that one machine can answer for another.
 
 use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served};
+use keybraid_https::Backlog;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -15,6 +16,9 @@ pub struct Call {
     pub retry: Option<Vec<u8>>,
     /// Whether the reply can say that a key took one path.
     pub shows_marks: bool,
+    /// What it met at this machine before it was read.
+    #[serde(skip)]
+    pub backlog: Backlog,
 }
 
 /// The adapter has checked that counts and sizes are within what the core takes.

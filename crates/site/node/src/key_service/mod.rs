@@ -3,12 +3,13 @@
 
 mod call;
 mod refused;
+mod shedding;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES};
+use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES, Refusal};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
@@ -29,15 +30,21 @@ pub struct KeyService {
     audit: AuditReader,
     refused: Refused,
     issued_bytes: AtomicU64,
+    shed: AtomicU64,
 }
 
 impl KeyService {
     pub fn new(engine: EngineHandle, config: Current, audit: AuditReader) -> Self {
-        Self { engine, config, audit, refused: Refused::default(), issued_bytes: 0.into() }
+        Self { engine, config, audit, refused: Refused::default(), issued_bytes: 0.into(), shed: 0.into() }
     }
 
     pub fn issued_bytes(&self) -> u64 {
         self.issued_bytes.load(Ordering::Relaxed)
+    }
+
+    /// How many calls were refused as `overloaded` before the engine saw them.
+    pub fn shed(&self) -> u64 {
+        self.shed.load(Ordering::Relaxed)
     }
 
     pub fn refused_pairs(&self) -> RefusedPairs {
@@ -72,7 +79,7 @@ impl KeyService {
     async fn decide(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         let retry = call.retry_token();
-        let Call { caller, peer, ask, shows_marks, .. } = call;
+        let Call { caller, peer, ask, shows_marks, backlog, .. } = call;
         let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
         let own =
             own.ok_or_else(|| Rejection::Forbidden(format!("{caller:?} is not enrolled at this node")))?;
@@ -141,7 +148,12 @@ impl KeyService {
                 KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
             }
         };
-        let answer = self.engine.call(request).await;
+        let answer = if !is_slave && shedding::is_shed(backlog, own.priority) {
+            self.shed.fetch_add(1, Ordering::Relaxed);
+            Err(Denied::Refused(Refusal::Overloaded))
+        } else {
+            self.engine.call(request).await
+        };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
             self.refused.note_refusal(Instant::now(), asker, cause);

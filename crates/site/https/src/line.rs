@@ -1,0 +1,207 @@
+//! The line in which connections wait for the server's attention.
+//!
+//! Left to the runtime, thousands of readable sockets would all be ahead of the program's other tasks, and
+//! nobody would know how long a request had waited. So a socket's wake-up joins this line instead, and a
+//! few leave it each time that the runtime has done its other work.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::lock;
+
+/// Each is a millisecond or two of work.
+const REQUESTS_PER_ROUND: usize = 64;
+const HANDSHAKE_STEPS_PER_ROUND: usize = 4;
+
+/// In the extensions of a request that had to wait before it was read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    pub waited: Duration,
+    /// How long the line had then been without a break. A burst makes a short one, and overload a long one.
+    pub has_lasted: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Line {
+    state: Mutex<State>,
+    has_joiners: Notify,
+    places: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    requests: VecDeque<(Instant, Arc<Place>)>,
+    /// By the age of the connection, so that a rush finishes some at once and not all at the end.
+    handshakes: BTreeMap<u64, Arc<Place>>,
+    /// How many of each have gone ahead in this round.
+    requests_passed: usize,
+    handshakes_passed: usize,
+    requests_since: Option<Instant>,
+}
+
+impl Line {
+    /// Calls those who wait. Nobody gets past a first round unless this is running.
+    pub async fn run(self: Arc<Self>) -> Infallible {
+        let mut called = Vec::new();
+        loop {
+            lock(&self.state).begin_round(&mut called);
+            if called.is_empty() {
+                self.has_joiners.notified().await;
+            } else {
+                called.drain(..).for_each(|(place, backlog)| place.call(backlog));
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    pub async fn handshake<F: Future>(self: &Arc<Self>, handshake: F) -> F::Output {
+        let ticket = self.ticket(Some(self.places.fetch_add(1, Ordering::Relaxed)));
+        let mut handshake = pin!(handshake);
+        std::future::poll_fn(|cx| handshake.as_mut().poll(&mut ticket.context(cx))).await
+    }
+
+    pub fn requests(self: &Arc<Self>) -> Ticket {
+        self.ticket(None)
+    }
+
+    fn ticket(self: &Arc<Self>, handshake: Option<u64>) -> Ticket {
+        let holder = Mutex::new(Holder { task: Waker::noop().clone(), backlog: None });
+        let place = Arc::new(Place { line: self.clone(), handshake, holder });
+        Ticket { joins_line: place.clone().into(), place }
+    }
+}
+
+impl State {
+    fn begin_round(&mut self, called: &mut Vec<(Arc<Place>, Option<Backlog>)>) {
+        let now = Instant::now();
+        let has_lasted = self.requests_since.map_or(Duration::ZERO, |since| now - since);
+        self.requests_passed = self.requests.len().min(REQUESTS_PER_ROUND);
+        let requests = self.requests.drain(..self.requests_passed);
+        called.extend(requests.map(|(at, place)| (place, Some(Backlog { waited: now - at, has_lasted }))));
+        self.requests_since.take_if(|_| self.requests.is_empty());
+
+        self.handshakes_passed = self.handshakes.len().min(HANDSHAKE_STEPS_PER_ROUND);
+        let handshakes = std::iter::from_fn(|| self.handshakes.pop_first()).take(self.handshakes_passed);
+        called.extend(handshakes.map(|(_, place)| (place, None)));
+    }
+
+    /// Returns the place if it need not wait.
+    fn join(&mut self, place: Arc<Place>) -> Option<Arc<Place>> {
+        match place.handshake {
+            None if self.requests_passed < REQUESTS_PER_ROUND => self.requests_passed += 1,
+            Some(_) if self.handshakes_passed < HANDSHAKE_STEPS_PER_ROUND => self.handshakes_passed += 1,
+            None => {
+                let now = Instant::now();
+                self.requests_since.get_or_insert(now);
+                self.requests.push_back((now, place));
+                return None;
+            }
+            Some(age) => {
+                self.handshakes.insert(age, place);
+                return None;
+            }
+        }
+        Some(place)
+    }
+}
+
+struct Place {
+    line: Arc<Line>,
+    handshake: Option<u64>,
+    holder: Mutex<Holder>,
+}
+
+struct Holder {
+    task: Waker,
+    backlog: Option<Backlog>,
+}
+
+impl Place {
+    fn call(&self, backlog: Option<Backlog>) {
+        let mut holder = lock(&self.holder);
+        holder.backlog = backlog;
+        holder.task.wake_by_ref();
+    }
+}
+
+impl Wake for Place {
+    fn wake(self: Arc<Self>) {
+        let passed = lock(&self.line.state).join(self.clone());
+        match passed {
+            Some(place) => place.call(None),
+            None => self.line.has_joiners.notify_one(),
+        }
+    }
+}
+
+/// One connection's means of joining the line.
+pub(crate) struct Ticket {
+    place: Arc<Place>,
+    joins_line: Waker,
+}
+
+impl Ticket {
+    /// What wakes this context wakes the task of `cx`, when its turn comes.
+    fn context(&self, cx: &Context<'_>) -> Context<'_> {
+        lock(&self.place.holder).task.clone_from(cx.waker());
+        Context::from_waker(&self.joins_line)
+    }
+
+    /// Of the request that has just been read.
+    pub fn take_backlog(&self) -> Option<Backlog> {
+        lock(&self.place.holder).backlog.take()
+    }
+
+    pub fn queue<S>(&self, stream: S) -> Queued<'_, S> {
+        Queued { stream, ticket: self }
+    }
+}
+
+/// A stream whose reader waits in the line. Replies do not.
+pub(crate) struct Queued<'a, S> {
+    stream: S,
+    ticket: &'a Ticket,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Queued<'_, S> {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Queued { stream, ticket } = self.get_mut();
+        Pin::new(stream).poll_read(&mut ticket.context(cx), buf)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Queued<'_, S> {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, buf)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
