@@ -13,32 +13,27 @@ mod recovery;
 mod restores;
 mod standbys;
 mod trial;
+mod workers;
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::panic::catch_unwind;
-use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
-use keybraid_check::{Excuse, Violation, ViolationKind};
+use keybraid_check::{Excuse, Violation};
 use serde::Serialize;
 use strum::IntoEnumIterator;
 
 pub use self::coverage::Reached;
 pub use self::draw::Trial;
 pub use self::trial::Verdict;
+pub use self::workers::current_seed;
 
 /// How many failing seeds a printed summary describes.
 const FAILURES_SHOWN: usize = 20;
-
-thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
-
-/// The seed that this thread is running, for a panic hook to name.
-pub fn current_seed() -> Option<u64> {
-    SEED.get()
-}
+/// In real time. Most seeds take 0.1 s, and the longest about 10 s.
+const SEED_LIMIT: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
@@ -61,34 +56,19 @@ pub struct Uses {
 }
 
 /// Runs `seeds` on `jobs` threads. The result does not depend on their number.
-pub fn search(seeds: Range<u64>, jobs: NonZeroUsize, progress: impl Fn() + Sync) -> Summary {
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
-    let next_seed = || seeds.lock().unwrap_or_else(PoisonError::into_inner).next();
-    std::thread::scope(|scope| {
-        for _ in 0..jobs.get() {
-            scope.spawn(|| {
-                while let Some(seed) = next_seed() {
-                    let verdict = run_catching_panics(seed);
-                    summary.lock().unwrap_or_else(PoisonError::into_inner).add(seed, verdict);
-                    progress();
-                }
-            });
-        }
-    });
-    summary.into_inner().unwrap_or_else(PoisonError::into_inner)
-}
-
-fn run_catching_panics(seed: u64) -> Verdict {
-    SEED.set(Some(seed));
-    catch_unwind(|| Trial::draw(seed).run(None)).unwrap_or_else(|panic| {
-        let text =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        let detail = format!("panicked: {}", text.unwrap_or_default());
-        Verdict {
-            violations: vec![Violation { at_s: 0.0, kind: ViolationKind::Driver, detail }],
-            ..Verdict::default()
-        }
-    })
+pub fn search(seeds: Range<u64>, jobs: NonZeroUsize, progress: impl Fn()) -> Summary {
+    let mut summary = Summary::default();
+    workers::run(
+        seeds,
+        jobs,
+        SEED_LIMIT,
+        |seed| Trial::draw(seed).run(None),
+        |seed, verdict| {
+            summary.add(seed, verdict);
+            progress();
+        },
+    );
+    summary
 }
 
 impl Default for Summary {

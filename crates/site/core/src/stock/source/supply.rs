@@ -35,6 +35,8 @@ pub(super) struct Supply {
     pub second_path: SecondPath,
     /// Shipments that have been declined since one last arrived.
     pub declines: u32,
+    /// When they were last too many. This node's own links decline at once, so they count on until time has passed.
+    gave_up_at: Option<Micros>,
     pub next_top_up: Micros,
     /// While a top-up is put off, the low-water mark at which it was wanted.
     pub put_off_at_level: Option<u32>,
@@ -135,9 +137,12 @@ impl Supply {
     ) -> Result<Route, Refusal> {
         let now = cx.env.now;
         let modest_rate = need.and_then(|need| need.modest_rate);
+        if self.gave_up_at.take_if(|at| now > *at).is_some() {
+            self.declines = 0;
+        }
         // Greedier pairs may have used up the first tries.
         if self.declines >= MAX_DECLINES * if modest_rate.is_some() { 2 } else { 1 } {
-            self.declines = 0;
+            self.gave_up_at = Some(now);
             return Err(Refusal::Shortage);
         }
         let query = Query {
