@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
-use crate::{Moves, NodeId, serials};
+use crate::{Moves, NodeId, quorum, serials};
 
 /// What one machine can say of an application's stay at some node.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ impl Inquiry<'_> {
         }
         let answered: BTreeSet<_> = ceilings.map(|(node, _)| node).collect();
         let silent: Vec<_> = self.witnesses.iter().copied().filter(|node| !answered.contains(node)).collect();
-        match silent.is_empty() || 2 * silent.len() < self.witnesses.len() {
+        match silent.is_empty() || silent.len() < quorum::half(self.witnesses.len()) {
             true => Ok(highest.max(serials::from_clock(self.unix_ms))),
             false => Err(Unsettled::SilentWitnesses(silent)),
         }

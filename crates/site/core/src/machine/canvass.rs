@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::api::Line;
 use super::directory::Directory;
 use super::port::Port;
-use super::vote::{Stance, Vote, majority};
+use super::vote::{Stance, Vote};
+use crate::quorum::majority;
 use crate::wire::{MachineMessage, Motion, Tally};
 use crate::{MILLISECOND, Micros, NodeId, SECOND};
 

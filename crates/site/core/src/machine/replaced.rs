@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use super::directory::Directory;
 use super::port::Port;
 use crate::wire::{Incarnation, MachineMessage};
-use crate::{AlarmKind, MILLISECOND, Micros, NodeId, SECOND, Side};
+use crate::{AlarmKind, MILLISECOND, Micros, NodeId, SECOND, Side, quorum};
 
 const ASK_EVERY: Micros = 250 * MILLISECOND;
 /// Long enough for a few questions to be lost.
@@ -88,6 +88,6 @@ impl Replaced {
 
     fn is_said(&self, port: &Port, by: impl Fn(Side) -> bool) -> bool {
         let words = self.words.values().filter(|(at, side)| port.time() < at + WORD_LASTS && by(*side));
-        words.count() >= port.config.witnesses.len().div_ceil(2).max(1)
+        words.count() >= quorum::half(port.config.witnesses.len()).max(1)
     }
 }

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use crate::planted::{self, Bug};
+use crate::quorum::majority;
 use crate::wire::{Motion, Tally};
 use crate::{NodeId, Side};
 
@@ -78,10 +79,6 @@ pub enum Stance {
     Alone,
 }
 
-pub fn majority(witnesses: usize) -> usize {
-    if planted::has(Bug::HalfIsMajority) { witnesses / 2 } else { witnesses / 2 + 1 }
-}
-
 impl Stance {
     /// What to send a witness unprompted.
     pub fn motion(&self) -> Motion {
@@ -104,7 +101,7 @@ impl Stance {
         if let Self::Claiming { claim, granted_by, .. } = self
             && tally.claim == Some(*claim)
             && granted_by.insert(from)
-            && granted_by.len() >= majority(witnesses)
+            && granted_by.len() + usize::from(planted::has(Bug::HalfIsMajority)) >= majority(witnesses)
         {
             *self = Self::Alone;
         }

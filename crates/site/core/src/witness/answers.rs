@@ -1,7 +1,8 @@
-//! What a node's witnesses have told it since it started, and how many of them make a quorum.
+//! What a node's witnesses have told it since it started.
 
 use std::collections::BTreeMap;
 
+use crate::quorum::{half, majority};
 use crate::wire::{KeptNote, Note};
 use crate::{Micros, NodeId, SECOND};
 
@@ -19,16 +20,6 @@ pub(super) struct Answers {
 const LONG_SILENCE: Micros = 10 * SECOND;
 const LONG_SILENT_RESEND: Micros = 4 * SECOND;
 
-/// Half, rounded up.
-fn write_quorum(witnesses: &[NodeId]) -> usize {
-    witnesses.len().div_ceil(2)
-}
-
-/// So many that they must overlap every write quorum.
-fn read_quorum(witnesses: &[NodeId]) -> usize {
-    witnesses.len() / 2 + 1
-}
-
 impl Answers {
     /// Whether to send the witness something now. One that `is_needed` for a quorum is never spared.
     pub fn take_turn(&mut self, now: Micros, witness: NodeId, is_needed: bool) -> bool {
@@ -45,7 +36,7 @@ impl Answers {
     }
 
     pub fn half_answered(&self, witnesses: &[NodeId]) -> bool {
-        self.first.len() >= write_quorum(witnesses)
+        self.first.len() >= half(witnesses.len())
     }
 
     /// Whether any witness holds a stamp from an earlier run.
@@ -58,12 +49,12 @@ impl Answers {
     pub fn vouch_for(&self, witnesses: &[NodeId], lineage: u64) -> bool {
         let answers = witnesses.iter().filter_map(|witness| self.first.get(witness));
         answers.filter(|answer| answer.first_hand && answer.note.lineage == lineage).count()
-            >= read_quorum(witnesses)
+            >= majority(witnesses.len())
     }
 
-    /// Whether a write quorum has recorded a note for which `holds` is true.
+    /// Whether half have recorded a note for which `holds` is true.
     pub fn has_noted(&self, witnesses: &[NodeId], holds: impl Fn(&Note) -> bool) -> bool {
         let answers = witnesses.iter().filter_map(|witness| self.latest.get(witness));
-        answers.filter(|answer| holds(&answer.note)).count() >= write_quorum(witnesses)
+        answers.filter(|answer| holds(&answer.note)).count() >= half(witnesses.len())
     }
 }

@@ -14,6 +14,7 @@ use crate::env::Env;
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
+use crate::quorum::list_hash;
 use crate::serials::Serials;
 use crate::wire::{KeptNote, Note, Packet, RunId, Stamp, WitnessMessage};
 use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND};
@@ -148,8 +149,9 @@ impl Witnesses {
     pub fn judge(&mut self, env: &mut Env) -> Option<Ruling> {
         let witnesses = &env.config.witnesses;
         let have_answered = self.answers.all_answered(witnesses);
-        let is_vouched =
-            |judges: &mut Vec<NodeId>| self.answers.vouch_for(judges, lineage(&self.start_note, judges));
+        let is_vouched = |judges: &mut Vec<NodeId>| {
+            self.answers.vouch_for(judges, list_hash(self.start_note.lineage, judges))
+        };
         if let Some(count) = self.conflict.take() {
             (env.disk_may_be_old, self.judges) = (true, None);
             self.alarm_until = env.now + ROLLBACK_ALARM;
@@ -250,7 +252,7 @@ impl Witnesses {
     fn send(&mut self, env: &mut Env) {
         self.next_send = env.now + RESEND;
         let (run, note) =
-            (self.run, Note { lineage: lineage(&self.note, &env.config.witnesses), ..self.note });
+            (self.run, Note { lineage: list_hash(self.note.lineage, &env.config.witnesses), ..self.note });
         let is_behind = |kept: &KeptNote| {
             !kept.first_hand
                 || kept.note.stamp.count < note.stamp.count
@@ -271,12 +273,4 @@ impl Witnesses {
             }
         }
     }
-}
-
-/// The lineage as the witnesses know it. It depends on who they are, since quorums of two different
-/// lists need not overlap.
-fn lineage(own: &Note, witnesses: &[NodeId]) -> u64 {
-    witnesses
-        .iter()
-        .fold(own.lineage, |hash, witness| (hash ^ u64::from(witness.0)).wrapping_mul(0x100_0000_01b3))
 }
