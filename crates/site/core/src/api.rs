@@ -33,7 +33,7 @@ pub struct Config {
     pub id: NodeId,
     pub topology: Arc<Topology>,
     pub moves: Arc<Moves>,
-    /// From [`Topology::choose_witnesses`] when the node is created, and then kept.
+    /// The nodes that vouch for this one's disk, and vote on which of its machines serves.
     pub witnesses: Vec<NodeId>,
     pub limits: Limits,
 }

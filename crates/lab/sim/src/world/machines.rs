@@ -62,6 +62,12 @@ impl World {
         self.rearrange();
     }
 
+    /// An operator says that this node will never vote again.
+    pub fn declare_gone(&mut self, node: NodeId) {
+        Arc::make_mut(&mut self.gone).insert(node);
+        self.rearrange();
+    }
+
     pub fn hand_over(&mut self, node: NodeId) {
         self.command(self.resolve(node, Which::Active), MachineEvent::HandOver);
     }
@@ -119,7 +125,7 @@ impl World {
     }
 
     pub(super) fn arrangement(&self, host: HostId) -> Machines {
-        Machines { side: self.hosts[host].machine.side, paired: self.paired.clone() }
+        Machines { side: self.hosts[host].machine.side, paired: self.paired.clone(), gone: self.gone.clone() }
     }
 
     fn rearrange(&mut self) {

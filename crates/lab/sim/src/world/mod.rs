@@ -109,6 +109,7 @@ pub struct World {
     hosts: Vec<Host>,
     /// The nodes that have a standby.
     paired: Arc<BTreeSet<NodeId>>,
+    gone: Arc<BTreeSet<NodeId>>,
     /// By node, the machine that last started it.
     last_active: Vec<Side>,
     devices: Vec<Device>,
@@ -144,6 +145,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(scenario.seed),
             hosts: network.node_ids().map(config).flat_map(Host::for_node).collect(),
             paired: Arc::new(network.node_ids().filter(|node| network.node(*node).standby).collect()),
+            gone: Arc::default(),
             last_active: vec![Side::First; network.nodes.len()],
             devices: (0..network.links.len()).map(|link| Device::new(scenario, link)).collect(),
             topology,

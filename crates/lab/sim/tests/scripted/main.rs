@@ -18,4 +18,5 @@ mod standbys;
 mod supply;
 mod tampering;
 mod trail;
+mod voters;
 mod witnesses;

@@ -2,12 +2,13 @@
 //! partner has them too, or the witnesses have let this machine be alone.
 
 use super::api::{Action, Line};
-use super::canvass::Votes;
+use super::changeover::Changeover;
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, Position, ToPartner};
 use super::parts::Parts;
 use super::vote::Stance;
+use super::votes::Votes;
 use super::waiting::{DISK_LAG, PATIENCE};
 use crate::journal::decode;
 use crate::planted::{self, Bug};
@@ -40,7 +41,9 @@ pub(super) struct Active {
     /// The partner's life in the last session.
     partner_life: Option<u64>,
     fence: Fence,
+    /// For nodes whose voters are still fenced.
     votes: Votes,
+    changeover: Changeover,
     commit: Option<Commit>,
     /// What this disk holds and the partner's does not, and since when.
     partner_behind: Option<(Mark, Micros)>,
@@ -71,6 +74,7 @@ impl Active {
             partner_life: None,
             fence: Fence::default(),
             votes: Votes::default(),
+            changeover: Changeover::default(),
             commit: None,
             partner_behind: None,
             own_behind_since: None,
@@ -148,7 +152,8 @@ impl Active {
         let is_same = candidate.position == parts.disk.position
             && (candidate.position.incarnation != Incarnation::default()
                 || candidate.position == Position::default());
-        self.follower = Some(Follower::new(now, line, candidate, !is_same));
+        let voters = Order::Voters { list: parts.canvass.roll().stored(), is_quiet: false };
+        self.follower.insert(Follower::new(now, line, candidate, !is_same)).push(&mut parts.port, voters);
         (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now)));
         true
     }
@@ -173,6 +178,7 @@ impl Active {
         (self.follower, self.release_at, self.partner_behind) = (None, None, None);
         self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
         self.fence.on_session_ended();
+        self.changeover = Changeover::default();
     }
 
     pub fn declare(&self, parts: &mut Parts, line: Option<u64>) {
@@ -205,10 +211,11 @@ impl Active {
     /// Returns false if this incarnation must end.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
         let is_replaced = parts.replaced.is_replaced(&parts.port) && !planted::has(Bug::ServeWhenReplaced);
-        if is_replaced || parts.canvass.has_lost(&parts.port) || self.should_give_way(parts) {
+        if is_replaced || parts.canvass.has_lost() || self.should_give_way(parts) {
             return false;
         }
         self.review_partner(parts);
+        self.follower.iter_mut().for_each(|follower| self.changeover.poll(parts, follower));
         // A partner of a later release may have stored what this one cannot read.
         if self.start_node(parts).is_err() {
             parts.disk.is_unreadable = true;
@@ -363,7 +370,7 @@ impl Active {
     }
 
     fn write(&mut self, parts: &mut Parts, mut batch: Batch) -> Commit {
-        parts.disk.mark(&parts.port, &mut batch, self.incarnation);
+        parts.disk.mark(&parts.port, &mut batch, self.incarnation, parts.canvass.roll());
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
         Commit { write: parts.disk.write(batch), mark }

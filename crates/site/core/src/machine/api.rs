@@ -45,6 +45,8 @@ pub struct Machines {
     pub side: Side,
     /// Every node that has two.
     pub paired: Arc<BTreeSet<NodeId>>,
+    /// An operator has said that these will never vote again.
+    pub gone: Arc<BTreeSet<NodeId>>,
 }
 
 #[derive(Debug)]

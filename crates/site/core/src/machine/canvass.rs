@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::api::Line;
 use super::directory::Directory;
 use super::port::Port;
-use super::vote::{Stance, Vote};
+use super::roll::Roll;
+use super::vote::Stance;
 use crate::quorum::majority;
-use crate::wire::{MachineMessage, Motion, Tally};
+use crate::wire::{Motion, Tally};
 use crate::{MILLISECOND, Micros, NodeId, SECOND};
 
 /// This is how a machine learns that a witness has restarted, if no connection shows it.
@@ -17,12 +18,22 @@ const ANSWER_LASTS: Micros = 5 * SECOND / 2;
 const RESEND_CLAIM: Micros = 20 * MILLISECOND;
 /// A claim that the partner's stands in the way of is withdrawn after between this long and twice it.
 const CONTEST: Micros = 40 * MILLISECOND;
-/// A node's votes are kept for this many lists of witnesses, as its two machines learn of a change.
-const ROLLS_KEPT: usize = 4;
+
+/// A list that is being closed.
+struct Closing {
+    roll: Roll,
+    nonce: u64,
+    closed: BTreeSet<NodeId>,
+}
 
 /// This machine's dealings with its own witnesses.
-#[derive(Default)]
 pub(super) struct Canvass {
+    roll: Roll,
+    /// The configured list, to which a [changeover](super::changeover) leads.
+    pub wanted: Roll,
+    closing: Option<Closing>,
+    /// The list in force is being closed, so this machine must not clear it.
+    is_quiet: bool,
     stance: Stance,
     /// Each witness's latest answer.
     tallies: BTreeMap<NodeId, (Micros, Tally)>,
@@ -36,6 +47,27 @@ pub(super) struct Canvass {
 }
 
 impl Canvass {
+    pub fn new(roll: Roll, wanted: Roll) -> Self {
+        Self {
+            roll,
+            wanted,
+            closing: None,
+            is_quiet: false,
+            stance: Stance::Watching,
+            tallies: BTreeMap::new(),
+            next_ask: 0,
+            wanting_since: None,
+            withdraw_at: None,
+            next_claim: 0,
+            against: BTreeSet::new(),
+        }
+    }
+
+    /// The list in force.
+    pub fn roll(&self) -> &Roll {
+        &self.roll
+    }
+
     pub fn is_alone(&self) -> bool {
         self.stance == Stance::Alone
     }
@@ -45,8 +77,8 @@ impl Canvass {
     }
 
     /// Whether a majority has granted the partner.
-    pub fn has_lost(&self, port: &Port) -> bool {
-        self.against.len() >= majority(port.config.witnesses.len())
+    pub fn has_lost(&self) -> bool {
+        self.against.len() >= majority(self.roll.voters.len())
     }
 
     /// Whether a majority answers, and would grant this machine's claim.
@@ -54,7 +86,7 @@ impl Canvass {
         let other = port.machines.side.other() as usize;
         let is_willing =
             |(at, tally): &&(Micros, Tally)| !tally.granted[other] && port.time() < at + ANSWER_LASTS;
-        self.tallies.values().filter(is_willing).count() >= majority(port.config.witnesses.len())
+        self.tallies.values().filter(is_willing).count() >= majority(self.roll.voters.len())
     }
 
     /// Ends any claim. `stance` must not be a new one.
@@ -82,31 +114,62 @@ impl Canvass {
         }
     }
 
-    /// Grants under one list of witnesses say nothing of another.
-    pub fn on_new_witnesses(&mut self, port: &mut Port, directory: &Directory) {
-        if matches!(self.stance, Stance::Claiming { .. }) {
-            self.take(port, directory, Stance::Watching);
+    /// Puts a list in force. No claim may be under way if it is a new one.
+    pub fn adopt(&mut self, roll: Roll, is_quiet: bool) {
+        if roll != self.roll {
+            self.tallies.clear();
         }
-        self.tallies.clear();
-        self.next_ask = 0;
+        (self.roll, self.is_quiet, self.next_ask) = (roll, is_quiet, 0);
+    }
+
+    /// `has_voted` is false while the node has never had two machines.
+    pub fn on_new_witnesses(&mut self, port: &mut Port, directory: &Directory, has_voted: bool) {
+        self.wanted = Roll::of(&port.config.witnesses);
+        // A partner of the first release changes its list at once.
+        if !has_voted || self.roll.is_fenced {
+            if matches!(self.stance, Stance::Claiming { .. }) {
+                self.take(port, directory, Stance::Watching);
+            }
+            let roll = if has_voted { Roll::read(None, &port.config.witnesses) } else { self.wanted.clone() };
+            self.adopt(roll, false);
+        }
+    }
+
+    pub fn close(&mut self, port: &mut Port, directory: &Directory, roll: Roll) {
+        let nonce = port.random();
+        roll.put_to_all(port, directory, Motion::Close { nonce });
+        self.closing = Some(Closing { roll, nonce, closed: BTreeSet::new() });
+    }
+
+    /// Whether too few are left open, of the list last given to [`close`](Self::close), for anyone to win.
+    pub fn has_closed(&self, port: &Port) -> bool {
+        self.closing.as_ref().is_some_and(|Closing { roll, closed, .. }| {
+            let is_open = |voter: &&NodeId| !closed.contains(voter) && !port.machines.gone.contains(voter);
+            roll.voters.iter().filter(is_open).count() < majority(roll.voters.len())
+        })
     }
 
     /// What was sent to this node may have been lost, or it may have restarted.
     pub fn on_connected(&self, port: &mut Port, directory: &Directory, node: NodeId) {
-        if port.has_partner() && port.config.witnesses.contains(&node) {
-            put(port, directory, node, self.stance.motion());
+        if port.has_partner() && self.roll.voters.contains(&node) {
+            self.roll.put(port, directory, node, self.stance.motion());
         }
     }
 
     pub fn on_tally(&mut self, port: &mut Port, from: Line, asked_under: u64, tally: Tally) {
-        let (witness, side, roll) = (from.machine.node, port.machines.side, roll(port));
-        if asked_under != roll || !port.config.witnesses.contains(&witness) {
+        let (witness, side) = (from.machine.node, port.machines.side);
+        if let Some(closing) = self.closing.as_mut().filter(|closing| tally.claim == Some(closing.nonce)) {
+            closing.closed.insert(witness);
+        }
+        if asked_under != self.roll.name || !self.roll.voters.contains(&witness) {
             return;
         }
         self.tallies.insert(witness, (port.time(), tally));
         let was_alone = self.is_alone();
-        if let Some(motion) = self.stance.hear(side, witness, tally, port.config.witnesses.len()) {
-            port.answer(from, MachineMessage::Motion { roll, motion });
+        if let Some(motion) = self.stance.hear(side, witness, tally, self.roll.voters.len())
+            && !self.is_quiet
+        {
+            port.answer(from, self.roll.motion(motion));
         }
         if self.is_alone() && !was_alone {
             (self.wanting_since, self.withdraw_at) = (None, None);
@@ -128,7 +191,7 @@ impl Canvass {
             _ => ASK_EVERY,
         };
         if (port.has_partner() || self.wanting_since.is_some()) && port.is_due(&mut self.next_ask, period) {
-            put_to_all(port, directory, self.stance.motion());
+            self.roll.put_to_all(port, directory, self.stance.motion());
         }
     }
 
@@ -136,44 +199,9 @@ impl Canvass {
         if stance != Stance::Watching {
             self.next_ask = 0;
         }
-        (self.withdraw_at, self.next_claim) = (None, 0);
+        (self.withdraw_at, self.next_claim, self.is_quiet) = (None, 0, false);
         if let Some(motion) = self.stance.change(stance) {
-            put_to_all(port, directory, motion);
+            self.roll.put_to_all(port, directory, motion);
         }
-    }
-}
-
-fn put_to_all(port: &mut Port, directory: &Directory, motion: Motion) {
-    for witness in port.config.witnesses.clone() {
-        put(port, directory, witness, motion);
-    }
-}
-
-fn put(port: &mut Port, directory: &Directory, witness: NodeId, motion: Motion) {
-    let roll = roll(port);
-    directory.tell(port, witness, MachineMessage::Motion { roll, motion });
-}
-
-/// Names this machine's list of witnesses, since the majorities of two lists need not overlap.
-fn roll(port: &Port) -> u64 {
-    let members: BTreeSet<_> = port.config.witnesses.iter().collect();
-    let bytes: Vec<u8> = members.iter().flat_map(|witness| witness.0.to_le_bytes()).collect();
-    let digest = <sha2::Sha256 as sha2::Digest>::digest(bytes);
-    u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
-}
-
-/// One incarnation's service as a witness for others.
-#[derive(Default)]
-pub(super) struct Votes(BTreeMap<NodeId, Vec<(u64, Vote)>>);
-
-impl Votes {
-    pub fn decide(&mut self, port: &mut Port, from: Line, roll: u64, motion: Motion) -> MachineMessage {
-        let votes = self.0.entry(from.machine.node).or_default();
-        let index = votes.iter().position(|(held, _)| *held == roll).unwrap_or_else(|| {
-            votes.truncate(ROLLS_KEPT - 1);
-            votes.insert(0, (roll, Vote::new(port.random())));
-            0
-        });
-        MachineMessage::Tally { roll, tally: votes[index].1.decide(from.machine.side, motion) }
     }
 }

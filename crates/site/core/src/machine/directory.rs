@@ -80,6 +80,10 @@ impl Directory {
         self.send(port, to, Packet::Machine(message).encode());
     }
 
+    pub fn tell_first_machine(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
+        port.send(to.into(), self.line_to(port, to.into()), message);
+    }
+
     pub fn tell_connected(&self, port: &mut Port, message: MachineMessage) {
         self.connected.iter().for_each(|machine| port.send(*machine, self.line_to(port, *machine), message));
     }

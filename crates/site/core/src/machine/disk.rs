@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use super::api::Action;
 use super::messages::Position;
 use super::port::Port;
+use super::roll::Roll;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
 use crate::wire::Incarnation;
-use crate::{Batch, DamagedRecord, Micros, Output, RecordKey, Secret};
+use crate::{Batch, DamagedRecord, Micros, NodeId, Output, RecordKey, Secret};
 
 pub(super) type Records = BTreeMap<RecordKey, Secret>;
 
@@ -30,13 +31,20 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    pub fn new(stored: Vec<(RecordKey, Secret)>) -> Result<Self, DamagedRecord> {
+    /// Also returns the voters in force, which are the `witnesses` unless the disk names others.
+    pub fn new(
+        stored: Vec<(RecordKey, Secret)>,
+        witnesses: &[NodeId],
+    ) -> Result<(Self, Roll), DamagedRecord> {
         let (records, key) = (Records::from_iter(stored), Record::Position.key());
-        let position = match records.get(&key) {
+        let (position, voters) = match records.get(&key) {
             Some(value) => journal::decode(value.expose()).ok_or(DamagedRecord(key))?,
-            None => Position { commits: u64::from(!records.is_empty()), ..Position::default() },
+            None => (
+                Position { commits: u64::from(!records.is_empty()), ..Position::default() },
+                Some(witnesses.into()),
+            ),
         };
-        Ok(Self { records: Some(records), position, ..Self::default() })
+        Ok((Self { records: Some(records), position, ..Self::default() }, Roll::read(voters, witnesses)))
     }
 
     pub fn records(&self) -> Option<&Records> {
@@ -53,11 +61,16 @@ impl Disk {
         Some(Vec::from_iter(records))
     }
 
-    /// Makes `batch` move the position on. A disk that has never had a partner needs none.
-    pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation) {
-        if port.has_partner() || self.position.incarnation != Incarnation::default() {
+    /// Whether its node has, or ever had, two machines.
+    pub fn is_shared(&self, port: &Port) -> bool {
+        port.has_partner() || self.position.incarnation != Incarnation::default()
+    }
+
+    /// Makes `batch` move the position on, and name the voters. A disk that was never shared needs neither.
+    pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation, roll: &Roll) {
+        if self.is_shared(port) {
             let position = Position { incarnation, commits: self.position.commits.saturating_add(1) };
-            batch.writes.push((Record::Position.key(), Some(encode_secret(&position))));
+            batch.writes.push((Record::Position.key(), Some(encode_secret(&(position, roll.stored())))));
         }
     }
 

@@ -32,6 +32,7 @@ pub(super) struct Follower {
     pub confirmed: Mark,
     pub synced: Mark,
     pub could_win: bool,
+    pub wanted: u64,
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
     pub is_covered: bool,
@@ -54,6 +55,7 @@ impl Follower {
             confirmed: 0,
             synced: 0,
             could_win: false,
+            wanted: 0,
             is_ready: false,
             is_covered: false,
             sent: 0,
@@ -99,7 +101,7 @@ impl Follower {
     /// Returns false if a message has been lost.
     pub fn on_follow(&mut self, now: Micros, follow: &Follow) -> bool {
         self.received += 1;
-        (self.heard, self.could_win) = (now, follow.could_win);
+        (self.heard, self.could_win, self.wanted) = (now, follow.could_win, follow.wanted);
         (self.confirmed, self.synced) = (follow.confirmed.min(self.sent), follow.synced.min(self.sent));
         follow.number == self.received
     }

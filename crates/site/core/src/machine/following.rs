@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::disk::{Records, apply};
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
+use super::roll::Roll;
 use super::vote::Stance;
 use crate::encoding::encode_secret;
 use crate::journal::decode;
@@ -46,6 +47,8 @@ impl Following {
     /// The active machine has begun this session, and dropped any claim of its own to do so.
     pub fn new(parts: &mut Parts, line: u64, session: u64) -> Self {
         parts.take_stance(Stance::Releasing);
+        // Unless it is of the first release, its first message names another list.
+        parts.canvass.adopt(Roll::read(None, &parts.port.config.witnesses), false);
         Self {
             line,
             session,
@@ -114,6 +117,9 @@ impl Following {
                 self.unsynced.push_back((write, 0));
                 self.copy = None;
             }
+            (Order::Voters { list, is_quiet }, _) => {
+                parts.canvass.adopt(Roll::read(list, &parts.port.config.witnesses), is_quiet)
+            }
             (Order::Stock(node, grade, bytes), _) => {
                 self.asked.remove(&(node, grade));
                 self.stock_bytes.insert((node, grade), bytes);
@@ -147,6 +153,7 @@ impl Following {
                 confirmed: self.received,
                 synced,
                 could_win: canvass.could_win(port),
+                wanted: canvass.wanted.name,
                 calls: self
                     .calls
                     .drain(..self.calls.len().min(CALLS_PER_MESSAGE))

@@ -5,7 +5,7 @@ use super::messages::Call;
 use super::parts::Parts;
 use super::{Machine, State};
 use crate::wire::{MachineMessage, Packet};
-use crate::{Input, Node, NodeId};
+use crate::{Input, Node, NodeId, Side};
 
 impl Machine {
     pub(super) fn give(&mut self, input: Input) {
@@ -33,7 +33,7 @@ impl Machine {
             }
             Err(Input::Reconfigure(config)) => {
                 if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
-                    canvass.on_new_witnesses(port, directory);
+                    canvass.on_new_witnesses(port, directory, disk.is_shared(port));
                 }
                 self.give(Input::Reconfigure(config));
             }
@@ -53,6 +53,8 @@ impl Machine {
         self.announce(line);
         if self.parts.directory.on_connected(&mut self.parts.port, line) {
             self.on_reached(line.machine.node);
+        } else if line.machine.side == Side::First {
+            self.parts.canvass.on_connected(&mut self.parts.port, &self.parts.directory, line.machine.node);
         }
     }
 
@@ -62,7 +64,7 @@ impl Machine {
     }
 
     pub(super) fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
-        let Parts { port, directory, canvass, replaced, .. } = &mut self.parts;
+        let Parts { port, directory, canvass, replaced, votes, .. } = &mut self.parts;
         let node = from.machine.node;
         match Packet::machine_message(&bytes) {
             None => {
@@ -90,13 +92,20 @@ impl Machine {
             }
             Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
-            Some(Ok(MachineMessage::Motion { roll, motion })) => {
+            Some(Ok(MachineMessage::Motion { roll, motion, is_unfenced: true })) => {
+                if let Some(tally) = votes.as_mut().map(|votes| votes.decide(port, from, roll, motion)) {
+                    port.answer(from, tally);
+                }
+            }
+            Some(Ok(MachineMessage::Motion { roll, motion, .. })) => {
                 if let State::Active(active) = &mut self.state {
                     active.on_motion(&mut self.parts, from, roll, motion);
                 }
             }
             Some(Ok(MachineMessage::Tally { roll, tally })) => {
-                if directory.admits(port, from) {
+                // A first machine votes whether or not it holds its node.
+                let is_own_vote = port.is_paired(node) && from.machine.side == Side::First;
+                if is_own_vote && !canvass.roll().is_fenced || directory.admits(port, from) {
                     canvass.on_tally(port, from, roll, tally);
                 }
             }

@@ -71,6 +71,11 @@ pub(crate) enum Order {
     Reply(RequestId, Result<Served, Denied>),
     /// Answers [`Call::Expect`] with the bytes in that stock.
     Stock(NodeId, Grade, u64),
+    /// Vote with this list, as [`Roll::stored`](super::roll::Roll::stored) gives it. If `is_quiet`, do not clear it.
+    Voters {
+        list: Option<Vec<NodeId>>,
+        is_quiet: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +90,8 @@ pub(crate) struct Follow {
     pub could_win: bool,
     /// Each a [`Call`], likewise.
     pub calls: Vec<Secret>,
+    /// The name of the list of voters that it is configured with.
+    pub wanted: u64,
 }
 
 /// What an application does at either machine.

@@ -9,6 +9,7 @@ mod active;
 mod api;
 mod calls;
 mod canvass;
+mod changeover;
 mod devices;
 mod directory;
 mod disk;
@@ -21,15 +22,19 @@ mod parts;
 mod port;
 mod replaced;
 mod roles;
+mod roll;
 pub mod vote;
+mod votes;
 mod waiting;
 
 use active::Active;
 pub use api::*;
+use canvass::Canvass;
 use disk::Disk;
 use following::Following;
 use parts::Parts;
 use port::Port;
+use roll::Roll;
 use vote::Stance;
 use waiting::{PATIENCE, Waiting};
 
@@ -67,14 +72,17 @@ impl Machine {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, canvass, calls, devices, replaced, latest) = Default::default();
-        let (life, disk, entropy) = (port.random(), Disk::new(stored)?, Box::new(entropy));
+        let (directory, votes, calls, devices, replaced, latest) = Default::default();
+        let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
+        let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses));
+        let (life, entropy) = (port.random(), Box::new(entropy));
         let has_all_entries = true;
         let mut parts = Parts {
             port,
             disk,
             directory,
             canvass,
+            votes,
             calls,
             devices,
             replaced,
@@ -153,6 +161,7 @@ impl Machine {
         }
         while !self.poll_role() {}
         self.review_service();
+        self.review_votes();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
         let Parts { port, disk, directory, canvass, replaced, .. } = &mut self.parts;

@@ -10,6 +10,7 @@ use super::disk::Disk;
 use super::port::Port;
 use super::replaced::Replaced;
 use super::vote::Stance;
+use super::votes::Votes;
 use crate::wire::Incarnation;
 
 pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
@@ -19,6 +20,8 @@ pub(super) struct Parts {
     pub disk: Disk,
     pub directory: Directory,
     pub canvass: Canvass,
+    /// This process's own votes for other nodes. `None` while it may be a second copy, which would vote twice.
+    pub votes: Option<Votes>,
     pub calls: Calls,
     pub devices: DeviceOrders,
     pub replaced: Replaced,

@@ -58,6 +58,17 @@ impl Machine {
         port.set_alarm(AlarmKind::NoCover, is_serving && now >= self.covered_at + ALARM_AFTER);
     }
 
+    /// A second copy of a machine gets no role, or loses it. Waiting alone does not stop a vote, or nodes that
+    /// lost a machine together would wait for one another.
+    pub(super) fn review_votes(&mut self) {
+        let Parts { port, replaced, votes, .. } = &mut self.parts;
+        match &self.state {
+            State::Waiting(waiting) if waiting.is_spurned() || replaced.is_copy(port) => *votes = None,
+            State::Waiting(_) => {}
+            _ => _ = votes.get_or_insert_default(),
+        }
+    }
+
     fn go_alone(&mut self) {
         self.parts.take_stance(Stance::Alone);
         self.takeovers += 1;

@@ -50,6 +50,7 @@ impl Vote {
             Motion::Hold { token } if token == self.token => {
                 (self.granted[own], self.granted[other], self.taken_by) = (true, false, None);
             }
+            Motion::Close { nonce } => (self.granted, self.taken_by, claim) = ([true; 2], None, Some(nonce)),
             _ => {}
         }
         if claim.is_some() || self.granted != before {

@@ -52,7 +52,7 @@ impl Waiting {
         parts.take_stance(Stance::Watching);
         (self.claim_at, self.partner_heard) = (now + PATIENCE, Some(now));
         self.spurned_since = is_taken.then(|| self.spurned_since.unwrap_or(now));
-        if self.spurned_since.is_some_and(|since| now >= since + PATIENCE) {
+        if self.is_spurned() {
             parts.replaced.on_copy_seen(now);
         }
     }
@@ -61,6 +61,10 @@ impl Waiting {
         if self.was_in_step {
             self.claim_at = 0;
         }
+    }
+
+    pub fn is_spurned(&self) -> bool {
+        self.spurned_since.is_some_and(|since| self.partner_heard >= Some(since + PATIENCE))
     }
 
     pub fn hears_partner(&self, now: Micros) -> bool {

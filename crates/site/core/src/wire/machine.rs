@@ -37,8 +37,9 @@ pub enum MachineMessage {
     Replaced { incarnation: Incarnation, by: Side },
     /// The sender has ended this incarnation.
     Vacated(Incarnation),
-    /// To a witness. `roll` names the sender's list of witnesses.
-    Motion { roll: u64, motion: Motion },
+    /// To a witness. `roll` names the sender's list of witnesses. If `is_unfenced`, the witness's first
+    /// machine answers for itself. Otherwise its active machine answers for the node.
+    Motion { roll: u64, motion: Motion, is_unfenced: bool },
     /// Answers each `Motion`.
     Tally { roll: u64, tally: Tally },
     /// Takes back `Replaced` for this incarnation, since the later one's connection has closed.
@@ -65,6 +66,10 @@ pub enum Motion {
     Hold {
         token: u64,
     },
+    /// Count both machines as granted, as after a restart.
+    Close {
+        nonce: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,6 +77,6 @@ pub struct Tally {
     pub token: u64,
     /// By side.
     pub granted: [bool; 2],
-    /// The claim that has just been granted, if any.
+    /// The claim that has just been granted, or the nonce of a `Close`.
     pub claim: Option<u64>,
 }

@@ -82,7 +82,9 @@ impl Loaded {
         let MachineId { node: id, side } = machine_of(&settings.name)?;
         settings.dial.keys().try_for_each(|name| machine_of(name).map(drop))?;
         let paired = map.machines().filter(|machine| machine.side == Side::Second);
-        let machines = Machines { side, paired: Arc::new(paired.map(|machine| machine.node).collect()) };
+        let gone = map.nodes.iter().zip(0..).filter(|(node, _)| node.is_gone()).map(|(_, id)| NodeId(id));
+        let (paired, gone) = (paired.map(|machine| machine.node).collect(), gone.collect());
+        let machines = Machines { side, paired: Arc::new(paired), gone: Arc::new(gone) };
         let mut witnesses = settings.witnesses.iter().map(id_of).collect::<Result<Vec<_>>>()?;
         let distinct = BTreeSet::from_iter(witnesses.iter().chain([&id])).len() == witnesses.len() + 1;
         ensure!(distinct, "{}: witnesses must be other nodes, each named once", settings_path.display());

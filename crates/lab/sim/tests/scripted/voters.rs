@@ -1,0 +1,109 @@
+//! Voters that have standbys themselves, and changes of the list.
+
+use keybraid_core::{MachineId, NodeId, Role, SECOND, Side};
+use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
+
+use crate::net::*;
+
+const OLD: &[NodeId] = &[R1];
+const NEW: &[NodeId] = &[R2, R3, R4];
+const FIRST: Which = Which::Side(Side::First);
+
+fn power_cut(node: NodeId, disk: DiskFate) -> Fault {
+    Fault::Kill(node, Crash { disk, silent: true, ..Crash::default() })
+}
+
+fn role(net: &mut Net, node: NodeId, side: Side) -> Role {
+    net.world().machine(MachineId { node, side }).expect("it is running").role()
+}
+
+/// `A` has a standby, and votes with [`OLD`].
+fn on_old_list() -> (Net, Pair) {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.world().reconfigure(A, |config| config.witnesses = OLD.into());
+    net.world().add_standby(A);
+    net.rekey_for(5 * SECOND, &pair);
+    assert!(net.status(A).machine.covered);
+    (net, pair)
+}
+
+#[test]
+fn nodes_that_all_have_standbys_survive_losing_every_second_machine() {
+    for is_pause in [false, true] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        EVERY_NODE.into_iter().for_each(|node| net.world().add_standby(node));
+        net.rekey_for(3 * SECOND, &pair);
+        // Some of the voters are then following, and about to wait for a vote of their own.
+        [A, R2, R3, R4].into_iter().for_each(|node| net.world().hand_over(node));
+        net.rekey_for(3 * SECOND, &pair);
+        let fault = |node| if is_pause { Fault::Pause(node) } else { power_cut(node, DiskFate::Kept) };
+        let faults = EVERY_NODE.map(|node| net.begin(fault(node).at(Which::Side(Side::Second))));
+        net.rekey_for(3 * SECOND, &pair);
+        faults.into_iter().for_each(|fault| net.end(fault));
+        net.rekey_for(4 * SECOND, &pair);
+        assert!(EVERY_NODE.into_iter().all(|node| net.status(node).machine.covered));
+    }
+}
+
+#[test]
+fn after_a_change_a_takeover_needs_only_the_new_voters() {
+    let (mut net, pair) = on_old_list();
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.rekey_for(SECOND, &pair);
+    net.kill(R1, DiskFate::Kept);
+    net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+    net.rekey_for(SECOND, &pair);
+}
+
+#[test]
+fn a_machine_restored_with_the_old_list_cannot_win_there() {
+    let (mut net, pair) = on_old_list();
+    let (old_disk, old_config) = (net.back_up(), net.world().config(A).clone());
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.rekey_for(5 * SECOND, &pair);
+    net.begin(Fault::Cut(A, Cut::Partner));
+    let down = net.begin(power_cut(A, old_disk).at(FIRST));
+    net.world().configure(MachineId::first(A), &old_config);
+    net.end(down);
+    net.wait(3 * SECOND);
+    assert_eq!(role(&mut net, A, Side::Second), Role::Active);
+    assert_eq!(role(&mut net, A, Side::First), Role::Waiting, "both machines serve");
+}
+
+#[test]
+fn restored_settings_alone_do_not_bring_the_old_list_back() {
+    let (mut net, pair) = on_old_list();
+    let old_config = net.world().config(A).clone();
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.rekey_for(5 * SECOND, &pair);
+    // It serves alone, so it can restart only with the votes that it holds.
+    net.begin(power_cut(A, DiskFate::Kept).at(Which::Standby));
+    net.rekey_for(SECOND, &pair);
+    let down = net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+    net.world().configure(MachineId::first(A), &old_config);
+    net.end(down);
+    net.within(SECOND, |net| role(net, A, Side::First) == Role::Active);
+}
+
+#[test]
+fn voters_that_cannot_be_closed_are_left_only_on_an_operators_word() {
+    let (mut net, pair) = on_old_list();
+    net.kill(R1, DiskFate::Kept);
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.rekey_for(8 * SECOND, &pair);
+    assert!(!net.status(A).machine.covered);
+    net.world().declare_gone(R1);
+    net.rekey_for(3 * SECOND, &pair);
+    net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+    net.rekey_for(SECOND, &pair);
+}
+
+#[test]
+fn a_list_that_does_not_answer_is_not_put_in_force() {
+    let (mut net, _) = on_old_list();
+    [R3, R4].into_iter().for_each(|node| _ = net.kill(node, DiskFate::Kept));
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.wait(5 * SECOND);
+    net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+    net.within(SECOND, |net| role(net, A, Side::Second) == Role::Active);
+}
