@@ -33,10 +33,6 @@ tuning! {
     softness_s = 1.2 in 0.05..=60.0;
     /// So is this fraction of a burst, since bursts vary and use is uneven between them.
     burst_doubt = 0.1 in 0.0..=1.0;
-    /// The fraction of the bridge that is not spare.
-    bridge_share = 0.8 in 0.0..=2.0;
-    /// The fraction of it that a detour or a large lot does not count on.
-    held_bridge = 0.4 in 0.0..=2.0;
     /// What a link usually holds is its mean over this long.
     memory_s = 40.0 in 1.0..=3600.0;
     /// Unless it is widened or holds less now, it counts as at least this.

@@ -243,7 +243,7 @@ impl Carrier {
             let lapsed = link.settle_bookings(env.now);
             let unanswered = link.chase_bookings(env);
             link.advance(env);
-            let reading = self.levels.own(env, peer).map(|last| link.reading(env, last));
+            let reading = link.reading(env, &self.levels);
             let news = reading.and_then(|reading| self.levels.observe_own(env, peer, reading));
             link.brief(env.now, &self.levels);
             if let Some(news) = news {

@@ -89,6 +89,16 @@ impl Levels {
         Quote { spec, level, burst: gossip.burst, terms: gossip.terms, age: now - at, typical_bytes_per_s }
     }
 
+    /// The longest time between bursts of any link that expects one.
+    pub fn longest_period(&self) -> Micros {
+        let links = self.links.iter().zip(self.topology.links());
+        let period = |(known, spec): (&Known, &LinkSpec)| {
+            let Burst { bytes, bridge } = known.gossip.burst;
+            if bridge > 0 { u64::from(bytes) * SECOND / u64::from(spec.bytes_per_s.max(1)) } else { 0 }
+        };
+        links.map(period).max().unwrap_or(0)
+    }
+
     /// Takes the levels that a booking found along `path`.
     pub fn sight_path(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
         for (hop, &level) in path.windows(2).zip(levels) {

@@ -17,10 +17,10 @@ impl Quote<'_> {
         UNIT * f64::from((spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s))
     }
 
-    /// The seconds of key that it has to spare, made smooth so that they never reach 0. Most of what
+    /// The seconds of key that it has to spare, made smooth so that they never reach 0. What
     /// must last until the next burst is not spare, or the link would look rich and poor by turns.
     pub(super) fn spare_s(&self, tuning: &Tuning) -> f32 {
-        let spare = self.level as f32 - tuning.bridge_share * self.burst.bridge as f32;
+        let spare = self.level as f32 - self.burst.bridge as f32;
         let soft = tuning.softness_s * self.second() + tuning.burst_doubt * self.burst.bytes as f32;
         (if spare >= 0.0 { spare + soft } else { soft / (1.0 - spare / soft) }) / self.widened_second()
     }

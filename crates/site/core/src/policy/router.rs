@@ -255,11 +255,10 @@ impl Router<'_> {
         self.quotes(path).map(|quote| quote.price(self.tuning)).sum()
     }
 
-    /// Above the claim's floor. Only part of a bridge is left out, since few links are used at their full rate.
+    /// Above the claim's floor, and beyond what must last until the next burst.
     fn seconds_held(&self, path: &[NodeId], claim: Claim) -> f32 {
         let seconds = |quote: Quote| {
-            let kept =
-                quote.floor(self.tuning, claim) as f32 + self.tuning.held_bridge * quote.burst.bridge as f32;
+            let kept = quote.floor(self.tuning, claim) as f32 + quote.burst.bridge as f32;
             (quote.level as f32 - kept).max(0.0) / quote.widened_second()
         };
         self.quotes(path).map(seconds).fold(f32::MAX, f32::min)

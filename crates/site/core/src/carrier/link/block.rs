@@ -27,6 +27,8 @@ pub(super) struct Block {
 pub(super) struct Pad {
     pub span: Span,
     pub bytes: Secret,
+    /// The number of the device that it came from.
+    pub device: u8,
 }
 
 impl Block {
@@ -59,7 +61,11 @@ impl Block {
     pub fn pad(&self) -> Pad {
         let offset = if self.offer.has_secret { HEADER_BYTES } else { DIGEST_BYTES };
         let bytes = Secret::copy_of(&self.bytes.expose()[offset as usize..]);
-        Pad { span: Span { block: self.id(), offset, len: bytes.len() as u32 }, bytes }
+        Pad {
+            span: Span { block: self.id(), offset, len: bytes.len() as u32 },
+            bytes,
+            device: self.offer.device,
+        }
     }
 }
 

@@ -5,59 +5,89 @@ use crate::{Micros, SECOND};
 
 /// No device is overdue sooner than this.
 const LEAST_SILENCE: Micros = 5 * SECOND;
-/// No block is given up on sooner than this after it was due.
+/// No burst is given up on sooner than this after it was due.
 const LATENESS: Micros = SECOND / 2;
 /// The gap assumed of a device before it has been watched.
 const FIRST_GAP: Micros = 15 * SECOND;
-/// Its first block is made to last this long. Too long a guess costs less than too short a one.
-const FIRST_BRIDGE: Micros = 20 * SECOND;
+/// Its first burst is made to last at least this long. Too long a guess costs less than too short a one.
+const FIRST_PERIOD: Micros = 20 * SECOND;
+/// A burst may take many draws. They are over within this fraction of the time that it took to make.
+const DRAWING_FRACTION: u64 = 4;
 
+#[derive(Default)]
 pub(super) struct Cadence {
-    last_block_at: Micros,
-    has_had_block: bool,
-    /// How long after the last block the next is expected.
-    period: Micros,
-    /// Rises at once to the longest gap between blocks, and falls slowly.
+    silent_since: Micros,
+    /// While this node could not draw, it may have missed bursts. The wait for the next counts as at least this.
+    least_wait: Micros,
+    last: Option<Release>,
+    /// The longest recent wait for a burst that was worth it. `None` until the second burst, since this
+    /// node saw only part of the wait for the first.
+    period: Option<Micros>,
+    /// The longest recent wait, whatever it brought.
     usual_gap: Micros,
+}
+
+/// One burst, in as many blocks as it took.
+#[derive(Clone, Copy)]
+struct Release {
+    at: Micros,
+    /// The silence before it.
+    wait: Micros,
+    /// The time that its key took to make, at the link's rate.
+    made_in: Micros,
+}
+
+impl Release {
+    /// A long wait for little key was an outage, or a full pool's own choice.
+    fn gap(self) -> Micros {
+        self.wait.min(2 * self.made_in)
+    }
 }
 
 impl Cadence {
     pub fn new(now: Micros) -> Self {
-        Self { last_block_at: now, has_had_block: false, period: 0, usual_gap: FIRST_GAP }
+        Self { silent_since: now, usual_gap: FIRST_GAP, ..Self::default() }
     }
 
     /// Nothing could be drawn until now, so the silence was not the device's.
     pub fn excuse_silence(&mut self, now: Micros) {
-        self.last_block_at = now;
+        (self.silent_since, self.least_wait) = (now, self.period.unwrap_or(0));
     }
 
     pub fn on_block(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
+        let is_going_on = |last: &Release| DRAWING_FRACTION * (now - last.at) < last.made_in.min(last.wait);
+        let mut release = self.last.filter(is_going_on).unwrap_or_else(|| self.begin_release(now));
+        release.made_in += u64::from(bytes) * SECOND / u64::from(bytes_per_s.max(1));
+        self.period = self.period.map(|period| period.max(release.gap()));
+        self.usual_gap = self.usual_gap.max(release.gap());
+        (self.last, self.silent_since, self.least_wait) = (Some(release), now, 0);
+    }
+
+    fn begin_release(&mut self, now: Micros) -> Release {
+        let wait = (now - self.silent_since).max(self.least_wait);
+        let faded = |gap: Micros| gap * 9 / 10;
         // An outage is not the device's habit, so it must not raise the bar for the next alarm.
-        let gap = (now - self.last_block_at).min(self.longest_likely_gap());
-        self.usual_gap = gap.max(self.usual_gap * 9 / 10);
-        self.period = match self.has_had_block {
-            // A long wait for a small block was an outage, or a full pool's own choice.
-            true => gap.min(2 * u64::from(bytes) * SECOND / u64::from(bytes_per_s.max(1))),
-            // This node saw only part of the wait for the first block.
-            false => gap.max(FIRST_BRIDGE),
-        };
-        self.has_had_block = true;
-        self.last_block_at = now;
+        self.usual_gap = wait.min(self.longest_likely_gap()).max(faded(self.usual_gap));
+        self.period = self.last.map(|_| self.period.map_or(0, faded));
+        Release { at: now, wait, made_in: 0 }
     }
 
     pub fn is_overdue(&self, now: Micros) -> bool {
-        now > self.last_block_at + self.longest_likely_gap().max(LEAST_SILENCE)
+        now > self.silent_since + self.longest_likely_gap().max(LEAST_SILENCE)
     }
 
-    /// What a device of this rate releases at a time.
-    pub fn burst(&self, now: Micros, bytes_per_s: u32) -> Burst {
+    /// What a device of this rate releases at a time. Until its own period is known, it is taken to be
+    /// as slow as the `slowest` in the network.
+    pub fn burst(&self, now: Micros, bytes_per_s: u32, slowest: impl FnOnce() -> Micros) -> Burst {
+        let Some(last) = self.last else { return Burst::default() };
+        let period = self.period.unwrap_or_else(|| slowest().max(last.gap()).max(FIRST_PERIOD));
         let made_in = |time: Micros| {
             u32::try_from(time.saturating_mul(bytes_per_s.into()) / SECOND).unwrap_or(u32::MAX)
         };
-        let until_next = (self.last_block_at + self.period).saturating_sub(now);
-        // A block that is only a little late is still expected.
-        let is_expected = now < self.last_block_at + self.period * 3 / 2 + LATENESS;
-        Burst { bytes: made_in(self.period), bridge: made_in(until_next).max(is_expected.into()) }
+        let until_next = (last.at + period).saturating_sub(now);
+        // A burst that is only late is still expected.
+        let is_expected = now < last.at + 2 * period + LATENESS;
+        Burst { bytes: made_in(period), bridge: made_in(until_next).max(is_expected.into()) }
     }
 
     fn longest_likely_gap(&self) -> Micros {
@@ -79,17 +109,53 @@ mod tests {
         cadence
     }
 
+    fn burst(cadence: &Cadence, at_s: u64) -> Burst {
+        cadence.burst(at_s * SECOND, RATE, || 0)
+    }
+
     #[test]
     fn the_bridge_lasts_until_the_next_burst_whatever_the_size_of_the_last() {
         let cadence = after_blocks(&[(3, 3000), (33, 24_000)]);
-        assert_eq!(cadence.burst(43 * SECOND, RATE), Burst { bytes: 30_000, bridge: 20_000 });
-        assert_eq!(cadence.burst(64 * SECOND, RATE).bridge, 1);
-        assert_eq!(cadence.burst(79 * SECOND, RATE).bridge, 0);
+        assert_eq!(burst(&cadence, 43), Burst { bytes: 30_000, bridge: 20_000 });
+        assert_eq!([64, 94].map(|at_s| burst(&cadence, at_s).bridge), [1, 0]);
+    }
+
+    #[test]
+    fn a_burst_that_takes_several_draws_is_one_burst_and_its_gap_is_believed_at_once() {
+        let cadence = after_blocks(&[(1, 1000), (301, 100_000), (301, 100_000), (302, 100_000)]);
+        assert_eq!(burst(&cadence, 401), Burst { bytes: 300_000, bridge: 200_000 });
+        assert!(!cadence.is_overdue(700 * SECOND));
+    }
+
+    #[test]
+    fn one_early_burst_does_not_make_a_link_look_smooth() {
+        let cadence = after_blocks(&[(1, 1000), (101, 100_000), (131, 30_000)]);
+        assert_eq!(burst(&cadence, 131).bridge, 90_000);
+    }
+
+    #[test]
+    fn a_first_burst_must_last_as_long_as_the_slowest_links_do() {
+        assert_eq!(after_blocks(&[(40, 40_000)]).burst(50 * SECOND, RATE, || 300 * SECOND).bridge, 290_000);
+        let smooth = after_blocks(&[(1, 1000), (2, 1000)]);
+        assert_eq!(smooth.burst(2 * SECOND, RATE, || 300 * SECOND).bridge, RATE);
+    }
+
+    #[test]
+    fn a_time_in_which_nothing_could_be_drawn_changes_no_period() {
+        let mut bursty = after_blocks(&[(1, 1000), (61, 60_000)]);
+        bursty.excuse_silence(111 * SECOND);
+        assert_eq!(burst(&bursty, 111).bridge, 10_000);
+        bursty.on_block(121 * SECOND, 60_000, RATE);
+        assert_eq!(burst(&bursty, 121).bytes, 60_000);
+
+        let mut smooth = after_blocks(&[(1, 1000), (2, 1000)]);
+        smooth.excuse_silence(62 * SECOND);
+        smooth.on_block(62 * SECOND, 60_000, RATE);
+        assert_eq!(burst(&smooth, 62).bytes, RATE);
     }
 
     #[test]
     fn a_trickle_that_resumes_is_not_taken_for_a_burst() {
-        let cadence = after_blocks(&[(1, 1000), (2, 1000), (100, 100)]);
-        assert!(cadence.burst(100 * SECOND, RATE).bytes < RATE);
+        assert!(burst(&after_blocks(&[(1, 1000), (2, 1000), (100, 100)]), 100).bytes < RATE);
     }
 }

@@ -3,7 +3,7 @@
 use super::Link;
 use super::outbound::Settled;
 use crate::env::Env;
-use crate::levels::{Quote, Reading};
+use crate::levels::{Levels, Quote, Reading};
 use crate::wire::{Booking, Message, RelayMessage, Span, Ticket};
 use crate::{Micros, Secret};
 
@@ -24,17 +24,18 @@ impl Link {
         u32::try_from(held.saturating_sub(committed)).unwrap_or(u32::MAX)
     }
 
-    /// `last` is what has been said of this link so far.
-    pub fn reading(&mut self, env: &Env, last: Quote) -> Reading {
+    /// `None` if the link is not on the map.
+    pub fn reading(&mut self, env: &Env, levels: &Levels) -> Option<Reading> {
+        let last = levels.own(env, self.channel.peer)?;
         let level = self.is_usable(env.now).then(|| self.level(env));
-        let burst = self.intake.cadence.burst(env.now, self.spec.bytes_per_s);
+        let burst = self.intake.cadence.burst(env.now, self.spec.bytes_per_s, || levels.longest_period());
         match level {
             Some(level) => {
                 self.strain.review(env.config.limits.tuning, Quote { level, burst, ..last }, env.now)
             }
             None => self.strain = Default::default(),
         }
-        Reading { level, burst, terms: self.strain.terms }
+        Some(Reading { level, burst, terms: self.strain.terms })
     }
 
     pub fn send(&mut self, message: RelayMessage) {

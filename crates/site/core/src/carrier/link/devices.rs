@@ -34,11 +34,8 @@ impl Devices {
         &mut device.gathered
     }
 
-    /// Both ends hold a block from this device.
-    pub fn on_block(&mut self, now: Micros, number: u8) {
-        if let Some(device) = self.0.get_mut(&number) {
-            device.cadence.on_block(now, 0, 0);
-        }
+    pub fn cadence(&mut self, number: u8) -> Option<&mut Cadence> {
+        self.0.get_mut(&number).map(|device| &mut device.cadence)
     }
 
     pub fn excuse_silence(&mut self, now: Micros) {

@@ -124,10 +124,17 @@ impl Intake {
             self.install_secret(env, channel, block);
         }
         self.least_draw = HEADER_BYTES;
-        self.devices.on_block(env.now, block.offer.device);
-        self.alarm(env, AlarmKind::NoKey, self.devices.is_any_overdue(env.now));
         self.alarm(env, AlarmKind::Divergence, false);
         block.pad()
+    }
+
+    /// Learns the habits of the link, and of the device that this pad came from.
+    pub fn on_pad(&mut self, env: &mut Env, pad: &Pad, bytes_per_s: u32) {
+        self.cadence.on_block(env.now, pad.span.len, bytes_per_s);
+        if let Some(cadence) = self.devices.cadence(pad.device) {
+            cadence.on_block(env.now, pad.span.len, bytes_per_s);
+        }
+        self.alarm(env, AlarmKind::NoKey, self.devices.is_any_overdue(env.now));
     }
 
     /// `None` if any of the block's keys has been taken before.

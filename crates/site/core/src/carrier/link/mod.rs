@@ -186,7 +186,7 @@ impl Link {
 
     pub fn advance(&mut self, env: &mut Env) {
         if let Some(pad) = self.intake.advance(env, &mut self.channel) {
-            self.take_in(env.now, pad);
+            self.take_in(env, pad);
         }
         if self.pool.has_compared() {
             self.balance(env);
@@ -227,7 +227,7 @@ impl Link {
             }
             Message::Link(LinkMessage::Confirm { block, outcome }) => {
                 if let Some(pad) = self.intake.on_confirm(env, &mut self.channel, block, outcome) {
-                    self.take_in(env.now, pad);
+                    self.take_in(env, pad);
                 }
             }
             Message::Link(LinkMessage::Give(spans)) => {
@@ -254,8 +254,9 @@ impl Link {
     }
 
     /// New pad is the leader's until it gives some away.
-    fn take_in(&mut self, now: Micros, Pad { span, bytes }: Pad) {
-        self.intake.cadence.on_block(now, span.len, self.spec.bytes_per_s);
+    fn take_in(&mut self, env: &mut Env, pad: Pad) {
+        self.intake.on_pad(env, &pad, self.spec.bytes_per_s);
+        let Pad { span, bytes, .. } = pad;
         self.intake_bytes += u64::from(span.len);
         self.pool.working.insert(span, bytes);
         if self.leads() {
