@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use keybraid_cluster::Options;
 use keybraid_core::Refusal;
-use keybraid_etsi::{ClientError, Request};
+use keybraid_etsi::{ClientError, Key, Request};
 use keybraid_links::record::{self, Event};
 use keybraid_store::carve::Carving;
 
+use crate::daemon::amend_settings;
 use crate::harness::*;
 
 const ERASURE_LIMIT: Duration = Duration::from_secs(5);
@@ -28,29 +29,35 @@ async fn a_collected_key_leaves_both_nodes() {
     for _ in 0..20 {
         keys.push(pair.issue().await.0);
     }
-    let found_at = |node| {
+    let found_at = |node, keys: &[Key]| {
         let carving = carve(&net, node);
-        let pieces = |key: &keybraid_etsi::Key| {
-            key.bytes.expose().chunks(PIECE_BYTES).any(|piece| carving.yields(piece))
-        };
+        let pieces = |key: &Key| key.bytes.expose().chunks(PIECE_BYTES).any(|piece| carving.yields(piece));
         keys.iter().filter(|key| pieces(key)).count()
     };
     for end in ["n0", "n2"] {
-        until("the search finds keys that are stored", async || found_at(end) == keys.len()).await;
+        until("the search finds keys that are stored", async || found_at(end, &keys) == keys.len()).await;
     }
-    assert_eq!(found_at("n1"), 0, "a relay wrote key in transit to its disk");
+    assert_eq!(found_at("n1", &keys), 0, "a relay wrote key in transit to its disk");
 
+    // Each request on the connection shows that the reply before it was read.
     let (plain, retriable) = keys.split_at(10);
-    for key in plain {
-        pair.collect(key).await;
-    }
-    // These are kept on the disk for a while, for a retry.
-    for key in retriable {
-        let request = Request::dec_keys(&pair.master.name, &[key.id]).with_idempotency_key("once");
-        assert_eq!(pair.slave.send(&request).await.unwrap().keys().unwrap().keys, std::slice::from_ref(key));
+    let mut connection = pair.slave.endpoint.connect().await.unwrap();
+    for key in &keys {
+        let mut request = Request::dec_keys(&pair.master.name, &[key.id]);
+        if retriable.contains(key) {
+            request = request.with_idempotency_key("once");
+        }
+        assert_eq!(connection.send(&request).await.unwrap().keys().unwrap().keys, std::slice::from_ref(key));
     }
     tokio::time::sleep(ERASURE_LIMIT).await;
-    assert_eq!(["n0", "n1", "n2"].map(found_at), [0; 3]);
+    assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, plain)), [0; 3]);
+    assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, retriable)), [10, 0, 10]);
+
+    // The simulator tests the minute after which a slave has moved on. Here the pair holds too many.
+    amend_settings(&net, "n2", |n2| n2.limits.quota_keys = 1).await;
+    pair.rekey().await;
+    tokio::time::sleep(ERASURE_LIMIT).await;
+    assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, &keys)), [0; 3]);
 }
 
 #[tokio::test]

@@ -18,7 +18,6 @@ pub struct Outages {
     pub starts: Vec<(NodeId, f64)>,
     /// When a node's two machines may have been parted, or two processes may have run as one.
     pub unsettled: Vec<(NodeId, Range<f64>)>,
-    pub pauses: Vec<(NodeId, Range<f64>)>,
     /// When a second copy of a node ran, at an address that applications do not know.
     pub copies: Vec<(NodeId, Range<f64>)>,
     /// In order, times by which no fault has been in force for so long that every lost key must be back.
@@ -164,20 +163,9 @@ impl Outages {
         self.starts.iter().rfind(|(started, _)| *started == node).map_or(0.0, |(_, at_s)| *at_s)
     }
 
-    /// Infinite if it is still down.
-    pub(crate) fn next_start_s(&self, node: NodeId, after_s: f64) -> f64 {
-        let next = self.starts.iter().find(|(started, at_s)| *started == node && *at_s >= after_s);
-        next.map_or(f64::INFINITY, |(_, at_s)| *at_s)
-    }
-
     /// Whether `node` may have lost something that it wrote between these times.
     pub fn lost_write(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
         self.losses(node, from_s, to_s).any(|crash| crash.at_s >= from_s)
-    }
-
-    /// The same, for a crash that itself came between these times.
-    pub(crate) fn was_restored(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
-        self.losses(node, from_s, to_s).any(|crash| (from_s..to_s).contains(&crash.at_s))
     }
 
     /// Whether each end lost its copy of a key, issued between these times, before the other had its own back.

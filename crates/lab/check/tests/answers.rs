@@ -13,7 +13,6 @@ const AT_10_S: Exchange = Exchange {
     asked_s: 10.0,
     acknowledged_s: 10.0,
     unread: None,
-    lapsed_s: None,
     is_unconfirmed: false,
     collected_s: None,
     was_always_stored: false,
@@ -54,10 +53,21 @@ fn two_lost_disks_excuse_nothing_across_a_calm_or_for_a_key_that_stayed_on_a_dis
 }
 
 #[test]
-fn an_unread_reply_can_be_had_again_for_three_seconds() {
-    let (safety, unread) =
-        (Safety::new(Vec::new(), false), Exchange { unread: Some((AT_10_S.ends.1, 11.0)), ..AT_10_S });
-    assert_eq!([13.9, 14.0].map(|at_s| safety.excuse(at_s, &unread)), [None, Some(Excuse::HandedOver)]);
+fn an_unread_reply_can_be_had_again_until_its_slave_has_moved_on() {
+    let is_excused = |later: &[(f64, u128, bool)]| {
+        let mut safety = Safety::new(Vec::new(), false);
+        safety.limits.quota_keys = 3;
+        for &(at_s, id, is_read) in [(11.0, 0, false)].iter().chain(later) {
+            safety.wrote(at_s, 0, &[KeyId(Uuid::from_u128(id))], is_read);
+        }
+        safety.excuse(3000.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S }) == Some(Excuse::MovedOn)
+    };
+    assert!(!is_excused(&[]));
+    assert!(is_excused(&[(12.0, 1, true), (72.0, 2, true)]));
+    assert!(!is_excused(&[(12.0, 1, true), (71.9, 2, true)]));
+    assert!(!is_excused(&[(12.0, 1, false), (72.0, 1, true)]));
+    assert!(is_excused(&[(12.0, 1, false), (12.0, 2, false), (12.0, 3, false)]));
+    assert!(!is_excused(&[(12.0, 1, false), (12.0, 2, false), (12.0, 3, true)]));
 }
 
 #[test]
@@ -82,18 +92,4 @@ fn a_node_whose_calls_fail_at_once_may_not_be_silent() {
         })
     };
     assert_eq!([unanswered(true), unanswered(false)], [vec![], vec![Kind::Hang]]);
-}
-
-#[test]
-fn a_reply_after_the_time_has_run_out_is_excused_only_by_a_restored_disk_and_then_a_crash() {
-    let (restored, kept) = (crash(SLAVE, 15.0, 12.0), |at_s| crash(SLAVE, at_s, f64::INFINITY));
-    let is_excused = |crashes: &[Crash], lapsed_s| {
-        let exchange = Exchange { unread: Some((SLAVE, 16.0)), lapsed_s, ..AT_10_S };
-        after(crashes, |safety| safety.turned_away(18.0, &exchange, Denied::NotFound)).is_empty()
-    };
-    assert!(is_excused(&[restored, kept(17.0)], Some(14.0)));
-    assert!(!is_excused(&[restored, kept(17.0)], None));
-    assert!(!is_excused(&[restored], Some(14.0)));
-    assert!(!is_excused(&[crash(SLAVE, 17.0, 12.0)], Some(14.0)));
-    assert!(!is_excused(&[kept(15.0), kept(17.0)], Some(14.0)));
 }

@@ -98,8 +98,8 @@ mod planted {
     }
 
     #[test]
-    fn counting_a_pause_against_a_slave_that_missed_a_reply() {
-        is_caught(Bug::CountPausedTime, &[NeverCollected]);
+    fn finishing_a_key_as_soon_as_a_later_one_is_handed_over() {
+        is_caught(Bug::MoveOnAtOnce, &[NeverCollected]);
     }
 
     #[test]

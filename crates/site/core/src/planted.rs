@@ -19,8 +19,8 @@ pub enum Bug {
     UnmarkedSinglePath,
     /// Finish a key once its reply is written, with no evidence that it was read.
     TakeWrittenAsRead,
-    /// Let a pause use up the time that a slave has to ask again.
-    CountPausedTime,
+    /// Take one later key as the sign that a slave has moved on.
+    MoveOnAtOnce,
     /// Remember only a few of the device keys in each block.
     ForgetDeviceKeys,
     /// Reply without the standby's confirmation.

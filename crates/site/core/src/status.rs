@@ -115,4 +115,7 @@ pub struct Counters {
     /// Issued keys of which no relay saw over half.
     #[serde(default)]
     pub spread_keys: u64,
+    /// Handed over, and erased with no sign that the slave had them, since their pair held too many.
+    #[serde(default)]
+    pub unconfirmed_keys_dropped: u64,
 }

@@ -346,8 +346,7 @@ pub enum StockMessage {
     Sighted(KeyClaim, Sighting),
     /// The slave has had this key from its new home.
     Taken(KeyClaim),
-    /// The source has seen the slave ask for these at a new home, so it read no reply from the destination.
-    /// That sends back the ones whose timers it has stopped.
+    /// Only earlier releases send this, to stop a timer that they had. It is ignored.
     SoughtElsewhere(Vec<KeyId>),
 }
 

@@ -60,6 +60,11 @@ pub fn render(report: &StatusReport) -> String {
         ("keys_issued_total", "Keys given to masters.", counters.keys_issued),
         ("keys_delivered_total", "Keys given to slaves.", counters.keys_delivered),
         ("keys_expired_total", "Keys that were never collected.", counters.keys_expired),
+        (
+            "unconfirmed_keys_dropped_total",
+            "Keys that were handed over, and erased early because their pair held too many.",
+            counters.unconfirmed_keys_dropped,
+        ),
         ("single_path_keys_total", "Keys that took only one path.", counters.single_path_keys),
         ("spread_keys_total", "Keys of which no relay saw over half.", counters.spread_keys),
         ("shipments_total", "Shipments of end-to-end key.", counters.shipments),

@@ -29,10 +29,10 @@ async fn a_slave_that_hangs_up_or_gives_up_on_a_paused_node_loses_no_key() {
         net.cluster.pause(east).unwrap();
         tokio::time::sleep(Duration::from_millis(20)).await;
         ask_and_hang_up(connection, &Request::dec_keys("alice", &[key.id])).await;
-        if round == 0 {
-            tokio::time::sleep(Duration::from_secs(4)).await;
-        }
         net.cluster.resume(east).unwrap();
+        if round == 0 {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
         pair.collect(&key).await;
     }
 }
@@ -51,6 +51,22 @@ async fn a_reply_that_is_closed_on_unread_comes_again_marked() {
     }
     until("it is sent", async || net.status("east").await.counters.keys_delivered == 1).await;
     drop(connection);
+    let again = served(&pair.slave, &collect).await;
+    assert_eq!((again.keys, again.extension.possible_repeat), (vec![key], true));
+}
+
+/// As when a proxy has taken the reply, or the slave's library has while its event loop was stalled.
+#[tokio::test]
+async fn a_reply_that_is_taken_and_closed_on_late_comes_again_seconds_later() {
+    let net = Net::start(NETWORK).await;
+    let mut pair = net.pair();
+    let (key, _) = pair.issue().await;
+    let collect = Request::dec_keys("alice", &[key.id]);
+    let mut connection = pair.slave.endpoint.connect().await.unwrap();
+    connection.send(&collect).await.unwrap().keys().unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    drop(connection);
+    tokio::time::sleep(Duration::from_secs(5)).await;
     let again = served(&pair.slave, &collect).await;
     assert_eq!((again.keys, again.extension.possible_repeat), (vec![key], true));
 }

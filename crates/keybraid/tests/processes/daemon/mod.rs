@@ -59,7 +59,7 @@ async fn push(net: &Net, node: &str, update: Update) -> Reply {
     send(&operator(net, node), &Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update).unwrap())).await
 }
 
-async fn amend_settings(net: &Net, node: &str, change: impl FnOnce(&mut NodeSettings)) {
+pub async fn amend_settings(net: &Net, node: &str, change: impl FnOnce(&mut NodeSettings)) {
     let mut settings = net.cluster.settings(node).unwrap();
     change(&mut settings);
     push(net, node, Update { settings: settings.to_text().ok(), ..Update::default() })

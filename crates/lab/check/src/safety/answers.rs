@@ -1,5 +1,6 @@
 //! Holds each answer that an application got, or failed to get, to what was promised, given the outages.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Served};
@@ -10,10 +11,10 @@ use crate::{Digest, ViolationKind as Kind};
 /// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
 /// the master's node restarts.
 const RETRY_WINDOW_S: f64 = 2.0;
-/// A slave that did not read a reply may ask again for this long.
-const ASK_AGAIN_S: f64 = 3.0;
-/// A node notices a pause of this length, and then counts that time afresh.
-const NOTICED_PAUSE_S: f64 = 0.3;
+/// A slave that is sent two later keys this far apart has moved on.
+const MOVED_ON_S: f64 = 60.0;
+/// Two machines that part this soon after a reply may lose the news that it was read.
+const NEWS_S: f64 = 3.0;
 
 /// Keys that a master got in one reply, and what their pair has seen of them since.
 #[derive(Clone, Copy, Debug)]
@@ -27,14 +28,19 @@ pub struct Exchange {
     pub acknowledged_s: f64,
     /// Which node last wrote a reply with the keys that the slave failed to read, and when.
     pub unread: Option<(NodeId, f64)>,
-    /// When the slave first let its time to ask again run out, if it was sent the keys after all.
-    pub lapsed_s: Option<f64>,
     /// When the slave made the call that got it the keys.
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
     /// The driver has seen the keys on a disk of one of these nodes, each time that either started.
     pub was_always_stored: bool,
+}
+
+/// One key in a reply to a slave.
+pub(super) struct Written {
+    at_s: f64,
+    id: KeyId,
+    is_plainly_read: bool,
 }
 
 impl Safety {
@@ -145,7 +151,7 @@ impl Safety {
     pub fn may_be_undone(&self, exchange: &Exchange) -> bool {
         exchange.collected_s.is_some_and(|at_s| {
             self.outages.crashed(exchange.ends.1, at_s..f64::INFINITY)
-                || self.outages.is_unsettled(exchange.ends.1, at_s..at_s + ASK_AGAIN_S)
+                || self.outages.is_unsettled(exchange.ends.1, at_s..at_s + NEWS_S)
         })
     }
 
@@ -162,42 +168,36 @@ impl Safety {
 
     /// Why these acknowledged keys may never be collected.
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
-        let &Exchange { ends, asked_s, acknowledged_s, unread, lapsed_s, .. } = exchange;
-        let is_final = |(node, at_s)| now_s >= self.may_ask_again_until_s(node, at_s);
-        // Both nodes had rightly erased the keys, and a restored disk served them again. After one more
-        // crash, nothing need be left to tell of that reply.
-        let was_last_copy = |((node, at_s), lapsed_s)| {
-            self.outages.was_restored(node, lapsed_s, at_s) && self.outages.crashed(node, at_s..now_s)
-        };
+        let &Exchange { pair, id, ends, asked_s, acknowledged_s, unread, .. } = exchange;
         if !exchange.was_always_stored && self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
-        } else if unread.is_some_and(is_final) || unread.zip(lapsed_s).is_some_and(was_last_copy) {
-            Some(Excuse::HandedOver)
+        } else if now_s - asked_s >= self.limits.key_lifetime_s as f64 {
+            Some(Excuse::Expired)
         } else {
-            (now_s - asked_s >= self.limits.key_lifetime_s as f64).then_some(Excuse::Expired)
+            unread.is_some_and(|(_, at_s)| self.has_moved_on(pair, id, at_s)).then_some(Excuse::MovedOn)
         }
     }
 
-    /// Until when a slave may ask again for keys that `node` wrote at `at_s`.
-    pub fn may_ask_again_until_s(&self, node: NodeId, at_s: f64) -> f64 {
-        let pauses = self
-            .outages
-            .pauses
-            .iter()
-            .filter(|(paused, time)| *paused == node && time.end - time.start >= NOTICED_PAUSE_S);
-        let crashes = self.outages.crashes.iter().filter(|crash| crash.node == node);
-        let mut stops: Vec<_> = pauses.map(|(_, time)| time.clone()).collect();
-        stops.extend(crashes.map(|crash| crash.at_s..self.outages.next_start_s(node, crash.at_s)));
-        stops.sort_by(|a, b| a.start.total_cmp(&b.start));
-        let until_s = stops.iter().fold(at_s + ASK_AGAIN_S, |until_s, stop| {
-            if stop.start < until_s { until_s.max(stop.end + ASK_AGAIN_S) } else { until_s }
-        });
-        // A second copy cannot know that the slave has no way to reach it, so the time runs out there.
-        let copies = self.outages.copies.iter().filter(|(copied, _)| *copied == node);
-        let at_copy = |(_, time): &(_, Range<f64>)| {
-            Some(time.start.max(at_s) + ASK_AGAIN_S).filter(|end_s| *end_s <= time.end)
-        };
-        copies.filter_map(at_copy).fold(until_s, f64::min)
+    /// A node has written a reply with these keys to `pair`'s slave, which `is_plainly_read` or not.
+    pub fn wrote(&mut self, at_s: f64, pair: u32, ids: &[KeyId], is_plainly_read: bool) {
+        self.written.entry(pair).or_default().extend(ids.iter().map(|&id| Written {
+            at_s,
+            id,
+            is_plainly_read,
+        }));
+    }
+
+    /// Whether what the slave has been sent since `at_s`, when it last asked for this key, finishes it.
+    fn has_moved_on(&self, pair: u32, id: KeyId, at_s: f64) -> bool {
+        let since = self.written.get(&pair).into_iter().flatten().filter(|key| key.at_s >= at_s);
+        let unconfirmed =
+            BTreeSet::from_iter(since.clone().filter(|key| !key.is_plainly_read).map(|key| key.id));
+        let mut later = since.filter(|key| key.id > id && key.at_s > at_s);
+        let first = later.next();
+        unconfirmed.len() > self.limits.quota_keys as usize
+            || first.is_some_and(|first| {
+                later.any(|key| key.id != first.id && key.at_s >= first.at_s + MOVED_ON_S)
+            })
     }
 
     /// Why a key may be uncollected when a run ends at `end_s`.
@@ -213,7 +213,6 @@ impl Safety {
             asked_s: at_s,
             acknowledged_s: at_s,
             unread: None,
-            lapsed_s: None,
             collected_s: None,
             is_unconfirmed: false,
             was_always_stored: false,

@@ -57,6 +57,7 @@ pub struct Safety {
     /// Keys whose collection is reported apart, and whether it has been.
     followed: FxHashMap<KeyId, (Issued, bool)>,
     accounts: FxHashMap<u32, Account>,
+    written: FxHashMap<u32, Vec<answers::Written>>,
     ids: Repeats,
     /// A digest, labelled with its time and pair.
     keys: Repeats,
@@ -75,6 +76,7 @@ impl Safety {
             last_ids: FxHashMap::default(),
             followed: FxHashMap::default(),
             accounts: FxHashMap::default(),
+            written: FxHashMap::default(),
             ids: Repeats::new(0),
             keys: Repeats::new(64),
         }

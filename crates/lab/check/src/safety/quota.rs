@@ -13,8 +13,6 @@ use crate::{Outages, ViolationKind};
 const EXPIRY_LAG_S: f64 = 1.2;
 /// Collected keys are reported after 1.4 s, on such a tick.
 const REPORT_LAG_S: f64 = 1.7;
-/// Those that the slave may ask for again are reported after 3 s, on such a tick.
-const LINGERING_LAG_S: f64 = 3.3;
 /// A report that a fault has swallowed is sent again after 5 s.
 const RESEND_LAG_S: f64 = 5.0;
 
@@ -42,8 +40,6 @@ struct Keys {
     outlive_restarts: bool,
     /// When the slave got them, or was told that they are gone.
     finished_s: Option<f64>,
-    /// The slave may ask for them again.
-    lingers: bool,
 }
 
 impl Safety {
@@ -56,7 +52,6 @@ impl Safety {
             issued_by_s: f64::INFINITY,
             outlive_restarts,
             finished_s: None,
-            lingers: false,
         };
         account.in_doubt.insert(number, keys);
         account.ends = Some((node, request.slave_node));
@@ -73,14 +68,7 @@ impl Safety {
         }
         let ends = account.in_doubt.remove(&number).map_or(account.ends, |keys| keys.ends);
         for (id, _) in reply.iter().flat_map(|served| &served.keys) {
-            let key = Keys {
-                count: 1,
-                ends,
-                issued_by_s: at_s,
-                outlive_restarts,
-                finished_s: None,
-                lingers: false,
-            };
+            let key = Keys { count: 1, ends, issued_by_s: at_s, outlive_restarts, finished_s: None };
             account.keys.entry(*id).or_insert(key);
         }
         if matches!(reply, Err(Denied::Refused(Refusal::Quota))) {
@@ -98,12 +86,10 @@ impl Safety {
         call.and_modify(|keys| keys.issued_by_s = keys.issued_by_s.min(at_s));
     }
 
-    /// The slave has these keys, or has been told that they are gone. They `linger` if it may ask again.
-    pub fn finished(&mut self, at_s: f64, pair: u32, ids: &[KeyId], linger: bool) {
+    /// The slave has these keys, or has been told that they are gone.
+    pub fn finished(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
         let account = self.accounts.entry(pair).or_default();
-        ids.iter().for_each(|id| {
-            _ = account.keys.entry(*id).and_modify(|key| (key.finished_s, key.lingers) = (Some(at_s), linger))
-        });
+        ids.iter().for_each(|id| _ = account.keys.entry(*id).and_modify(|key| key.finished_s = Some(at_s)));
     }
 
     /// When enough keys will have expired or been reported to leave room for `wanted` more, if not yet.
@@ -143,12 +129,15 @@ impl Keys {
         }
         let expired_by_s = self.issued_by_s.max(restarted_s) + lifetime_s + EXPIRY_LAG_S;
         let Some(finished_s) = self.finished_s else { return expired_by_s };
-        let lag_s = if self.lingers { LINGERING_LAG_S } else { REPORT_LAG_S };
         let since_s = finished_s.max(restarted_s);
         let interruptions = outages.spans.iter().filter(|outage| outage.parts(ends));
-        let reported_by_s = interruptions.fold(since_s + lag_s, |due_s, outage| {
+        let reported_by_s = interruptions.fold(since_s + REPORT_LAG_S, |due_s, outage| {
             let resent_s = outage.to_s + RESEND_LAG_S;
-            if outage.from_s < due_s && since_s < resent_s { due_s.max(resent_s + lag_s) } else { due_s }
+            if outage.from_s < due_s && since_s < resent_s {
+                due_s.max(resent_s + REPORT_LAG_S)
+            } else {
+                due_s
+            }
         });
         // A crash before the report can undo a collection, and the key then waits to expire.
         let is_undone = outages.crashed(ends.1, finished_s..reported_by_s);

@@ -37,6 +37,8 @@ pub(super) struct Clients {
     echoes: HashMap<RequestId, Vec<usize>>,
     echoes_made: usize,
     pub healed_at: Micros,
+    /// Every slave has moved on from the keys that it collected before then.
+    pub moved_on_from: Micros,
     slowness: u64,
     rng: ChaCha8Rng,
 }
@@ -89,9 +91,16 @@ impl Clients {
             echoes: HashMap::default(),
             echoes_made: 0,
             healed_at: trial.healed_at,
+            moved_on_from: 0,
             slowness: trial.slowness,
             rng: trial.rng.clone(),
         }
+    }
+
+    /// Every pair is to prove once more, from `at`, that it gets keys.
+    pub fn rekey_again(&mut self, at: Micros) {
+        self.progress.fill(Progress { since: at, ..Progress::default() });
+        (0..self.pairs.len()).for_each(|pair| self.timers.add(at, Timer::NewOrder { pair }));
     }
 
     pub fn next_at(&self) -> Micros {
@@ -141,11 +150,18 @@ impl Clients {
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
         let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
-        if step == Step::Collect && delivery == Delivery::Unread && reply.is_ok() {
+        if step != Step::Issue && delivery != Delivery::Broken && reply.is_ok() {
             let order = &mut self.orders[index];
-            let earlier = order.unread.replace((node, lab.world.now()));
-            let until_s = earlier.map(|(node, at)| lab.safety.may_ask_again_until_s(node, seconds(at)));
-            order.lapsed_s = order.lapsed_s.or(until_s.filter(|until_s| *until_s <= lab.now_s()));
+            let has_token = step == Step::Collect && order.token.is_some();
+            lab.safety.wrote(
+                lab.now_s(),
+                order.pair as u32,
+                &order.ids,
+                delivery == Delivery::Whole && !has_token,
+            );
+            if delivery == Delivery::Unread {
+                order.unread = Some((node, lab.world.now()));
+            }
         }
         if step != Step::Issue {
             return;
@@ -189,12 +205,12 @@ impl Clients {
             }
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
                 lab.safety.turned_away(seconds(now), &order.exchange(), denied);
-                lab.safety.finished(seconds(now), order.pair as u32, &order.ids, false);
+                lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
                 self.orders[call.order].close();
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
             (Step::Collect, None) if call.delivery == Delivery::Unread => {
-                let timeout = pick(&mut self.rng, &[300 * MILLISECOND, 4 * SECOND]);
+                let timeout = pick(&mut self.rng, &[300 * MILLISECOND, 8 * SECOND]);
                 self.later(now, timeout, Step::Collect, call.order)
             }
             (Step::Collect, _) => self.later(now, 300 * MILLISECOND, Step::Collect, call.order),
@@ -344,12 +360,7 @@ impl Clients {
         lab.safety.handed_over(seconds(now), pair, &order.ids, served);
         order.is_unconfirmed = call.delivery == Delivery::Unconfirmed;
         if !order.has_travelled {
-            lab.safety.finished(
-                seconds(now),
-                pair,
-                &order.ids,
-                order.is_unconfirmed || order.token.is_some(),
-            );
+            lab.safety.finished(seconds(now), pair, &order.ids);
         }
         coverage.add_if(call.node != slave_node, Reached::CollectedAtNewHome);
         if let Some((writer, unread_at)) = order.unread.filter(|_| order.token.is_none()) {
@@ -368,7 +379,8 @@ impl Clients {
             outages.lost_write(slave_node, acknowledged_s, asked_s),
             Reached::CollectedAfterSlaveNodeLostIt,
         );
-        self.progress[order.pair].rekeys_since_healed += u32::from(order.asked_at >= self.healed_at);
+        let progress = &mut self.progress[order.pair];
+        progress.rekeys_since_healed += u32::from(order.asked_at >= self.healed_at.max(progress.since));
         (order.collected_at, order.collected_from) = (Some(call.made_at), Some(call.node));
         order.close();
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());

@@ -30,8 +30,6 @@ pub(super) struct Order {
     pub was_on_no_disk: bool,
     /// Which node last wrote a reply with the keys that the slave failed to read, and when.
     pub unread: Option<(NodeId, Micros)>,
-    /// When the slave first let its time to ask again run out, if it was sent the keys after all.
-    pub lapsed_s: Option<f64>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
     pub collected_from: Option<NodeId>,
@@ -67,7 +65,6 @@ impl Order {
             asked_s: seconds(self.asked_at),
             acknowledged_s: seconds(self.acknowledged_at),
             unread: self.unread.map(|(node, at)| (node, seconds(at))),
-            lapsed_s: self.lapsed_s,
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
             was_always_stored: !self.was_on_no_disk,

@@ -27,7 +27,6 @@ pub(super) fn planned(faults: &[Planned], standbys: &[NodeId]) -> Outages {
     }
     Outages {
         spans: faults.iter().filter_map(outage).collect(),
-        pauses: faults.iter().filter_map(pause).collect(),
         copies: faults.iter().filter_map(copy).collect(),
         unsettled: faults.iter().filter_map(|planned| unsettling(planned, standbys)).collect(),
         calms,
@@ -62,11 +61,6 @@ fn outage(planned: &Planned) -> Option<Outage> {
         to_s: seconds(planned.over_by()),
         grace_s: seconds(grace),
     })
-}
-
-fn pause(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
-    let Fault::Pause(node) = planned.fault else { return None };
-    Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
 }
 
 fn copy(planned: &Planned) -> Option<(NodeId, Range<f64>)> {

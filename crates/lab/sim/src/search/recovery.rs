@@ -20,6 +20,8 @@ const REKEYS_AS_PROOF: u32 = 2;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     pub rekeys_since_healed: u32,
+    /// Rekeys that began earlier do not count either.
+    pub since: Micros,
     /// Its usual request was last answered with `quota`.
     pub at_quota: bool,
 }
@@ -87,9 +89,18 @@ impl Clients {
         lab.safety.may_be_undone(&order.exchange()).then_some(Excuse::CollectionUndone).or(stranded)
     }
 
-    /// The collected orders whose keys are still on a disk, each with one node that has them.
+    /// Whether its slave has given a sign that finishes its keys.
+    fn is_finished(&self, order: &Order) -> bool {
+        let habits = &self.pairs[order.pair];
+        let has_moved_on = order.collected_at < Some(self.moved_on_from)
+            && habits.servable
+            && self.moving.times_moved(&habits.request.slave) == 0;
+        has_moved_on || !order.is_unconfirmed && order.token.is_none()
+    }
+
+    /// The finished orders whose keys are still on a disk, each with one node that has them.
     fn unerased(&self, lab: &Lab) -> Vec<(NodeId, &Order)> {
-        let orders = self.orders.iter().enumerate();
+        let orders = self.orders.iter().enumerate().filter(|(_, order)| self.is_finished(order));
         let samples: HashMap<_, _> =
             orders.filter_map(|(index, order)| Some((order.sample?, index))).collect();
         let ends: BTreeSet<_> =

@@ -22,6 +22,8 @@ const CHECK_EVERY: Micros = 500 * MILLISECOND;
 const STORM_PACKETS_PER_NODE: usize = 20_000;
 /// In one seed of this many, every device serves keys again, from start to end.
 const REPEATING_DEVICES_EVERY: u64 = 5;
+/// One seed in this many runs on until its slaves have moved on, which takes a minute.
+const MOVING_ON_EVERY: u64 = 16;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Verdict {
@@ -60,6 +62,9 @@ impl Trial {
         if let Some(room_at) = room_at {
             run.lab.safety.use_excuse(Excuse::QuotaFull);
             run.recover(room_at, false);
+        }
+        if self.scenario.seed % MOVING_ON_EVERY == 2 {
+            run.move_on();
         }
 
         let Run { mut lab, clients, coverage, .. } = run;
@@ -110,6 +115,17 @@ impl Run {
             }
         }
         None
+    }
+
+    /// Has every pair rekey twice more, a minute apart, which must finish every key that it had.
+    fn move_on(&mut self) {
+        let began = self.lab.world.now();
+        for (wait, moved_on_from) in [(3 * SECOND, 0), (60 * SECOND, began)] {
+            let at = self.lab.world.now() + wait;
+            self.clients.rekey_again(at);
+            self.clients.moved_on_from = moved_on_from;
+            self.recover(at, false);
+        }
     }
 
     fn unfit_node(&self) -> Option<String> {

@@ -84,7 +84,7 @@ fn a_delivery_that_a_crash_left_in_doubt_is_marked() {
 }
 
 #[test]
-fn an_idempotency_key_makes_retries_exact_until_soon_after_collection() {
+fn an_idempotency_key_makes_retries_exact_until_the_slave_has_moved_on() {
     let mut net = Net::warm();
     let pair = Pair::a_to_b().with(|request| (request.count, request.retry) = (3, Some([1; 16])));
     assert!(net.call(A, Request::Issue(pair.request.clone()), Delivery::Unread).is_none());
@@ -94,11 +94,13 @@ fn an_idempotency_key_makes_retries_exact_until_soon_after_collection() {
     assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
 
     assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
-    net.wait(2 * SECOND);
-    assert!(net.collect(&pair, &keys).is_ok());
-    assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+    for _ in 0..2 {
+        net.wait(20 * SECOND);
+        assert!(!net.collect(&pair, &keys).unwrap().possible_repeat);
+        assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+    }
 
-    net.wait(10 * SECOND);
+    net.rekey_for(62 * SECOND, &Pair::a_to_b());
     assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
 }
 
@@ -114,7 +116,8 @@ fn a_retry_gets_its_key_although_the_slaves_node_has_crashed_since_the_reply() {
         net.restart(&[B], DiskFate::Kept);
         net.wait(2 * SECOND);
         assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
-        net.within(4 * SECOND, |net| wait < MILLISECOND || !net.disk_holds(B, keys.keys[0].1.expose()));
+        net.rekey_for(65 * SECOND, &Pair::a_to_b());
+        assert!(!net.disk_holds(B, keys.keys[0].1.expose()));
     }
 }
 

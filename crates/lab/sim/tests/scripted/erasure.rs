@@ -28,7 +28,7 @@ fn a_collected_key_leaves_both_disks_within_five_seconds() {
         |net: &Net| EVERY_NODE.into_iter().filter(|node| net.disk_holds(*node, key)).collect::<Vec<_>>();
     assert_eq!(holders(&net), [A, B], "both ends hold it, and no relay does");
 
-    net.collect(&pair, &keys).unwrap();
+    net.collect(&Pair::a_to_b(), &keys).unwrap();
     net.within(4 * SECOND, |net| holders(net).is_empty());
 }
 

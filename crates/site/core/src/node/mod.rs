@@ -296,6 +296,6 @@ impl Node {
         witnesses.advance(env, stocks.serials());
         self.notes_for_others.advance(env);
         carrier.each_link(|link| link.on_progress());
-        stocks.on_progress(env);
+        stocks.on_progress();
     }
 }

@@ -4,7 +4,7 @@ use super::context::{Common, Context, Order};
 use super::destination::Destination;
 use super::forwarding;
 use super::landing::Landing;
-use super::ledger::{Ending, Ledger};
+use super::ledger::{Account, Ending, Ledger};
 use super::ledger_sync::LedgerSync;
 use super::restoring::Restoring;
 use super::shared::Shared;
@@ -83,8 +83,9 @@ impl End {
     }
 
     /// Returns whether to wait for a count of collected keys that is no older than `since`.
-    pub fn recount(&mut self, now: Micros, since: Micros) -> bool {
-        self.ledger_sync.recount(now, since, &mut self.shared)
+    pub fn recount(&mut self, env: &mut Env, since: Micros) -> bool {
+        self.connect(env);
+        self.ledger_sync.recount(env.now, since, &mut self.shared)
     }
 
     pub fn expect(&mut self, env: &mut Env) {
@@ -232,13 +233,7 @@ impl End {
             (StockMessage::Taken(claim), Role::Source(_)) => {
                 forwarding::on_taken(env, &mut common.ledger, shared.id, &claim)
             }
-            (StockMessage::SoughtElsewhere(mut ids), Role::Destination(_)) => {
-                ids.retain(|id| common.ledger.on_sought_elsewhere(env, shared.id, *id));
-                shared.send(StockMessage::SoughtElsewhere(ids));
-            }
-            (StockMessage::SoughtElsewhere(ids), Role::Source(_)) => {
-                ids.into_iter().for_each(|id| common.ledger.on_called_off(shared.id, id))
-            }
+            (StockMessage::SoughtElsewhere(_), _) => {}
             // These are for the other end.
             (StockMessage::Bind(_) | StockMessage::Renumber(_) | StockMessage::Borrow, Role::Source(_))
             | (StockMessage::KnownMoves(_) | StockMessage::Sighted(..), Role::Source(_))
@@ -314,7 +309,7 @@ impl End {
         let has_work = |source: &Source| {
             source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.is_top_up_due(now))
         };
-        account.is_some_and(|account| !account.to_report.is_empty())
+        account.is_some_and(Account::has_news)
             || self.shared.channel.has_output()
             || self.shared.is_asked_for_secret(now)
             || self.is_shipping()
@@ -367,7 +362,7 @@ impl End {
         if let Role::Destination(destination) = &mut self.role {
             destination.confirm_durable(cx.env, shared);
         }
-        self.ledger_sync.report_finished(cx.env.now, &mut cx.common.ledger, shared);
+        self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
         shared.channel.flush(cx.env, None);
     }

@@ -2,11 +2,11 @@
 //!
 //! No node knows for sure whose a stored key is until its slave names it, so nothing moves ahead of
 //! need. The new home then asks the key's source and the slave's former homes, and any that has it
-//! ships it. They keep their copies until the slave has read the reply, so the new home's is only a **guest**.
+//! ships it. They keep their copies until it is finished, so the new home's is only a **guest**.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ledger::{Ending, Ledger, StoredKey};
+use super::ledger::{Ending, Ledger, State, StoredKey};
 use crate::env::{Env, MAX_WAITING};
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
 use crate::{AuditEntry, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND};
@@ -61,7 +61,7 @@ impl Seeker {
         self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.claim == *claim)
     }
 
-    /// Asks after a key that is not here. The slave must have moved here. A refusal may not last.
+    /// Asks after a key that is not here, if its slave has moved here. A refusal may not last.
     ///
     /// `tell` sends a message in a stock's session, or returns false if there is none yet.
     pub fn seek(
@@ -214,12 +214,13 @@ pub(super) fn sight(
     let held = ledger.get(stock, untagged).filter(|held| held.stored.key.is_some())?;
     if !ledger.is_claimed_rightly(env, stock, claim) {
         Some(Sighting::WrongPair)
-    } else if held.handover.is_read {
+    } else if matches!(held.state, State::Read(_)) {
         Some(Sighting::Finished)
     } else if ledger.may_be_stale(env, stock, untagged) {
         None
     } else {
-        ledger.call_off_handover(env, stock, untagged);
+        // The new home reports nothing until the key is finished, which may take later keys of the pair.
+        ledger.leave_quota(stock, untagged);
         Some(Sighting::Coming)
     }
 }

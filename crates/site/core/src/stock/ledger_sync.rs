@@ -1,7 +1,9 @@
 //! Keeps the two nodes' ledgers in step, for one session: compares them, and reports finished keys.
 
+use std::mem::take;
+
 use super::context::Common;
-use super::ledger::{Account, Ledger, Listing};
+use super::ledger::{Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
@@ -65,8 +67,7 @@ impl LedgerSync {
         };
         theirs.add(ledger.account(shared.id), held, missing);
         let Some(complete_to) = complete_to else { return };
-        self.restoring.owed =
-            ledger.reconcile(env, shared.id, Listing { complete_to, ..std::mem::take(theirs) });
+        self.restoring.owed = ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
         self.session = Session::InStep;
         if shared.channel.leads {
             serials.pass(shared.id.destination, ledger.account(shared.id).complete_to.serial());
@@ -75,7 +76,10 @@ impl LedgerSync {
 
     /// Returns whether to wait for a count of collected keys that is no older than `since`.
     pub fn recount(&mut self, now: Micros, since: Micros, shared: &mut Shared) -> bool {
-        if !self.is_in_step() || self.recounted_as_of >= Some(since) {
+        if !self.is_in_step() {
+            return now < since + RECOUNT_WITHIN;
+        }
+        if self.recounted_as_of >= Some(since) {
             return false;
         }
         let asked_at = *self.recounting_since.get_or_insert_with(|| {
@@ -86,10 +90,8 @@ impl LedgerSync {
     }
 
     pub fn on_recount(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let collected = ledger.take_collected(shared.id);
-        collected.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Collected(ids.to_vec())));
         self.report_at = Some(now);
-        self.report_finished(now, ledger, shared);
+        self.report(now, ledger, shared);
         shared.send(StockMessage::Recounted);
     }
 
@@ -97,18 +99,22 @@ impl LedgerSync {
         self.recounted_as_of = self.recounting_since.take();
     }
 
-    pub fn report_finished(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let Account { to_report: finished, report_by, .. } = ledger.account(shared.id);
-        if finished.is_empty() {
-            (self.report_at, *report_by) = (None, None);
+    pub fn report(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
+        let account = ledger.account(shared.id);
+        if !account.has_news() {
+            self.report_at = None;
             return;
         }
         let due = *self.report_at.get_or_insert(now + REPORT_DELAY);
         let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
-        if is_going_anyway || finished.len() >= REPORT_BATCH || now >= due.min(report_by.unwrap_or(due)) {
+        if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due {
+            let (mut collected, finished) = (take(&mut account.collected), take(&mut account.finished));
+            collected.retain(|id| !shared.channel.leads && ledger.get(shared.id, *id).is_some());
+            collected
+                .chunks(IDS_PER_REPORT)
+                .for_each(|ids| shared.send(StockMessage::Collected(ids.to_vec())));
             finished.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
-            finished.clear();
-            (self.report_at, *report_by) = (None, None);
+            self.report_at = None;
         }
     }
 }

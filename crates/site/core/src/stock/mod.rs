@@ -2,13 +2,15 @@
 //!
 //! A stock's [`source`] sends key by [`shipping`], and its [`destination`] takes it by [`landing`].
 //! The source cuts its [`lots`] into keys, which both enter in their [`ledger`] and keep in step by
-//! [`ledger_sync`]. This file finds the stock that each input is for.
+//! [`ledger_sync`]. Applications' calls come in by [`for_masters`] and [`for_slaves`]. This file finds
+//! the stock that each other input is for.
 
 mod context;
 mod destination;
 mod end;
+mod for_masters;
+mod for_slaves;
 mod forwarding;
-mod hand_over;
 mod landing;
 mod ledger;
 mod ledger_sync;
@@ -22,7 +24,8 @@ mod table;
 
 use context::{Common, Context};
 pub(crate) use context::{Order, StockEvent};
-pub(crate) use hand_over::{Finding, Quota};
+pub(crate) use for_masters::Quota;
+pub(crate) use for_slaves::Finding;
 use ledger::Ledger;
 pub(crate) use ledger::{Ending, Replay};
 use table::Table;
@@ -172,10 +175,7 @@ impl Stocks {
     }
 
     /// A sync has finished, a witness has answered or a timer is due.
-    pub fn on_progress(&mut self, env: &mut Env) {
-        while let Some(stock) = self.common.ledger.next_erased(env) {
-            self.table.activate(env, stock);
-        }
+    pub fn on_progress(&mut self) {
         self.table.activate_waiting();
     }
 
@@ -214,9 +214,6 @@ impl Stocks {
 
     /// Runs every stock that has had news. Returns whether there were any.
     pub fn advance(&mut self, env: &mut Env, carrier: &mut Carrier) -> bool {
-        for (stock, message) in self.common.ledger.news.drain(..) {
-            self.table.activate(env, stock).tell(env, message);
-        }
         let mut cx = Context { env, carrier, common: &mut self.common };
         self.table.run_active(|end| end.advance(&mut cx))
     }

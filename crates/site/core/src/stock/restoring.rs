@@ -108,7 +108,9 @@ impl Restoring {
             }
         }
         let held = |id: &KeyId| Some((*id, copy(&cx.common.ledger, shared, *id)?.key.as_ref()?));
-        let mut unsent = self.owed.difference(&on_their_way).filter_map(held).peekable();
+        // The newest go first, since a slave has most likely had the rest.
+        let mut unsent =
+            self.owed.iter().rev().filter(|id| !on_their_way.contains(id)).filter_map(held).peekable();
         let (_, first_key) = unsent.peek()?;
         let least = first_key.len() as u32 + payload::overhead(shared.id, false);
         let query = Query {

@@ -1,7 +1,7 @@
 //! Whom uncollected keys hold up.
 
 use keybraid_core::{AlarmKind, Limits, Refusal, SECOND};
-use keybraid_sim::world::{Delivery, Fault};
+use keybraid_sim::world::{Delivery, DiskFate, Fault};
 
 use crate::net::*;
 
@@ -62,4 +62,36 @@ fn a_repeat_does_not_keep_a_key_counted_where_no_recount_can_be_had() {
     }
     net.begin(Fault::Pause(B));
     assert_ne!(refusal(&net.ask(&pair)), Some(Refusal::Quota));
+}
+
+#[test]
+fn a_key_that_its_slave_has_had_is_not_counted_again_after_a_restart() {
+    for restarted in [&[A][..], &[A, B]] {
+        let (mut net, plain) = (with_quota(10), to_slave(0, B, 10));
+        net.rekey(&plain.clone().with(|request| request.retry = Some([1; 16])));
+        net.wait(SECOND);
+        net.restart(restarted, DiskFate::Kept);
+        net.within(5 * SECOND, |net| {
+            let reply = net.try_ask(&plain);
+            assert_ne!(reply.as_ref().and_then(refusal), Some(Refusal::Quota));
+            reply.is_some_and(|reply| reply.is_ok())
+        });
+    }
+}
+
+#[test]
+fn abandoned_keys_leave_the_quota_once_a_later_one_is_collected_and_are_never_evicted() {
+    for node in [A, B] {
+        let (mut net, one) = (with_quota(10), to_slave(0, node, 1));
+        let mut abandoned = Vec::new();
+        while let Ok(keys) = net.ask(&to_slave(0, node, 9)) {
+            abandoned.push(keys);
+            assert!(net.try_rekey(&one).is_ok() || abandoned.len() == 12);
+        }
+        // Ten quotas are all the memory that a master may take, but for its other pairs' few batches.
+        assert_eq!((abandoned.len(), refusal(&net.ask(&one))), (12, Some(Refusal::Quota)));
+        net.rekey(&to_slave(1, node, 10));
+        abandoned.iter().for_each(|keys| assert!(net.collect(&one, keys).is_ok()));
+        net.rekey(&one);
+    }
 }

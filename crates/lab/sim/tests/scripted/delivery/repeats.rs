@@ -1,6 +1,6 @@
-//! A slave that does not read its reply, and has no `Idempotency-Key`.
+//! When a key that has been written to its slave is finished.
 
-use keybraid_core::{Denied, MILLISECOND, NodeId, SECOND, Served, Side};
+use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, SECOND, Served, Side};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
 
@@ -26,55 +26,102 @@ fn move_slave(net: &mut Net, mover: &mut Mover, from: NodeId, to: NodeId) {
     net.wait(MILLISECOND);
 }
 
+/// Whether both disks hold the key, once any erasure has had its 5 s.
+fn is_kept(net: &mut Net, keys: &Served) -> bool {
+    net.wait(5 * SECOND);
+    let is_kept = [A, B].iter().all(|node| net.disk_holds(*node, keys.keys[0].1.expose()));
+    assert!(is_kept || is_erased(net, keys));
+    is_kept
+}
+
 #[test]
-fn the_same_slave_may_ask_again_for_three_seconds_and_is_told_of_the_repeat() {
+fn the_same_slave_may_ask_again_much_later_and_is_told_of_the_repeat() {
     let (mut net, pair, keys) = unread();
-    net.wait(2900 * MILLISECOND);
+    net.wait(3000 * SECOND);
     let stranger = pair.clone().with(|request| request.slave = "stranger".into());
     assert_eq!(net.collect(&stranger, &keys).unwrap_err(), Denied::WrongPair);
     assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
     assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+    assert!(!is_kept(&mut net, &keys));
 }
 
 #[test]
-fn with_no_evidence_a_key_still_leaves_both_disks_in_time() {
-    let (mut net, pair, keys) = unread();
-    net.within(4 * SECOND, |net| is_erased(net, &keys));
-    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
-}
-
-#[test]
-fn the_time_starts_again_after_a_pause() {
-    for pause in [400 * MILLISECOND, 60 * SECOND] {
+fn a_key_is_finished_by_two_later_ones_a_minute_apart_even_across_a_restart() {
+    for restart in [false, true] {
         let (mut net, pair, keys) = unread();
-        net.wait(2500 * MILLISECOND);
-        let paused = net.begin(Fault::Pause(B));
-        net.wait(pause);
-        net.end(paused);
-        net.wait(2900 * MILLISECOND);
+        net.wait(100 * SECOND);
+        if restart {
+            net.restart(&[A, B], DiskFate::Kept);
+            net.wait(5 * SECOND);
+        }
+        net.rekey(&pair);
+        net.wait(59 * SECOND);
+        net.rekey(&pair);
+        assert!(is_kept(&mut net, &keys));
+        net.rekey(&pair);
+        assert!(!is_kept(&mut net, &keys));
+        assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+    }
+}
+
+#[test]
+fn only_new_and_later_keys_of_the_pair_since_it_last_asked_show_that_a_slave_has_moved_on() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let [first, second, keys] = [(); 3].map(|()| net.ask(&pair).unwrap());
+    let later = net.ask(&pair).unwrap();
+    let mut batch = keys.clone();
+    batch.keys.extend(later.keys.clone());
+    net.collect_with(&pair, &batch, Delivery::Unread);
+    for earlier in [first, second] {
+        net.collect(&pair, &earlier).unwrap();
+        net.collect_with(&pair, &later, Delivery::Unread);
+        net.rekey(&Pair::new(1, A, B));
+        net.wait(70 * SECOND);
+    }
+    for _ in 0..2 {
+        net.rekey(&pair);
+        assert!(is_kept(&mut net, &keys));
+        net.collect_with(&pair, &keys, Delivery::Unread);
+        net.wait(70 * SECOND);
+    }
+}
+
+#[test]
+fn past_a_quota_of_such_keys_the_oldest_goes_and_is_counted() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 3, ..Limits::default() });
+    let pair = Pair::a_to_b();
+    let all = [(); 4].map(|()| {
+        let keys = net.ask(&pair).unwrap();
+        net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap()
+    });
+    assert_eq!(all.map(|keys| is_kept(&mut net, &keys)), [false, true, true, true]);
+    assert_eq!((net.status(B).counters.unconfirmed_keys_dropped, net.status(A).uncollected_keys), (1, 0));
+}
+
+#[test]
+fn with_no_other_sign_a_key_goes_when_its_lifetime_ends() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 60, ..Limits::default() });
+    let pair = Pair::a_to_b();
+    let keys = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &keys, Delivery::Unread);
+    net.wait(54 * SECOND);
+    assert_eq!([(); 2].map(|()| is_kept(&mut net, &keys)), [true, false]);
+    assert_eq!(net.status(A).counters.keys_expired, 0);
+}
+
+#[test]
+fn a_pause_a_restart_or_a_second_copy_finishes_nothing() {
+    let kill = |disk| Fault::Kill(B, Crash { disk, ..Crash::default() });
+    let copy = Fault::SecondCopy { node: B, copy_is_left: true };
+    for fault in [Fault::Pause(B), kill(DiskFate::Kept), kill(DiskFate::Empty), copy] {
+        let (mut net, pair, keys) = unread();
+        net.wait(SECOND);
+        let fault = net.begin(fault);
+        net.wait(20 * SECOND);
+        net.end(fault);
+        net.wait(20 * SECOND);
         assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
     }
-}
-
-#[test]
-fn the_time_starts_again_after_a_restart_with_any_disk() {
-    for lose_disk in [false, true] {
-        let (mut net, pair, keys) = unread();
-        net.wait(2500 * MILLISECOND);
-        let down = net.kill(B, if lose_disk { DiskFate::Empty } else { DiskFate::Kept });
-        net.wait(20 * SECOND);
-        net.end(down);
-        net.wait(2900 * MILLISECOND);
-        assert!(net.collect_within(SECOND, &pair, &keys).possible_repeat);
-    }
-}
-
-#[test]
-fn a_restart_does_not_keep_a_key_that_was_handed_over_for_its_whole_lifetime() {
-    let (mut net, _, keys) = unread();
-    net.wait(SECOND);
-    net.restart(&[B], DiskFate::Kept);
-    net.within(5 * SECOND, |net| is_erased(net, &keys));
 }
 
 #[test]
@@ -92,55 +139,9 @@ fn once_a_reply_with_a_token_is_read_only_that_token_gets_it_again() {
     assert!(net.collect_within(5 * SECOND, &with(1), &keys).possible_repeat);
 }
 
-/// The disk is too recent for the witnesses to know it for old, and the source has erased the key.
-#[test]
-fn a_key_that_an_old_disk_brings_back_gets_its_time_again_if_it_is_served() {
-    let (mut net, pair, keys) = unread();
-    net.wait(2900 * MILLISECOND);
-    let old_disk = net.back_up();
-    net.within(SECOND, |net| is_erased(net, &keys));
-    let source_is_down = net.kill(A, DiskFate::Kept);
-    net.restart(&[B], old_disk);
-    net.wait(300 * MILLISECOND);
-    assert!(net.collect_with(&pair, &keys, Delivery::Unread).is_none());
-    net.end(source_is_down);
-    net.wait(2 * SECOND);
-    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
-}
-
-#[test]
-fn the_source_keeps_a_key_for_as_long_as_a_crash_could_start_its_time_again() {
-    for restart_source in [false, true] {
-        let (mut net, pair, keys) = unread();
-        net.wait(2900 * MILLISECOND);
-        let slow = net.begin(Fault::SlowDisk { node: B, sync_time: 10 * SECOND });
-        net.wait(SECOND);
-        if restart_source {
-            net.restart(&[A], DiskFate::Kept);
-        }
-        net.wait(SECOND);
-        net.end(slow);
-        net.restart(&[B], DiskFate::Kept);
-        net.wait(2 * SECOND);
-        assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
-        net.within(4 * SECOND, |net| is_erased(net, &keys));
-    }
-}
-
-#[test]
-fn the_time_does_not_run_at_a_second_copy_while_the_slave_may_be_calling_the_first() {
-    let (mut net, pair, keys) = unread();
-    net.wait(SECOND);
-    let copy = net.begin(Fault::SecondCopy { node: B, copy_is_left: true });
-    net.wait(10 * SECOND);
-    net.end(copy);
-    net.wait(2900 * MILLISECOND);
-    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
-}
-
 /// The machine that was cut off ends up with the later disk, since its partner's is restored.
 #[test]
-fn the_time_does_not_run_at_a_machine_that_cannot_reply() {
+fn a_machine_that_cannot_reply_finishes_nothing() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.world().add_standby(B);
     net.wait(2 * SECOND);
@@ -157,9 +158,8 @@ fn the_time_does_not_run_at_a_machine_that_cannot_reply() {
     assert!(net.collect_within(2 * SECOND, &pair, &keys).possible_repeat);
 }
 
-/// The new home asks nobody, so the old one's time would run out first. If that one is cut off it does.
 #[test]
-fn a_slave_that_moves_to_the_source_has_its_time_there_through_a_restart() {
+fn a_slave_that_moves_to_the_source_can_ask_again_there_through_a_restart() {
     for (is_cut_off, disk) in [(true, DiskFate::Kept), (false, DiskFate::Empty)] {
         let ((mut net, _, keys), moved) = (unread(), Pair::new(0, A, A));
         move_slave(&mut net, &mut Mover::default(), B, A);
@@ -169,7 +169,7 @@ fn a_slave_that_moves_to_the_source_has_its_time_there_through_a_restart() {
         net.wait(2 * SECOND);
         net.restart(&[A], disk);
         apart.into_iter().for_each(|apart| net.end(apart));
-        net.wait(2500 * MILLISECOND);
+        net.wait(10 * SECOND);
         assert!(net.collect_within(SECOND, &moved, &keys).possible_repeat);
         net.within(5 * SECOND, |net| is_erased(net, &keys));
     }

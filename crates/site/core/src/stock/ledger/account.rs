@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::HeldKey;
+use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
-use crate::{KeyId, Micros};
 
 #[derive(Default)]
 pub(crate) struct Account {
@@ -23,16 +23,18 @@ pub(crate) struct Account {
     pub missing: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub is_caught_up: bool,
-    /// Finished here, which the other node has yet to be told.
-    pub to_report: Vec<KeyId>,
-    pub report_by: Option<Micros>,
-    /// Handed over here since the source last asked, though perhaps not finished.
-    pub(super) collected: Vec<KeyId>,
+    /// Finished here, and handed over here. The other node has yet to be told of these.
+    pub finished: Vec<KeyId>,
+    pub collected: Vec<KeyId>,
 }
 
 impl Account {
     pub fn holds_keys(&self) -> bool {
         !self.entries.is_empty()
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.finished.is_empty() || !self.collected.is_empty()
     }
 
     pub(super) fn insert(&mut self, untagged: KeyId, entry: HeldKey, is_source: bool) {

@@ -13,14 +13,13 @@ pub(crate) struct StoredKey {
     pub key: Option<Secret>,
     pub tag_key: TagKey,
     pub single_path: bool,
-    /// Known only at the master's node, and stored only if the request may be retried.
+    /// Whose it is. The master's node stores that if the request may be retried, and the slave's once it is
+    /// handed over.
     pub issued: Option<Issued>,
     /// A reply with it has been written to its slave.
     pub is_handed_over: bool,
     /// Kept at both nodes, so that either's trail can name the relays.
     pub paths: Shares,
-    /// Only at the source: its slave has asked at a new home, so the destination's timer must not finish it.
-    pub is_sought_elsewhere: bool,
 }
 
 impl StoredKey {
@@ -38,6 +37,10 @@ pub(crate) struct Issued {
 }
 
 impl Issued {
+    pub fn pair(&self) -> (AppName, AppName) {
+        (self.master.clone(), self.slave.clone())
+    }
+
     pub fn audit(&self, env: &mut Env, event: AuditEvent, key: &Secret, paths: &[(Path, u32)]) {
         if event == AuditEvent::Issued
             && (self.id.origin().is_some_and(|(_, grade)| grade.shielded)
@@ -80,64 +83,46 @@ impl ReadyKey {
     }
 }
 
-/// How a key came to be in this run's ledger.
+/// What this run knows of whether a key has gone to its slave from this node.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Arrival {
-    Bound,
-    /// From the disk, so it is only as current as the disk is.
+pub(crate) enum State {
+    /// This run bound it, and has put it in no reply.
+    Fresh,
+    /// It is from the disk, and only as current as the disk is.
     Loaded,
-    /// From the other node, after this one had lost it.
-    Restored,
+    /// The other node has sent it again, or a reply with it was dropped on the way.
+    InDoubt,
+    /// The driver is writing a reply with it.
+    Sending(Reply),
+    Written(Reply),
+    /// Only a retry under the reply's token can have it now.
+    Read(Reply),
 }
 
-/// What this run knows of the replies that held one key.
-#[derive(Default)]
-pub(crate) struct Handover {
-    /// The driver is writing one.
-    pub is_sending: bool,
-    pub was_written: bool,
-    /// When the slave's time to ask again began.
-    pub since: Option<Micros>,
-    pub is_read: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Reply {
     pub(super) token: Option<RetryToken>,
+    /// The slave may have had the key before.
+    pub(super) is_repeat: bool,
 }
 
-impl Handover {
-    pub fn is_retried_by(&self, request: &CollectRequest) -> bool {
-        self.token.is_some() && self.token == request.retry
+impl State {
+    /// The last reply, if this call has the same retry token.
+    pub fn retried_by(self, request: &CollectRequest) -> Option<Reply> {
+        let (Self::Written(reply) | Self::Read(reply)) = self else { return None };
+        (reply.token.is_some() && reply.token == request.retry).then_some(reply)
     }
 }
 
 pub(crate) struct HeldKey {
     pub stored: StoredKey,
-    pub arrival: Arrival,
-    /// The slave may have had this key already.
-    pub in_doubt: bool,
-    pub handover: Handover,
-    /// The destination has heard that it is sought elsewhere, so its reports count again.
-    pub(super) is_called_off: bool,
-    /// It counts against its pair's quota.
-    pub(super) is_counted: bool,
+    pub state: State,
     pub(super) expires: Micros,
 }
 
 impl HeldKey {
-    pub(super) fn new(stored: StoredKey, arrival: Arrival, expires: Micros) -> Self {
-        let (in_doubt, is_counted) =
-            (arrival != Arrival::Bound, stored.issued.is_some() && !stored.is_handed_over);
-        Self {
-            stored,
-            arrival,
-            in_doubt,
-            handover: Handover::default(),
-            is_called_off: false,
-            is_counted,
-            expires,
-        }
-    }
-
     /// For the source. An earlier run may have issued any key that it stored.
     pub(super) fn may_be_issued(&self) -> bool {
-        self.in_doubt || self.stored.issued.is_some()
+        self.state != State::Fresh || self.stored.issued.is_some()
     }
 }

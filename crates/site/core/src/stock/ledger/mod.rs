@@ -4,37 +4,37 @@
 //! restart the source takes every key here as issued, and keeps it until it is collected or expires.
 
 mod account;
-mod handover;
+mod finishing;
 mod key;
-mod linger;
 mod moved;
 mod pairs;
 mod reconcile;
 mod retries;
 mod tag;
+mod unconfirmed;
 
 use std::collections::BTreeMap;
 
 pub(crate) use account::Account;
-use handover::Handovers;
-pub(crate) use key::{Arrival, HeldKey, Issued, ReadyKey, StoredKey};
+pub(crate) use key::{HeldKey, Issued, ReadyKey, State, StoredKey};
 use pairs::Pairs;
 pub(crate) use reconcile::Listing;
 pub(crate) use retries::Replay;
 use retries::Retries;
 pub(crate) use tag::TagKey;
+use unconfirmed::Unconfirmed;
 
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
-use crate::wire::{StockId, StockMessage};
+use crate::wire::StockId;
 use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
     Collected,
-    /// Its slave's time to ask again is over. The other node is told once the erasure is durable.
-    Lapsed,
+    /// It was handed over, and its pair holds too many such keys.
+    Crowded,
     /// It was never issued.
     Unused,
     Expired,
@@ -48,9 +48,9 @@ pub(crate) struct Ledger {
     accounts: BTreeMap<StockId, Account>,
     pub pairs: Pairs,
     pub retries: Retries,
-    handovers: Handovers,
-    /// For the other ends of stocks, at once.
-    pub news: Vec<(StockId, StockMessage)>,
+    unconfirmed: Unconfirmed,
+    /// Handed over since the last tick. Most are read so soon that they need no record of that.
+    unstored: Vec<(StockId, KeyId)>,
 }
 
 impl Ledger {
@@ -80,7 +80,9 @@ impl Ledger {
     }
 
     pub fn uncollected(&self) -> u64 {
-        self.accounts.values().map(|account| account.issued as u64).sum()
+        let issuing = self.accounts.values().filter(|account| account.issued > 0);
+        let keys = issuing.flat_map(|account| account.entries.values());
+        keys.filter(|held| held.may_be_issued() && !held.stored.is_handed_over).count() as u64
     }
 
     /// Whether this node knows of every key of the stock that its source does.
@@ -94,10 +96,7 @@ impl Ledger {
         // A source that has not noticed the restart may yet issue it.
         let unissued = if stock.source == env.me() { 0 } else { UNISSUED_LIFETIME };
         let expires = expiry(env).saturating_add(unissued);
-        if stored.is_handed_over {
-            self.handovers.load(stock, untagged);
-        }
-        self.insert(env, stock, untagged, HeldKey::new(stored, Arrival::Loaded, expires));
+        self.insert(env, stock, untagged, HeldKey { stored, state: State::Loaded, expires });
     }
 
     /// Names every key that an earlier run could have given out and lost the entry for. A key is durable
@@ -122,7 +121,7 @@ impl Ledger {
         for (untagged, stored) in keys {
             if self.is_vacant(stock, untagged) {
                 env.journal.put(Record::Key(stock, untagged), &stored);
-                self.insert(env, stock, untagged, HeldKey::new(stored, Arrival::Bound, expires));
+                self.insert(env, stock, untagged, HeldKey { stored, state: State::Fresh, expires });
             }
         }
         env.journal.once_durable(value)
@@ -130,10 +129,7 @@ impl Ledger {
 
     /// Takes out a key that this run bound and nobody has had, so that it can be bound under a new ID.
     pub fn unbind(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> Option<StoredKey> {
-        let is_unused = |held: &&HeldKey| {
-            !held.may_be_issued() && !held.handover.is_sending && !held.handover.was_written
-        };
-        self.get(stock, untagged).filter(is_unused)?;
+        self.get(stock, untagged).filter(|held| !held.may_be_issued())?;
         env.journal.delete(Record::Key(stock, untagged));
         self.account(stock).store_watermark(env, stock, untagged);
         self.remove(env, stock, untagged).map(|held| held.stored)
@@ -143,7 +139,7 @@ impl Ledger {
     pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
         env.journal.put(Record::Key(stock, untagged), &stored);
         self.remove(env, stock, untagged);
-        self.insert(env, stock, untagged, HeldKey::new(stored, Arrival::Restored, expiry(env)));
+        self.insert(env, stock, untagged, HeldKey { stored, state: State::InDoubt, expires: expiry(env) });
     }
 
     /// Gives keys that this run bound to a pair. The reply waits for `bound`, the write that
@@ -185,7 +181,7 @@ impl Ledger {
         self.pairs.add(env.now, &issued);
         account.issued += 1;
         entry.stored.issued = Some(issued);
-        (entry.is_counted, entry.expires) = (true, expiry(env));
+        entry.expires = expiry(env);
         if retry.is_some() {
             env.journal.put(Record::Key(stock, untagged), &entry.stored);
         }
@@ -193,72 +189,46 @@ impl Ledger {
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
-        if ending == Ending::Reported
-            && let Some(HeldKey { stored, handover, is_called_off, .. }) = self.get_mut(stock, untagged)
-        {
-            // A reply from this run gives the slave its own time to ask again, whatever an earlier run reported.
-            if handover.is_sending || handover.was_written {
-                handover.since.get_or_insert(env.now);
-                return;
-            }
-            if stored.is_sought_elsewhere && !*is_called_off {
-                return self.on_collected(stock, untagged);
-            }
-        }
-        let Some(HeldKey { stored, is_counted, .. }) = self.remove(env, stock, untagged) else { return };
+        let Some(HeldKey { stored, .. }) = self.remove(env, stock, untagged) else { return };
         env.journal.delete(Record::Key(stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
-        match ending {
-            _ if stock.source == stock.destination || stock.is_for_guests() => {}
-            Ending::Reported => {}
-            Ending::Lapsed => self.handovers.await_erasure(env, stock, untagged),
-            _ => account.to_report.push(untagged),
+        if ending != Ending::Reported && stock.peer_of(env.me()).is_some() {
+            account.finished.push(untagged);
         }
-        if let (Ending::Expired, Some(issued), Some(key)) = (ending, &stored.issued, &stored.key)
-            && is_counted
-        {
-            env.counters.keys_expired += 1;
-            issued.audit(env, AuditEvent::Expired, key, &stored.paths);
+        if let Some(issued) = &stored.issued {
+            self.unconfirmed.remove(issued);
+            let was_uncollected = self.pairs.remove(issued, ending);
+            if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
+                env.counters.keys_expired += 1;
+                issued.audit(env, AuditEvent::Expired, key, &stored.paths);
+            }
         }
         self.retries.finish(env.now, stored, ending);
     }
 
-    /// The slave has been given this key, so it no longer counts against the quota.
-    pub fn on_collected(&mut self, stock: StockId, untagged: KeyId) {
-        let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
-        if let Some(HeldKey { stored: StoredKey { issued: Some(issued), .. }, is_counted, .. }) = held
-            && std::mem::take(is_counted)
-        {
-            self.pairs.remove(issued);
-        }
-    }
-
-    /// The keys that have been handed over since the source last asked, and cannot be reported finished.
-    pub fn take_collected(&mut self, stock: StockId) -> Vec<KeyId> {
-        let erasing = self.handovers.erasing(stock);
-        let Account { collected, entries, .. } = self.account(stock);
-        collected.drain(..).filter(|untagged| entries.contains_key(untagged)).chain(erasing).collect()
+    /// Whether the key came from a disk that may be old, and so may have been finished long ago.
+    pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
+        env.disk_may_be_old
+            && !self.is_caught_up(stock)
+            && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
     }
 
     /// Erases the keys that this node has issued to an application, or for it.
     pub fn withdraw(&mut self, env: &mut Env, application: &str) {
         let is_theirs = |issued: &Issued| *issued.master == *application || *issued.slave == *application;
-        self.expire_where(env, |held| held.is_counted && held.stored.issued.as_ref().is_some_and(is_theirs));
+        self.expire_where(env, |held| held.stored.issued.as_ref().is_some_and(is_theirs));
     }
 
     pub fn tick(&mut self, env: &mut Env) {
         self.store_handovers(env);
-        self.end_handovers(env);
         self.retries.expire(env);
     }
 
     pub fn expire(&mut self, env: &mut Env) {
         let now = env.now;
-        self.expire_where(env, |held| now >= held.expires && !held.handover.is_sending);
-        for Account { collected, entries, .. } in self.accounts.values_mut() {
-            collected.retain(|untagged| entries.contains_key(untagged));
-        }
+        self.expire_where(env, |held| now >= held.expires);
+        self.unconfirmed.forget_idle_pairs();
         self.pairs.expire(env);
     }
 
@@ -273,16 +243,11 @@ impl Ledger {
         }
     }
 
-    fn note_collected(&mut self, stock: StockId, untagged: KeyId) {
-        match stock.source == stock.destination {
-            true => self.on_collected(stock, untagged),
-            false => self.account(stock).collected.push(untagged),
-        }
-    }
-
     fn insert(&mut self, env: &Env, stock: StockId, untagged: KeyId, entry: HeldKey) {
         if let Some(issued) = &entry.stored.issued {
-            if entry.is_counted {
+            if entry.stored.is_handed_over {
+                self.unconfirmed.add(issued);
+            } else if stock.source == env.me() {
                 self.pairs.add(env.now, issued);
             }
             self.retries.remember(stock, issued);
@@ -291,11 +256,7 @@ impl Ledger {
     }
 
     fn remove(&mut self, env: &Env, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
-        let entry = self.accounts.get_mut(&stock)?.remove(untagged, stock.source == env.me())?;
-        if let Some(issued) = entry.stored.issued.as_ref().filter(|_| entry.is_counted) {
-            self.pairs.remove(issued);
-        }
-        Some(entry)
+        self.accounts.get_mut(&stock)?.remove(untagged, stock.source == env.me())
     }
 }
 

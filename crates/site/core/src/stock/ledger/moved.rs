@@ -2,8 +2,7 @@
 
 use super::Ledger;
 use crate::env::Env;
-use crate::journal::Record;
-use crate::wire::{KeyClaim, StockId, StockMessage};
+use crate::wire::{KeyClaim, StockId};
 use crate::{KeyId, NodeId};
 
 impl Ledger {
@@ -35,40 +34,6 @@ impl Ledger {
                 && (stock.source != env.me() || held.may_be_issued())
                 && held.stored.tag_key.confirms(claim.id, &claim.master, &claim.slave)
         })
-    }
-
-    /// At the key's source, keeps it from the destination's timer, which may be running for a reply
-    /// that the slave did not read. The new home need not ask the destination before it serves the key.
-    pub(super) fn note_sought_elsewhere(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        if stock.source == env.me()
-            && stock.destination != env.me()
-            && !stock.is_for_guests()
-            && let Some(held) = self.get_mut(stock, untagged)
-            && !std::mem::replace(&mut held.stored.is_sought_elsewhere, true)
-        {
-            // Whose key it is goes on the disk only for a retry.
-            let unstored = held.stored.issued.take_if(|issued| issued.retry.is_none());
-            env.journal.put(Record::Key(stock, untagged), &held.stored);
-            held.stored.issued = held.stored.issued.take().or(unstored);
-            env.journal.hurry();
-            self.news.push((stock, StockMessage::SoughtElsewhere(vec![untagged])));
-        }
-    }
-
-    /// The source's word of that, at the destination. Returns whether no timer can now finish the key.
-    pub fn on_sought_elsewhere(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> bool {
-        let Some(held) = self.get(stock, untagged).filter(|held| !held.handover.is_sending) else {
-            return false;
-        };
-        if !held.handover.is_read {
-            self.call_off_handover(env, stock, untagged);
-            env.journal.hurry();
-        }
-        true
-    }
-
-    pub fn on_called_off(&mut self, stock: StockId, untagged: KeyId) {
-        self.get_mut(stock, untagged).into_iter().for_each(|held| held.is_called_off = true);
     }
 
     /// A slave is back, and may have had any of the present keys at another node.

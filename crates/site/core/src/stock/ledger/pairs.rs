@@ -1,15 +1,18 @@
 //! What a master's node keeps for each pair: its last ID, and its quota of uncollected keys.
+//!
+//! A reply that its master never read looks just like one that it did, so such keys live out their lifetime.
+//! They leave the quota once the slave has **passed** them, by collecting a later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Issued;
+use super::{Ending, Issued};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros, NodeId,
 };
 
-/// Once a master's pairs together hold this many quotas, each is left room for only a few
-/// batches. That bounds what it can hoard, and its pairs that do collect carry on.
+/// Once a master's pairs together hold this many quotas, passed keys included, each is left room for only a
+/// few batches of either kind. That bounds the memory that it can take, and its pairs that do collect carry on.
 const QUOTAS_PER_MASTER: u32 = 10;
 const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
 
@@ -17,7 +20,8 @@ const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
 struct Pair {
     last_issued: KeyId,
     last_issued_at: Micros,
-    uncollected: u32,
+    awaited: BTreeSet<KeyId>,
+    passed: BTreeSet<KeyId>,
     /// The slave's node, and the number of keys that were refused, until there is room for them.
     refused: Option<(NodeId, u32)>,
 }
@@ -28,11 +32,17 @@ struct Master {
     by_slave: BTreeMap<AppName, Pair>,
 }
 
-impl Master {
-    fn quota(&self, env: &Env) -> u32 {
+impl Pair {
+    fn uncollected(&self) -> u32 {
+        (self.awaited.len() + self.passed.len()) as u32
+    }
+
+    fn has_room(&self, env: &Env, masters_keys: u32, count: u32) -> bool {
         let quota = env.config.limits.quota_keys;
-        let is_hoarding = self.uncollected >= quota.saturating_mul(QUOTAS_PER_MASTER);
-        if is_hoarding { quota.min(SQUEEZED_QUOTA) } else { quota }
+        match masters_keys < quota.saturating_mul(QUOTAS_PER_MASTER) {
+            true => self.awaited.len() as u32 + count <= quota,
+            false => self.uncollected() + count <= quota.min(SQUEEZED_QUOTA),
+        }
     }
 }
 
@@ -47,17 +57,16 @@ impl Pairs {
     }
 
     pub fn exceeds_quota(&self, env: &Env, request: &IssueRequest) -> bool {
-        let none = Master::default();
-        let master = self.0.get(&request.master).unwrap_or(&none);
-        let uncollected = master.by_slave.get(&request.slave).map_or(0, |pair| pair.uncollected);
-        uncollected.saturating_add(request.count) > master.quota(env)
+        let (master, none) = (self.0.get(&request.master), Pair::default());
+        let pair = master.and_then(|master| master.by_slave.get(&request.slave)).unwrap_or(&none);
+        !pair.has_room(env, master.map_or(0, |master| master.uncollected), request.count)
     }
 
     /// Raises an alarm, which lasts until the request would fit.
     pub fn on_refused(&mut self, env: &mut Env, request: &IssueRequest) {
         let master = self.0.entry(request.master.clone()).or_default();
         let pair = master.by_slave.entry(request.slave.clone()).or_default();
-        if pair.uncollected > 0 {
+        if pair.uncollected() > 0 {
             pair.refused = Some((request.slave_node, request.count));
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(request.slave_node), true);
         }
@@ -65,43 +74,47 @@ impl Pairs {
 
     pub fn full_quotas(&self) -> impl Iterator<Item = FullQuota> {
         self.iter().filter_map(|(master, slave, pair)| {
-            let (master, slave, uncollected_keys) = (master.clone(), slave.clone(), pair.uncollected);
+            let (master, slave, uncollected_keys) = (master.clone(), slave.clone(), pair.uncollected());
             Some(FullQuota { master, slave, slave_node: pair.refused?.0, uncollected_keys })
         })
     }
 
     /// Both applications of each pair that has uncollected keys.
     pub fn owed(&self) -> impl Iterator<Item = &AppName> {
-        self.iter().filter(|(.., pair)| pair.uncollected > 0).flat_map(|(master, slave, _)| [master, slave])
+        self.iter().filter(|(.., pair)| pair.uncollected() > 0).flat_map(|(master, slave, _)| [master, slave])
     }
 
     pub(super) fn add(&mut self, now: Micros, issued: &Issued) {
         let master = self.0.entry(issued.master.clone()).or_default();
         let pair = master.by_slave.entry(issued.slave.clone()).or_default();
         master.uncollected += 1;
-        pair.uncollected += 1;
+        pair.awaited.insert(issued.id);
         (pair.last_issued, pair.last_issued_at) = (pair.last_issued.max(issued.id.untagged()), now);
     }
 
-    pub(super) fn remove(&mut self, issued: &Issued) {
-        let Some(master) = self.0.get_mut(&issued.master) else { return };
-        let Some(pair) = master.by_slave.get_mut(&issued.slave) else { return };
-        master.uncollected -= 1;
-        pair.uncollected -= 1;
+    /// Returns whether the key was counted.
+    pub(super) fn remove(&mut self, issued: &Issued, ending: Ending) -> bool {
+        let Some(master) = self.0.get_mut(&issued.master) else { return false };
+        let Some(pair) = master.by_slave.get_mut(&issued.slave) else { return false };
+        let was_counted = pair.awaited.remove(&issued.id) || pair.passed.remove(&issued.id);
+        master.uncollected -= u32::from(was_counted);
+        if ending != Ending::Expired {
+            pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
+        }
+        was_counted
     }
 
     pub(super) fn expire(&mut self, env: &mut Env) {
         let mut alarms: BTreeMap<NodeId, bool> = BTreeMap::new();
         self.0.retain(|_, master| {
-            let quota = master.quota(env);
             master.by_slave.retain(|_, pair| {
                 if let Some((node, count)) = pair.refused {
-                    let is_full = pair.uncollected > 0 && pair.uncollected + count > quota;
+                    let is_full = pair.uncollected() > 0 && !pair.has_room(env, master.uncollected, count);
                     *alarms.entry(node).or_default() |= is_full;
                     pair.refused.take_if(|_| !is_full);
                 }
                 // By then every key that was bound before the pair's last has been discarded.
-                pair.uncollected > 0 || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
+                pair.uncollected() > 0 || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
             });
             !master.by_slave.is_empty()
         });

@@ -44,9 +44,11 @@ impl Listing {
 impl Ledger {
     /// The messages that open a session. They replace any reports that were still to be made.
     pub fn listing(&mut self, stock: StockId) -> Vec<StockMessage> {
-        let erasing = self.handovers.erasing(stock);
         let account = self.account(stock);
-        account.to_report.clear();
+        account.finished.clear();
+        // A source that has restarted counts these against their quotas again.
+        let collected = account.entries.iter().filter(|(_, held)| held.stored.is_handed_over);
+        account.collected = collected.map(|(untagged, _)| *untagged).collect();
         let entries: Vec<_> = account.entries.iter().collect();
         let part = |entries: &[(&KeyId, &HeldKey)]| {
             let (mut held, mut missing) = (Vec::new(), Vec::new());
@@ -57,16 +59,7 @@ impl Ledger {
         };
         let complete_to = Some(account.complete_to);
         let last = StockMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
-        let still_stored = |ids: &[KeyId]| StockMessage::Ledger {
-            held: ids.to_vec(),
-            missing: Vec::new(),
-            complete_to: None,
-        };
-        let erasing = erasing.chunks(IDS_PER_MESSAGE).map(still_stored);
-        let sought = entries.iter().filter(|(_, entry)| entry.stored.is_sought_elsewhere);
-        let sought = Vec::from_iter(sought.map(|(untagged, _)| **untagged));
-        let sought = sought.chunks(IDS_PER_MESSAGE).map(|ids| StockMessage::SoughtElsewhere(ids.to_vec()));
-        entries.chunks(IDS_PER_MESSAGE).map(part).chain(erasing).chain([last]).chain(sought).collect()
+        entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]).collect()
     }
 
     /// Returns the keys that this node must send again.

@@ -1,13 +1,15 @@
 //! Lets a master that lost a reply ask again under the same token, and get the same keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use super::linger::Lingering;
 use super::{Ending, Issued, Ledger, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{KeyId, Micros, RetryToken, Served};
+use crate::{KeyId, Micros, RetryToken, SECOND, Served};
+
+/// The master has had a key that is finished, so only a stray copy of its call can still want it.
+const STRAYS_WITHIN: Micros = 3 * SECOND;
 
 struct Reply {
     stock: StockId,
@@ -24,7 +26,7 @@ pub(crate) struct Retries {
     replies: BTreeMap<RetryToken, Reply>,
     /// Keys that have left the ledger and the disk, but which a retry may still want.
     finished: BTreeMap<KeyId, StoredKey>,
-    lingering: Lingering<KeyId>,
+    forget_at: VecDeque<(Micros, KeyId)>,
 }
 
 pub(crate) enum Replay {
@@ -63,14 +65,14 @@ impl Retries {
         match stored.issued {
             Some(Issued { id, retry: Some(_), .. }) if ending != Ending::Expired => {
                 self.finished.insert(id, stored);
-                self.lingering.push(now, id);
+                self.forget_at.push_back((now + STRAYS_WITHIN, id));
             }
             _ => self.release(&stored),
         }
     }
 
     pub(super) fn expire(&mut self, env: &Env) {
-        while let Some((_, id)) = self.lingering.pop_due(env) {
+        while let Some((_, id)) = self.forget_at.pop_front_if(|(at, _)| env.now >= *at) {
             if let Some(stored) = self.finished.remove(&id) {
                 self.release(&stored);
             }

@@ -1,0 +1,73 @@
+//! What `enc_keys` asks of the stocks.
+
+use std::collections::BTreeSet;
+
+use super::ledger::{Ending, ReadyKey, Replay, StoredKey, TagKey};
+use super::{Order, Stocks};
+use crate::env::Env;
+use crate::wire::StockId;
+use crate::{AppName, FullQuota, KeyId, RetryToken};
+
+pub(crate) enum Quota {
+    HasRoom,
+    /// The slave's node is being asked which keys have been collected.
+    Recounting,
+    Full,
+}
+
+impl Stocks {
+    pub fn replay(&self, env: &Env, token: RetryToken, count: u32) -> Replay {
+        self.common.ledger.replay(env, token, count)
+    }
+
+    /// Reports of collected keys come late, so a pair is refused only on a count made since it asked.
+    pub fn check_quota(&mut self, env: &mut Env, order: &Order) -> Quota {
+        let (pairs, stock) = (&mut self.common.ledger.pairs, order.request.stock_at(env.me()));
+        if !pairs.exceeds_quota(env, &order.request) {
+            Quota::HasRoom
+        } else if stock.destination != stock.source
+            && self.table.activate(env, stock).recount(env, order.arrived())
+        {
+            Quota::Recounting
+        } else {
+            pairs.on_refused(env, &order.request);
+            Quota::Full
+        }
+    }
+
+    pub fn full_quotas(&self) -> Vec<FullQuota> {
+        self.common.ledger.pairs.full_quotas().collect()
+    }
+
+    pub fn owed_applications(&self) -> BTreeSet<AppName> {
+        self.common.ledger.pairs.owed().cloned().collect()
+    }
+
+    pub fn withdraw(&mut self, env: &mut Env, application: &str) {
+        self.common.ledger.withdraw(env, application);
+    }
+
+    /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.
+    pub fn order(&mut self, env: &mut Env, order: Order) {
+        let stock = order.request.stock_at(env.me());
+        if stock.destination != stock.source {
+            if let Some(token) = order.request.retry {
+                self.common.ledger.retries.begin(stock, token);
+            }
+            return self.table.activate(env, stock).order(env, &mut self.common, order);
+        }
+        let tag_key = TagKey::random(env);
+        let make = |_| {
+            let id = KeyId::new(self.common.serials.take(stock.destination), stock.source, stock.grade);
+            let stored = StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
+            ((id, stored), ReadyKey { id, single_path: false, bound_at: env.now })
+        };
+        let (stored, ready) = (0..order.request.count).map(make).unzip();
+        let bound = self.common.ledger.bind(env, stock, stored, ());
+        self.common.fill(env, order, ready, &bound);
+    }
+
+    pub fn finish(&mut self, env: &mut Env, stock: StockId, id: KeyId, ending: Ending) {
+        self.common.ledger.finish(env, stock, id.untagged(), ending);
+    }
+}

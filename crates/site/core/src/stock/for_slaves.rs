@@ -1,0 +1,118 @@
+//! What `dec_keys` asks of the stocks: whether its slave can have each key.
+//!
+//! A key that is not here may still come, in three ways:
+//!
+//! | The key                                        | Comes by                           |
+//! |------------------------------------------------|------------------------------------|
+//! | is in the ledger, but was lost with a disk     | [`restoring`](super::restoring)    |
+//! | was bound with another run or copy of the node | [`ledger_sync`](super::ledger_sync) |
+//! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
+
+use super::Stocks;
+use super::context::Common;
+use super::ledger::{Replay, State};
+use crate::env::Env;
+use crate::planted::{self, Bug};
+use crate::wire::{KeyClaim, StockId};
+use crate::{CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served};
+
+/// Whether a slave can have a key.
+pub(crate) enum Finding {
+    Ready,
+    /// The slave has been sent it, and there is no evidence yet that it read that reply.
+    Unconfirmed,
+    /// It may be here soon, or turn out to be finished.
+    Unsure(Refusal),
+    Denied(Denied),
+}
+
+impl Stocks {
+    /// If the answer depends on another node, this asks it.
+    pub fn find(&mut self, env: &mut Env, request: &CollectRequest, asked_at: Micros, id: KeyId) -> Finding {
+        let Some(inbound) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
+        let claim = KeyClaim { id, master: request.master.clone(), slave: request.slave.clone() };
+        if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
+            return self.examine(env, request, place, &claim);
+        }
+        let may_come = self.may_be_bound_unheard(env, inbound, id.untagged(), asked_at);
+        match self.seek_at_former_homes(env, claim) {
+            Denied::NotFound if may_come => Finding::Unsure(Refusal::CatchingUp),
+            Denied::Refused(refusal) => Finding::Unsure(refusal),
+            denied => Finding::Denied(denied),
+        }
+    }
+
+    /// For a key that the ledger has, in `place`.
+    fn examine(
+        &mut self,
+        env: &mut Env,
+        request: &CollectRequest,
+        place: StockId,
+        claim: &KeyClaim,
+    ) -> Finding {
+        let (ledger, untagged) = (&self.common.ledger, claim.id.untagged());
+        let held = ledger.get(place, untagged).expect("the key was just located");
+        let has_lived_at = |node| {
+            let history = env.config.moves.of(&claim.slave);
+            history.is_some_and(|history| history.former_homes().any(|home| home == node))
+        };
+        let is_for_slaves_home = place.destination == env.me() || has_lived_at(place.destination);
+        let is_theirs = || match place.is_for_guests() {
+            true => self.common.seeker.is_promised(claim),
+            false => ledger.is_claimed_rightly(env, place, claim) || planted::has(Bug::WrongPair),
+        };
+        let is_whole = held.stored.key.is_some();
+        if !is_for_slaves_home && !place.is_for_guests() || is_whole && !is_theirs() {
+            return Finding::Denied(Denied::WrongPair);
+        }
+        if !is_whole || ledger.may_be_stale(env, place, untagged) {
+            self.table.activate(env, place).connect(env);
+            return Finding::Unsure(Refusal::CatchingUp);
+        }
+        match held.state {
+            State::Sending(_) => Finding::Unsure(Refusal::Overloaded),
+            state if state.retried_by(request).is_some() => Finding::Ready,
+            State::Read(_) => Finding::Denied(Denied::NotFound),
+            State::Written(_) => Finding::Unconfirmed,
+            State::Fresh | State::Loaded | State::InDoubt => Finding::Ready,
+        }
+    }
+
+    /// Only its source knows of a key that is later than any entered here.
+    fn may_be_bound_unheard(
+        &mut self,
+        env: &mut Env,
+        inbound: StockId,
+        untagged: KeyId,
+        since: Micros,
+    ) -> bool {
+        inbound.source != env.me()
+            && self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
+            && !env.is_retired(inbound.source)
+            && !self.table.activate(env, inbound).is_in_step_since(env, since)
+    }
+
+    fn seek_at_former_homes(&mut self, env: &mut Env, claim: KeyClaim) -> Denied {
+        let Common { ledger, seeker, .. } = &mut self.common;
+        seeker.seek(env, |env, to, ask| self.table.activate(env, to).tell(env, ask), ledger, claim)
+    }
+
+    /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
+    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
+        self.common.ledger.hand_over(env, request)
+    }
+
+    pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
+        self.common.ledger.on_replied(env, ids, progress);
+    }
+
+    /// The reply to this request that release 0.1.0 had stored, if any.
+    pub fn replay_delivered(&self, env: &Env, request: &CollectRequest) -> Option<Served> {
+        let Replay::Same(mut served) = self.replay(env, request.retry?, request.ids.len() as u32) else {
+            return None;
+        };
+        served.keys.sort_by_key(|(id, _)| request.ids.iter().position(|asked| asked == id));
+        let is_as_asked = served.keys.iter().map(|(id, _)| id).eq(&request.ids);
+        is_as_asked.then_some(Served { possible_repeat: true, ..served })
+    }
+}
