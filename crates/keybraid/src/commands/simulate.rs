@@ -20,6 +20,9 @@ pub struct Args {
     /// How long a disk sync takes
     #[arg(long, default_value_t = 0.5, value_name = "MS", value_parser = within(0.001, 10_000.0))]
     sync_ms: f64,
+    /// How long a `machine-isolate` takes to part the machine from every other
+    #[arg(long, default_value_t = 0.0, value_name = "MS", value_parser = within(0.0, 60_000.0))]
+    spread_ms: f64,
     /// Change one of routing's tuning values at every node. A wrong name lists them all
     #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',', value_parser = tuning_value)]
     tune: Vec<(String, f32)>,
@@ -81,6 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         tuning,
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
+        isolation_spreads: micros(args.spread_ms / 1000.0),
         history: args.run.history,
         levels_every: files.levels.is_some().then(|| micros(files.levels_every)),
         itemise_traffic: files.traffic.is_some(),

@@ -33,6 +33,8 @@ pub struct Settings {
     pub tuning: &'static Tuning,
     /// Applies throughout.
     pub noise: Noise,
+    /// How long an isolation takes to part a machine from every other.
+    pub isolation_spreads: Micros,
     pub history: Option<PathBuf>,
     /// How often to sample the links' pools.
     pub levels_every: Option<Micros>,
@@ -48,6 +50,7 @@ impl Default for Settings {
             sync_time: DEFAULT_SYNC,
             tuning: &Tuning::USUAL,
             noise: Noise::default(),
+            isolation_spreads: 0,
             history,
             levels_every,
             itemise_traffic: false,
@@ -99,7 +102,7 @@ pub fn simulate(
     if settings.noise != Noise::default() {
         world.begin(Fault::Noise(settings.noise));
     }
-    plan_faults(scenario, &mut world, origin, end + SECOND);
+    plan_faults(scenario, &mut world, origin, end + SECOND, settings.isolation_spreads);
     let kills = |id, kind: &FaultKind| matches!(*kind, FaultKind::NodeKill { node, .. } if node == id);
     let is_spared = |id: &NodeId| !scenario.faults.iter().any(|fault| kills(*id, &fault.kind));
     scenario.network.node_ids().filter(is_spared).for_each(|id| world.never_read_disk(id));
@@ -137,7 +140,7 @@ pub fn simulate(
 }
 
 /// Every fault ends by `healed`, so that slaves can collect what they are owed.
-fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: Micros) {
+fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: Micros, spread: Micros) {
     for planned in scenario.faults.iter().filter(|fault| fault.at_s < scenario.duration_s) {
         // Rounding must never make a fault strike before the time from which it excuses.
         let at = origin + micros(planned.at_s) + 1;
@@ -152,7 +155,7 @@ fn plan_faults(scenario: &Scenario, world: &mut World, origin: Micros, healed: M
                 Fault::Kill(node, Crash { disk, ..Crash::default() })
             }
             FaultKind::NodePause { node, .. } => Fault::Pause(node),
-            FaultKind::MachineIsolate { node } => Fault::Cut(node, Cut::Everyone),
+            FaultKind::MachineIsolate { node } => Fault::Cut(node, Cut::Spreading { from: at, over: spread }),
             FaultKind::Partition { nodes } => Fault::Partition(Partition::of(nodes)),
         };
         let fault = match planned.kind.target() {

@@ -71,6 +71,11 @@ pub enum Cut {
     Partner,
     OtherNodes,
     Everyone,
+    /// From everyone, but from each machine at a time of its own, within `over` after `from`.
+    Spreading {
+        from: Micros,
+        over: Micros,
+    },
 }
 
 impl Fault {

@@ -1,9 +1,11 @@
 //! The ordinary network between machines, with connections that open and close as TCP's do.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::mem::take;
 
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use keybraid_core::{
     Event as MachineEvent, Line, LinkEnds, MAX_MESSAGE_BYTES, MILLISECOND, MachineId, Micros, NodeId,
 };
@@ -81,9 +83,16 @@ impl Network {
         self.partitions.iter().find(|partition| partition.blocks(from, to))
     }
 
-    fn is_cut(&self, a: MachineId, b: MachineId) -> bool {
-        let spared = if a.node == b.node { Cut::OtherNodes } else { Cut::Partner };
-        self.cuts.iter().any(|(machine, cut)| [a, b].contains(machine) && *cut != spared)
+    fn is_cut(&self, now: Micros, a: MachineId, b: MachineId) -> bool {
+        self.cuts.iter().filter(|(machine, _)| [a, b].contains(machine)).any(|(machine, cut)| match *cut {
+            Cut::Partner => a.node == b.node,
+            Cut::OtherNodes => a.node != b.node,
+            Cut::Everyone => true,
+            Cut::Spreading { from, over } => {
+                let other = if a == *machine { b } else { a };
+                now >= from + FixedState::with_seed(from).hash_one(other) % over.max(1)
+            }
+        })
     }
 }
 
@@ -154,7 +163,7 @@ impl World {
         peers.sort_by_key(|peer| peer.host);
         let machine = self.hosts[host].machine;
         for peer in peers {
-            let is_cut = self.network.is_cut(machine, self.hosts[peer.host].machine);
+            let is_cut = self.network.is_cut(self.now, machine, self.hosts[peer.host].machine);
             if self.network.partition(machine.node, peer.node).is_none() && !is_cut {
                 self.report_closed(self.network.delay(machine.node, peer.node), peer, machine);
             }
@@ -171,7 +180,7 @@ impl World {
 
     fn transmit(&mut self, sender: Process, mut packet: Sent) {
         let Sent { from, to, line, .. } = packet;
-        if self.network.is_cut(from, to) {
+        if self.network.is_cut(self.now, from, to) {
             return;
         }
         if let Some(partition) = self.network.partition(from.node, to.node) {

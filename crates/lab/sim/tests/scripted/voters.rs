@@ -1,6 +1,6 @@
 //! Voters that have standbys themselves, and changes of the list.
 
-use keybraid_core::{MachineId, NodeId, Role, SECOND, Side};
+use keybraid_core::{Config, MachineId, NodeId, Role, SECOND, Side};
 use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
 
 use crate::net::*;
@@ -53,6 +53,18 @@ fn after_a_change_a_takeover_needs_only_the_new_voters() {
     net.kill(R1, DiskFate::Kept);
     net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
     net.rekey_for(SECOND, &pair);
+}
+
+#[test]
+fn the_old_voters_stay_in_force_until_both_machines_have_the_new_list() {
+    for side in [Side::First, Side::Second] {
+        let (mut net, pair) = on_old_list();
+        let config = Config { witnesses: NEW.into(), ..net.world().config(A).clone() };
+        net.world().configure(MachineId { node: A, side }, &config);
+        net.rekey_for(3 * SECOND, &pair);
+        net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+        net.rekey_for(SECOND, &pair);
+    }
 }
 
 #[test]

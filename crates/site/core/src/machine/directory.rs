@@ -31,8 +31,8 @@ struct Process {
 #[derive(Default)]
 struct Peer {
     holder: Option<Process>,
-    /// When the holder last spoke.
-    heard: Micros,
+    /// Until then, messages go only to the holder's machine.
+    trusted_until: Micros,
     /// Who has spoken on each connection, newest first.
     lines: Vec<Process>,
     /// An earlier incarnation that has spoken, and when the holder must have answered by.
@@ -55,7 +55,7 @@ impl Directory {
     pub fn send(&self, port: &mut Port, to: NodeId, bytes: Vec<u8>) {
         let mut machine = MachineId::first(to);
         if port.is_paired(to) {
-            let trusted = self.peers.get(&to).filter(|peer| port.time() < peer.heard + TRUSTED_FOR);
+            let trusted = self.peers.get(&to).filter(|peer| port.time() < peer.trusted_until);
             match trusted.and_then(|peer| peer.holder) {
                 Some(holder) => machine = holder.line.machine,
                 None => {
@@ -122,10 +122,14 @@ impl Directory {
             peer.lines.iter().find(|process| process.line == from).map(|process| process.incarnation);
         let holder = peer.holder.map(|holder| holder.incarnation);
         if sender == holder && peer.holder.is_some_and(|it| it.line.machine == from.machine) {
-            peer.heard = port.time();
+            peer.trusted_until = port.time() + TRUSTED_FOR;
             return true;
         }
         peer.unreachable_at = None;
+        // A successor's first packets come ahead of its announcement, and their answers must reach it.
+        if sender.is_none() {
+            peer.trusted_until = 0;
+        }
         if port.time() >= peer.next_ask {
             peer.next_ask = port.time() + ASK_SPACING;
             port.answer(from, MachineMessage::Who { has_copy: false });
@@ -201,7 +205,7 @@ impl Peer {
 
     fn hold(&mut self, port: &mut Port, sender: Process) -> bool {
         let last = self.holder.replace(sender);
-        (self.heard, self.unreachable_at) = (port.time(), None);
+        (self.trusted_until, self.unreachable_at) = (port.time() + TRUSTED_FOR, None);
         let displaced = last.filter(|last| last.incarnation != sender.incarnation);
         let rival = self.rival.take().map(|(rival, _)| rival);
         for loser in displaced.into_iter().chain(rival).filter(|loser| loser.line != sender.line) {
