@@ -7,13 +7,25 @@ use keybraid_cluster::{Deployment, Operator, Unfinished, backup};
 use keybraid_core::Priority;
 use keybraid_model::{App, Device, Link, Node};
 
-use super::{apply, certificates, moves, pull};
+use super::{apply, certificates, help, moves, pull};
+
+/// How `--help` groups the commands.
+const HEADINGS: &[(&str, &str)] = &[
+    ("The whole network", "apply export sync pull"),
+    ("Applications", "enrol move revoke restrict unrestrict cap uncap"),
+    ("Nodes and links", "add-node retire-node drain undrain add-link retire-link"),
+    ("Standbys", "add-standby remove-standby set-balancer hand-over take-over"),
+    ("Certificates", "certs renew install-cert sign revoke-cert add-auditor"),
+    ("CAs", "add-ca trust-ca drop-old-cas"),
+    ("Recovery", "replace replace-witnesses retire-simulator thaw backup restore"),
+];
 
 /// Change a network while it runs
 ///
 /// Each change is signed and saved in the directory, and then sent to every node and link simulator.
 /// The exit code is 1 if any of them did not take it; `sync` sends it again.
 #[derive(clap::Args)]
+#[command(help_template = help::template::<Action>(HEADINGS))]
 pub struct Args {
     /// The network's directory, from `up` or `bundle`
     #[arg(long, global = true, env = "KEYBRAID_DIR")]
@@ -253,9 +265,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
     let mut deployment = Deployment::open(dir)?;
-    pull::check_is_current(&deployment, offline).await?;
+    let survey = pull::check_is_current(&deployment, offline).await?;
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
-        return args.edit(&mut deployment).map(|()| ExitCode::SUCCESS);
+        args.edit(&mut deployment)?;
+        return deployment.check_moves(&survey).map(|()| ExitCode::SUCCESS);
+    }
+    let mut notes = deployment.take_renewals(&survey).await?;
+    if !offline && matches!(&change, Change::Certificates(change) if change.may_cut_off()) {
+        deployment.ask_what_is_in_use().await?;
     }
     if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
         ensure!(
@@ -277,7 +294,11 @@ async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
 
     let (simulators, paired) = (deployment.simulator_folders(), deployment.paired_nodes());
     let nodes = deployment.next_node_id();
-    let mut notes = edit(&mut deployment, change)?;
+    let may_move = matches!(change, Change::Apply(_) | Change::Move { .. });
+    notes.extend(edit(&mut deployment, change)?);
+    if may_move {
+        deployment.check_moves(&survey)?;
+    }
     if (nodes, &paired) != (deployment.next_node_id(), &deployment.paired_nodes()) {
         notes.extend(deployment.improve_voters()?);
     }
@@ -349,7 +370,7 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
             deployment.add_link(&Link { ends, kbps, swing, device, parts: Vec::new() })
         }
         Change::RetireLink { a, b } => {
-            deployment.retire_link(deployment.node_id(&a)?, deployment.node_id(&b)?)
+            deployment.withdraw_link(deployment.node_id(&a)?, deployment.node_id(&b)?)
         }
         Change::AddNode { name, links, host, at_km, relay_only } => {
             let new = deployment.next_node_id();

@@ -38,6 +38,9 @@ pub enum Change {
         /// Its private key, if that was made by hand and this directory is to hold it
         #[arg(long, value_name = "FILE")]
         key: Option<PathBuf>,
+        /// Go ahead although it may cut someone off
+        #[arg(long)]
+        yes: bool,
     },
     /// Certify a key that its holder made, with this directory's CA
     Sign {
@@ -56,10 +59,27 @@ pub enum Change {
     RevokeCert { file: PathBuf },
     /// Trust a further CA, and take certificates from it from now on
     AddCa(OwnAuthority),
-    /// Accept certificates from a further CA. Of a chain, only the lowest is trusted
-    TrustCa { file: PathBuf },
+    /// Accept applications' certificates from a further CA, and obey any CRL in its file
+    ///
+    /// Of a chain, only the lowest CA is trusted. Run it again for a renewed CA, a newer CRL or other roles.
+    TrustCa {
+        file: PathBuf,
+        /// A further role that it may certify: auditor, device, node or operator; repeat for each
+        ///
+        /// Whoever can have it certify an operator or a node controls the network. `--role application`
+        /// takes the others away again.
+        #[arg(long = "role", value_name = "ROLE", value_parser = parse_role)]
+        roles: Vec<Role>,
+        /// Go ahead although it may cut someone off
+        #[arg(long)]
+        yes: bool,
+    },
     /// Stop trusting the CAs that no longer issue. Those from `trust-ca` stay
-    DropOldCas,
+    DropOldCas {
+        /// Go ahead although it may cut someone off
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 impl Change {
@@ -67,14 +87,25 @@ impl Change {
     pub fn needs_every_node(&self, deployment: &Deployment) -> bool {
         match self {
             Self::Renew { .. } | Self::InstallCert { .. } => deployment.is_changing_authority(),
-            _ => matches!(self, Self::DropOldCas),
+            _ => matches!(self, Self::DropOldCas { .. }),
         }
+    }
+
+    pub fn may_cut_off(&self) -> bool {
+        matches!(self, Self::InstallCert { .. } | Self::TrustCa { .. } | Self::DropOldCas { .. })
     }
 
     /// Returns what to tell the operator once the change is saved.
     pub fn make(self, deployment: &mut Deployment) -> Result<Vec<String>> {
         let each = |verb, cas: Vec<Certificate>| cas.iter().map(|ca| format!("{verb} {ca}.")).collect();
-        Ok(match self {
+        let is_sure = matches!(
+            self,
+            Self::InstallCert { yes: true, .. }
+                | Self::TrustCa { yes: true, .. }
+                | Self::DropOldCas { yes: true }
+                | Self::AddCa(_)
+        );
+        let notes = match self {
             Self::Renew { nodes, applications, auditors, operator, days } => {
                 days.map_or(Ok(()), |days| deployment.set_valid_days(days))?;
                 let all = nodes.is_empty() && applications.is_empty() && auditors.is_empty() && !operator;
@@ -82,7 +113,7 @@ impl Change {
                 deployment.renew(if all { Renewal::All } else { named })?;
                 Vec::new()
             }
-            Self::InstallCert { files, key } => {
+            Self::InstallCert { files, key, .. } => {
                 let holders = deployment.install_certificates(&files, key.as_deref())?;
                 holders.iter().map(|holder| format!("Installed the certificate of {holder}.")).collect()
             }
@@ -101,9 +132,16 @@ impl Change {
             Self::AddCa(authority) => {
                 deployment.change_authority(&authority.issuer()).map(|()| Vec::new())?
             }
-            Self::TrustCa { file } => each("Trusting", deployment.trust_authority(&file)?),
-            Self::DropOldCas => each("No longer trusting", deployment.drop_old_authorities()?),
-        })
+            Self::TrustCa { file, roles, .. } => {
+                let named = deployment.trust_authority(&file, &roles)?;
+                named
+                    .iter()
+                    .map(|(ca, roles)| format!("Trusting {ca} to certify: {}.", Role::list(roles)))
+                    .collect()
+            }
+            Self::DropOldCas { .. } => each("No longer trusting", deployment.drop_old_authorities()?),
+        };
+        if is_sure { Ok(notes) } else { deployment.check_nobody_is_cut_off().map(|()| notes) }
     }
 }
 

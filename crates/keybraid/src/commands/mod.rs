@@ -14,6 +14,7 @@ pub mod drill;
 pub mod fault;
 pub mod generate;
 mod generator;
+mod help;
 mod interrupt;
 pub mod key;
 pub mod links;

@@ -3,27 +3,27 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keybraid_cluster::{Deployment, Operator, changes_beyond, pull};
+use keybraid_cluster::{Deployment, Operator, Survey, changes_beyond, pull};
 use keybraid_dashboard::printable;
 use keybraid_node::config::Change;
 
 const LINES_SHOWN: usize = 20;
 
-pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<()> {
+pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<Survey> {
     // With an outside CA, nothing is signed and nothing runs until the operator has a certificate.
     if !deployment.layout().operator().cert.exists() {
-        return Ok(());
+        return Ok(Survey::default());
     }
     let root = deployment.layout().root();
-    let missed = Operator::open(root)?.survey(offline).await?.missed;
+    let survey = Operator::open(root)?.survey(offline).await?;
     ensure!(
-        missed.is_empty(),
+        survey.missed.is_empty(),
         "nothing was changed, since this directory has missed changes that the nodes have:\n{}\
          Run `keybraid admin --dir {} pull`, and then make your change again.",
-        list(&changes_beyond(&missed, deployment.edition())),
+        list(&changes_beyond(&survey.missed, deployment.edition())),
         root.display()
     );
-    Ok(())
+    Ok(survey)
 }
 
 pub async fn run(dir: &Path) -> Result<Deployment> {

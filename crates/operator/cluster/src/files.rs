@@ -21,15 +21,15 @@ pub(crate) fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Only the certificates in a user's PEM file. It may hold their private key too, which must not travel.
+/// Only the certificates and CRLs in a user's PEM file. It may hold their private key too, which must not travel.
 pub(crate) fn read_certificates(path: &Path) -> Result<String> {
     parse(path, only_certificates)
 }
 
 pub(crate) fn only_certificates(text: &str) -> Result<String> {
     let mut blocks = pem::parse_many(text)?;
-    blocks.retain(|block| block.tag() == "CERTIFICATE");
-    ensure!(!blocks.is_empty(), "no PEM certificate found");
+    blocks.retain(|block| ["CERTIFICATE", "X509 CRL"].contains(&block.tag()));
+    ensure!(blocks.iter().any(|block| block.tag() == "CERTIFICATE"), "no PEM certificate found");
     Ok(pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF)))
 }
 

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use anyhow::{Context, Result, ensure};
 use keybraid_core::{MachineId, Side};
 use keybraid_node::config::Fingerprint;
-use keybraid_tls::ServerName;
+use keybraid_tls::{Identity, Roles, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
@@ -38,6 +38,18 @@ pub(crate) struct Inventory {
     /// The keys of the CAs that stay trusted when the one that issues changes.
     #[serde(default)]
     pub lasting_cas: BTreeSet<Fingerprint>,
+    /// What each of those may certify, once it does not issue.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lasting_roles: BTreeMap<Fingerprint, Roles>,
+    /// By its key, the certificate of each operator who has used a copy of the directory or been certified by one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub operators: BTreeMap<Fingerprint, String>,
+    /// The applications that were revoked because a network file left them out. Only those can a file bring back.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub left_out: BTreeSet<String>,
+    /// What a command has limited or retired. A network file leaves it so until it says the same.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub set_by_command: BTreeSet<String>,
     #[serde(default)]
     pub auditors: BTreeSet<String>,
 }
@@ -77,6 +89,24 @@ pub(crate) struct MachineRecord {
     pub replacements: u32,
     /// Every certificate that the present one has had.
     pub certificates: Vec<Fingerprint>,
+    /// That list names their keys. This tells apart those of one key.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub fingerprints: BTreeSet<Fingerprint>,
+}
+
+impl MachineRecord {
+    pub fn has_had(&self, certificate: &Identity) -> bool {
+        certificate.certificate().is_among(&self.certificates.iter().cloned().collect())
+    }
+
+    /// Whether the certificate that the machine shows was put there after `ours`, which its bundle has.
+    pub fn was_renewed_in_place(&self, shown: &Identity, ours: &Identity) -> bool {
+        let is_new = match shown.key_id == ours.key_id {
+            true => shown.not_after_unix_s > ours.not_after_unix_s,
+            false => !self.has_had(shown),
+        };
+        is_new && self.has_had(ours) && !self.fingerprints.contains(&shown.fingerprint)
+    }
 }
 
 impl Inventory {

@@ -11,9 +11,9 @@ use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
 use keybraid_model::LinkFault;
-use keybraid_node::admin_api::{STATUS_PATH, StatusReport};
+use keybraid_node::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
 use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory};
-use keybraid_tls::{Credentials, Role, Trust, api_client};
+use keybraid_tls::{Credentials, Identity, Role, Trust, api_client};
 use tokio::sync::Mutex;
 
 use crate::inventory::Inventory;
@@ -106,6 +106,27 @@ impl Operator {
     pub async fn statuses(&self) -> Vec<(MachineId, Result<StatusReport>)> {
         let asked = stream::iter(self.map.machines()).map(async |id| (id, self.machine_status(id).await));
         asked.buffered(NODES_AT_ONCE).collect().await
+    }
+
+    /// Of each machine that answers, and whose release keeps such a record.
+    pub(crate) async fn certificate_reports(&self) -> BTreeMap<MachineId, CertificatesReport> {
+        let ask = async |id| {
+            Some((id, self.call_machine(id, &Request::get(CERTIFICATES_PATH)).await.ok()?.json().ok()?))
+        };
+        let reports: Vec<_> =
+            stream::iter(self.map.machines()).map(ask).buffered(NODES_AT_ONCE).collect().await;
+        reports.into_iter().flatten().collect()
+    }
+
+    /// The certificate that the machine shows.
+    pub(crate) async fn certificate_of(&self, machine: MachineId) -> Result<Identity> {
+        let endpoint = self.machines[&machine].lock().await.endpoint.clone();
+        let shown = tokio::time::timeout(CALL_LIMIT, endpoint.connect()).await??.peer()?;
+        ensure!(
+            shown.role == Role::Node && *shown.name == self.map.machine_name(machine),
+            "{shown} answered in its place"
+        );
+        Ok(shown)
     }
 
     /// The machine whose report [`status`](Self::status) gives.

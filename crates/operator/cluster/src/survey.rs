@@ -23,6 +23,8 @@ pub struct Survey {
     pub overruled: Vec<Edition>,
     /// By an edition's ID, the machines that have it in force.
     pub(crate) holders: BTreeMap<String, Vec<MachineId>>,
+    /// The fingerprint of the certificate of each machine that answered.
+    pub(crate) certificates: BTreeMap<MachineId, String>,
     /// Why each node that did not answer did not.
     pub silent: Vec<anyhow::Error>,
 }
@@ -44,6 +46,7 @@ impl Operator {
             own.in_force.iter().flat_map(Edition::changes).map(|(id, _)| id.into()).collect();
         for (machine, report) in reports {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
+            survey.certificates.insert(machine, report.revision.certificate);
             let ids = report.revision.editions;
             if let Some(in_force) = ids.first().filter(|_| report.revision.edition > 0) {
                 survey.holders.entry(in_force.clone()).or_default().push(machine);

@@ -12,6 +12,7 @@ use keybraid_node::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, Status
 use keybraid_node::config::{Edition, Editions, NodeSettings, SharedFile, sha256_hex};
 use keybraid_tls::{Identity, Role};
 
+use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
 use crate::{Layout, Operator, files};
 
@@ -24,6 +25,7 @@ struct Shared {
     edition: Option<Edition>,
     /// With their digests.
     files: BTreeMap<SharedFile, (String, String)>,
+    inventory: Inventory,
 }
 
 impl Shared {
@@ -36,7 +38,7 @@ impl Shared {
             let text = text.with_context(|| format!("the directory has no sound copy of {}", file.name()))?;
             files.insert(file, (sha256_hex(&text), text));
         }
-        Ok(Self { edition, files })
+        Ok(Self { edition, files, inventory: Inventory::read(layout)? })
     }
 
     /// Leaves out the files that the node has in force.
@@ -104,7 +106,7 @@ impl Operator {
         ensure!(!peer.is_revoked(&self.map.revoked_certs), "its certificate is revoked");
         let in_force = connection.send(&Request::get(STATUS_PATH)).await?.json::<StatusReport>()?.revision;
 
-        let mut update = self.own_files(name, &in_force)?;
+        let mut update = self.own_files(&peer, shared.inventory.machine(machine))?;
         shared.add_to(&mut update, &in_force);
         let post =
             |update: &Update| serde_json::to_vec(update).map(|body| Request::post(CONFIGURATION_PATH, body));
@@ -119,8 +121,8 @@ impl Operator {
     }
 
     /// A certificate or key that the bundle lacks is held by the node, or by another operator.
-    fn own_files(&self, name: &str, in_force: &Revision) -> Result<Update> {
-        let (bundle, mut update) = (self.layout.node(name), Update::default());
+    fn own_files(&self, shown: &Identity, record: &MachineRecord) -> Result<Update> {
+        let (bundle, mut update) = (self.layout.node(&shown.name), Update::default());
         let if_there = |path: &Path| path.exists().then(|| files::read(path)).transpose();
         let settings = files::read(&bundle.config())?;
         for device in NodeSettings::parse(&settings)?.devices {
@@ -133,8 +135,10 @@ impl Operator {
         }
         update.settings = Some(settings);
         if let Some(cert) = if_there(&bundle.identity().cert)? {
-            let identity = Identity::from_pem(&cert)?;
-            if identity.fingerprint != in_force.certificate && !identity.is_revoked(&self.map.revoked_certs) {
+            let ours = Identity::from_pem(&cert)?;
+            let is_stale =
+                ours.is_revoked(&self.map.revoked_certs) || record.was_renewed_in_place(shown, &ours);
+            if ours.fingerprint != shown.fingerprint && !is_stale {
                 (update.cert, update.key) = (Some(cert), if_there(&bundle.identity().key)?);
             }
         }

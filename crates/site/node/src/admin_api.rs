@@ -16,6 +16,8 @@ pub const STATUS_PATH: &str = "/admin/v1/status";
 pub const CONFIGURATION_PATH: &str = "/admin/v1/configuration";
 /// `GET`: the node's [`Edition`](crate::config::Edition)s, the one in force first.
 pub const EDITIONS_PATH: &str = "/admin/v1/editions";
+/// `GET`: a [`CertificatesReport`].
+pub const CERTIFICATES_PATH: &str = "/admin/v1/certificates";
 /// `POST` a [`Thaw`]: the bytes that were frozen, or 409 if the node has restarted since `run`.
 pub const THAW_PATH: &str = "/admin/v1/thaw";
 /// `POST` a list of an application and a node that it has left: a [`Testimony`](keybraid_core::Testimony) for each.
@@ -47,6 +49,26 @@ pub struct AuditAnswer {
     pub nodes: usize,
     #[serde(default)]
     pub has_partner: bool,
+}
+
+/// What a change of certificates or CAs must take into account. Keys are named by their SHA-256.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertificatesReport {
+    /// Each caller's latest connection since the machine started, and all that are open.
+    pub callers: Vec<CallerRecord>,
+    /// The machine's private key, and any that waits for its certificate.
+    pub key_ids: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallerRecord {
+    pub role: keybraid_tls::Role,
+    pub name: AppName,
+    pub key_id: String,
+    /// Of the trusted CA by which it was let in.
+    pub ca_key_id: String,
+    pub unix_ms: u64,
+    pub is_connected: bool,
 }
 
 /// An operator's word on the disk that one run of a node started from.

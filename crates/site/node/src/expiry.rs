@@ -63,7 +63,7 @@ impl DueCallers {
         let now = now_unix_s();
         let own = config.trust.first_to_expire(&config.credentials.identity);
         let of_devices = config.devices.values().flat_map(|device| &device.certificates);
-        let held = config.trust.certificates().chain([own]).chain(of_devices);
+        let held = config.trust.latest_certificates().chain([own]).chain(of_devices);
         let mut lines: BTreeSet<_> = held.filter_map(|certificate| certificate.warning(now)).collect();
 
         let mut callers: Vec<_> = {
@@ -71,13 +71,15 @@ impl DueCallers {
             due.retain(|_, (caller, seen)| {
                 let is_welcome =
                     config.admit_application(caller).is_ok() || config.admit_reader(caller).is_ok();
-                is_welcome && now - *seen < FORGET_AFTER_S
+                // It may show a CA's old certificate, which a renewed one here stands in for.
+                let is_due = config.trust.first_to_expire(caller).warning(now).is_some();
+                is_welcome && is_due && now - *seen < FORGET_AFTER_S
             });
             due.values().cloned().collect()
         };
         callers.sort_by(|(a, _), (b, _)| (a.not_after_unix_s, &a.name).cmp(&(b.not_after_unix_s, &b.name)));
         let named = callers.iter().take(MAX_CALLERS_NAMED);
-        lines.extend(named.filter_map(|(caller, seen)| caller.due_certificate(*seen)?.warning(now)));
+        lines.extend(named.filter_map(|(caller, _)| config.trust.first_to_expire(caller).warning(now)));
         let more = callers.len().saturating_sub(MAX_CALLERS_NAMED);
         let more =
             (more > 0).then(|| format!("{more} more callers of {:?} expire soon", config.settings.name));

@@ -5,6 +5,7 @@
 
 pub mod admin_api;
 mod api;
+mod callers;
 mod catch_up;
 mod change_trail;
 pub mod command;

@@ -80,6 +80,13 @@ impl Reconfigurer {
         answer.map(|()| revision)
     }
 
+    /// Where `keybraid request` leaves a key that waits for its certificate.
+    pub fn next_key_path(&self) -> PathBuf {
+        keybraid_tls::next_key_path(
+            &self.settings_path.with_file_name("").join(&self.config.borrow().settings.key),
+        )
+    }
+
     /// Those of the shared files that have these digests.
     pub async fn signed_files(&self, wanted: BTreeMap<SharedFile, String>) -> BTreeMap<SharedFile, String> {
         if wanted.is_empty() {

@@ -64,8 +64,8 @@ impl Authority {
         };
         // Each file gets only its own part, since the certificates are handed round.
         let cert = chain.iter().map(Certificate::to_pem).collect();
+        let trust = Trust::in_first_of(&chain, &pem.cert)?;
         let pem = Pem { cert, key: formats::encode(label, key.secret_der()).into() };
-        let trust = Trust::new(chain[..1].into(), chain[1..].into(), Default::default())?;
         Ok(Self { key: key_pair(&pem.key)?, pem, chain, trust, valid_days: DEFAULT_VALID_DAYS })
     }
 

@@ -8,10 +8,14 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use x509_parser::prelude::{X509Certificate, X509Version, parse_x509_certificate};
 
-use crate::{Error, der, formats};
+use crate::{Error, der, formats, path};
 
 /// Finding which signed which compares each with all the rest. A system's whole store has about 150.
 const MAX_IN_FILE: usize = 1000;
+/// And checks a signature for each that has its issuer's name.
+const MAX_OF_ONE_NAME: usize = 32;
+/// CAs that have signed one another would go round for ever.
+pub(crate) const MAX_CHAIN: usize = 8;
 const DAY_S: i64 = 86_400;
 const WARNING_S: i64 = 30 * DAY_S;
 
@@ -56,6 +60,12 @@ impl Certificate {
         if all.len() > MAX_IN_FILE {
             return Err(Error::invalid(format!("a file may hold {MAX_IN_FILE} certificates at most")));
         }
+        let namesakes = |one: &Self| all.iter().filter(|other| other.subject == one.subject).count();
+        if let Some(one) = all.iter().find(|one| namesakes(one) > MAX_OF_ONE_NAME) {
+            return Err(Error::invalid(format!(
+                "a file may hold {MAX_OF_ONE_NAME} certificates for {one} at most"
+            )));
+        }
         if all.is_empty() { Err(formats::no_certificate(pem)) } else { Ok(all) }
     }
 
@@ -74,7 +84,9 @@ impl Certificate {
 
     /// Of a chain in any order, the one that is not above another.
     pub fn lowest(chain: &[Self]) -> &Self {
-        let is_above = |ca: &Self| chain.iter().any(|below| below.names_as_issuer(ca));
+        // By name, since a stranger's chain comes this way, and nothing is trusted for it.
+        let is_above =
+            |ca: &Self| chain.iter().any(|below| below.issuer == ca.subject && below.issuer != below.subject);
         let holder = chain.iter().find(|certificate| !certificate.is_ca() && !is_above(certificate));
         holder.or_else(|| chain.iter().find(|ca| !is_above(ca))).unwrap_or(&chain[0])
     }
@@ -82,8 +94,8 @@ impl Certificate {
     /// When its last 30 days begin, or the last third of a life too short for that.
     pub fn due_unix_s(&self) -> i64 {
         // Certificates are often dated a day back.
-        let life_s = self.not_after_unix_s - self.not_before_unix_s - DAY_S;
-        self.not_after_unix_s - (life_s / 3).clamp(DAY_S / 3, WARNING_S)
+        let life_s = self.not_after_unix_s - self.not_before_unix_s;
+        self.not_after_unix_s - ((life_s - DAY_S).max(life_s.min(DAY_S)) / 3).min(WARNING_S)
     }
 
     /// What to tell an operator, once it is due.
@@ -114,20 +126,31 @@ impl Certificate {
         )))
     }
 
-    /// Goes by names alone. A root is not its own issuer.
-    pub(crate) fn names_as_issuer(&self, other: &Self) -> bool {
-        self.issuer != self.subject && self.issuer == other.subject && self.key_id != other.key_id
+    /// Whether that CA's key signed it. Two CAs may share a name. A root is not beneath itself.
+    pub(crate) fn is_beneath(&self, ca: &Self) -> bool {
+        self.issuer == ca.subject && self.key_id != ca.key_id && self.is_signed_by(ca) && !self.is_root()
     }
 
-    pub(crate) fn is_root(&self) -> bool {
-        self.subject == self.issuer
+    pub fn is_root(&self) -> bool {
+        self.subject == self.issuer && self.is_signed_by(self)
     }
 
-    /// It, then its issuer if that is among `all`, and so on up.
-    pub(crate) fn lineage<'a>(&'a self, all: &'a [Self]) -> impl Iterator<Item = &'a Self> {
-        let issuer = |below: &&Self| all.iter().find(|above| below.names_as_issuer(above));
-        // No chain is longer, and CAs that have signed one another would go round for ever.
-        std::iter::successors(Some(self), issuer).take(8)
+    fn is_signed_by(&self, ca: &Self) -> bool {
+        let ca = ca.parsed();
+        der::is_signed_by(&self.der, &ca).unwrap_or_else(|| path::is_named_by(&ca, &self.parsed()))
+    }
+
+    /// Whether it has the name and key of `old`, and outlasts it.
+    pub(crate) fn renews(&self, old: &Self) -> bool {
+        (&self.subject, &self.key_id) == (&old.subject, &old.key_id)
+            && self.not_after_unix_s > old.not_after_unix_s
+    }
+
+    /// It, then its issuer if that is among `all`, and so on up. Of a CA that was renewed, the latest.
+    pub fn lineage<'a>(&'a self, all: &'a [Self]) -> impl Iterator<Item = &'a Self> {
+        let issuer =
+            |below: &&Self| all.iter().filter(|ca| below.is_beneath(ca)).max_by_key(|ca| ca.not_after_unix_s);
+        std::iter::successors(Some(self), issuer).take(MAX_CHAIN)
     }
 
     pub(crate) fn parsed(&self) -> X509Certificate<'_> {

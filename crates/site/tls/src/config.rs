@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use rustls::NamedGroup::X25519;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::SignatureVerificationAlgorithm;
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::version::{TLS12, TLS13};
@@ -27,12 +28,9 @@ static PEER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() })
 });
 
-/// For checking callers' certificates.
-pub(crate) static CALLER_CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    let mut crypto = aws_lc_rs::default_provider();
-    crypto.signature_verification_algorithms = remembering(crypto.signature_verification_algorithms);
-    Arc::new(crypto)
-});
+/// The ways in which a CA may sign.
+pub(crate) static CERTIFICATE_SIGNATURES: LazyLock<&[&dyn SignatureVerificationAlgorithm]> =
+    LazyLock::new(|| remembering(API_CRYPTO.signature_verification_algorithms.all));
 
 type Versions = &'static [&'static SupportedProtocolVersion];
 static API_VERSIONS: Versions = &[&TLS13, &TLS12];
@@ -69,7 +67,7 @@ fn server(
 ) -> Result<Arc<ServerConfig>, Error> {
     let verifier = ClientVerifier {
         trust: trust.clone(),
-        hints: trust.roots().subjects(),
+        hints: trust.hints(),
         algorithms: crypto.signature_verification_algorithms,
     };
     let mut config = ServerConfig::builder_with_provider(crypto.clone())

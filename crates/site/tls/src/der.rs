@@ -1,6 +1,9 @@
-//! The two changes to a certificate's bytes that no library here makes.
+//! The work on a certificate's bytes that no library here does for us.
 
 use x509_parser::num_bigint::BigUint;
+use x509_parser::prelude::X509Certificate;
+
+use crate::config::CERTIFICATE_SIGNATURES;
 
 /// The orders of P-256, P-384 and P-521, from FIPS 186-4, appendix D.1.2.
 const ORDERS: [&str; 3] = [
@@ -39,6 +42,15 @@ pub(crate) fn with_issuer<E>(
     fields[ISSUER] = issuer.to_vec();
     let body = sequence(&fields);
     Ok(signed(&body, &outer[1], &sign(&body)?))
+}
+
+/// Of a certificate or a CRL. `None` if it is signed in a way that we cannot check, as with SHA-1.
+pub(crate) fn is_signed_by(signed: &[u8], signer: &X509Certificate) -> Option<bool> {
+    let [body, algorithm, signature] = &parts(signed)?[..] else { return None };
+    let (signature, _) = yasna::parse_der(signature, |reader| reader.read_bitvec_bytes()).ok()?;
+    let (algorithm, key) = (parts(algorithm)?.concat(), &signer.public_key().subject_public_key.data);
+    let ways = CERTIFICATE_SIGNATURES.iter().filter(|way| *way.signature_alg_id() == algorithm);
+    ways.map(|way| way.verify_signature(key, body, &signature).is_ok()).reduce(|a, b| a || b)
 }
 
 fn signed(body: &[u8], algorithm: &[u8], signature: &[u8]) -> Vec<u8> {

@@ -10,7 +10,8 @@ use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{GeneralName, X509Name};
 
-use crate::{Certificate, Error};
+use crate::path::Purpose;
+use crate::{Certificate, Error, Roles};
 
 /// What a certificate's holder may do. It is written in the subject as an organisational unit. A
 /// certificate with no such mark is an application's, so a customer's existing ones work as they are.
@@ -36,6 +37,20 @@ impl Role {
             Self::Device => "keybraid-device",
             Self::Operator => "keybraid-operator",
             Self::Auditor => "keybraid-auditor",
+        }
+    }
+
+    /// Such as `application, auditor`.
+    pub fn list(roles: &Roles) -> String {
+        roles.iter().map(Self::to_string).collect::<Vec<_>>().join(", ")
+    }
+
+    /// The sides that its holder takes in a handshake.
+    pub(crate) fn purposes(self) -> &'static [Purpose] {
+        match self {
+            Self::Application | Self::Operator | Self::Auditor => &[Purpose::Client],
+            Self::Node => &[Purpose::Client, Purpose::Server],
+            Self::Device => &[Purpose::Server],
         }
     }
 }
@@ -111,6 +126,11 @@ impl Identity {
 
     pub fn certificate(&self) -> &Certificate {
         &self.chain[0]
+    }
+
+    /// The certificate, then any CAs that came with it.
+    pub fn chain(&self) -> &[Certificate] {
+        &self.chain
     }
 
     /// Whether `revoked` names the certificate, or a CA that came with it. A CA that need not come

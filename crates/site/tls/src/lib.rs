@@ -7,14 +7,18 @@
 mod authority;
 mod certificate;
 mod config;
+mod constraints;
+mod crl;
 mod der;
 mod files;
 mod formats;
 mod identity;
+mod path;
 mod remember;
 mod request;
 mod signature;
 mod trust;
+mod validate;
 mod verify;
 
 use std::path::PathBuf;
@@ -29,7 +33,7 @@ pub use request::{KeyKind, SigningRequest};
 pub use rustls::pki_types::ServerName;
 pub use rustls::{ClientConfig, ServerConfig};
 pub use signature::Signature;
-pub use trust::Trust;
+pub use trust::{Roles, Trust};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,17 +7,17 @@ use std::collections::HashSet;
 use std::sync::Mutex;
 
 use aws_lc_rs::digest::{Context, SHA256};
-use rustls::crypto::WebPkiSupportedAlgorithms;
 use rustls::pki_types::{AlgorithmIdentifier, InvalidSignature, SignatureVerificationAlgorithm};
 
 /// Past this many signatures, all are forgotten.
 const MAX_REMEMBERED: usize = 16_384;
 
-/// The result lasts as long as the process, as rustls requires, so call this once.
-pub(crate) fn remembering(algorithms: WebPkiSupportedAlgorithms) -> WebPkiSupportedAlgorithms {
+type Algorithms = &'static [&'static dyn SignatureVerificationAlgorithm];
+
+/// The result lasts as long as the process, so call this once.
+pub(crate) fn remembering(algorithms: Algorithms) -> Algorithms {
     let wrap = |&algorithm| &*Box::leak(Box::new(Remembering::new(algorithm))) as _;
-    // `all` is for certificates. A handshake's own signature goes through `mapping`.
-    WebPkiSupportedAlgorithms { all: Vec::leak(algorithms.all.iter().map(wrap).collect()), ..algorithms }
+    Vec::leak(algorithms.iter().map(wrap).collect())
 }
 
 #[derive(Debug)]

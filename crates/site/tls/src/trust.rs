@@ -1,39 +1,54 @@
-//! The CAs whose certificates are accepted.
+//! The CAs whose certificates are accepted, and the file that lists them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
-use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{CertificateError, RootCertStore};
+use rustls::pki_types::TrustAnchor;
+use rustls::{DistinguishedName, RootCertStore};
 
-use crate::config::CALLER_CRYPTO;
-use crate::{Certificate, Error, Identity, Role, date, now_unix_s, read_pem};
+use crate::certificate::MAX_CHAIN;
+use crate::crl::RevocationList;
+use crate::{Certificate, Error, Identity, Role, constraints, now_unix_s, path, read_pem};
 
 /// Stands before a certificate that we do not trust. OpenSSL needs a chain to end in a root, and
 /// passes over this line, so one file serves both.
 const CHAIN_ONLY: &str = "# Keybraid does not trust the next certificate. It only completes the chain.";
+/// Likewise, and a list of roles follows it. A CA without it may certify every role.
+const ONLY_FOR: &str = "# Keybraid trusts the next certificate only for these roles:";
+/// There are several ways up from a CA once those above it have been renewed, or have signed one another.
+const MAX_LINES_OF_A_CA: usize = 16;
+
+pub type Roles = BTreeSet<Role>;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Trust(Arc<Anchors>);
 
-#[derive(Debug)]
-struct Anchors {
+#[derive(Clone, Debug, Default)]
+struct Contents {
     trusted: Vec<Certificate>,
     /// The CAs above the trusted ones.
     above: Vec<Certificate>,
+    /// By a trusted CA's key, all that it may certify.
+    limits: BTreeMap<String, Roles>,
+    lists: Vec<Arc<RevocationList>>,
     revoked: BTreeSet<String>,
-    roots: Arc<RootCertStore>,
+}
+
+#[derive(Debug)]
+struct Anchors {
+    contents: Contents,
+    /// Each is a trusted CA, then the CA whose key signed that, and so on up.
+    lines: Vec<Vec<Certificate>>,
+    /// One for each line.
+    roots: RootCertStore,
 }
 
 impl Trust {
     /// Each file holds one CA or several.
     pub fn load(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> Result<Self, Error> {
-        let mut all = Self::new(Vec::new(), Vec::new(), BTreeSet::new())?;
+        let mut all = Self::new(Contents::default())?;
         for path in paths {
             let path = path.as_ref();
             all = all.and(&Self::from_pem(&read_pem(path)?).map_err(|cause| Error::file(path, cause))?)?;
@@ -41,215 +56,243 @@ impl Trust {
         Ok(all)
     }
 
-    /// Every certificate, but for those that [`to_pem`](Self::to_pem) has marked.
+    /// Every certificate, on the terms that [`to_pem`](Self::to_pem) has marked it with, and every CRL.
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
-        let mut pieces = pem.split(CHAIN_ONLY);
-        let (mut trusted, mut above) = (Certificate::all_in(pieces.next().unwrap_or_default())?, Vec::new());
-        for piece in pieces {
-            let mut certificates = Certificate::all_in(piece)?.into_iter();
-            above.extend(certificates.next());
-            trusted.extend(certificates);
+        let mut contents = Contents { lists: lists_in(pem)?, ..Contents::default() };
+        let texts = pem.split_inclusive("-----END CERTIFICATE-----");
+        let all = Certificate::all_in(pem)?;
+        // Or a mark could fall to another certificate than the one that it stands before.
+        if pem.matches("-----END CERTIFICATE-----").count() != all.len() {
+            return Err(Error::invalid("a PEM block is cut short or damaged"));
         }
-        Self::new(trusted, above, BTreeSet::new())
+        for (ca, text) in all.into_iter().zip(texts) {
+            if let Some((_, rest)) = text.split_once(ONLY_FOR) {
+                // A role that a later release has added is one that nobody has here.
+                let listed: Vec<_> = rest.lines().take(1).flat_map(|line| line.split([' ', ','])).collect();
+                let roles = Role::ALL.into_iter().filter(|role| listed.contains(&role.to_string().as_str()));
+                contents.limits.insert(ca.key_id.clone(), roles.collect());
+            }
+            if text.contains(CHAIN_ONLY) { contents.above.push(ca) } else { contents.trusted.push(ca) }
+        }
+        if contents.trusted.is_empty() {
+            return Err(Error::invalid("none of its certificates is marked as trusted"));
+        }
+        Self::new(contents)
     }
 
     /// The CAs that a user names with this file: of a chain, only the lowest. All must be in date.
     pub fn named_by(pem: &str) -> Result<Self, Error> {
-        let all = Certificate::all_in(pem)?;
-        let is_above = |ca: &Certificate| all.iter().any(|below| below.names_as_issuer(ca));
-        let (above, trusted): (Vec<_>, Vec<_>) = all.iter().cloned().partition(is_above);
+        let (all, lists) = (Certificate::all_in(pem)?, lists_in(pem)?);
+        check_signers(&lists, &all)?;
         all.iter().try_for_each(|ca| ca.check_dates(now_unix_s()))?;
-        let may_sign = |ca: &&Certificate| {
-            ca.parsed().key_usage().is_ok_and(|uses| uses.is_none_or(|uses| uses.value.key_cert_sign()))
-        };
-        if let Some(ca) = trusted.iter().find(|ca| ca.is_ca() && !may_sign(ca)) {
-            return Err(Error::invalid(format!("the key usage of {ca} does not let it sign certificates")));
+        let is_above = |ca: &Certificate| all.iter().any(|below| below.is_beneath(ca));
+        let (above, trusted): (Vec<_>, Vec<_>) = all.iter().cloned().partition(is_above);
+        if trusted.is_empty() {
+            return Err(Error::invalid("each of these CAs is above another"));
         }
-        // A version 1 root has nowhere to say that it is a CA.
-        match trusted.iter().find(|ca| !ca.is_ca() && (ca.require_version_3().is_ok() || !ca.is_root())) {
-            Some(holder) => Err(Error::invalid(format!("{holder} is not a CA"))),
-            None if trusted.is_empty() => Err(Error::invalid("each of these CAs is above another")),
-            None => Self::new(trusted, above, BTreeSet::new()),
-        }
+        Self::new(Contents { trusted, above, lists, ..Contents::default() })
     }
 
-    pub(crate) fn new(
-        mut trusted: Vec<Certificate>,
-        mut above: Vec<Certificate>,
-        revoked: BTreeSet<String>,
-    ) -> Result<Self, Error> {
+    /// In the first of a chain alone, with the CRLs in `pem`.
+    pub(crate) fn in_first_of(chain: &[Certificate], pem: &str) -> Result<Self, Error> {
+        let (trusted, above, lists) = (chain[..1].into(), chain[1..].into(), lists_in(pem)?);
+        check_signers(&lists, chain)?;
+        Self::new(Contents { trusted, above, lists, ..Contents::default() })
+    }
+
+    /// Fails if one of the CAs could certify nobody in this role.
+    pub fn check_can_certify(&self, role: Role) -> Result<(), Error> {
+        let check = |line: &[Certificate]| {
+            if let Some(pair) =
+                line.windows(2).find(|pair| self.lists().any(|list| list.revokes(&pair[0], &pair[1])))
+            {
+                return Err(Error::invalid(format!("{} is revoked by the CRL of {}", pair[0], pair[1])));
+            }
+            role.purposes().iter().try_for_each(|purpose| path::check_authority(line, *purpose))
+        };
+        self.authorities().iter().try_for_each(|ca| {
+            let lines = self.lines().iter().filter(|line| line[0] == *ca);
+            lines.map(|line| check(line)).reduce(Result::or).unwrap_or(Ok(()))
+        })
+    }
+
+    fn new(mut contents: Contents) -> Result<Self, Error> {
         let mut seen = BTreeSet::new();
-        trusted.retain(|ca| seen.insert(ca.fingerprint.clone()));
-        above.retain(|ca| seen.insert(ca.fingerprint.clone()));
-        Ok(Self(Arc::new(Anchors { roots: store(&trusted)?, trusted, above, revoked })))
+        contents.trusted.retain(|ca| seen.insert(ca.fingerprint.clone()));
+        contents.above.retain(|ca| seen.insert(ca.fingerprint.clone()));
+        contents.limits.retain(|key_id, _| contents.trusted.iter().any(|ca| ca.key_id == *key_id));
+        let all: Vec<_> = contents.trusted.iter().chain(&contents.above).collect();
+        let issuers =
+            |below: &&Certificate| (0..all.len()).filter(|above| below.is_beneath(all[*above])).collect();
+        let issuers: Vec<Vec<usize>> = all.iter().map(issuers).collect();
+
+        let (mut lines, mut roots) = (Vec::new(), RootCertStore::empty());
+        for (place, ca) in contents.trusted.iter().enumerate() {
+            for line in lines_from(place, &issuers) {
+                lines.push(line.into_iter().map(|place| all[place].clone()).collect());
+                roots.add(ca.der.clone())?;
+                // webpki would refuse all that these touch, so they are left to `path`.
+                if ca
+                    .parsed()
+                    .name_constraints()
+                    .ok()
+                    .flatten()
+                    .is_some_and(|it| !constraints::are_of_hosts(it.value))
+                {
+                    roots.roots.last_mut().expect("just added").name_constraints = None;
+                }
+            }
+        }
+        Ok(Self(Arc::new(Anchors { contents, lines, roots })))
+    }
+
+    fn edited(&self, edit: impl FnOnce(&mut Contents)) -> Result<Self, Error> {
+        let mut contents = self.0.contents.clone();
+        edit(&mut contents);
+        Self::new(contents)
     }
 
     pub fn to_pem(&self) -> String {
-        let above = self.0.above.iter().map(|ca| format!("{CHAIN_ONLY}\n{}", ca.to_pem()));
-        self.0.trusted.iter().map(Certificate::to_pem).chain(above).collect()
+        let trusted = self.authorities().iter().map(|ca| match self.roles_of(ca) {
+            Some(roles) => format!("{ONLY_FOR} {}\n{}", Role::list(roles), ca.to_pem()),
+            None => ca.to_pem(),
+        });
+        let above = self.0.contents.above.iter().map(|ca| format!("{CHAIN_ONLY}\n{}", ca.to_pem()));
+        trusted.chain(above).chain(self.lists().map(RevocationList::to_pem)).collect()
     }
 
     pub fn authorities(&self) -> &[Certificate] {
-        &self.0.trusted
+        &self.0.contents.trusted
     }
 
     /// The trusted CAs, then those above them.
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
-        self.0.trusted.iter().chain(&self.0.above)
+        self.authorities().iter().chain(&self.0.contents.above)
     }
 
-    /// Trusts what either does.
+    /// The same, less those whose expiry ends nothing because they have been renewed with their own key.
+    pub fn latest_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.certificates().filter(|ca| {
+            let mut fit_to_replace = self.certificates().filter(|new| new.renews(ca));
+            !fit_to_replace.any(|new| self.authorities().contains(new) || !self.authorities().contains(ca))
+        })
+    }
+
+    /// All that a CA may certify, if it is limited.
+    pub fn roles_of(&self, ca: &Certificate) -> Option<&Roles> {
+        self.0.contents.limits.get(&ca.key_id)
+    }
+
+    /// With these limits, by each CA's key, in place of its own.
+    pub fn limited(&self, limits: BTreeMap<String, Roles>) -> Result<Self, Error> {
+        self.edited(|contents| contents.limits = limits)
+    }
+
+    pub fn limits(&self) -> &BTreeMap<String, Roles> {
+        &self.0.contents.limits
+    }
+
+    /// Trusts the CAs of both, and obeys the CRLs of both. A CA that both trust is on `other`'s terms.
     pub fn and(&self, other: &Self) -> Result<Self, Error> {
-        let (a, b) = (&*self.0, &*other.0);
-        let (trusted, above) = ([&a.trusted[..], &b.trusted].concat(), [&a.above[..], &b.above].concat());
-        Self::new(trusted, above, &a.revoked | &b.revoked)
+        let added = other.0.contents.clone();
+        self.edited(|contents| {
+            contents.limits.retain(|key_id, _| !added.trusted.iter().any(|ca| ca.key_id == *key_id));
+            contents.limits.extend(added.limits);
+            contents.lists.retain(|old| !other.lists().any(|new| new.covers(old, other.certificates())));
+            contents.lists.extend(added.lists);
+            contents.trusted.extend(added.trusted);
+            contents.above.extend(added.above);
+            contents.revoked.extend(added.revoked);
+        })
     }
 
     /// Only the CAs that are `wanted`, with what is above them.
     pub fn only(&self, wanted: impl Fn(&Certificate) -> bool) -> Result<Self, Error> {
-        let all: Vec<_> = self.certificates().cloned().collect();
-        let trusted: Vec<_> = self.0.trusted.iter().filter(|ca| wanted(ca)).cloned().collect();
-        let above = trusted.iter().flat_map(|ca| ca.lineage(&all)).cloned().collect();
-        Self::new(trusted, above, self.0.revoked.clone())
+        self.edited(|contents| self.keep_lines(contents, |line| wanted(&line[0])))
+    }
+
+    /// Also knows those of `cas` that are above a trusted CA, without trusting them.
+    pub fn completed_by(&self, cas: &[Certificate]) -> Result<Self, Error> {
+        self.edited(|contents| contents.above.extend_from_slice(cas))?.only(|_| true)
     }
 
     /// Refuses these certificates, and all that are beneath them. A server still finishes its
     /// handshake with a revoked caller, so that it can say why it refuses.
+    pub fn refusing(&self, revoked: &BTreeSet<String>) -> Result<Self, Error> {
+        self.edited(|contents| {
+            self.keep_lines(contents, |line| !line.iter().any(|ca| ca.is_among(revoked)));
+            contents.revoked.extend(revoked.iter().cloned());
+        })
+    }
+
+    /// The same, but it fails if no CA is left.
     pub fn without(&self, revoked: &BTreeSet<String>) -> Result<Self, Error> {
-        let all: Vec<_> = self.certificates().cloned().collect();
-        let kept = self.only(|ca| !ca.lineage(&all).any(|above| above.is_among(revoked)))?;
-        if kept.0.trusted.is_empty() {
-            return Err(Error::invalid("every trusted CA is revoked"));
+        let kept = self.refusing(revoked)?;
+        if kept.authorities().is_empty() {
+            Err(Error::invalid("every trusted CA is revoked"))
+        } else {
+            Ok(kept)
         }
-        Self::new(kept.0.trusted.clone(), kept.0.above.clone(), &self.0.revoked | revoked)
+    }
+
+    fn keep_lines(&self, contents: &mut Contents, is_kept: impl Fn(&[Certificate]) -> bool) {
+        let kept: Vec<_> = self.lines().iter().filter(|line| is_kept(line)).collect();
+        contents.trusted = kept.iter().map(|line| line[0].clone()).collect();
+        contents.above = kept.iter().flat_map(|line| line[1..].iter().cloned()).collect();
     }
 
     /// With the CAs between it and the root, which a CA may not send and OpenSSL's clients need.
     pub fn with_chain(&self, holder: Identity) -> Identity {
         let all: Vec<_> = holder.chain.iter().chain(self.certificates()).cloned().collect();
         let between = all[0].lineage(&all).skip(1).filter(|ca| !ca.is_root());
-        let completed =
-            Identity { chain: all[..1].iter().chain(between).cloned().collect(), ..holder.clone() };
-        // Two CAs may share a name.
-        if self.accepts(&completed) { completed } else { holder }
+        Identity { chain: all[..1].iter().chain(between).cloned().collect(), ..holder }
     }
 
-    /// Whether the certificate is good now. Use it on open connections after a change.
-    pub fn accepts(&self, holder: &Identity) -> bool {
-        self.check(holder).is_ok()
+    /// All that it has been told to refuse.
+    pub fn revoked(&self) -> &BTreeSet<String> {
+        &self.0.contents.revoked
     }
 
-    /// The same, with the reason if it is not. Use it on a certificate before installing it.
-    pub fn check(&self, holder: &Identity) -> Result<(), Error> {
-        self.check_at(holder, now_unix_s())
+    pub(crate) fn lists(&self) -> impl Iterator<Item = &RevocationList> {
+        self.0.contents.lists.iter().map(|list| &**list)
     }
 
-    pub fn check_at(&self, holder: &Identity, unix_s: i64) -> Result<(), Error> {
-        let refused = |why: &str| Err(Error::invalid(format!("the certificate of {holder} {why}")));
-        if holder.is_revoked(&self.0.revoked) {
-            return refused("is revoked");
-        }
-        let (own, time) = (&holder.chain[0], UnixTime::since_unix_epoch(seconds(unix_s)));
-        own.require_version_3()?;
-        own.check_dates(unix_s)?;
-        let above: Vec<_> = holder.chain[1..].iter().map(|ca| ca.der.clone()).collect();
-        let (calls, serves) = (holder.role != Role::Device, matches!(holder.role, Role::Node | Role::Device));
-        let as_client = if calls { self.verify_client(&own.der, &above, time) } else { Ok(()) };
-        match as_client
-            .and_then(|()| if serves { self.verify_server(&own.der, &above, time) } else { Ok(()) })
-        {
-            Ok(()) => Ok(()),
-            Err(rustls::Error::InvalidCertificate(cause)) => refused(&match cause {
-                CertificateError::UnknownIssuer => {
-                    "is not from a trusted CA, or lacks the CAs between".into()
-                }
-                CertificateError::ExpiredContext { not_after, .. } => {
-                    format!("is from a CA that expired on {}", date(not_after.as_secs() as i64))
-                }
-                cause => format!("is not valid: {cause}"),
-            }),
-            Err(cause) => Err(cause.into()),
-        }
+    pub(crate) fn lines(&self) -> &[Vec<Certificate>] {
+        &self.0.lines
     }
 
-    /// The certificate whose expiry will end the holder's: its own, or a CA's above it.
-    pub fn first_to_expire<'a>(&'a self, holder: &'a Identity) -> &'a Certificate {
-        let own = &holder.chain[0];
-        let cas = holder.chain[1..].iter().chain(self.authorities());
-        let earlier =
-            cas.filter(|ca| (own.not_before_unix_s..own.not_after_unix_s).contains(&ca.not_after_unix_s));
-        let ends_it = |ca: &&Certificate| {
-            [0, 1].map(|later| self.check_at(holder, ca.not_after_unix_s + later).is_ok()) == [true, false]
-        };
-        earlier.filter(ends_it).min_by_key(|ca| ca.not_after_unix_s).unwrap_or(own)
+    pub(crate) fn anchors(&self) -> &[TrustAnchor<'static>] {
+        &self.0.roots.roots
     }
 
-    /// Whether a certificate that was good at `since` has been ended by an expiry. It costs a few
-    /// comparisons, unless something did expire meanwhile.
-    pub fn has_lapsed(&self, holder: &Identity, since_unix_s: i64, now_unix_s: i64) -> bool {
-        let mut involved = holder.chain.iter().chain(self.authorities());
-        involved.any(|certificate| (since_unix_s..now_unix_s).contains(&certificate.not_after_unix_s))
-            && self.check_at(holder, now_unix_s).is_err()
-    }
-
-    pub(crate) fn revoked(&self) -> &BTreeSet<String> {
-        &self.0.revoked
-    }
-
-    pub(crate) fn roots(&self) -> &RootCertStore {
-        &self.0.roots
-    }
-
-    pub(crate) fn verify_client(
-        &self,
-        certificate: &CertificateDer<'_>,
-        above: &[CertificateDer<'_>],
-        now: UnixTime,
-    ) -> Result<(), rustls::Error> {
-        self.under_cas_in_date(now, |roots| {
-            let verifier = WebPkiClientVerifier::builder_with_provider(roots, CALLER_CRYPTO.clone()).build();
-            let verifier = verifier.map_err(|_| CertificateError::UnknownIssuer)?;
-            verifier.verify_client_cert(certificate, above, now).map(drop)
-        })
-    }
-
-    pub(crate) fn verify_server(
-        &self,
-        certificate: &CertificateDer<'_>,
-        above: &[CertificateDer<'_>],
-        now: UnixTime,
-    ) -> Result<(), rustls::Error> {
-        let parsed = ParsedCertificate::try_from(certificate)?;
-        let algorithms = crate::config::API_CRYPTO.signature_verification_algorithms.all;
-        self.under_cas_in_date(now, |roots| {
-            verify_server_cert_signed_by_trust_anchor(&parsed, &roots, above, now, algorithms)
-        })
-    }
-
-    /// rustls does not look at a trusted CA's own dates.
-    fn under_cas_in_date(
-        &self,
-        now: UnixTime,
-        verify: impl Fn(Arc<RootCertStore>) -> Result<(), rustls::Error>,
-    ) -> Result<(), rustls::Error> {
-        verify(self.0.roots.clone())?;
-        let has_expired = |ca: &&Certificate| ca.not_after_unix_s < now.as_secs() as i64;
-        let Some(expired) = self.0.trusted.iter().filter(has_expired).map(|ca| ca.not_after_unix_s).max()
-        else {
-            return Ok(());
-        };
-        let not_after = UnixTime::since_unix_epoch(seconds(expired));
-        verify(store(self.0.trusted.iter().filter(|ca| !has_expired(ca)))?)
-            .map_err(|_| CertificateError::ExpiredContext { time: now, not_after }.into())
+    /// The names of the CAs, for a caller that has several certificates to choose from.
+    pub(crate) fn hints(&self) -> Vec<DistinguishedName> {
+        let names: BTreeSet<_> = self.authorities().iter().map(|ca| ca.subject.clone()).collect();
+        names.into_iter().map(Into::into).collect()
     }
 }
 
-fn store<'a>(cas: impl IntoIterator<Item = &'a Certificate>) -> Result<Arc<RootCertStore>, rustls::Error> {
-    let mut roots = RootCertStore::empty();
-    cas.into_iter().try_for_each(|ca| roots.add(ca.der.clone()))?;
-    Ok(Arc::new(roots))
+fn lists_in(pem: &str) -> Result<Vec<Arc<RevocationList>>, Error> {
+    Ok(RevocationList::all_in(pem)?.into_iter().map(Arc::new).collect())
 }
 
-fn seconds(unix_s: i64) -> Duration {
-    Duration::from_secs(unix_s.max(0) as u64)
+/// A CRL for some other CA is a slip, and would revoke nothing.
+fn check_signers(lists: &[Arc<RevocationList>], cas: &[Certificate]) -> Result<(), Error> {
+    match lists.iter().find(|list| !cas.iter().any(|ca| list.is_from(ca))) {
+        Some(list) => {
+            Err(Error::invalid(format!("no CA in this file signed the CRL of {:?}", list.issuer())))
+        }
+        None => Ok(()),
+    }
+}
+
+/// The ways up from one certificate, given each one's issuers.
+fn lines_from(first: usize, issuers: &[Vec<usize>]) -> Vec<Vec<usize>> {
+    let (mut whole, mut partial) = (Vec::new(), vec![vec![first]]);
+    while let Some(line) = partial.pop().filter(|_| whole.len() < MAX_LINES_OF_A_CA) {
+        let next = issuers[line[line.len() - 1]].iter().filter(|above| !line.contains(above));
+        let longer: Vec<_> = next.map(|above| [&line[..], &[*above]].concat()).collect();
+        if longer.is_empty() || line.len() == MAX_CHAIN { whole.push(line) } else { partial.extend(longer) }
+    }
+    whole
 }

@@ -6,8 +6,10 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_t
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use rustls::{DigitallySignedStruct, DistinguishedName, SignatureScheme};
 
+use crate::constraints::{alternative_names, is_host};
+use crate::path::{Fault, Purpose};
 use crate::{Certificate, Error, Identity, Role, Trust};
 
 /// The same in both of rustls's traits.
@@ -61,29 +63,25 @@ impl ServerCertVerifier for ServerVerifier {
         _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        for shown in [certificate].into_iter().chain(intermediates) {
-            let shown = Certificate::from_der(shown).map_err(refusal)?;
-            if shown.is_among(self.trust.revoked()) {
-                return Err(refusal(Error::invalid(format!("its certificate is revoked: {shown}"))));
-            }
+        let shown = read_chain(certificate, intermediates)?;
+        if let Some(revoked) = shown.iter().find(|link| link.is_among(self.trust.revoked())) {
+            return Err(refusal(Error::invalid(format!("its certificate is revoked: {revoked}"))));
         }
-        require_version_3(certificate)?;
-        let parsed = ParsedCertificate::try_from(certificate)?;
-        let identity = Identity::from_der(certificate).ok();
-        let is_device = matches!(self.expected, Expected::Host(Role::Device));
+        // Its CA must be trusted for the role that it is taken in, whatever the certificate says.
+        let role = if let Expected::Host(role) = self.expected { role } else { Role::Node };
+        self.trust.validate(&shown, role, Purpose::Server, now.as_secs() as i64)?;
 
-        // Devices often sign their own certificate, and name themselves in the common name alone.
-        let pinned = is_device && self.trust.authorities().iter().any(|own| own.der == *certificate);
-        if !pinned {
-            self.trust.verify_server(certificate, intermediates, now)?;
-        }
+        // Devices often name themselves in the common name alone.
+        let goes_by_common_name =
+            role == Role::Device && !alternative_names(&shown[0].parsed()).iter().any(is_host);
+        let identity = Identity::from_chain(shown).ok();
         let impostor = match &self.expected {
             Expected::Node(name) => {
                 !identity.as_ref().is_some_and(|is| is.role == Role::Node && *is.name == **name)
             }
             Expected::Host(role) => {
-                if !(is_device && identity.as_ref().is_some_and(|is| *is.name == host.to_str())) {
-                    verify_server_name(&parsed, host)?;
+                if !(goes_by_common_name && identity.as_ref().is_some_and(|is| *is.name == host.to_str())) {
+                    verify_server_name(&ParsedCertificate::try_from(certificate)?, host)?;
                 }
                 identity.as_ref().is_some_and(|is| ![*role, Role::Application].contains(&is.role))
             }
@@ -119,19 +117,19 @@ impl ClientCertVerifier for ClientVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        let verified = self.trust.verify_client(certificate, intermediates, now);
-        verified.or_else(|cause| require_version_3(certificate).and(Err(cause)))?;
+        // A certificate that names nobody is refused here, where the caller still gets an alert.
+        let caller = Identity::from_chain(read_chain(certificate, intermediates)?).map_err(refusal)?;
+        self.trust.validate(&caller.chain, caller.role, Purpose::Client, now.as_secs() as i64)?;
         Ok(ClientCertVerified::assertion())
     }
 
     check_handshake_signatures!();
 }
 
-/// rustls refuses older ones too, but does not say what to do.
-fn require_version_3(certificate: &CertificateDer<'_>) -> Result<(), rustls::Error> {
-    Certificate::from_der(certificate).and_then(|shown| shown.require_version_3()).map_err(refusal)
+fn read_chain(own: &CertificateDer, cas: &[CertificateDer]) -> Result<Vec<Certificate>, rustls::Error> {
+    [own].into_iter().chain(cas).map(|der| Certificate::from_der(der).map_err(refusal)).collect()
 }
 
 fn refusal(cause: Error) -> rustls::Error {
-    CertificateError::Other(rustls::OtherError(std::sync::Arc::new(cause))).into()
+    Fault::from(cause).into()
 }

@@ -292,7 +292,7 @@ async fn a_whole_chain_and_a_fingerprint_as_the_first_release_stored_them() {
     let stray = bank.caller("stray", "sibling", "/CN=alice", "");
     assert!(is_alice(net.dir(), stray.clone()).await);
     assert!(net.run("admin certs").stdout.contains("run `drop-old-cas`"));
-    net.run("admin drop-old-cas").succeeds();
+    net.run("admin drop-old-cas --yes").succeeds();
     net.run("admin certs").succeeds();
     assert!(!is_alice(net.dir(), stray).await);
 }

@@ -108,6 +108,8 @@ async fn a_running_network_moves_to_the_customers_ca() {
     net.run("admin renew").succeeds();
     old_pair.rekey().await;
 
+    net.run("admin drop-old-cas").fails(2, "application \"alice\", which still calls");
+    net.pair().rekey().await;
     net.run("admin drop-old-cas").succeeds();
     assert_eq!(std::fs::read(net.layout().ca()).unwrap(), std::fs::read(&cert).unwrap());
     assert_eq!(old_pair.master.enc_keys_status("bob").await, None);

@@ -100,7 +100,7 @@ async fn a_running_network_moves_to_an_outside_ca_and_a_node_keeps_its_own_key()
 #[tokio::test]
 async fn a_certificate_that_would_not_work_is_not_installed() {
     let (net, bank) = (Net::start(SMALL).await, Bank::new());
-    bank.run(net.dir(), "admin trust-ca @chain.pem").succeeds();
+    bank.run(net.dir(), "admin trust-ca @chain.pem --role node --role operator").succeeds();
     let (west, hosts) = ("/OU=keybraid-node/CN=west", "-addext subjectAltName=DNS:localhost,IP:127.0.0.1");
     for (ca, subject, options, days, cause) in [
         ("sibling", west, hosts, 9, "not from a trusted CA"),
@@ -228,7 +228,7 @@ async fn status_warns_before_a_callers_or_a_cas_certificate_expires() {
     // One that has not called is known to the directory.
     net.run("admin certs").succeeds();
     write_ageing("bob", IsCa::ExplicitNoCa);
-    bank.run(net.dir(), "admin install-cert @bob.pem").succeeds();
+    bank.run(net.dir(), "admin install-cert @bob.pem --yes").succeeds();
     let listed = net.run("admin certs");
     assert!(listed.code == Some(1) && listed.stdout.contains("CN=bob\" expires on"), "{listed:?}");
 

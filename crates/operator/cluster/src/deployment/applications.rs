@@ -8,6 +8,7 @@ use keybraid_model::{App, check_name, normal_name};
 use keybraid_node::config::Application;
 
 use super::Deployment;
+use super::apply::{cap_of, peers_of};
 use super::moves::relocate;
 
 impl Deployment {
@@ -37,6 +38,7 @@ impl Deployment {
         let name = app.name.clone();
         check_name(&name).map_err(Error::msg)?;
         let node = self.may_have_applications(node)?;
+        self.inventory.left_out.remove(&name);
         let next = self.applications.len();
         let place = *self.application_places.entry(name.clone()).or_insert(next);
         let other = self.lookalike_places.insert(normal_name(&name), place).filter(|other| *other != place);
@@ -100,6 +102,7 @@ impl Deployment {
     pub fn revoke(&mut self, name: &str) -> Result<()> {
         let place = self.place(name)?;
         self.applications[place].revoked = true;
+        self.inventory.left_out.remove(name);
         Ok(())
     }
 
@@ -107,6 +110,7 @@ impl Deployment {
     pub fn restrict(&mut self, name: &str, peers: Option<Vec<String>>) -> Result<()> {
         self.check_peers(peers.as_deref())?;
         let place = self.place(name)?;
+        self.set_by_command(peers_of(name), peers.is_some());
         self.applications[place].peers = peers;
         Ok(())
     }
@@ -114,6 +118,7 @@ impl Deployment {
     /// `None` lets the application ask for key at any rate.
     pub fn cap(&mut self, name: &str, max_bits_per_s: Option<NonZeroU32>) -> Result<()> {
         let place = self.place(name)?;
+        self.set_by_command(cap_of(name), max_bits_per_s.is_some());
         self.applications[place].max_bits_per_s = max_bits_per_s;
         Ok(())
     }

@@ -21,7 +21,7 @@ impl Deployment {
         }
         let mut unseen = Vec::new();
         let ids = self.apply_nodes(network, &mut unseen)?;
-        self.apply_applications(network, &ids)?;
+        self.apply_applications(network, &ids, &mut unseen)?;
         self.apply_links(network, &ids, saved_links, &mut unseen)?;
         let listed: HashSet<&NodeId> = ids.iter().collect();
         for node in self.nodes_in_service().into_iter().filter(|node| !listed.contains(node)) {
@@ -75,25 +75,43 @@ impl Deployment {
         Ok(ids)
     }
 
-    fn apply_applications(&mut self, network: &Network, ids: &[NodeId]) -> Result<()> {
+    fn apply_applications(
+        &mut self,
+        network: &Network,
+        ids: &[NodeId],
+        unseen: &mut Vec<Difference>,
+    ) -> Result<()> {
         let wanted =
             network.nodes.iter().zip(ids).flat_map(|(node, id)| node.apps.iter().map(|app| (*id, app)));
         let names: HashSet<&str> = wanted.clone().map(|(_, app)| app.name.as_str()).collect();
         let pairs = self.pair_names()?;
-        for app in self.applications.iter_mut().filter(|app| !pairs.contains(&app.name)) {
-            app.revoked |= !names.contains(app.name.as_str());
+        for app in self.applications.iter_mut().filter(|app| !app.revoked && !pairs.contains(&app.name)) {
+            app.revoked = !names.contains(app.name.as_str());
+            self.inventory.left_out.extend(app.revoked.then(|| app.name.clone()));
         }
         let mut enrolled = Vec::new();
         for (node, app) in wanted.clone() {
-            match self.is_enrolled(&app.name) {
-                true => self.move_application(&app.name, node)?,
-                false => enrolled.push(self.list(node, app.clone())?),
+            if self.is_enrolled(&app.name) {
+                self.move_application(&app.name, node)?;
+            } else if self.place(&app.name).is_err() || self.inventory.left_out.contains(&app.name) {
+                enrolled.push(self.list(node, app.clone())?);
+            } else {
+                let advice = "take it out of the file, or `enrol` it again";
+                unseen.push(Difference::new(format!("leave application {:?} revoked: {advice}", app.name)));
             }
         }
         for (_, app) in wanted {
-            let place = self.place(&app.name)?;
-            if self.terms_of(&self.applications[place]) != *app {
-                self.set_terms(place, app.clone());
+            let (place, mut app) = (self.place(&app.name)?, app.clone());
+            let (now, is_revoked) =
+                (self.terms_of(&self.applications[place]), self.applications[place].revoked);
+            if self.leaves(peers_of(&app.name), now.peers == app.peers, "unrestrict", unseen) {
+                app.peers.clone_from(&self.applications[place].peers);
+            }
+            if self.leaves(cap_of(&app.name), now.max_bits_per_s == app.max_bits_per_s, "uncap", unseen) {
+                app.max_bits_per_s = now.max_bits_per_s;
+            }
+            if now != app && !is_revoked {
+                self.set_terms(place, app);
             }
         }
         self.certify_applications(&enrolled)
@@ -113,7 +131,11 @@ impl Deployment {
             link.parts.iter_mut().for_each(|part| part.ends = part.ends.map(|end| ids[end.index()]));
             let [a, b] = link.ends;
             let subject = format!("link {:?} to {:?}", self.name(a), self.name(b));
+            if saved.contains_key(&link.link_ends()) {
+                self.set_by_command(self.retirement_of(a, b), false);
+            }
             match saved.remove(&link.link_ends()) {
+                None if self.leaves(self.retirement_of(a, b), false, "add-link", unseen) => {}
                 None => self.add_link(&link)?,
                 Some(old) if devices_of(&old)? != devices_of(&link)? => {
                     self.retire_link(a, b)?;
@@ -133,8 +155,50 @@ impl Deployment {
                 }
             }
         }
+        // The file has caught up with each retired link that it no longer lists.
+        let listed = network.links.iter().map(|link| link.ends.map(|end| ids[end.index()]));
+        let listed: HashSet<_> = listed.map(|[a, b]| self.retirement_of(a, b)).collect();
+        self.inventory.set_by_command.retain(|what| !what.starts_with(RETIREMENT) || listed.contains(what));
         saved.values().try_for_each(|link| self.retire_link(link.ends[0], link.ends[1]))
     }
+
+    /// Retires a link so that a network file which still lists it does not bring it back.
+    pub fn withdraw_link(&mut self, a: NodeId, b: NodeId) -> Result<()> {
+        self.set_by_command(self.retirement_of(a, b), true);
+        self.retire_link(a, b)
+    }
+
+    fn retirement_of(&self, a: NodeId, b: NodeId) -> String {
+        let (a, b) = (self.name(a), self.name(b));
+        format!("{RETIREMENT} {:?} to {:?}", a.min(b), a.max(b))
+    }
+
+    pub(super) fn set_by_command(&mut self, what: String, is_set: bool) {
+        let all = &mut self.inventory.set_by_command;
+        _ = if is_set { all.insert(what) } else { all.remove(&what) };
+    }
+
+    /// Whether a command has set `what`, and the file has yet to agree. The command may have been urgent.
+    fn leaves(&mut self, what: String, file_agrees: bool, undo: &str, unseen: &mut Vec<Difference>) -> bool {
+        let is_left = !file_agrees && self.inventory.set_by_command.contains(&what);
+        if is_left {
+            unseen.push(Difference::new(format!(
+                "leave {what} as it is: make the file agree, or use `{undo}`"
+            )));
+        }
+        self.set_by_command(what, is_left);
+        is_left
+    }
+}
+
+const RETIREMENT: &str = "the retirement of link";
+
+pub(super) fn peers_of(application: &str) -> String {
+    format!("the restriction of application {application:?}")
+}
+
+pub(super) fn cap_of(application: &str) -> String {
+    format!("the cap of application {application:?}")
 }
 
 /// In a form that compares equal whichever end comes first, and wherever the devices' files are.

@@ -2,13 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use keybraid_tls::{Authority, Certificate, Role, Trust, read_pem};
+use anyhow::{Context, Result, bail, ensure};
+use keybraid_node::config::NodeSettings;
+use keybraid_tls::{Authority, Certificate, Role, Roles, Trust, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
 use crate::IdentityFiles;
-use crate::files::Durability;
+use crate::files::{self, Durability};
+use crate::inventory::Inventory;
 
 /// Who is to issue a network's certificates.
 #[derive(Clone, Debug, Default)]
@@ -28,7 +30,7 @@ impl Issuer {
         let (authority, cert) = match self {
             Self::New => (Authority::create(network_name)?, Path::new("the new CA")),
             Self::Own(files) => (Authority::load(&files.cert, &files.key)?, files.cert.as_path()),
-            Self::Outside(cert) => return Ok((None, named_in(cert)?)),
+            Self::Outside(cert) => return Ok((None, named_in(cert, &Role::ALL.into())?)),
         };
         // Whatever keeps it from issuing should show now, and not once it is the only CA.
         Trust::named_by(&authority.pem().cert).with_context(|| cert.display().to_string())?;
@@ -44,19 +46,81 @@ impl Deployment {
     /// Trusts a further CA, which issues all certificates from now on.
     pub fn change_authority(&mut self, issuer: &Issuer) -> Result<()> {
         let (authority, trust) = issuer.load(&self.map.name)?;
+        self.limit_earlier_cas()?;
+        // A CA that has been renewed with its own key still vouches for all that it issued.
+        self.inventory.renewal_due |= self.first_shut_out(self.holders(), &trust)?.is_some()
+            || !self.issuer_certificates()?.iter().any(|old| old.key_id == trust.authorities()[0].key_id);
         self.add_trust(&trust)?;
-        self.inventory.renewal_due = true;
         self.stage_issuer(authority, &trust);
         Ok(())
     }
 
-    /// Trusts a CA whose key we do not have, so that applications can bring their own certificates.
-    /// Returns the CAs that the file names.
-    pub fn trust_authority(&mut self, cert: &Path) -> Result<Vec<Certificate>> {
-        let trust = named_in(cert)?;
-        self.inventory.lasting_cas.extend(trust.authorities().iter().map(|ca| ca.key_id.clone()));
-        self.add_trust(&trust)?;
-        Ok(trust.authorities().into())
+    /// Trusts a CA whose key we do not have, for applications and for these further roles. If none is
+    /// named, a CA that is so trusted already keeps its roles. Returns each CA in the file, with its roles.
+    pub fn trust_authority(&mut self, cert: &Path, further: &[Role]) -> Result<Vec<(Certificate, Roles)>> {
+        self.limit_earlier_cas()?;
+        let asked: Roles = further.iter().copied().chain([Role::Application]).collect();
+        let (trust, mut named) = (named_in(cert, &asked)?, Vec::new());
+        for ca in trust.authorities() {
+            self.inventory.lasting_cas.insert(ca.key_id.clone());
+            let roles = self.inventory.lasting_roles.entry(ca.key_id.clone()).or_insert(asked.clone());
+            if !further.is_empty() {
+                roles.clone_from(&asked);
+            }
+            named.push((ca.clone(), roles.clone()));
+        }
+        self.add_trust(&self.with_lasting_roles(&trust)?)?;
+        Ok(named)
+    }
+
+    /// The CA that issues is never limited.
+    fn with_lasting_roles(&self, trust: &Trust) -> Result<Trust> {
+        let mut limits = self.inventory.lasting_roles.clone();
+        for issuer in self.issuer_certificates()?.iter().take(1) {
+            limits.remove(&issuer.key_id);
+        }
+        Ok(trust.limited(limits)?)
+    }
+
+    /// Earlier releases let a CA from `trust-ca` certify anyone. It keeps only the roles that it is used for.
+    pub(super) fn limit_earlier_cas(&mut self) -> Result<()> {
+        let Inventory { lasting_cas, lasting_roles, .. } = &self.inventory;
+        let earlier: Vec<_> =
+            lasting_cas.iter().filter(|ca| !lasting_roles.contains_key(*ca)).cloned().collect();
+        for key_id in earlier {
+            let (trust, mut roles) = (self.trust()?, Roles::from([Role::Application]));
+            let mut limits = trust.limits().clone();
+            roles.extend(limits.insert(key_id.clone(), roles.clone()).into_iter().flatten());
+            let (narrow, mut certificates) = (trust.limited(limits.clone())?, self.operators()?);
+            for holder in self.holders().iter().filter(|holder| !matches!(holder, Holder::Application(_))) {
+                certificates.extend(self.certificate_of(holder)?);
+            }
+            certificates.retain(|own| trust.accepts(own) && !narrow.accepts(own));
+            roles.extend(certificates.iter().map(|own| own.role));
+            // These two may depend on it, and their certificates are not here.
+            roles.extend((!self.unknown_operators()?.is_empty()).then_some(Role::Operator));
+            roles.extend(self.has_real_device_without_ca()?.then_some(Role::Device));
+
+            self.inventory.lasting_roles.insert(key_id.clone(), roles.clone());
+            if self.issuer_certificates()?[0].key_id != key_id {
+                limits.insert(key_id, roles);
+                self.stage_trust(&trust.limited(limits)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Such a device is trusted by the network's own CAs.
+    fn has_real_device_without_ca(&self) -> Result<bool> {
+        let is_simulated = |url: &str| self.inventory.simulators.values().any(|own| url.starts_with(own));
+        let paths =
+            self.map.machines().map(|machine| self.bundle(machine).config()).filter(|path| path.exists());
+        let all: Vec<_> =
+            paths.map(|path| files::parse(&path, NodeSettings::parse)).collect::<Result<_>>()?;
+        Ok(all
+            .iter()
+            .flat_map(|node| &node.devices)
+            .any(|device| device.ca.is_none() && !is_simulated(&device.url)))
     }
 
     /// Whether some certificates are from an earlier CA than the one that now issues.
@@ -69,15 +133,14 @@ impl Deployment {
     pub fn drop_old_authorities(&mut self) -> Result<Vec<Certificate>> {
         let advice = "renew them all first";
         ensure!(!self.inventory.renewal_due, "certificates from an old CA are in use; {advice}");
+        self.limit_earlier_cas()?;
         let old = self.trust()?;
         let lasting = old.only(|ca| self.inventory.lasting_cas.contains(&ca.key_id))?;
-        let kept = self.issuer_trust()?.and(&lasting)?;
+        let kept = self.with_lasting_roles(&self.issuer_trust()?.and(&lasting)?)?;
         if let Some(holder) = self.first_shut_out(self.holders(), &kept)? {
-            anyhow::bail!(
-                "certificates from an old CA are in use, as by {}; {advice}",
-                self.describe(&holder)
-            );
+            bail!("certificates from an old CA are in use, as by {}; {advice}", self.describe(&holder));
         }
+        self.note_cut_off_by(&kept)?;
         self.stage_trust(&kept);
         Ok(old.authorities().iter().filter(|ca| !kept.authorities().contains(ca)).cloned().collect())
     }
@@ -93,30 +156,42 @@ impl Deployment {
         Ok(None)
     }
 
-    /// The trusted CAs as last saved, revoked ones too.
+    /// The trusted CAs, revoked ones too.
     pub(super) fn trust(&self) -> Result<Trust> {
-        Ok(Trust::load([self.layout.ca()])?)
+        Ok(self.unsaved.trust.clone().map_or_else(|| Trust::load([self.layout.ca()]), Ok)?)
     }
 
     /// In the CA that issues, alone.
     pub(super) fn issuer_trust(&self) -> Result<Trust> {
         Ok(match &self.authority {
             Some(authority) => authority.trust()?,
-            None => named_in(&self.layout.authority().cert)?,
+            None => named_in(&self.layout.authority().cert, &Roles::new())?,
         })
     }
 
     fn add_trust(&mut self, added: &Trust) -> Result<()> {
         let is_revoked = |ca: &&Certificate| ca.is_among(&self.map.revoked_certs);
         if let Some(ca) = added.certificates().find(is_revoked) {
-            anyhow::bail!("{ca} has been revoked");
+            bail!("{ca} has been revoked");
         }
-        self.stage_trust(&self.trust()?.and(added)?);
+        // Fewer roles, or a CRL, can shut someone out.
+        let new = self.trust()?.and(added)?;
+        if let Some(holder) = self.first_shut_out(self.essential_holders(), &new)? {
+            let cause = self.certificate_of(&holder)?.and_then(|own| new.check(&own).err());
+            bail!(
+                "this would shut out {}, so renew that first: {}",
+                self.describe(&holder),
+                cause.context("no cause")?
+            );
+        }
+        self.note_cut_off_by(&new)?;
+        self.stage_trust(&new);
         Ok(())
     }
 
     pub(super) fn stage_trust(&mut self, trust: &Trust) {
         self.unsaved.files.push((self.layout.ca(), trust.to_pem().into(), Durability::Synced));
+        self.unsaved.trust = Some(trust.clone());
     }
 
     pub(super) fn stage_issuer(&mut self, authority: Option<Authority>, trust: &Trust) {
@@ -133,6 +208,9 @@ impl Deployment {
     }
 }
 
-fn named_in(path: &Path) -> Result<Trust> {
-    Trust::named_by(&read_pem(path)?).with_context(|| path.display().to_string())
+/// Fails if one of them could certify nobody in one of these roles.
+fn named_in(path: &Path, roles: &Roles) -> Result<Trust> {
+    let named = Trust::named_by(&read_pem(path)?)
+        .and_then(|trust| roles.iter().try_for_each(|role| trust.check_can_certify(*role)).map(|()| trust));
+    named.with_context(|| path.display().to_string())
 }

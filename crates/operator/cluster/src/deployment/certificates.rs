@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_model::check_name;
-use keybraid_tls::{Certificate, Identity, Pem, Role, now_unix_s, read_pem};
+use keybraid_tls::{Certificate, Identity, Pem, Role, Trust, now_unix_s, read_pem};
 use rayon::prelude::*;
 
 use super::Deployment;
@@ -88,9 +88,10 @@ impl Deployment {
 
         let issues = self.issuer_certificates()?.iter().any(|ca| ca.key_id == certificate.key_id);
         ensure!(!issues, "{certificate} issues this network's certificates; move to another CA first");
-        if let Some(holder) =
-            self.first_shut_out(self.essential_holders(), &self.trust()?.without(&revoked)?)?
-        {
+        // The file that a CA was trusted from need not have held those above it.
+        let (before, trust) = (self.trust()?, self.trust()?.completed_by(&all)?);
+        self.check_is_relied_on(&certificate, &all, &trust)?;
+        if let Some(holder) = self.first_shut_out(self.essential_holders(), &trust.refusing(&revoked)?)? {
             bail!("{certificate} is in use by {}; renew it first, with a new key", self.describe(&holder));
         }
         // Or the next renewal would let them back in.
@@ -100,11 +101,40 @@ impl Deployment {
                 self.inventory.auditors.remove(&name);
             }
         }
+        if trust.certificates().any(|ca| !before.certificates().any(|known| known == ca)) {
+            self.stage_trust(&trust);
+        }
         self.map.revoked_certs = revoked;
         Ok(certificate)
     }
 
-    fn issuer_certificates(&self) -> Result<Vec<Certificate>> {
+    /// Fails if the chain in `file` ends in a root, and nothing here trusts any of it: the wrong file was given.
+    fn check_is_relied_on(
+        &self,
+        certificate: &Certificate,
+        file: &[Certificate],
+        trust: &Trust,
+    ) -> Result<()> {
+        let mut known: Vec<_> = trust.certificates().cloned().collect();
+        for path in self.listing(&Default::default())?.certificates.iter().filter(|path| path.exists()) {
+            known.extend(Certificate::all_in(&read_pem(path)?)?);
+        }
+        let all = [file, &known].concat();
+        let lineage: Vec<_> = certificate.lineage(&all).collect();
+        let is_known = lineage.iter().any(|link| known.iter().any(|ca| ca.key_id == link.key_id));
+        let is_above =
+            known.iter().any(|below| below.lineage(&all).any(|ca| ca.key_id == certificate.key_id));
+        ensure!(
+            is_known || is_above || !lineage[lineage.len() - 1].is_root(),
+            "nothing in this network trusts {certificate} (key {:.16}), so revoking it would shut out nobody. \
+             `admin certs` lists the trusted CAs",
+            certificate.key_id
+        );
+        Ok(())
+    }
+
+    /// The one that issues comes first.
+    pub(super) fn issuer_certificates(&self) -> Result<Vec<Certificate>> {
         Ok(Certificate::all_in(&read_pem(&self.layout.authority().cert)?)?)
     }
 
@@ -131,8 +161,19 @@ impl Deployment {
             is_above && trust.authorities().contains(ca) && !self.inventory.lasting_cas.contains(&ca.key_id)
         };
         let too_wide = "is above the CA that issues, and all that it signs is trusted; run `drop-old-cas`";
-        let of_ca = |ca| standing(format!("CA {ca}"), ca, is_unasked(ca).then(|| too_wide.into()));
-        let mut all: Vec<_> = trust.certificates().map(of_ca).collect();
+        let of_ca = |ca: &Certificate| {
+            let roles = match trust.roles_of(ca) {
+                _ if !trust.authorities().contains(ca) => "not trusted, but above a CA that is".into(),
+                Some(roles) => format!("for {}", Role::list(roles)),
+                None => "for every role".into(),
+            };
+            standing(
+                format!("CA {ca} (key {:.16}), {roles}", ca.key_id),
+                ca,
+                is_unasked(ca).then(|| too_wide.into()),
+            )
+        };
+        let mut all: Vec<_> = trust.latest_certificates().map(of_ca).collect();
         for holder in self.holders() {
             let (name, request) = (self.describe(&holder), self.request_files(&holder).cert);
             if let Some(own) = self.certificate_of(&holder)? {
@@ -196,10 +237,20 @@ impl Deployment {
 
     /// Remembers a new certificate where its holder's are listed.
     pub(super) fn note(&mut self, holder: &Holder, cert: &str) -> Result<()> {
+        if *holder == Holder::Operator {
+            if let Ok(Some(old)) = self.certificate_of(holder) {
+                self.inventory.operators.remove(&old.key_id);
+            }
+            self.inventory.operators.insert(Identity::from_pem(cert)?.key_id, cert.into());
+        }
         if self.record_of(holder).is_none() {
             return Ok(());
         }
         let new = Identity::from_pem(cert)?;
+        if let Holder::Node(machine) = holder {
+            let both = self.certificate_of(holder)?.into_iter().chain([new.clone()]);
+            self.inventory.machine_mut(*machine).fingerprints.extend(both.map(|own| own.fingerprint));
+        }
         let names = match new.role {
             Role::Application => vec![new.fingerprint],
             // The one that it replaces may be from before these were listed.

@@ -87,8 +87,13 @@ impl Deployment {
         }
     }
 
-    /// As last saved. `None` if a CA has yet to send it, or it has been moved to its own machine.
+    /// As last saved, or as a node has since renewed it. `None` if a CA has yet to send it, or it has been moved to its own machine.
     pub(super) fn certificate_of(&self, holder: &Holder) -> Result<Option<Identity>> {
+        if let Holder::Node(machine) = holder
+            && let Some(shown) = self.unsaved.renewed_in_place.get(machine)
+        {
+            return Ok(Some(shown.clone()));
+        }
         let path = self.files_of(holder).cert;
         let read = || Identity::from_pem(&read_pem(&path)?).with_context(|| path.display().to_string());
         path.exists().then(read).transpose()

@@ -10,6 +10,7 @@ mod certificates;
 mod export;
 mod history;
 mod holder;
+mod in_use;
 mod links;
 mod moves;
 mod nodes;
@@ -28,8 +29,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{App, Network, Scenario, normal_name};
+use keybraid_node::admin_api::CertificatesReport;
 use keybraid_node::config::{Application, Editions, NetworkMap, NodeSettings, parse_directory, sha256_hex};
-use keybraid_tls::{Authority, DEFAULT_VALID_DAYS};
+use keybraid_tls::{Authority, DEFAULT_VALID_DAYS, Identity, Trust};
 use zeroize::Zeroizing;
 
 use crate::inventory::Inventory;
@@ -120,6 +122,12 @@ struct Unsaved {
     removals: Vec<PathBuf>,
     /// Bundles whose data and storage key belong to a machine that is gone.
     shut_out: Vec<crate::Bundle>,
+    trust: Option<Trust>,
+    renewed_in_place: BTreeMap<MachineId, Identity>,
+    /// What the machines said, if they were asked.
+    in_use: BTreeMap<MachineId, CertificatesReport>,
+    /// A line for each holder whom the edit may cut off.
+    cut_off: Vec<String>,
 }
 
 impl Deployment {
@@ -141,6 +149,10 @@ impl Deployment {
             rsa_requests: options.rsa_requests,
             simulator_certificates: BTreeMap::new(),
             lasting_cas: Default::default(),
+            lasting_roles: Default::default(),
+            operators: Default::default(),
+            left_out: Default::default(),
+            set_by_command: Default::default(),
             auditors: Default::default(),
         };
         let map = NetworkMap { name: network.name.clone(), ..NetworkMap::default() };
@@ -194,8 +206,12 @@ impl Deployment {
         let editions = Editions::read(&layout.edition_folder())?;
         let ca = layout.authority();
         let authority = ca.key.exists().then(|| Authority::load(&ca.cert, &ca.key)).transpose()?;
-        let deployment =
+        let mut deployment =
             Self { editions, ..Self::assemble(layout, inventory, map, applications, authority, lock)? };
+        // A damaged one is reported where it is needed, and `renew` can replace it.
+        if let Ok(Some(own)) = deployment.certificate_of(&Holder::Operator) {
+            deployment.inventory.operators.insert(own.key_id.clone(), own.to_pem());
+        }
         deployment.check_nothing_is_lost(&directory).map(|()| deployment)
     }
 

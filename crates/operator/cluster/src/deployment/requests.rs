@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_tls::{Identity, KeyKind, Role, SigningRequest, Trust, key_id, read_pem};
+use keybraid_tls::{Identity, KeyKind, Role, SigningRequest, Trust, key_id, next_key_path, read_pem};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -64,11 +64,15 @@ impl Deployment {
         ensure!(*asked == role, "the request is for {asked} {name:?}; if that is right, add --role {asked}");
         let authority = self.authority.as_ref().context("this directory does not have the CA's key")?;
         if role == Role::Operator {
-            return Ok(authority.sign(&request, &[])?);
+            let cert = authority.sign(&request, &[])?;
+            self.inventory.operators.insert(Identity::from_pem(&cert)?.key_id, cert.clone());
+            return Ok(cert);
         }
         let holder = self.holder_named(role, name)?;
         let cert = authority.sign(&request, &self.subject(&holder).hosts())?;
         self.install(&holder, &Identity::from_pem(&cert)?, None, &self.trust()?)?;
+        // The request has shown that its maker holds the key.
+        self.unsaved.cut_off.clear();
         Ok(cert)
     }
 
@@ -140,6 +144,30 @@ impl Deployment {
         })
     }
 
+    /// For a certificate whose key is not in the directory, and which is to replace one that works.
+    fn check_holder_has_key(&mut self, holder: &Holder, new: &Identity) -> Result<()> {
+        let (name, key) = (self.describe(holder), self.files_of(holder).key);
+        // Under `up`, a node's own folder is its bundle.
+        let is_next =
+            read_pem(&next_key_path(&key)).and_then(|key| key_id(&key)).is_ok_and(|id| id == new.key_id);
+        let is_as_before = self.certificate_of(holder)?.is_some_and(|old| old.key_id == new.key_id);
+        let on_machine = if let Holder::Node(machine) = holder { self.keys_on(*machine) } else { None };
+        match on_machine {
+            Some(keys) => ensure!(
+                keys.contains(&new.key_id),
+                "neither this directory nor {name} has its private key. Give that with --key, or install the \
+                 certificate in the copy of the directory that made the request"
+            ),
+            None if is_next || is_as_before || !key.exists() => {}
+            None => self.unsaved.cut_off.push(format!(
+                "{name}, unless it has the new certificate's private key: this directory does not, and would \
+                 delete {}",
+                key.display()
+            )),
+        }
+        Ok(())
+    }
+
     fn install(
         &mut self,
         holder: &Holder,
@@ -169,7 +197,10 @@ impl Deployment {
                 bail!("this directory does not have its private key; give that with --key");
             }
             // Its holder has the key, and ours no longer matches.
-            None => self.unsaved.removals.push(files.key),
+            None => {
+                self.check_holder_has_key(holder, new)?;
+                self.unsaved.removals.push(files.key);
+            }
         }
         // Under `up`, a node that had no good certificate is started by this.
         if let Holder::Node(machine) = holder

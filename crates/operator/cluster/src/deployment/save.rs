@@ -24,6 +24,7 @@ impl Deployment {
     pub fn save(&mut self) -> Result<()> {
         self.merge_revocations()?;
         self.keep_histories()?;
+        self.limit_earlier_cas()?;
         let directory = directory_text(&self.applications);
         let stage = || {
             let change = self.stage_edits(&directory)?;

@@ -15,9 +15,9 @@ use tokio::task::spawn_blocking;
 
 use super::Api;
 use crate::admin_api::{
-    AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CONFIGURATION_PATH, EDITIONS_PATH, HAND_OVER_PATH,
-    HEALTH_PATH, METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH,
-    Thaw, Update,
+    AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
+    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH,
+    TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -88,6 +88,15 @@ impl Api {
             }
             (&Method::GET, CONFIGURATION_PATH) => {
                 Ok(response::json(StatusCode::OK, &self.shared_configuration().await))
+            }
+            (&Method::GET, CERTIFICATES_PATH) => {
+                let report = blocking(move || {
+                    let next = keybraid_tls::read_pem(&self.reconfigurer.next_key_path());
+                    let mut key_ids = vec![config.credentials.identity.key_id.clone()];
+                    key_ids.extend(next.and_then(|key| keybraid_tls::key_id(&key)));
+                    Ok(CertificatesReport { callers: self.callers.report(&self.server, &config), key_ids })
+                });
+                Ok(response::json(StatusCode::OK, &report.await?))
             }
             (&Method::GET, EDITIONS_PATH) => {
                 Ok(response::json(StatusCode::OK, &Vec::from_iter(self.config().editions.all())))

@@ -15,6 +15,7 @@ use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
 
+use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Current, Loaded};
 use crate::engine::EngineHandle;
@@ -27,6 +28,7 @@ pub struct Api {
     config: Current,
     keys: KeyService,
     server: Server,
+    callers: Arc<Callers>,
     due_callers: Arc<DueCallers>,
     audit: AuditReader,
     pub reconfigurer: Arc<Reconfigurer>,
@@ -49,12 +51,15 @@ impl Api {
         let server = Server::new(loaded.api_tls.clone(), limits);
         let trail_of_refusals = audit.clone();
         server.on_refusal(move |address, cause| trail_of_refusals.refused(Caller::Stranger(address), cause));
+        let callers = Arc::<Callers>::default();
+        let (noted, current) = (callers.clone(), config.clone());
+        server.on_caller(move |caller| noted.note(caller, &Arc::clone(&current.borrow())));
         let keys = KeyService::new(engine.clone(), config.clone(), audit.clone());
         let reconfigurer =
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        Arc::new(Self { due_callers, engine, config, keys, server, audit, reconfigurer })
+        Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, reconfigurer })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {

@@ -58,6 +58,13 @@ pub struct Change {
     pub lost: bool,
 }
 
+impl Change {
+    /// Who made it, as `operator "name"`, and how the ID of their key begins.
+    pub fn signer(&self) -> Option<(&str, &str)> {
+        self.by.strip_suffix(')')?.rsplit_once(" (")
+    }
+}
+
 /// What the signature covers.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Contents {
@@ -71,6 +78,10 @@ pub struct Contents {
     pub history: Vec<(String, Change)>,
     /// It follows every edition up to this number, though they have left `history`.
     forgotten: u64,
+    /// Of the signer's certificate and CAs. Or whoever passes it on could swap in a revoked CA, and have it
+    /// count for nothing. Earlier releases left it out.
+    #[serde(default)]
+    chain_sha256: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -133,7 +144,9 @@ impl Edition {
             lost: false,
         };
         let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
-        let contents = Contents { format: FORMAT, change, files, revocations, history, forgotten };
+        let chain_sha256 = Some(sha256_hex(&operator.identity.to_pem()));
+        let contents =
+            Contents { format: FORMAT, change, files, revocations, history, forgotten, chain_sha256 };
         let edition = serde_json::value::to_raw_value(&contents)?;
         let signature = operator.sign(PURPOSE, edition.get().as_bytes())?;
         Signed { edition, signature }.try_into()
@@ -211,6 +224,11 @@ impl TryFrom<Signed> for Edition {
         ensure!(signer.role == Role::Operator, "{signer} signed it, but only an operator may");
         let contents: Contents = serde_json::from_str(text)?;
         ensure!(contents.change.by == signer_name(&signer), "{signer} signed it in another's name");
+        let is_as_signed = |digest: &String| *digest == sha256_hex(&signed.signature.certificate);
+        ensure!(
+            contents.chain_sha256.iter().all(is_as_signed),
+            "its certificates are not those that {signer} sent"
+        );
         ensure!(!signer.is_revoked(&contents.revocations.certs), "the certificate of {signer} is revoked");
         let earlier = contents.history.iter().map(|(_, change)| change.number).chain([contents.forgotten]);
         ensure!(earlier.max() < Some(contents.change.number), "it is numbered below an edition before it");

@@ -111,7 +111,11 @@ impl<'a> Files<'a> {
             |path: &Path| path.to_str().and_then(|path| update.device_files.get(path)).map(String::as_str);
 
         let (trust, trust_digest) = match &settings.ca {
-            Some(path) => self.trust(path, new(path))?,
+            Some(path) => {
+                let (its_own, digest) = self.trust(path, new(path))?;
+                let revoked = trust.0.revoked();
+                (its_own.refusing(revoked)?, sha256_hex(&format!("{digest}{revoked:?}")))
+            }
             None => (trust.0.clone(), trust.1.to_owned()),
         };
         let credentials = match (&settings.cert, &settings.key) {
@@ -127,7 +131,11 @@ impl<'a> Files<'a> {
         Ok(Device {
             settings: settings.clone(),
             endpoint,
-            certificates: trust.certificates().chain([credentials.identity.certificate()]).cloned().collect(),
+            certificates: trust
+                .latest_certificates()
+                .chain([credentials.identity.certificate()])
+                .cloned()
+                .collect(),
             tls_digest: trust_digest + &credentials.identity.fingerprint,
         })
     }

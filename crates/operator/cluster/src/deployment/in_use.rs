@@ -1,0 +1,160 @@
+//! The certificates that are really in use, which may not be the directory's, and whom an edit would cut off.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use keybraid_core::MachineId;
+use keybraid_node::admin_api::{CallerRecord, CertificatesReport};
+use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
+
+use super::Deployment;
+use super::holder::Holder;
+use crate::files::Durability;
+use crate::{Operator, Survey};
+
+const LINES_SHOWN: usize = 20;
+
+impl Deployment {
+    /// Takes in each certificate that was renewed on its node, so that no later change puts the older
+    /// one back, and `replace` revokes it. Returns a line for each.
+    pub async fn take_renewals(&mut self, survey: &Survey) -> Result<Vec<String>> {
+        let mut lines = Vec::new();
+        for (&machine, fingerprint) in &survey.certificates {
+            let holder = Holder::Node(machine);
+            let Some(ours) = self.certificate_of(&holder)? else { continue };
+            let record = self.inventory.machine(machine);
+            if ours.fingerprint == *fingerprint || !record.has_had(&ours) {
+                // One that was put in the bundle by hand is the newer.
+                if !record.has_had(&ours) {
+                    self.note(&holder, &ours.to_pem())?;
+                    self.inventory.machine_mut(machine).fingerprints.insert(fingerprint.clone());
+                }
+                continue;
+            }
+            let Ok(shown) = Operator::open(self.layout.root())?.certificate_of(machine).await else {
+                continue;
+            };
+            if record.was_renewed_in_place(&shown, &ours) {
+                let files = self.files_of(&holder);
+                self.note(&holder, &shown.to_pem())?;
+                if read_pem(&files.key).and_then(|key| key_id(&key)).is_ok_and(|id| id != shown.key_id) {
+                    self.unsaved.removals.push(files.key);
+                }
+                self.unsaved.files.push((files.cert, shown.to_pem().into(), Durability::Synced));
+                lines.push(format!("Kept the certificate that {shown} was given on its own machine."));
+                self.unsaved.renewed_in_place.insert(machine, shown);
+            }
+        }
+        Ok(lines)
+    }
+
+    /// Asks the nodes who calls them and which keys they hold, for an edit of the certificates or CAs.
+    pub async fn ask_what_is_in_use(&mut self) -> Result<()> {
+        self.unsaved.in_use = Operator::open(self.layout.root())?.certificate_reports().await;
+        Ok(())
+    }
+
+    /// Fails, and names them, if the edits so far may cut anybody off.
+    pub fn check_nobody_is_cut_off(&self) -> Result<()> {
+        let all = &self.unsaved.cut_off;
+        if all.is_empty() {
+            return Ok(());
+        }
+        let mut list: String = all.iter().take(LINES_SHOWN).map(|line| format!("  {line}\n")).collect();
+        list.extend((all.len() > LINES_SHOWN).then(|| format!("  and {} more\n", all.len() - LINES_SHOWN)));
+        bail!("nothing was changed, since this may cut off:\n{list}See to them first, or add --yes")
+    }
+
+    /// Fails if the edits move an application from a node that answers to one that does not.
+    pub fn check_moves(&self, survey: &Survey) -> Result<()> {
+        let answers =
+            |name: &String| survey.certificates.keys().any(|machine| self.name(machine.node) == name);
+        // `up` starts a new node by itself.
+        let is_started_for_us = |name: &String| {
+            self.inventory.placement == crate::Placement::Loopback
+                && !self.layout.node(name).config().exists()
+        };
+        for was in self.last_saved_applications()?.iter().filter(|was| !was.revoked) {
+            let Some(now) = self.place(&was.name).ok().map(|place| &self.applications[place]) else {
+                continue;
+            };
+            if was.node != now.node
+                && answers(&was.node)
+                && !answers(&now.node)
+                && !is_started_for_us(&now.node)
+            {
+                bail!(
+                    "nothing was changed, since {:?} would lose its service at {:?}, and {:?} does not answer. \
+                     Add and start that node first, and then move the application",
+                    was.name,
+                    was.node,
+                    now.node
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes those outside the directory whom the present CAs accept, and `new` does not.
+    pub(super) fn note_cut_off_by(&mut self, new: &Trust) -> Result<()> {
+        let now = self.trust()?.refusing(&self.map.revoked_certs)?;
+        let certifies = |trust: &Trust, ca_key_id: &String, role| {
+            let mut cas = trust.authorities().iter().filter(|ca| ca.key_id == *ca_key_id);
+            cas.any(|ca| trust.roles_of(ca).is_none_or(|roles| roles.contains(&role)))
+        };
+        let is_lost = |ca_key_id, role| certifies(&now, ca_key_id, role) && !certifies(new, ca_key_id, role);
+
+        let mut lines = BTreeSet::new();
+        for caller in self.current_callers().filter(|caller| is_lost(&caller.ca_key_id, caller.role)) {
+            let CallerRecord { role, name, .. } = caller;
+            lines.insert(format!("{role} {name:?}, which still calls with a certificate from that CA"));
+        }
+        for other in self.operators()?.iter().filter(|other| now.accepts(other) && !new.accepts(other)) {
+            lines.insert(format!(
+                "{other}, who has yet to renew their certificate (key {:.16})",
+                other.key_id
+            ));
+        }
+        if now.authorities().iter().any(|ca| is_lost(&ca.key_id, Role::Operator)) {
+            let unknown = self.unknown_operators()?.into_iter();
+            lines.extend(
+                unknown
+                    .map(|name| format!("{name}, who once made a change, under a CA that is not on record")),
+            );
+        }
+        self.unsaved.cut_off.extend(lines);
+        Ok(())
+    }
+
+    /// Each caller's latest connection to any machine, and all that are open.
+    fn current_callers(&self) -> impl Iterator<Item = &CallerRecord> {
+        let all = self.unsaved.in_use.values().flat_map(|report| &report.callers);
+        let (open, mut past): (Vec<_>, Vec<_>) = all.partition(|caller| caller.is_connected);
+        past.sort_by_key(|caller| caller.unix_ms);
+        let latest: BTreeMap<_, _> =
+            past.into_iter().map(|caller| ((caller.role, &caller.name), caller)).collect();
+        latest.into_values().chain(open).filter(|caller| {
+            !self.map.revoked_certs.contains(&caller.key_id)
+                && (caller.role != Role::Application || self.is_enrolled(&caller.name))
+        })
+    }
+
+    pub(super) fn operators(&self) -> Result<Vec<Identity>> {
+        Ok(self.inventory.operators.values().map(|pem| Identity::from_pem(pem)).collect::<Result<_, _>>()?)
+    }
+
+    /// Those who signed an edition before operators' certificates were kept, and none since.
+    pub(super) fn unknown_operators(&self) -> Result<BTreeSet<String>> {
+        let known: BTreeSet<_> = self.operators()?.iter().map(Identity::to_string).collect();
+        let changes = self.edition().into_iter().flat_map(|edition| edition.changes());
+        let unknown = changes.filter_map(|(_, change)| change.signer()).filter(|(name, key)| {
+            !known.contains(*name) && !self.map.revoked_certs.iter().any(|revoked| revoked.starts_with(key))
+        });
+        Ok(unknown.map(|(name, _)| name.into()).collect())
+    }
+
+    /// The private keys that a machine has, if it says.
+    pub(super) fn keys_on(&self, machine: MachineId) -> Option<&[String]> {
+        self.unsaved.in_use.get(&machine).map(|report: &CertificatesReport| &report.key_ids[..])
+    }
+}

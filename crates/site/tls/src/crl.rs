@@ -1,0 +1,63 @@
+//! Certificate revocation lists, which travel in the same file as their CAs.
+//!
+//! webpki's own reader refuses version 1, which is what `openssl ca -gencrl` writes by default.
+
+use std::collections::HashSet;
+
+use rustls::pki_types::CertificateRevocationListDer;
+use rustls::pki_types::pem::PemObject;
+use x509_parser::parse_x509_crl;
+use x509_parser::x509::ReasonCode;
+
+use crate::{Certificate, Error, der, formats};
+
+#[derive(Debug)]
+pub(crate) struct RevocationList {
+    der: CertificateRevocationListDer<'static>,
+    /// The name in DER, and as text.
+    issuer: (Vec<u8>, String),
+    serials: HashSet<Vec<u8>>,
+}
+
+impl RevocationList {
+    pub fn all_in(pem: &str) -> Result<Vec<Self>, Error> {
+        let read = |der: Result<CertificateRevocationListDer<'static>, _>| {
+            let der = der.map_err(formats::damaged)?;
+            let damaged = |cause| Error::invalid(format!("the CRL is damaged: {cause}"));
+            let (_, list) = parse_x509_crl(&der).map_err(damaged)?;
+            let revoked = list.iter_revoked_certificates();
+            let revoked = revoked
+                .filter(|entry| entry.reason_code().is_none_or(|(_, why)| why != ReasonCode::RemoveFromCRL));
+            let serials = revoked.map(|entry| entry.raw_serial().to_vec()).collect();
+            let issuer = (list.issuer().as_raw().into(), list.issuer().to_string());
+            Ok(Self { der, issuer, serials })
+        };
+        CertificateRevocationListDer::pem_slice_iter(pem.as_bytes()).map(read).collect()
+    }
+
+    pub fn to_pem(&self) -> String {
+        formats::encode("X509 CRL", &self.der)
+    }
+
+    pub fn issuer(&self) -> &str {
+        &self.issuer.1
+    }
+
+    pub fn is_from(&self, ca: &Certificate) -> bool {
+        self.issuer.0 == ca.subject && der::is_signed_by(&self.der, &ca.parsed()) == Some(true)
+    }
+
+    pub fn revokes(&self, certificate: &Certificate, issuer: &Certificate) -> bool {
+        self.issuer.0 == issuer.subject
+            && self.serials.contains(certificate.parsed().raw_serial())
+            && self.is_from(issuer)
+    }
+
+    /// Whether one of `cas` signed both, and `other` revokes nothing that this does not.
+    pub fn covers<'a>(&self, other: &Self, mut cas: impl Iterator<Item = &'a Certificate>) -> bool {
+        self.der == other.der
+            || self.issuer == other.issuer
+                && self.serials.is_superset(&other.serials)
+                && cas.any(|ca| self.is_from(ca) && other.is_from(ca))
+    }
+}
