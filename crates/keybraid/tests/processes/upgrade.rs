@@ -1,4 +1,4 @@
-//! What release 0.1.0 left on disk, as `tests/released/make.sh` recorded it, under today's code.
+//! What each release left on disk, as `tests/released/make.sh` recorded it, under today's code.
 //! These files can never be made again: if a test fails, the code needs a migration.
 
 use std::collections::BTreeSet;
@@ -9,27 +9,30 @@ use std::process::Command;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use keybraid_cluster::{IdentityFiles, Layout, Operator};
+use keybraid_core::Role;
 use keybraid_etsi::Request;
+use keybraid_node::admin_api::TAKE_OVER_PATH;
 use keybraid_store::{Retention, Store};
 use serde_json::Value;
 
 use crate::harness::*;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/0.1.0.tar.gz");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 const NODES: [&str; 4] = ["west", "north", "south", "east"];
 const RECORDED_BASE_PORT: u16 = 9400;
 
-/// An unpacked copy, moved to ports that are free.
+/// An unpacked copy, on ports that no other test is using.
 struct Released {
     _ports: UdpSocket,
     scratch: Scratch,
+    machines: Vec<&'static str>,
+    /// Where its status showed the reserves of a node that started alone.
+    stored_bytes: &'static str,
 }
 
 impl Released {
-    fn unpack() -> Self {
-        let (scratch, ports) = (Scratch::new(), claim_ports());
-        let tar = Command::new("tar").args(["-xzf", ARCHIVE]).current_dir(scratch.path()).status();
-        assert!(tar.unwrap().success());
+    fn format_2() -> Self {
+        let (scratch, ports) = (unpack("0.1.0"), claim_ports());
         let base = ports.local_addr().unwrap().port();
         for path in files_under(scratch.path()) {
             if path.extension().is_some_and(|extension| extension == "toml" || extension == "json") {
@@ -39,7 +42,19 @@ impl Released {
                 std::fs::write(&path, moved).unwrap();
             }
         }
-        Self { _ports: ports, scratch }
+        Self { _ports: ports, scratch, machines: NODES.into(), stored_bytes: "reserve_bytes" }
+    }
+
+    /// Its addresses are in signed files, so tests take turns with them.
+    async fn format_3() -> Self {
+        let _ports = eventually(async || UdpSocket::bind(("127.0.43.1", RECORDED_BASE_PORT))).await;
+        let machines = NODES.into_iter().chain(["east.standby"]).collect();
+        Self { _ports, scratch: unpack("format-3"), machines, stored_bytes: "frozen_bytes" }
+    }
+
+    async fn each(test: impl AsyncFn(Self)) {
+        test(Self::format_2()).await;
+        test(Self::format_3().await).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -64,6 +79,21 @@ impl Released {
         App::enrolled(&self.path("operator"), name.as_str().unwrap())
     }
 
+    /// Starts a machine with no other running, and returns its status once it runs the node.
+    async fn start_alone(&self, name: &str) -> (Daemon, Value) {
+        let (daemon, operator) = (self.start("node", name), Operator::open(&self.path("operator")).unwrap());
+        let machine = operator.map.machine_named(name).unwrap();
+        let status = eventually(async || {
+            let status = operator.machine_status(machine).await?.status;
+            if status.machine.role != Role::Active {
+                operator.call_machine(machine, &Request::post(TAKE_OVER_PATH, Vec::new())).await?;
+                anyhow::bail!("it is waiting");
+            }
+            Ok(serde_json::to_value(status)?)
+        });
+        (daemon, status.await)
+    }
+
     async fn status(&self, node: &str) -> Value {
         let operator = Operator::open(&self.path("operator")).unwrap();
         let id = operator.node_id(node).unwrap();
@@ -71,15 +101,23 @@ impl Released {
     }
 
     /// Every entry that the release could find is there, with at least the fields that it had.
-    fn assert_trail_kept(&self, node: &str) {
-        let dir = self.path("operator");
+    fn assert_trail_kept(&self, machine: &str) {
+        let (dir, node) = (self.path("operator"), machine.trim_end_matches(".standby"));
         let query = keybraid(&["audit", "query", "--json", "--node", node, "--dir", dir.to_str().unwrap()]);
-        let (then, now) = (self.json(&format!("found/{node}-trail.jsonl")), values(&query.succeeds().stdout));
-        assert!(now.len() >= then.len(), "{node} has {} of {} entries", now.len(), then.len());
+        let (then, now) = (self.json(&format!("found/{machine}-trail.jsonl")), values(&query.stdout));
+        assert!(now.len() >= then.len(), "{machine} has {} of {} entries", now.len(), then.len());
         for (then, now) in then.iter().zip(&now) {
             then.as_object().unwrap().iter().for_each(|(field, value)| assert_eq!(&now[field], value));
         }
     }
+}
+
+fn unpack(name: &str) -> Scratch {
+    let (scratch, archive) = (Scratch::new(), format!("{FOLDER}/{name}.tar.gz"));
+    assert!(
+        Command::new("tar").args(["-xzf", &archive]).current_dir(scratch.path()).status().unwrap().success()
+    );
+    scratch
 }
 
 fn values(text: &str) -> Vec<Value> {
@@ -93,7 +131,7 @@ fn bytes(status: &Value, of: &str, field: &str) -> Vec<u64> {
 /// Otherwise the tests below would not notice a change to one of them.
 #[test]
 fn the_data_folders_hold_every_kind_of_record() {
-    let (released, mut kinds) = (Released::unpack(), BTreeSet::new());
+    let (released, mut kinds) = (Released::format_2(), BTreeSet::new());
     for node in NODES {
         let machine = released.path("machines").join(node);
         let key = std::fs::read(machine.join("storage.key")).unwrap();
@@ -105,19 +143,21 @@ fn the_data_folders_hold_every_kind_of_record() {
 
 #[tokio::test]
 async fn each_node_alone_finds_the_reserves_keys_and_trail_that_the_release_did() {
-    let released = Released::unpack();
-    for node in NODES {
+    Released::each(start_each_alone).await;
+}
+
+async fn start_each_alone(released: Released) {
+    for &node in &released.machines {
         // The second start is on the migrated folder, after a crash.
         for _ in 0..2 {
-            let _alone = released.start("node", node);
-            let (then, now) =
-                (&released.json(&format!("found/{node}-status.json"))[0], released.status(node).await);
-            assert!(bytes(then, "links", "reserve_bytes").iter().all(|bytes| *bytes > 0));
-            assert_eq!(bytes(then, "stocks", "reserve_bytes").iter().any(|bytes| *bytes > 0), node == "west");
-            assert_eq!(bytes(&now, "links", "frozen_bytes"), bytes(then, "links", "reserve_bytes"), "{node}");
+            let (_alone, now) = released.start_alone(node).await;
+            let then = &released.json(&format!("found/{node}-status.json"))[0];
+            let [links, stocks] = ["links", "stocks"].map(|of| bytes(then, of, released.stored_bytes));
+            assert!(links.iter().all(|bytes| *bytes > 0));
+            assert_eq!(stocks.iter().any(|bytes| *bytes > 0), node == "west");
             assert_eq!(
-                bytes(&now, "stocks", "frozen_bytes"),
-                bytes(then, "stocks", "reserve_bytes"),
+                ["links", "stocks"].map(|of| bytes(&now, of, "frozen_bytes")),
+                [links, stocks],
                 "{node}"
             );
             assert_eq!(now["uncollected_keys"], then["uncollected_keys"], "{node}");
@@ -128,9 +168,12 @@ async fn each_node_alone_finds_the_reserves_keys_and_trail_that_the_release_did(
 
 #[tokio::test]
 async fn the_network_comes_up_with_nothing_lost() {
-    let released = Released::unpack();
+    Released::each(start_the_network).await;
+}
+
+async fn start_the_network(released: Released) {
     // No link simulator runs yet, so every new key is relayed under the old reserves.
-    let _nodes = NODES.map(|node| released.start("node", node));
+    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
     until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
 
     let waiting = released.json("waiting.jsonl");
@@ -170,6 +213,7 @@ async fn the_network_comes_up_with_nothing_lost() {
     until("all are in line", async || released.run("admin sync").code == Some(0)).await;
     released.run("admin enrol erin --node east").succeeds();
     Pair::enrolled(&dir, "alice", "erin").rekey().await;
+    keybraid(&["audit", "verify", "--dir", dir.to_str().unwrap()]).succeeds();
     let east = &Operator::open(&dir).unwrap().map.nodes[3].url;
     for name in ["mallory", "bob"] {
         let [cert, key] =
@@ -182,7 +226,7 @@ async fn the_network_comes_up_with_nothing_lost() {
 
 #[test]
 fn the_export_verifies_and_can_be_searched() {
-    let released = Released::unpack();
+    let released = Released::format_2();
     let verdict = keybraid(&["audit", "verify", released.path("west.jsonl").to_str().unwrap()]).succeeds();
     let last = released.json("west.jsonl").pop().unwrap();
     assert!(verdict.stdout.contains(last["hash"].as_str().unwrap()), "{verdict:?}");
@@ -195,9 +239,17 @@ fn the_export_verifies_and_can_be_searched() {
     assert!(found.contains("alice -> bob  256 bits  via west > "), "{found}");
 }
 
+#[test]
+fn a_signed_export_still_verifies() {
+    let released = unpack("format-3");
+    let [ca, export] = ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
+    let verdict = keybraid(&["audit", "verify", "--ca", ca.to_str().unwrap(), export.to_str().unwrap()]);
+    assert!(verdict.succeeds().stdout.contains("signed by node \"west\""));
+}
+
 #[tokio::test]
 async fn a_search_that_matches_nothing_still_names_the_old_trails_restart() {
-    let released = Released::unpack();
+    let released = Released::format_2();
     let _west = released.start("node", "west");
     released.status("west").await;
     let dir = released.path("operator");
@@ -206,9 +258,12 @@ async fn a_search_that_matches_nothing_still_names_the_old_trails_restart() {
     assert!(warnings.contains("2 times"), "the other is this start: {warnings}");
 }
 
-#[test]
-fn the_backup_restores_a_directory_that_can_be_changed() {
-    let released = Released::unpack();
+#[tokio::test]
+async fn the_backup_restores_a_directory_that_can_be_changed() {
+    Released::each(restore_the_backup).await;
+}
+
+async fn restore_the_backup(released: Released) {
     let restored = released.path("restored");
     run_in(&restored, &format!("admin restore {}", released.path("backup.tar").display())).succeeds();
     let read = |path: PathBuf| std::fs::read_to_string(path).unwrap();
@@ -229,7 +284,7 @@ fn the_backup_restores_a_directory_that_can_be_changed() {
 /// Nothing that the release wrote is signed, so only the revocations show which copy is the older.
 #[tokio::test]
 async fn an_older_copy_of_the_directory_cannot_undo_a_revocation_with_its_first_signature() {
-    let released = Released::unpack();
+    let released = Released::format_2();
     let (dir, older) = (released.path("operator"), released.path("older"));
     copy_folder(&dir, &older);
     let list = std::fs::read_to_string(older.join("applications.jsonl")).unwrap();

@@ -1,19 +1,22 @@
 #!/usr/bin/env bash
 # Records what a release leaves on disk, for tests/processes/upgrade.rs. Run it once for each release:
 #
-#   make.sh PATH/TO/RELEASED/keybraid
+#   make.sh PATH/TO/RELEASED/keybraid format-3
 #
 # The keys in the result protect nothing. Its certificates, reserves and trail last for 100 years.
 set -euo pipefail
 keybraid=$(realpath "$1")
 here=$(realpath "$(dirname "$0")")
-archive=$here/$("$keybraid" --version | cut -d' ' -f2).tar.gz
+archive=$here/$2.tar.gz
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs -r kill -9; rm -rf "$scratch"' EXIT
 cd "$scratch"
 
-nodes=(west north south east)
-declare -A pid url=([west]=https://127.0.0.1:9400 [east]=https://127.0.0.1:9409)
+# The map is signed, so the tests cannot move it. These addresses are unlikely to be in use.
+host=127.0.43.1
+nodes=(west north south east east.standby)
+declare -A pid url=([west]=https://$host:9400 [north]=https://$host:9403 [south]=https://$host:9406
+    [east]=https://$host:9409 [east.standby]=https://127.0.43.2:9400)
 admin() { "$keybraid" admin --dir operator "$@"; }
 start() {
     "$keybraid" node --config "machines/$1/node.toml" "${@:2}" 2>>log &
@@ -23,10 +26,12 @@ stop() {
     kill "-$1" "${pid[$2]}"
     wait "${pid[$2]}" || true
 }
-status() {
+# operate MACHINE PATH [CURL OPTION...]
+operate() {
     curl -sSf --cacert operator/ca.pem --cert operator/operator.pem --key operator/operator.key \
-        "$(jq -r ".nodes[] | select(.name == \"$1\").url" operator/map.json)/admin/v1/status" | jq .status
+        "${@:3}" "${url[$1]}/admin/v1/$2"
 }
+status() { operate "$1" status | jq .status; }
 # call APP NODE PATH [CURL OPTION...]
 call() {
     curl -sSf --retry 10 --retry-connrefused --cacert operator/ca.pem --cert "operator/apps/$1.pem" \
@@ -44,15 +49,16 @@ rekey() {
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 36600 -subj /CN=fixture \
     -addext keyUsage=critical,keyCertSign,cRLSign -keyout ca.key -out ca.pem
 # Slow links keep the reserves, and so the archive, small.
-sed -E 's/kbps = [0-9.]+/kbps = 2.0/' "$here/../../../../examples/small.toml" >network.toml
-"$keybraid" bundle network.toml --dir operator --hosts 127.0.0.1 --base-port 9400 \
+sed -E 's/kbps = [0-9.]+/kbps = 2.0/; s/\["bob"\]/&, standby = true, standby_host = "127.0.43.2"/' \
+    "$here/../../../../examples/small.toml" >network.toml
+"$keybraid" bundle network.toml --dir operator --hosts $host --base-port 9400 \
     --ca-cert ca.pem --ca-key ca.key --days 36500
 for node in "${nodes[@]}"; do
     printf '\n[limits]\nreserve_age_s = 3153600000\n\n[audit]\ndays = 36500\n' >>"operator/nodes/$node/node.toml"
 done
 mkdir machines
 cp -r operator/nodes/* machines
-cp -r operator/links/127.0.0.1 machines/links
+cp -r operator/links/$host machines/links
 "$keybraid" links --config machines/links/links.toml 2>>log &
 pid[links]=$!
 for node in "${nodes[@]}"; do start "$node"; done
@@ -67,6 +73,7 @@ admin revoke mallory
 cp operator/apps/bob.* revoked
 admin renew --app bob
 admin revoke-cert revoked/bob.pem
+admin add-auditor eve
 sleep 15
 rekey
 stop TERM west
@@ -84,10 +91,12 @@ sleep 1
 "$keybraid" audit export --dir operator --node west >west.jsonl
 admin backup backup.tar
 
-# Two nodes stop in good order, and two crash with commits still in their journals.
+# Two machines stop in good order, and three crash with commits still in their journals.
 rekey -H 'Idempotency-Key: delivered'
 sleep 0.6
+kill -STOP "${pid[east.standby]}"
 stop KILL east
+stop KILL east.standby
 stop KILL north
 stop TERM west
 stop TERM south
@@ -99,8 +108,11 @@ for node in "${nodes[@]}"; do
     cp -r "machines/$node/data" copy
     start "$node" --data copy
     sleep 1
+    operate "$node" take-over -X POST >/dev/null
+    sleep 1
     status "$node" >"found/$node-status.json"
-    "$keybraid" audit query --dir operator --node "$node" --json >"found/$node-trail.jsonl"
+    "$keybraid" audit query --dir operator --node "${node%.standby}" --json >"found/$node-trail.jsonl" ||
+        [[ $node == east* ]]
     stop TERM "$node"
     rm -r copy
 done
