@@ -17,8 +17,28 @@ Only the last was built. Working it through showed a second hole: a key that is 
 further relays, which nothing recorded. The sender now records that as it ships, since the relays see the key even if the
 shipment never arrives.
 
-What remains is a key that was issued in the half second before a crash and never collected. The slave's node holds
-it but was never told the pair. The query reports the crash.
+## Crashes
+
+That left the half second before a crash. After every machine was killed, 13 of 110 collected IDs were in no trail, and `verify`
+said "Unbroken". A takeover lost entries too, because they reached the standby only with their commit.
+
+Entries now go ahead of the commit, in the message whose confirmation each reply waits for anyway. The standby keeps them in memory,
+and stores them if its session ends first. That needed no new message, so it works with a partner of the last release, which
+stores them only at the next commit. A session that breaks and resumes can put an entry twice in the standby's trail; searches show it once.
+
+With no standby, or with both machines gone, the lost entries can only be bounded:
+
+| Option | Verdict |
+|---|---|
+| List the keys on a disk whenever it is opened after a crash | Every takeover would then end in false doubt, when the dead machine returns |
+| Leave out, as the node starts, the keys that already have entries | It must search as far back as the oldest waiting key, and a second crash meanwhile loses the list |
+| One event with ranges of IDs | Smaller, but events stay on one machine, and `--id` would need a new search |
+| An entry for each key in the ledger, when the node starts and neither machine can vouch for the last run | Kept. It is copied, refilled and found like any other. The reader leaves out what other entries explain. |
+
+A machine can vouch if it followed to the end and won the vote, since the active one cannot have served alone meanwhile, or if
+neither process crashed. An operator's `take-over` vouches for nothing.
+
+`verify` compares IDs without their tags. Two pairs never get the same tag, so a check of whole IDs could not have failed.
 
 ## Gaps
 
