@@ -27,7 +27,7 @@ async fn scripted(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>) {
     let (seen, steps) = (tokens.clone(), Arc::new(steps));
     tokio::spawn(server.clone().serve(listener, move |_, request: HttpRequest| {
         let mut seen = seen.lock().unwrap();
-        seen.push(request.headers()["idempotency-key"].to_str().unwrap().to_owned());
+        seen.push(String::from_utf8(request.header("idempotency-key").unwrap().into()).unwrap());
         let reply = match &steps[seen.len().min(steps.len()) - 1] {
             Step::Serve(id) => {
                 Some(response::keys([(Uuid::from_u128(*id), Secret::zeroed(32))], Default::default()))

@@ -1,14 +1,70 @@
 //! What arrives over a connection.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
 
 use futures_executor::block_on;
+use http_body_util::BodyExt;
 use keybraid_core::{MAX_KEY_BYTES, MAX_KEYS_PER_REQUEST, MIN_KEY_BYTES};
 use keybraid_etsi::{Action, Call, KeyContainer, KeyLimits, Method, Reply, Status};
+use keybraid_https::HttpRequest;
+use keybraid_https::input::Input;
 use keybraid_node::framing::{agree_version, push_frame, read_frame};
 use keybraid_node::skip;
 
 use crate::{Target, texts};
+
+/// However the bytes are split into reads, the requests are the same, and hyper reads none otherwise.
+pub const HTTP_REQUEST: Target = Target {
+    name: "http_request",
+    run: |input| {
+        let (first, rest) = input.split_at(input.len() / 3);
+        let (ours, theirs) = (requests_in(input), requests_by_hyper(input));
+        assert_eq!(ours, requests_in(tokio::io::AsyncReadExt::chain(first, rest)));
+        ours.iter().zip(&theirs).for_each(|(ours, theirs)| assert_eq!(ours, theirs));
+        !ours.is_empty() && !theirs.is_empty()
+    },
+    examples: || {
+        texts(&[
+            "GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\nHEAD https://x:1/d#e HTTP/1.1\n\n",
+            "POST /a HTTP/1.0\r\nContent-Length: 2\r\nConnection: a, Keep-Alive\r\n\r\n{}\r\nGET /b HTTP/1.0\r\n\r\n",
+            "POST /a HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n\
+             1\r\n{\r\nA;x=y\r\n\"size\":16}\r\n0\r\nTrailer: 1\r\n\r\nGET /b HTTP/1.1\r\nContent-Length: 0\r\n\r\n",
+        ])
+    },
+    test_inputs: 20_000,
+};
+
+/// The method, path, query and body.
+type Request = (Method, String, String, Vec<u8>);
+
+fn requests_in(stream: impl tokio::io::AsyncRead + Unpin) -> Vec<Request> {
+    let mut input = Input::new(tokio::io::join(stream, tokio::io::sink()), 1 << 20);
+    let next = || {
+        let request = block_on(HttpRequest::read(&mut input, 1 << 10, 1 << 8)).ok()?;
+        assert!(request.body().len() <= 1 << 8);
+        let path = if request.path().is_empty() { "/" } else { request.path() };
+        Some((request.method().clone(), path.into(), request.query().into(), request.body().into()))
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// Up to the first whose target is neither a path nor a URL, which no route matches.
+fn requests_by_hyper(input: &[u8]) -> Vec<Request> {
+    let requests = RefCell::new(Vec::new());
+    let service = hyper::service::service_fn(|request: hyper::Request<hyper::body::Incoming>| async {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await.map_err(|_| "cut short")?.to_bytes().into();
+        let path = Some(head.uri.path()).filter(|path| path.starts_with('/')).ok_or("no path")?.into();
+        requests.borrow_mut().push((head.method, path, head.uri.query().unwrap_or("").into(), body));
+        Ok::<_, &str>(hyper::Response::new(String::new()))
+    });
+    let stream = hyper_util::rt::TokioIo::new(tokio::io::join(input, tokio::io::sink()));
+    let _ = block_on(
+        hyper::server::conn::http1::Builder::new().half_close(true).serve_connection(stream, service),
+    );
+    requests.take()
+}
 
 /// A line with the path and query, and then the body. The core relies on the limits checked here.
 pub const ETSI_REQUEST: Target = Target {

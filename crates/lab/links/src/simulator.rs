@@ -143,7 +143,7 @@ impl State {
                 "the certificate of {caller} is revoked or has expired"
             )));
         }
-        let is_control = request.uri().path() == control::PATH && request.method() == Method::POST;
+        let is_control = request.path() == control::PATH && request.method() == Method::POST;
         match (caller.role, is_control) {
             (Role::Node, false) => self.serve_node(self.node_of(&caller.name), request),
             (Role::Operator, true) => serde_json::from_slice(request.body())
@@ -166,8 +166,8 @@ impl State {
         if self.config.awkward && request.method() != Method::GET {
             return Ok((awkward::only_get(), delay_s));
         }
-        let (number, path) = split_number(request.uri().path());
-        let (query, limits) = (request.uri().query().unwrap_or(""), &device::limits(&self.config));
+        let (number, path) = split_number(request.path());
+        let (query, limits) = (request.query(), &device::limits(&self.config));
         let call = Call::parse(request.method(), path, query, request.body(), limits)?;
         let (ends, now_s, awkward) = ([node.to_owned(), call.peer], self.now_s(), self.config.awkward);
         let links = self.links(&ends, now_s).map_err(|cause| ApiError::unauthorized(cause.to_string()))?;

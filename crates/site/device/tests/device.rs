@@ -215,7 +215,7 @@ async fn an_id_of_any_form_goes_back_exactly_as_it_came() {
     let id = r#"{Key "7"/a&b}"#;
     let site = Site::start(ServeLimits::default(), move |_, request: HttpRequest| {
         let asked = serde_json::from_slice::<serde_json::Value>(request.body()).unwrap_or_default();
-        let is_known = !request.uri().path().ends_with("dec_keys") || asked["key_IDs"][0]["key_ID"] == id;
+        let is_known = !request.path().ends_with("dec_keys") || asked["key_IDs"][0]["key_ID"] == id;
         let keys = serde_json::json!({ "keys": [{ "key_ID": id, "key": "A".repeat(43) }] });
         let status = if is_known { StatusCode::OK } else { StatusCode::NOT_FOUND };
         std::future::ready(keybraid_https::response::json(status, &keys))

@@ -64,8 +64,7 @@ type Members = Map<String, Value>;
 
 impl Call {
     pub fn of(request: &HttpRequest, limits: &KeyLimits) -> Result<Self, ApiError> {
-        let uri = request.uri();
-        Self::parse(request.method(), uri.path(), uri.query().unwrap_or(""), request.body(), limits)
+        Self::parse(request.method(), request.path(), request.query(), request.body(), limits)
     }
 
     pub fn parse(

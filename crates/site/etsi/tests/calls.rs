@@ -155,5 +155,5 @@ proptest! {
 #[test]
 fn another_method_is_told_which_are_allowed() {
     let reply = response::error(parse(Method::HEAD, "bob/enc_keys", "").unwrap_err());
-    assert_eq!((reply.status().as_u16(), reply.headers()["allow"].as_bytes()), (405, &b"GET, POST"[..]));
+    assert_eq!((reply.status.as_u16(), reply.header), (405, Some(["allow", "GET, POST"])));
 }

@@ -3,23 +3,23 @@
 //! A [`Server`] gives its handler the caller's identity and a whole [`HttpRequest`], and sends the
 //! [`Response`]. A reply that must not be lost carries a [`Receipt`], which is told what became of it.
 
+mod connection;
 mod evidence;
+pub mod input;
 mod line;
 mod listen;
+mod request;
 pub mod response;
 mod roster;
 mod server;
-mod watch;
 
 pub use evidence::Receipt;
 pub use http::{Method, StatusCode};
 pub use line::Backlog;
 pub use listen::listen;
+pub use request::{HttpRequest, Unreadable};
 pub use response::{HttpError, Response};
 pub use server::{ServeLimits, Server};
-
-/// A request with its whole body read.
-pub type HttpRequest = http::Request<bytes::Bytes>;
 
 type TlsStream = tokio_rustls::server::TlsStream<tokio::net::TcpStream>;
 

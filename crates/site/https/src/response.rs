@@ -2,19 +2,48 @@
 
 use std::borrow::Cow;
 
-use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 use serde::Serialize;
 use zeroize::Zeroizing;
 
 use crate::Receipt;
+use crate::request::Afterwards;
 
-pub type Response = http::Response<Body>;
-
-/// A whole body, wiped once it has been sent.
-pub struct Body {
-    pub(crate) bytes: Zeroizing<Vec<u8>>,
+pub struct Response {
+    pub status: StatusCode,
+    content_type: &'static str,
+    /// A further name and value.
+    pub header: Option<[&'static str; 2]>,
+    /// Wiped once it has been sent.
+    body: Zeroizing<Vec<u8>>,
     pub receipt: Option<Box<dyn Receipt>>,
+}
+
+impl Response {
+    pub fn body(&self) -> &[u8] {
+        &self.body
+    }
+
+    /// In place of what `head` holds.
+    pub(crate) fn write_head(&self, head: &mut Vec<u8>, afterwards: Afterwards) {
+        let mut length = itoa::Buffer::new();
+        let connection = match afterwards {
+            Afterwards::Keep => None,
+            Afterwards::KeepAndSaySo => Some(["connection", "keep-alive"]),
+            Afterwards::Close => Some(["connection", "close"]),
+        };
+        head.clear();
+        let mut put = |parts: &[&str]| parts.iter().for_each(|part| head.extend_from_slice(part.as_bytes()));
+        put(&["HTTP/1.1 ", self.status.as_str(), " ", self.status.canonical_reason().unwrap_or_default()]);
+        put(&[
+            "\r\ncontent-type: ",
+            self.content_type,
+            "\r\ncontent-length: ",
+            length.format(self.body.len()),
+        ]);
+        self.header.into_iter().chain(connection).for_each(|[name, value]| put(&["\r\n", name, ": ", value]));
+        put(&["\r\n\r\n"]);
+    }
 }
 
 const JSON: &str = "application/json";
@@ -48,16 +77,13 @@ impl From<HttpError> for Response {
 }
 
 /// Adds the `Allow` that a 405 must have.
-pub fn allowing(methods: &'static str, mut response: Response) -> Response {
-    response.headers_mut().insert(ALLOW, HeaderValue::from_static(methods));
-    response
+pub fn allowing(methods: &'static str, response: Response) -> Response {
+    Response { header: Some(["allow", methods]), ..response }
 }
 
 /// JSON that holds key, and so must be neither copied nor cached.
 pub fn secret_json(text: Zeroizing<Vec<u8>>) -> Response {
-    let mut response = bytes(StatusCode::OK, JSON, text);
-    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    response
+    Response { header: Some(["cache-control", "no-store"]), ..bytes(StatusCode::OK, JSON, text) }
 }
 
 pub fn json(status: StatusCode, value: &impl Serialize) -> Response {
@@ -72,11 +98,6 @@ pub fn bytes(
     content_type: &'static str,
     body: impl Into<Zeroizing<Vec<u8>>>,
 ) -> Response {
-    let mut response = Response::new(Body { bytes: body.into(), receipt: None });
-    *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-    if status == StatusCode::SERVICE_UNAVAILABLE {
-        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-    }
-    response
+    let header = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(["retry-after", "1"]);
+    Response { status, content_type, header, body: body.into(), receipt: None }
 }

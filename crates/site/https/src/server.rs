@@ -5,23 +5,19 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use http::StatusCode;
-use http_body_util::{BodyExt, Limited};
-use hyper::body::{Body, Incoming};
-use hyper_util::rt::TokioIo;
 use keybraid_tls::{Identity, Role, ServerConfig};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
+use crate::connection::Connection;
 use crate::line::Line;
 use crate::roster::{Roster, Seat, SeatLimits};
-use crate::watch::{Exchange, Watched};
-use crate::{HttpError, HttpRequest, Response, TlsStream, lock};
+use crate::{HttpRequest, Response, TlsStream, lock};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServeLimits {
-    /// The request line and headers. At least 8,192.
+    /// The request line and headers.
     pub head_bytes: usize,
     pub body_bytes: usize,
     /// An operator may send the directory of a whole network.
@@ -65,7 +61,7 @@ struct Shared {
 }
 
 /// How long a refused caller has to read its alert and close.
-const LINGER: Duration = Duration::from_secs(1);
+pub(crate) const LINGER: Duration = Duration::from_secs(1);
 
 type CallerHandler = dyn Fn(&Identity) + Send + Sync;
 type RefusalHandler = dyn Fn(IpAddr, &std::io::Error) + Send + Sync;
@@ -154,39 +150,11 @@ impl Server {
         let mut seat = self.0.roster.seat(Some(caller.clone()));
 
         let limits = self.0.limits;
-        let body_limit =
+        let body_bytes =
             if caller.role == Role::Operator { limits.operator_body_bytes } else { limits.body_bytes };
-        let (exchange, ticket) = (Exchange::default(), self.0.line.requests());
-        let service = hyper::service::service_fn(|request| async {
-            let request = read_body(request, body_limit).await;
-            exchange.request_read();
-            let response = match request {
-                Ok(mut request) => {
-                    if let Some(backlog) = ticket.take_backlog() {
-                        request.extensions_mut().insert(backlog);
-                    }
-                    handler(caller.clone(), request).await
-                }
-                Err(error) => error.into(),
-            };
-            Ok::<_, Infallible>(response.map(|body| exchange.outgoing(body)))
-        });
-        let mut watched = Watched::new(stream, exchange.clone(), limits.patience);
-        let served = async {
-            let ended = hyper::server::conn::http1::Builder::new()
-                // A caller may shut its side once it has asked.
-                .half_close(true)
-                .max_buf_size(limits.head_bytes)
-                // Otherwise hyper copies the body, key and all, into a buffer that it never wipes.
-                .writev(true)
-                .auto_date_header(false)
-                .serve_connection(TokioIo::new(ticket.queue(&mut watched)), service)
-                .await;
-            if let Err(cause) = ended {
-                tracing::debug!("connection from {caller} ended: {cause}");
-            }
-            Box::pin(watched.close()).await;
-        };
+        let ticket = self.0.line.requests();
+        let mut connection = Connection::new(stream, &ticket, ServeLimits { body_bytes, ..limits });
+        let served = connection.serve(|request| handler(caller.clone(), request));
         tokio::select! {
             biased;
             () = seat.lost() => {}
@@ -230,28 +198,9 @@ impl Server {
     }
 }
 
-/// In TLS 1.3 a caller sends its request before it hears that it is refused. Closing with that unread
-/// would reset the connection, and the caller would not get the alert that says why.
-async fn drain(mut stream: TcpStream) -> std::io::Result<u64> {
+/// A caller goes on sending until it hears that it is refused. Closing with that unread would reset the
+/// connection, and the caller would not get the alert or reply that says why.
+pub(crate) async fn drain(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<u64> {
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-}
-
-async fn read_body(request: http::Request<Incoming>, limit: usize) -> Result<HttpRequest, HttpError> {
-    let too_large =
-        || HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, format!("the body is over {limit} bytes"));
-    let (head, body) = request.into_parts();
-    if body.size_hint().lower() > limit as u64 {
-        return Err(too_large());
-    }
-    // Copied as it comes: a list of tiny chunks would cost far more than their bytes.
-    let (mut body, mut whole) = (Limited::new(body, limit), Vec::new());
-    while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|cause| match cause.is::<http_body_util::LengthLimitError>() {
-            true => too_large(),
-            false => HttpError::bad_request("the body is incomplete"),
-        })?;
-        whole.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-    }
-    Ok(HttpRequest::from_parts(head, whole.into()))
 }

@@ -52,7 +52,7 @@ async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fa
     let site = Site::start(limits, move |_, request: HttpRequest| {
         let (report, finished) = (report.clone(), finished.clone());
         async move {
-            let path = request.uri().path();
+            let path = request.path();
             if path == "/slow" {
                 finished.notified().await;
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -60,7 +60,7 @@ async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fa
             let bytes = if path == "/more-than-sockets-hold" { 64 << 20 } else { 100 };
             let mut response = response::bytes(StatusCode::OK, "text/plain", vec![0; bytes]);
             if path != "/other" {
-                response.body_mut().receipt = Some(Box::new(Reporter(Fate::Unsent, report)));
+                response.receipt = Some(Box::new(Reporter(Fate::Unsent, report)));
             }
             response
         }

@@ -144,3 +144,40 @@ async fn a_refused_caller_gets_its_alert_although_it_goes_on_sending() {
     let cause = tokio::io::AsyncReadExt::read_u8(&mut stream).await.unwrap_err();
     assert!(cause.to_string().contains("UnknownCA"), "{cause}");
 }
+
+#[tokio::test]
+async fn each_way_of_framing_a_request_is_understood_or_refused() {
+    let echo = |_, request: HttpRequest| async move {
+        let text = [request.path().as_bytes(), request.query().as_bytes(), request.body()].join(&b' ');
+        response::bytes(StatusCode::OK, "text/plain", text)
+    };
+    let site = Site::start(ServeLimits::default(), echo).await;
+    let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n";
+    for (request, replies) in [
+        ("GET https://a:1/b?c#d HTTP/1.1\r\n\r\n", &["200 OK", "\n/b c ", "/next"][..]),
+        ("HEAD /b HTTP/1.1\r\n\r\n", &["length: 4\r\n\r\nHTTP", "/next"]),
+        ("GET / HTTP/1.0\r\n\r\n", &["connection: close"]),
+        ("GET / HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n", &["connection: keep-alive", "/next"]),
+        (&format!("{chunked}\r\n1\r\n{{\r\n1;a\r\n}}\r\n0\r\nB: c\r\n\r\n"), &["/  {}", "/next"]),
+        (&format!("{chunked}Content-Length: 1\r\n\r\n0\r\n\r\n"), &["200 OK", "connection: close"]),
+        (&format!("{chunked}\r\n1\r\nab\r\n0\r\n\r\n"), &["400", "longer than it says"]),
+        ("POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n", &["400", "transfer encoding"]),
+        ("POST / HTTP/1.1\r\nContent-Length: 0\r\nContent-Length: 1\r\n\r\n", &["400", "two lengths"]),
+        ("POST / HTTP/1.1\r\nContent-Length: +0\r\n\r\n", &["400", "not a number"]),
+        ("POST / HTTP/1.1\r\nContent-Length: 99\r\n\r\n", &["400", "incomplete"]),
+    ] {
+        let (mut stream, mut text) = (site.raw().await, String::new());
+        stream.write_all(format!("{request}GET /next HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        stream.read_to_string(&mut text).await.unwrap();
+        assert!(replies.iter().all(|part| text.contains(part)), "{request}: {text}");
+        assert_eq!(text.contains("/next"), replies.contains(&"/next"), "{request}: {text}");
+    }
+
+    let (mut stream, mut go_ahead) = (site.raw().await, [0; 25]);
+    stream.write_all(b"POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n").await.unwrap();
+    stream.read_exact(&mut go_ahead).await.unwrap();
+    assert_eq!(&go_ahead, b"HTTP/1.1 100 Continue\r\n\r\n");
+    stream.write_all(b"{}").await.unwrap();
+    assert_eq!(Reply::read(&mut stream).await.unwrap().body(), b"/  {}");
+}

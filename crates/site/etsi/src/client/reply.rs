@@ -4,16 +4,15 @@ use std::io;
 use std::ops::Range;
 
 use http::StatusCode;
+use keybraid_https::input::{Input, InputError};
 use keybraid_types::Secret;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::AsyncRead;
 
 use super::ClientError;
 use crate::{ApiError, KeyContainer};
 
-/// Enough for a reply with one key, so that most need one read.
-const FIRST_BUFFER_BYTES: usize = 384;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const MAX_REPLY_BYTES: usize = 256 << 20;
 const MAX_MESSAGE_CHARS: usize = 1000;
@@ -61,13 +60,15 @@ impl Reply {
 
     /// Reads one reply from any stream.
     pub async fn read(stream: impl AsyncRead + Unpin) -> Result<Self, ClientError> {
-        let mut input = Input { stream, buffer: Secret::zeroed(FIRST_BUFFER_BYTES), filled: 0 };
+        let mut input = Input::new(stream, MAX_REPLY_BYTES);
         let mut start = 0;
         let head = loop {
-            match Head::parse(input.from(start))? {
+            match Head::parse(&input.bytes()[start..])? {
                 Some(head) if head.status.is_informational() => start += head.len,
                 Some(head) => break head,
-                None if input.filled > MAX_HEAD_BYTES => return Err(malformed("its headers are too long")),
+                None if input.bytes().len() > MAX_HEAD_BYTES => {
+                    return Err(malformed("its headers are too long"));
+                }
                 None => input.more().await?,
             }
         };
@@ -78,11 +79,11 @@ impl Reply {
                 input.reach(end).await?;
                 (end, end)
             }
-            Framing::Chunked => input.join_chunks(start).await?,
+            Framing::Chunked => input.join_chunks(start, MAX_REPLY_BYTES).await?,
             Framing::UntilClosed => loop {
                 match input.more().await {
-                    Err(ClientError::Io(cause)) if cause.kind() == io::ErrorKind::UnexpectedEof => {
-                        break (input.filled, usize::MAX);
+                    Err(InputError::Io(cause)) if cause.kind() == io::ErrorKind::UnexpectedEof => {
+                        break (input.bytes().len(), usize::MAX);
                     }
                     outcome => outcome?,
                 }
@@ -91,8 +92,8 @@ impl Reply {
         Ok(Self {
             status: head.status,
             retry_after_s: head.retry_after_s,
-            keep_alive: head.keep_alive && end == input.filled,
-            buffer: input.buffer,
+            keep_alive: head.keep_alive && end == input.bytes().len(),
+            buffer: input.take(input.bytes().len()),
             body: start..body_end,
         })
     }
@@ -106,6 +107,15 @@ impl std::fmt::Debug for Reply {
 
 fn malformed(cause: impl ToString) -> ClientError {
     ClientError::Malformed(cause.to_string())
+}
+
+impl From<InputError> for ClientError {
+    fn from(cause: InputError) -> Self {
+        match cause {
+            InputError::Io(cause) => cause.into(),
+            other => malformed(other),
+        }
+    }
 }
 
 enum Framing {
@@ -143,91 +153,5 @@ impl Head {
         let keep_alive = head.version == Some(1) && !is("connection", "close");
         let retry_after_s = header("retry-after").and_then(|seconds| seconds.parse().ok());
         Ok(Some(Self { len, status, framing, keep_alive, retry_after_s }))
-    }
-}
-
-struct Input<S> {
-    stream: S,
-    buffer: Secret,
-    filled: usize,
-}
-
-impl<S: AsyncRead + Unpin> Input<S> {
-    fn from(&self, start: usize) -> &[u8] {
-        &self.buffer.expose()[start..self.filled]
-    }
-
-    async fn more(&mut self) -> Result<(), ClientError> {
-        if self.filled == self.buffer.len() {
-            self.grow(self.filled + 1)?;
-        }
-        match self.stream.read(&mut self.buffer.expose_mut()[self.filled..]).await? {
-            0 => {
-                return Err(
-                    io::Error::new(io::ErrorKind::UnexpectedEof, "the server closed the connection").into()
-                );
-            }
-            count => self.filled += count,
-        }
-        Ok(())
-    }
-
-    async fn reach(&mut self, end: usize) -> Result<(), ClientError> {
-        if end > self.buffer.len() {
-            self.grow(end)?;
-        }
-        while self.filled < end {
-            self.more().await?;
-        }
-        Ok(())
-    }
-
-    fn grow(&mut self, at_least: usize) -> Result<(), ClientError> {
-        if at_least > MAX_REPLY_BYTES {
-            return Err(malformed(format!("it is over {MAX_REPLY_BYTES} bytes")));
-        }
-        let mut larger = Secret::zeroed(at_least.max(self.buffer.len() * 2).min(MAX_REPLY_BYTES));
-        larger.expose_mut()[..self.filled].copy_from_slice(self.from(0));
-        self.buffer = larger;
-        Ok(())
-    }
-
-    /// Reads a line, and returns where the next begins.
-    async fn line(&mut self, start: usize) -> Result<usize, ClientError> {
-        loop {
-            match self.from(start).iter().position(|&byte| byte == b'\n') {
-                Some(len) => return Ok(start + len + 1),
-                None if self.filled - start > MAX_HEAD_BYTES => return Err(malformed("a line is too long")),
-                None => self.more().await?,
-            }
-        }
-    }
-
-    /// Moves the chunks together in place. Returns the end of the body and of the reply.
-    async fn join_chunks(&mut self, start: usize) -> Result<(usize, usize), ClientError> {
-        let (mut body_end, mut at) = (start, start);
-        loop {
-            let data = self.line(at).await?;
-            let Ok(httparse::Status::Complete((_, len))) = httparse::parse_chunk_size(self.from(at)) else {
-                return Err(malformed("a chunk has no size"));
-            };
-            if len == 0 {
-                at = data;
-                break;
-            }
-            let data_end = data.saturating_add(usize::try_from(len).unwrap_or(usize::MAX));
-            self.reach(data_end).await?;
-            self.buffer.expose_mut().copy_within(data..data_end, body_end);
-            body_end += data_end - data;
-            at = self.line(data_end).await?;
-        }
-        // Trailers, up to an empty line.
-        loop {
-            let next = self.line(at).await?;
-            if next - at <= 2 {
-                return Ok((body_end, next));
-            }
-            at = next;
-        }
     }
 }

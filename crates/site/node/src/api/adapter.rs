@@ -7,12 +7,11 @@ use crate::key_service::{Receipt, Rejection};
 
 /// Takes the request, since nothing else in it is needed while the call waits.
 pub fn retry_name(request: HttpRequest) -> Option<Vec<u8>> {
-    let header = request.headers().get("idempotency-key").filter(|header| !header.is_empty())?;
-    Some(header.as_bytes().to_vec())
+    request.header("idempotency-key").filter(|header| !header.is_empty()).map(Vec::from)
 }
 
 pub fn backlog(request: &HttpRequest) -> Backlog {
-    request.extensions().get().copied().unwrap_or_default()
+    request.backlog.unwrap_or_default()
 }
 
 pub fn api_error(rejection: Rejection) -> ApiError {
@@ -25,7 +24,7 @@ pub fn api_error(rejection: Rejection) -> ApiError {
 }
 
 pub fn with_receipt(mut response: Response, receipt: Option<Receipt>) -> Response {
-    response.body_mut().receipt = receipt.map(|receipt| Box::new(receipt) as _);
+    response.receipt = receipt.map(|receipt| Box::new(receipt) as _);
     response
 }
 

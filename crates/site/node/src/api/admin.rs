@@ -27,7 +27,7 @@ impl Api {
         caller: &Identity,
         request: HttpRequest,
     ) -> Result<Response, HttpError> {
-        let (method, path) = (request.method(), request.uri().path());
+        let (method, path) = (request.method(), request.path());
         // Whatever is added later is for operators alone, unless it is listed here.
         let only_reads = matches!(
             (method, path),

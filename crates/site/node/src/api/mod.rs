@@ -70,7 +70,7 @@ impl Api {
         self.due_callers.note(&caller);
         // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
         // future of a request for keys stays small.
-        match request.uri().path().split('/').find(|part| !part.is_empty()) {
+        match request.path().split('/').find(|part| !part.is_empty()) {
             Some("api") => etsi::serve(&self.keys, &caller, request).await,
             Some("capabilities" | "key" | "entropy") => {
                 Box::pin(skip::serve(&self.keys, &caller, request)).await

@@ -1,0 +1,143 @@
+//! Serves one connection's requests in turn, cuts off a slow caller, and follows each reply for its
+//! [`Receipt`].
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
+
+use http::Method;
+use keybraid_types::Secret;
+use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::evidence::{Receipt, closes_in_order, last_asked};
+use crate::input::Input;
+use crate::line::Ticket;
+use crate::request::{Afterwards, Unreadable};
+use crate::server::{LINGER, drain};
+use crate::{HttpRequest, Response, ServeLimits, TlsStream};
+
+/// A body in chunks of one byte takes six times its size.
+const CHUNKING_ALLOWANCE: usize = 7;
+
+pub(crate) struct Connection<'a> {
+    stream: TlsStream,
+    ticket: &'a Ticket,
+    limits: ServeLimits,
+    /// Kept from one reply to the next for its room.
+    head: Vec<u8>,
+    /// For the last reply until there is evidence that it was read, with when its request came.
+    unconfirmed: Option<(Box<dyn Receipt>, Option<Instant>)>,
+    /// The caller has not waited for some reply, so nothing that it does next is evidence.
+    runs_ahead: bool,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(stream: TlsStream, ticket: &'a Ticket, limits: ServeLimits) -> Self {
+        Self { stream, ticket, limits, head: Vec::new(), unconfirmed: None, runs_ahead: false }
+    }
+
+    pub async fn serve<F: Future<Output = Response>>(&mut self, handler: impl Fn(HttpRequest) -> F) {
+        let ServeLimits { head_bytes, body_bytes, patience, .. } = self.limits;
+        let (mut early, max_bytes) = (Secret::default(), head_bytes + CHUNKING_ALLOWANCE * body_bytes);
+        loop {
+            let mut input = Input::after(early, self.ticket.queue(&mut self.stream), max_bytes);
+            // An idle connection has no time limit.
+            while is_line_ends(input.bytes()) {
+                input.take(input.bytes().len());
+                if input.more().await.is_err() {
+                    return Box::pin(self.close(true)).await;
+                }
+            }
+            let read = patiently(patience, pin!(HttpRequest::read(&mut input, head_bytes, body_bytes))).await;
+            early = Secret::copy_of(input.bytes());
+            let mut request = match read {
+                Some(Ok(request)) => request,
+                Some(Err(Unreadable::Refused(error))) => return Box::pin(self.refuse(error.into())).await,
+                Some(Err(Unreadable::Ended)) | None => return Box::pin(self.close(true)).await,
+            };
+            if let Some((receipt, _)) = self.unconfirmed.take() {
+                receipt.read();
+            }
+            self.runs_ahead |= !is_line_ends(early.expose());
+            request.backlog = self.ticket.take_backlog();
+            let (afterwards, has_body) = (request.afterwards(), request.method() != Method::HEAD);
+            let mut response = handler(request).await;
+            if self.send(&mut response, afterwards, has_body).await.is_err() {
+                return;
+            }
+            if afterwards == Afterwards::Close {
+                return Box::pin(self.close(false)).await;
+            }
+        }
+    }
+
+    async fn send(
+        &mut self,
+        response: &mut Response,
+        afterwards: Afterwards,
+        has_body: bool,
+    ) -> io::Result<()> {
+        let (Self { stream, head, runs_ahead, limits, .. }, receipt) = (&mut *self, response.receipt.take());
+        response.write_head(head, afterwards);
+        let asked_at = receipt.as_ref().and_then(|_| last_asked(stream));
+        let is_followed = receipt.is_some();
+        let mut parts = [IoSlice::new(head), IoSlice::new(if has_body { response.body() } else { &[] })];
+        let mut unwritten = &mut parts[..];
+        let write = poll_fn(|cx| {
+            // Anything that is here already was sent before the caller could have seen the whole reply.
+            // Looking costs a system call only if something has come.
+            if is_followed && let Poll::Ready(sent) = Pin::new(&mut *stream).poll_fill_buf(cx) {
+                *runs_ahead |= !sent.is_ok_and(|bytes| !bytes.is_empty() && is_line_ends(bytes));
+            }
+            while !unwritten.is_empty() {
+                match ready!(Pin::new(&mut *stream).poll_write_vectored(cx, unwritten))? {
+                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    written => IoSlice::advance_slices(&mut unwritten, written),
+                }
+            }
+            Pin::new(&mut *stream).poll_flush(cx)
+        });
+        patiently(limits.patience, pin!(write)).await.ok_or(io::ErrorKind::TimedOut)??;
+        if let Some(mut receipt) = receipt {
+            receipt.written();
+            self.unconfirmed = (!self.runs_ahead).then_some((receipt, asked_at));
+        }
+        Ok(())
+    }
+
+    /// Nothing after a request that cannot be read can be understood either.
+    async fn refuse(&mut self, mut response: Response) {
+        if self.send(&mut response, Afterwards::Close, true).await.is_ok() {
+            let _ = timeout(LINGER, drain(&mut self.stream)).await;
+        }
+    }
+
+    async fn close(&mut self, caller_has_begun: bool) {
+        let (stream, patience) = (&mut self.stream, self.limits.patience);
+        if let Some((receipt, Some(asked_at))) = self.unconfirmed.take()
+            && timeout(patience, closes_in_order(stream, asked_at, caller_has_begun)).await == Ok(true)
+        {
+            receipt.read();
+        }
+        let _ = timeout(patience, stream.shutdown()).await;
+    }
+}
+
+/// Some callers send a stray one after a request. It begins nothing.
+fn is_line_ends(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| matches!(byte, b'\r' | b'\n'))
+}
+
+/// As [`timeout`], but work that never has to wait costs no timer.
+fn patiently<F: Future>(limit: Duration, mut work: Pin<&mut F>) -> impl Future<Output = Option<F::Output>> {
+    let mut timer = None;
+    poll_fn(move |cx| match work.as_mut().poll(cx) {
+        Poll::Ready(output) => Poll::Ready(Some(output)),
+        Poll::Pending => {
+            timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(limit))).as_mut().poll(cx).map(|()| None)
+        }
+    })
+}
