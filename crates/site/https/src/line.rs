@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
@@ -22,18 +22,25 @@ use crate::lock;
 /// Each is a millisecond or two of work.
 const REQUESTS_PER_ROUND: usize = 64;
 const HANDSHAKE_STEPS_PER_ROUND: usize = 4;
+/// How far back [`Backlog::persistence`] looks, and the shortest wait that it counts as a line.
+const MEMORY: Duration = Duration::from_millis(400);
+const NOTABLE: Duration = Duration::from_millis(5);
 
-/// In the extensions of a request that had to wait before it was read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// In the extensions of a request that was read while there was a line. One that came just as its
+/// connection was being served, and so did not wait, is treated like those that did.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Backlog {
     pub waited: Duration,
-    /// How long the line had then been without a break. A burst makes a short one, and overload a long one.
-    pub has_lasted: Duration,
+    /// The share of the last half second or so for which there has been a line. Overload brings it near 1.
+    pub persistence: f32,
 }
 
 #[derive(Default)]
 pub(crate) struct Line {
     state: Mutex<State>,
+    /// The current round's backlog. It is outside the lock, since every request reads it.
+    waited_us: AtomicU64,
+    persistence: AtomicU32,
     has_joiners: Notify,
     places: AtomicU64,
 }
@@ -46,7 +53,8 @@ struct State {
     /// How many of each have gone ahead in this round.
     requests_passed: usize,
     handshakes_passed: usize,
-    requests_since: Option<Instant>,
+    round_began: Option<Instant>,
+    persistence: f32,
 }
 
 impl Line {
@@ -54,14 +62,22 @@ impl Line {
     pub async fn run(self: Arc<Self>) -> Infallible {
         let mut called = Vec::new();
         loop {
-            lock(&self.state).begin_round(&mut called);
+            let Backlog { waited, persistence } = lock(&self.state).begin_round(&mut called);
+            self.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
+            self.persistence.store(persistence.to_bits(), Ordering::Relaxed);
             if called.is_empty() {
                 self.has_joiners.notified().await;
             } else {
-                called.drain(..).for_each(|(place, backlog)| place.call(backlog));
+                called.drain(..).for_each(|place| place.call());
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    pub fn backlog(&self) -> Option<Backlog> {
+        let waited = Duration::from_micros(self.waited_us.load(Ordering::Relaxed));
+        let persistence = f32::from_bits(self.persistence.load(Ordering::Relaxed));
+        (!waited.is_zero()).then_some(Backlog { waited, persistence })
     }
 
     pub async fn handshake<F: Future>(self: &Arc<Self>, handshake: F) -> F::Output {
@@ -75,24 +91,29 @@ impl Line {
     }
 
     fn ticket(self: &Arc<Self>, handshake: Option<u64>) -> Ticket {
-        let holder = Mutex::new(Holder { task: Waker::noop().clone(), backlog: None });
-        let place = Arc::new(Place { line: self.clone(), handshake, holder });
+        let task = Mutex::new(Waker::noop().clone());
+        let place = Arc::new(Place { line: self.clone(), handshake, task });
         Ticket { joins_line: place.clone().into(), place }
     }
 }
 
 impl State {
-    fn begin_round(&mut self, called: &mut Vec<(Arc<Place>, Option<Backlog>)>) {
+    fn begin_round(&mut self, called: &mut Vec<Arc<Place>>) -> Backlog {
         let now = Instant::now();
-        let has_lasted = self.requests_since.map_or(Duration::ZERO, |since| now - since);
+        let waited = self.requests.front().map_or(Duration::ZERO, |(at, _)| now - *at);
+        let round = now - self.round_began.replace(now).unwrap_or(now);
+        let kept = |time: Duration| (-time.div_duration_f32(MEMORY)).exp();
+        let in_line = if waited > NOTABLE { waited.min(round) } else { Duration::ZERO };
+        self.persistence = self.persistence * kept(round) + 1.0 - kept(in_line);
+
         self.requests_passed = self.requests.len().min(REQUESTS_PER_ROUND);
         let requests = self.requests.drain(..self.requests_passed);
-        called.extend(requests.map(|(at, place)| (place, Some(Backlog { waited: now - at, has_lasted }))));
-        self.requests_since.take_if(|_| self.requests.is_empty());
+        called.extend(requests.map(|(_, place)| place));
 
         self.handshakes_passed = self.handshakes.len().min(HANDSHAKE_STEPS_PER_ROUND);
         let handshakes = std::iter::from_fn(|| self.handshakes.pop_first()).take(self.handshakes_passed);
-        called.extend(handshakes.map(|(_, place)| (place, None)));
+        called.extend(handshakes.map(|(_, place)| place));
+        Backlog { waited, persistence: self.persistence }
     }
 
     /// Returns the place if it need not wait.
@@ -101,9 +122,7 @@ impl State {
             None if self.requests_passed < REQUESTS_PER_ROUND => self.requests_passed += 1,
             Some(_) if self.handshakes_passed < HANDSHAKE_STEPS_PER_ROUND => self.handshakes_passed += 1,
             None => {
-                let now = Instant::now();
-                self.requests_since.get_or_insert(now);
-                self.requests.push_back((now, place));
+                self.requests.push_back((Instant::now(), place));
                 return None;
             }
             Some(age) => {
@@ -118,19 +137,12 @@ impl State {
 struct Place {
     line: Arc<Line>,
     handshake: Option<u64>,
-    holder: Mutex<Holder>,
-}
-
-struct Holder {
-    task: Waker,
-    backlog: Option<Backlog>,
+    task: Mutex<Waker>,
 }
 
 impl Place {
-    fn call(&self, backlog: Option<Backlog>) {
-        let mut holder = lock(&self.holder);
-        holder.backlog = backlog;
-        holder.task.wake_by_ref();
+    fn call(&self) {
+        lock(&self.task).wake_by_ref();
     }
 }
 
@@ -138,7 +150,7 @@ impl Wake for Place {
     fn wake(self: Arc<Self>) {
         let passed = lock(&self.line.state).join(self.clone());
         match passed {
-            Some(place) => place.call(None),
+            Some(place) => place.call(),
             None => self.line.has_joiners.notify_one(),
         }
     }
@@ -153,13 +165,12 @@ pub(crate) struct Ticket {
 impl Ticket {
     /// What wakes this context wakes the task of `cx`, when its turn comes.
     fn context(&self, cx: &Context<'_>) -> Context<'_> {
-        lock(&self.place.holder).task.clone_from(cx.waker());
+        lock(&self.place.task).clone_from(cx.waker());
         Context::from_waker(&self.joins_line)
     }
 
-    /// Of the request that has just been read.
     pub fn take_backlog(&self) -> Option<Backlog> {
-        lock(&self.place.holder).backlog.take()
+        self.place.line.backlog()
     }
 
     pub fn queue<S>(&self, stream: S) -> Queued<'_, S> {
@@ -169,7 +180,7 @@ impl Ticket {
 
 /// A stream whose reader waits in the line. Replies do not.
 pub(crate) struct Queued<'a, S> {
-    stream: S,
+    pub stream: S,
     ticket: &'a Ticket,
 }
 
