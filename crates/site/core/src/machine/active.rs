@@ -7,6 +7,7 @@ use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, Position, ToPartner};
 use super::parts::Parts;
+use super::port::Port;
 use super::vote::Stance;
 use super::votes::Votes;
 use super::waiting::{DISK_LAG, PATIENCE};
@@ -18,7 +19,7 @@ use crate::{
     RequestId, SECOND,
 };
 
-/// Shorter than the standby's patience, so that a cut between the two costs no takeover.
+/// Shorter than the standby's patience, so that a cut between two that are serving costs no takeover.
 const SILENCE: Micros = 70 * MILLISECOND;
 /// A partner whose disk has lagged must keep up for this long before commits wait for it again.
 const PROBATION: Micros = SECOND;
@@ -108,13 +109,19 @@ impl Active {
         }
     }
 
+    /// Whether it is too soon for the partner to have taken over.
+    fn is_sure(&self, parts: &Parts) -> bool {
+        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + SILENCE;
+        parts.canvass.is_alone() || self.follower.as_ref().is_some_and(is_heard)
+    }
+
     /// A node that may have been replaced is asked for no keys. It would store them for a retry, under IDs
     /// below its successor's.
     pub fn on_call(&mut self, parts: &Parts, call: Call) {
-        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + SILENCE;
-        let is_sure = parts.canvass.is_alone() || self.follower.as_ref().is_some_and(is_heard);
         match call {
-            Call::Issue(id, _) if self.node.is_some() && (!is_sure || self.withheld_from.is_some()) => {
+            Call::Issue(id, _)
+                if self.node.is_some() && (!self.is_sure(parts) || self.withheld_from.is_some()) =>
+            {
                 self.withheld_from.get_or_insert(id);
             }
             _ => self.give(parts, call.into_input()),
@@ -143,7 +150,7 @@ impl Active {
             || planted::has(Bug::ResumeAfterTakeover);
         if self.follower.is_some() || !is_current || !parts.port.has_partner() {
             self.declare(parts, Some(line));
-            return self.unconfirmed_since.is_none_or(|since| now < since + PATIENCE);
+            return self.unconfirmed_since.is_none_or(|since| now < since + parts.port.patience(PATIENCE));
         }
         if !parts.canvass.is_alone() {
             // The partner is about to give back grants that a claim under way may have counted.
@@ -158,12 +165,12 @@ impl Active {
         true
     }
 
-    pub fn on_follow(&mut self, now: Micros, follow: Follow) {
+    pub fn on_follow(&mut self, port: &mut Port, follow: Follow) {
         let Some(follower) = self.follower.as_mut().filter(|follower| follower.session == follow.session)
         else {
             return;
         };
-        if !follower.on_follow(now, &follow) {
+        if !follower.on_follow(port, &follow) {
             return self.end_session();
         }
         for call in follow.calls.iter().filter_map(|call| decode(call.expose())) {
@@ -222,9 +229,13 @@ impl Active {
             return false;
         }
         // After a pause the session is kept a little longer, although the partner may have taken over.
-        let is_silent = |follower: &Follower| parts.port.time() >= follower.heard + SILENCE;
-        if !self.is_serving(parts) || self.follower.as_ref().is_some_and(is_silent) {
+        let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
+        if !self.is_serving(parts) || silent_since.is_some_and(|at| parts.port.time() >= at + SILENCE) {
             self.node.iter_mut().for_each(|node| node.on_fenced(parts.port.now));
+        }
+        if !self.is_sure(parts) {
+            let wants_word = self.withheld_from.is_some() && silent_since.is_none();
+            self.follower.iter_mut().filter(|_| wants_word).for_each(|follower| _ = follower.mark());
         } else if let Some(first) = self.withheld_from.take() {
             let is_withheld = |call: &Call| matches!(call, Call::Issue(id, _) if *id >= first);
             parts.calls.unanswered().filter(is_withheld).for_each(|call| self.give(parts, call.into_input()));
@@ -272,16 +283,18 @@ impl Active {
         let is_outshone = could && !parts.canvass.could_win(&parts.port);
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
         self.outshone_since = is_outshone.then(|| self.outshone_since.unwrap_or(now));
-        let ends =
-            [self.own_behind_since.map(|at| at + DISK_LAG), self.outshone_since.map(|at| at + OUTSHONE_FOR)];
+        let ends = [
+            self.own_behind_since.map(|at| at + parts.port.patience(DISK_LAG)),
+            self.outshone_since.map(|at| at + parts.port.patience(OUTSHONE_FOR)),
+        ];
         could && ends.into_iter().flatten().any(|at| parts.port.has_waited_until(at))
     }
 
     /// Moves between being alone and being in step.
     fn review_partner(&mut self, parts: &mut Parts) {
         let now = parts.port.time();
-        let is_gone = |follower: &Follower| parts.port.has_waited_until(follower.heard + SILENCE);
-        if self.follower.as_ref().is_some_and(is_gone)
+        let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
+        if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(SILENCE)))
             || (self.follower.is_some() && !parts.port.has_partner())
         {
             self.end_session();
@@ -293,8 +306,9 @@ impl Active {
         {
             self.partner_behind.get_or_insert((commit.mark, now));
         }
-        let lags =
-            self.partner_behind.is_some_and(|(_, since)| parts.port.has_waited_until(since + DISK_LAG));
+        let lags = self
+            .partner_behind
+            .is_some_and(|(_, since)| parts.port.has_waited_until(since + parts.port.patience(DISK_LAG)));
         if lags && synced > 0 {
             self.probation_until = now + PROBATION;
         }

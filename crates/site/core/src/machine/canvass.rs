@@ -13,7 +13,9 @@ use crate::{MILLISECOND, Micros, NodeId, SECOND};
 
 /// This is how a machine learns that a witness has restarted, if no connection shows it.
 const ASK_EVERY: Micros = SECOND;
-const ANSWER_LASTS: Micros = 5 * SECOND / 2;
+/// Each question wakes two processes, so a machine that all have answered asks less often.
+const ASK_WHEN_SETTLED: Micros = 3 * SECOND;
+const ANSWER_LASTS: Micros = ASK_WHEN_SETTLED + 3 * ASK_EVERY / 2;
 /// A claim is sent again after this long, and then ever less often.
 const RESEND_CLAIM: Micros = 20 * MILLISECOND;
 /// A claim that the partner's stands in the way of is withdrawn after between this long and twice it.
@@ -190,7 +192,18 @@ impl Canvass {
             }
             _ => ASK_EVERY,
         };
-        if (port.has_partner() || self.wanting_since.is_some()) && port.is_due(&mut self.next_ask, period) {
+        let has_cleared = |voter: &NodeId| {
+            self.tallies.get(voter).is_some_and(|(at, tally)| {
+                tally.granted == [false; 2] && port.time() + ASK_EVERY / 2 < at + ASK_WHEN_SETTLED
+            })
+        };
+        let is_due = port.time() >= self.next_ask;
+        let is_settled =
+            is_due && self.next_ask > 0 && self.is_releasing() && self.roll.voters.iter().all(has_cleared);
+        if (port.has_partner() || self.wanting_since.is_some())
+            && port.is_due(&mut self.next_ask, period)
+            && !is_settled
+        {
             self.roll.put_to_all(port, directory, self.stance.motion());
         }
     }

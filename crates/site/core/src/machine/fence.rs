@@ -55,7 +55,7 @@ impl Fence {
         self.passed.clear();
         let ids = Vec::from_iter(std::mem::take(&mut self.handing_over));
         self.for_node.push(Call::Replied { ids, progress: Progress::Unsent });
-        self.held.iter_mut().for_each(|(mark, _)| *mark = FIRST_MARK);
+        self.held.iter_mut().for_each(|(mark, _)| *mark = FIRST_MARK.min(*mark));
     }
 
     pub fn hold_reply(
@@ -64,7 +64,9 @@ impl Fence {
         id: RequestId,
         reply: Result<Served, Denied>,
     ) {
-        self.held.push_back((follower.map_or(FIRST_MARK, Follower::mark), Held::Reply(id, reply)));
+        // A partner that takes a reply thereby confirms it.
+        let mark = if id.0 < PARTNERS_CALLS { follower.map_or(FIRST_MARK, Follower::mark_reply) } else { 0 };
+        self.held.push_back((mark, Held::Reply(id, reply)));
     }
 
     pub fn hold_tally(&mut self, follower: Option<&mut Follower>, to: Line, tally: MachineMessage) {
@@ -78,11 +80,7 @@ impl Fence {
         let is_open = parts.canvass.is_alone() || planted::has(Bug::ReplyUnconfirmed);
         let confirmed =
             if is_open { Mark::MAX } else { follower.as_ref().map_or(0, |follower| follower.confirmed) };
-        // A partner that takes a reply thereby confirms it.
-        let is_passed = |held: &Held| matches!(held, Held::Reply(id, _) if id.0 >= PARTNERS_CALLS);
-        while let Some((_, held)) =
-            self.held.pop_front_if(|(mark, held)| *mark <= confirmed || is_passed(held))
-        {
+        while let Some((_, held)) = self.held.pop_front_if(|(mark, _)| *mark <= confirmed) {
             match held {
                 Held::Tally(to, tally) => parts.port.answer(to, tally),
                 Held::Reply(id, reply) if id.0 < PARTNERS_CALLS => {

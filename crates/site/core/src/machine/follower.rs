@@ -4,12 +4,18 @@
 use std::ops::Bound;
 
 use super::disk::Records;
+use super::lateness::Transit;
 use super::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use super::port::Port;
 use crate::encoding::encode_secret;
 use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, Secret};
 
-const BEAT_EVERY: Micros = 20 * MILLISECOND;
+/// Under half of the time after which a standby takes over.
+const BEAT_EVERY: Micros = 45 * MILLISECOND;
+/// Only a reply needs to know at once that the follower has gone, so most beats ask for no answer.
+const ASK_AFTER: Micros = 200 * MILLISECOND;
+/// So many replies are worth a confirmation, however busy the machine is.
+const FULL_BATCH: usize = 16;
 /// A copy goes in parts of this size, one at a time, so that replies do not wait behind it.
 const COPY_PART_BYTES: usize = 128 << 10;
 const MESSAGE_BYTES: usize = MAX_MESSAGE_BYTES / 4;
@@ -29,6 +35,8 @@ pub(super) struct Follower {
     pub line: u64,
     pub session: u64,
     pub heard: Micros,
+    /// Since when it has owed an answer, and said nothing.
+    pub silent_since: Option<Micros>,
     pub confirmed: Mark,
     pub synced: Mark,
     pub could_win: bool,
@@ -42,7 +50,14 @@ pub(super) struct Follower {
     audited: usize,
     orders: Vec<Secret>,
     order_bytes: usize,
-    next_beat: Micros,
+    sent_at: Micros,
+    /// The replies that wait for the next `Lead`, and whether anything waits that cannot share one.
+    replies: usize,
+    is_urgent: bool,
+    next_needs_answer: bool,
+    /// The last `Lead` that must be confirmed.
+    answer_owed: Mark,
+    transit: Transit,
     copying: Option<Copying>,
 }
 
@@ -52,6 +67,7 @@ impl Follower {
             line,
             session: candidate.session,
             heard: now,
+            silent_since: None,
             confirmed: 0,
             synced: 0,
             could_win: false,
@@ -63,20 +79,37 @@ impl Follower {
             audited: 0,
             orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
             order_bytes: 0,
-            next_beat: 0,
+            sent_at: now,
+            replies: 0,
+            is_urgent: true,
+            next_needs_answer: true,
+            answer_owed: 0,
+            transit: Transit::default(),
             copying: needs_copy.then_some(Copying { after: Bound::Unbounded, last_part: 0 }),
         }
     }
 
     /// Asks for a confirmation that is later than everything so far.
     pub fn mark(&mut self) -> Mark {
-        self.next_beat = 0;
+        self.is_urgent = true;
+        self.mark_reply()
+    }
+
+    /// The same, but on a busy machine it may wait for others.
+    pub fn mark_reply(&mut self) -> Mark {
+        self.replies += 1;
+        self.next_needs_answer = true;
         self.sent + 1
     }
 
     pub fn push(&mut self, port: &mut Port, order: Order) {
         if self.order_bytes >= MESSAGE_BYTES {
             self.send(port);
+        }
+        match order {
+            Order::Audit(_) => {}
+            Order::Reply(..) => self.replies += 1,
+            _ => self.is_urgent = true,
         }
         let order = encode_secret(&order);
         self.order_bytes += order.len();
@@ -95,14 +128,18 @@ impl Follower {
         self.audited = 0;
         let writes = batch.writes.iter().map(|(key, value)| Order::Write(key.clone(), value.clone()));
         writes.chain([Order::Commit]).for_each(|order| self.push(port, order));
-        self.mark()
+        // The follower speaks when it has stored this.
+        self.sent + 1
     }
 
     /// Returns false if a message has been lost.
-    pub fn on_follow(&mut self, now: Micros, follow: &Follow) -> bool {
+    pub fn on_follow(&mut self, port: &mut Port, follow: &Follow) -> bool {
+        let now = port.time();
+        port.lateness.note(now, self.transit.delay(now, follow.sent_at));
         self.received += 1;
         (self.heard, self.could_win, self.wanted) = (now, follow.could_win, follow.wanted);
         (self.confirmed, self.synced) = (follow.confirmed.min(self.sent), follow.synced.min(self.sent));
+        self.silent_since = (self.confirmed < self.answer_owed).then_some(now);
         follow.number == self.received
     }
 
@@ -113,11 +150,15 @@ impl Follower {
         {
             self.copy_part(port, records, copying.after);
         }
-        if !self.orders.is_empty() {
-            self.next_beat = 0;
-        }
-        if port.is_due(&mut self.next_beat, BEAT_EVERY) {
+        let pause = match self.replies {
+            _ if self.is_urgent => 0,
+            0 => BEAT_EVERY,
+            FULL_BATCH.. => 0,
+            _ => port.lateness.spacing(),
+        };
+        if port.reached(self.sent_at + pause) {
             self.send(port);
+            port.reached(self.sent_at + BEAT_EVERY);
         }
     }
 
@@ -136,10 +177,16 @@ impl Follower {
 
     fn send(&mut self, port: &mut Port) {
         self.sent += 1;
-        self.order_bytes = 0;
-        let Self { session, sent: number, is_ready, is_covered, .. } = *self;
+        (self.order_bytes, self.replies, self.is_urgent, self.sent_at) = (0, 0, false, port.time());
+        let needs_no_answer =
+            !std::mem::take(&mut self.next_needs_answer) && self.sent_at < self.heard + ASK_AFTER;
+        if !needs_no_answer {
+            self.answer_owed = self.sent;
+            self.silent_since.get_or_insert(self.sent_at);
+        }
+        let Self { session, sent: number, is_ready, is_covered, sent_at, .. } = *self;
         let (orders, moves) = (std::mem::take(&mut self.orders), port.config.moves.count());
-        let lead = Lead { session, number, orders, is_ready, is_covered, moves };
+        let lead = Lead { session, number, orders, is_ready, is_covered, moves, needs_no_answer, sent_at };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));
     }
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::disk::{Records, apply};
+use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
 use super::roll::Roll;
@@ -12,8 +13,8 @@ use crate::encoding::encode_secret;
 use crate::journal::decode;
 use crate::{Batch, Denied, Grade, MILLISECOND, Micros, NodeId, Refusal, SECOND};
 
-/// Leaves over half of a rekey's 200 ms for the takeover and the first keys.
-const SILENCE: Micros = 90 * MILLISECOND;
+/// Leaves half of a rekey's 200 ms for the takeover and the first keys.
+const SILENCE: Micros = 100 * MILLISECOND;
 /// Commits must not pile up in memory behind a disk that has hung.
 const DISK_HUNG: Micros = 5 * SECOND;
 /// Keeps a message within its limit, since a call names up to 128 keys.
@@ -32,8 +33,10 @@ pub(super) struct Following {
     heard: Micros,
     received: u64,
     sent: u64,
-    /// The last `confirmed` and `synced` that were sent.
-    reported: (u64, u64),
+    /// The last `synced`, `could_win` and `wanted` that were sent.
+    reported: (u64, bool, u64),
+    owes_answer: bool,
+    transit: Transit,
     /// The commit that is arriving.
     batch: Batch,
     /// The copy that is arriving.
@@ -60,7 +63,9 @@ impl Following {
             heard: parts.port.time(),
             received: 0,
             sent: 0,
-            reported: (0, 0),
+            reported: (0, false, 0),
+            owes_answer: false,
+            transit: Transit::default(),
             batch: Batch::default(),
             copy: None,
             unsynced: VecDeque::from([(parts.disk.written(), 0)]),
@@ -69,7 +74,7 @@ impl Following {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.reported.1 > 0
+        self.reported.0 > 0
     }
 
     /// Stores the entries of the replies that it has confirmed, since their commit may never come.
@@ -92,6 +97,8 @@ impl Following {
             return false;
         }
         (self.heard, self.is_ready, self.is_covered) = (parts.port.time(), lead.is_ready, lead.is_covered);
+        parts.port.lateness.note(self.heard, self.transit.delay(self.heard, lead.sent_at));
+        self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
         parts.has_all_entries |= lead.is_ready;
         lead.orders
@@ -131,7 +138,9 @@ impl Following {
     /// Returns false once this machine should stop following.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
         let Parts { port, disk, canvass, calls, .. } = parts;
-        while self.unsynced.pop_front_if(|(write, _)| disk.is_durable(*write)).is_some() {}
+        while self.unsynced.pop_front_if(|(write, _)| disk.is_durable(*write)).is_some() {
+            self.owes_answer = true;
+        }
         let synced = match self.copy {
             Some(_) => 0,
             None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
@@ -145,15 +154,18 @@ impl Following {
                 }
             }
         }
-        while self.reported != (self.received, synced) || !self.calls.is_empty() {
-            (self.reported, self.sent) = ((self.received, synced), self.sent + 1);
+        let (could_win, wanted) = (canvass.could_win(port), canvass.wanted.name);
+        self.owes_answer |= (could_win, wanted) != (self.reported.1, self.reported.2);
+        while std::mem::take(&mut self.owes_answer) || !self.calls.is_empty() {
+            (self.reported, self.sent) = ((synced, could_win, wanted), self.sent + 1);
             let follow = Follow {
                 session: self.session,
                 number: self.sent,
                 confirmed: self.received,
                 synced,
-                could_win: canvass.could_win(port),
-                wanted: canvass.wanted.name,
+                could_win,
+                wanted,
+                sent_at: port.time(),
                 calls: self
                     .calls
                     .drain(..self.calls.len().min(CALLS_PER_MESSAGE))
@@ -163,6 +175,6 @@ impl Following {
             port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
-        !is_hung && !port.has_waited_until(self.heard + SILENCE)
+        !is_hung && !port.has_waited_until(self.heard + port.patience(SILENCE))
     }
 }

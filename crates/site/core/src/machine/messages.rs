@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::Incarnation;
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
-use crate::{KeyId, Moves, Progress, Secret, Served};
+use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
 
 /// How far a disk has come. Of two, the greater is the more recent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +57,10 @@ pub(crate) struct Lead {
     pub is_covered: bool,
     /// How many moves of applications the sender knows of.
     pub moves: u64,
+    /// No reply waits for this one, so the follower need not confirm it.
+    pub needs_no_answer: bool,
+    /// By the sender's own clock.
+    pub sent_at: Micros,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +96,7 @@ pub(crate) struct Follow {
     pub calls: Vec<Secret>,
     /// The name of the list of voters that it is configured with.
     pub wanted: u64,
+    pub sent_at: Micros,
 }
 
 /// What an application does at either machine.

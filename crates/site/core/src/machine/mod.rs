@@ -17,6 +17,7 @@ mod fence;
 mod follower;
 mod following;
 mod inputs;
+mod lateness;
 pub(crate) mod messages;
 mod parts;
 mod port;

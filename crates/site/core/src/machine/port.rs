@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rand::{CryptoRng, RngCore};
 
 use super::api::{Action, Line, MachineId, Machines};
+use super::lateness::Lateness;
 use super::messages::ToPartner;
 use crate::encoding::encode_secret;
 use crate::wire::{MachineMessage, Packet};
@@ -21,6 +22,7 @@ pub(super) struct Port {
     pub alarms: BTreeSet<Alarm>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
+    pub lateness: Lateness,
     /// Until then, another machine's silence may be this one's own.
     drowsy_until: Micros,
     rng: Box<dyn CryptoRng + Send>,
@@ -28,15 +30,19 @@ pub(super) struct Port {
 
 impl Port {
     pub fn new(config: Config, machines: Machines, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
-        let (out, alarms) = Default::default();
-        Self { config, machines, now, out, alarms, wake: now.micros, drowsy_until: 0, rng }
+        let (out, alarms, lateness) = Default::default();
+        Self { config, machines, now, out, alarms, wake: now.micros, lateness, drowsy_until: 0, rng }
     }
 
     pub fn set_time(&mut self, now: Now) {
         if now.micros > self.wake.saturating_add(OVERSLEPT) {
             self.drowsy_until = now.micros + OVERSLEPT;
         }
+        let has_moved = now.micros > self.now.micros;
         self.now = Now { micros: self.now.micros.max(now.micros), ..now };
+        if has_moved {
+            self.lateness.note(now.micros, now.micros.saturating_sub(self.wake));
+        }
     }
 
     pub fn time(&self) -> Micros {
@@ -70,6 +76,11 @@ impl Port {
     /// As [`reached`](Self::reached), for a deadline that this machine has set another.
     pub fn has_waited_until(&mut self, at: Micros) -> bool {
         self.reached(at.max(self.drowsy_until))
+    }
+
+    /// How long to wait for another machine, if `usual` is enough while this one runs on time.
+    pub fn patience(&self, usual: Micros) -> Micros {
+        usual + self.lateness.allowance()
     }
 
     /// Whether a repeating job is due. If so, it next is after `period`.

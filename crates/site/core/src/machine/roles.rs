@@ -115,13 +115,13 @@ impl Machine {
     }
 
     pub(super) fn on_partner_message(&mut self, line: u64, message: ToPartner) {
-        let (now, parts) = (self.parts.port.time(), &mut self.parts);
+        let parts = &mut self.parts;
         if let ToPartner::Active { incarnation, .. } = message {
             parts.latest = parts.latest.max(incarnation);
         }
         let mut keeps_role = true;
         match (&mut self.state, message) {
-            (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(now, follow),
+            (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(&mut parts.port, follow),
             (State::Active(active), ToPartner::Waiting(candidate)) => {
                 keeps_role = active.on_candidate(parts, line, candidate)
             }

@@ -29,7 +29,7 @@ impl Waiting {
         parts.take_stance(Stance::Watching);
         Self {
             session: parts.port.random(),
-            claim_at: parts.port.time() + if was_in_step { 0 } else { PATIENCE },
+            claim_at: parts.port.time() + if was_in_step { 0 } else { parts.port.patience(PATIENCE) },
             was_in_step,
             gives_way_until: 0,
             next_offer: 0,
@@ -50,7 +50,7 @@ impl Waiting {
     pub fn on_partner_heard(&mut self, parts: &mut Parts, is_taken: bool) {
         let now = parts.port.time();
         parts.take_stance(Stance::Watching);
-        (self.claim_at, self.partner_heard) = (now + PATIENCE, Some(now));
+        (self.claim_at, self.partner_heard) = (now + parts.port.patience(PATIENCE), Some(now));
         self.spurned_since = is_taken.then(|| self.spurned_since.unwrap_or(now));
         if self.is_spurned() {
             parts.replaced.on_copy_seen(now);
@@ -111,7 +111,10 @@ impl Waiting {
 }
 
 fn is_fit(parts: &Parts) -> bool {
-    let is_stalled = parts.disk.busy_since().is_some_and(|since| parts.port.time() >= since + DISK_LAG);
+    let is_stalled = parts
+        .disk
+        .busy_since()
+        .is_some_and(|since| parts.port.time() >= since + parts.port.patience(DISK_LAG));
     !is_stalled
         && !parts.disk.is_unreadable
         && parts.disk.records().is_some()

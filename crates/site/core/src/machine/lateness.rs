@@ -1,0 +1,101 @@
+//! How late this machine has been running, and what it does about that.
+//!
+//! A machine that is short of CPU probably shares the trouble with its partner. A change of role would only
+//! add to it, so the machine waits longer for the other, and sends it fewer messages. A healthy machine
+//! allows nothing, and still replaces a partner that is starved.
+
+use crate::{MILLISECOND, Micros, SECOND};
+
+const MS: f64 = MILLISECOND as f64;
+const MEMORY: Micros = 2 * SECOND;
+/// What one episode moves the estimate by, and the most that it counts for at first. One pause says
+/// little about the next moment.
+const WEIGHT: f64 = 1.0 / 8.0;
+const FIRST_EPISODE: f64 = 20.0 * MS;
+/// Timers and networks are this late at the best of times.
+const USUAL: f64 = 3.0 * MS;
+/// The longest stalls of a starved process are this many times its common ones.
+const TAIL: f64 = 40.0;
+const MAX_ALLOWANCE: Micros = 5 * SECOND;
+const MAX_SPACING: Micros = 40 * MILLISECOND;
+/// Two machines' clocks drift apart by less than one part in this many.
+const DRIFT: Micros = 1000;
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    estimate: f64,
+    at: Micros,
+    last_episode_ended: Micros,
+}
+
+impl Lateness {
+    /// Something that was due `late` ago has only now been seen to.
+    pub fn note(&mut self, now: Micros, late: Micros) {
+        self.estimate *= (-((now - self.at) as f64) / MEMORY as f64).exp();
+        self.at = now;
+        let counted = (late as f64).min(FIRST_EPISODE + 4.0 * self.estimate);
+        // All that piled up in one stall is one episode.
+        if counted > self.estimate && now.saturating_sub(late) >= self.last_episode_ended {
+            self.estimate += WEIGHT * (counted - self.estimate);
+            self.last_episode_ended = now;
+        }
+    }
+
+    /// What to add to a wait for another machine.
+    pub fn allowance(&self) -> Micros {
+        ((TAIL * (self.estimate - USUAL)) as Micros).min(MAX_ALLOWANCE)
+    }
+
+    /// How long replies may gather for one confirmation.
+    pub fn spacing(&self) -> Micros {
+        ((8.0 * (self.estimate - USUAL)) as Micros).min(MAX_SPACING)
+    }
+}
+
+/// Tells how much longer than the quickest each of the partner's messages took to be read. A standby has
+/// no other measure, since its timers seldom fire.
+#[derive(Default)]
+pub(super) struct Transit {
+    /// When the last was read, and the least difference between the two clocks.
+    quickest: Option<(Micros, i128)>,
+}
+
+impl Transit {
+    /// `sent_at` is by the partner's clock, or 0 if it does not say.
+    pub fn delay(&mut self, now: Micros, sent_at: Micros) -> Micros {
+        let took = i128::from(now) - i128::from(sent_at);
+        let known = self.quickest.filter(|_| sent_at > 0);
+        let least = known.map_or(took, |(at, least)| took.min(least + i128::from(now / DRIFT - at / DRIFT)));
+        self.quickest = Some((now, least));
+        (took - least).try_into().unwrap_or(Micros::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_long_pause_earns_no_allowance_however_much_piled_up() {
+        let mut lateness = Lateness::default();
+        (0..200).for_each(|message| lateness.note(60 * SECOND, 9 * SECOND - message * 45 * MILLISECOND));
+        assert_eq!((lateness.allowance(), lateness.spacing()), (0, 0));
+    }
+
+    #[test]
+    fn the_allowance_outgrows_repeated_stalls_and_ends_with_them() {
+        let (mut lateness, stall) = (Lateness::default(), 100 * MILLISECOND);
+        (1..=10).for_each(|nth| lateness.note(nth * stall, stall));
+        assert!(lateness.allowance() > 10 * stall);
+        lateness.note(8 * SECOND, 0);
+        assert_eq!(lateness.allowance(), 0);
+    }
+
+    #[test]
+    fn a_clock_that_drifts_is_no_delay() {
+        let mut transit = Transit::default();
+        let mut delay = |n: Micros, late| transit.delay(n * 10_001 + late, 77 * SECOND + n * 10_000);
+        assert!((0..100_000).all(|n| delay(n, 0) == 0));
+        assert!((7_900..=8_000).contains(&delay(100_000, 8_000)));
+    }
+}
