@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
@@ -92,7 +92,7 @@ impl Line {
 
     fn ticket(self: &Arc<Self>, handshake: Option<u64>) -> Ticket {
         let task = Mutex::new(Waker::noop().clone());
-        let place = Arc::new(Place { line: self.clone(), handshake, task });
+        let place = Arc::new(Place { line: self.clone(), handshake, task, is_waiting: false.into() });
         Ticket { joins_line: place.clone().into(), place }
     }
 }
@@ -138,16 +138,21 @@ struct Place {
     line: Arc<Line>,
     handshake: Option<u64>,
     task: Mutex<Waker>,
+    is_waiting: AtomicBool,
 }
 
 impl Place {
     fn call(&self) {
+        self.is_waiting.store(false, Ordering::SeqCst);
         lock(&self.task).wake_by_ref();
     }
 }
 
 impl Wake for Place {
     fn wake(self: Arc<Self>) {
+        if self.is_waiting.swap(true, Ordering::SeqCst) {
+            return;
+        }
         let passed = lock(&self.line.state).join(self.clone());
         match passed {
             Some(place) => place.call(),
@@ -187,7 +192,11 @@ pub(crate) struct Queued<'a, S> {
 impl<S: AsyncRead + Unpin> AsyncRead for Queued<'_, S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let Queued { stream, ticket } = self.get_mut();
-        Pin::new(stream).poll_read(&mut ticket.context(cx), buf)
+        let mut context = ticket.context(cx);
+        match ticket.place.is_waiting.load(Ordering::SeqCst) {
+            true => Poll::Pending,
+            false => Pin::new(stream).poll_read(&mut context, buf),
+        }
     }
 }
 
