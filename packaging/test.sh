@@ -17,12 +17,24 @@ mkdir -p "$root/etc/keybraid" "$root/var/lib/keybraid"
 bundles=("$root"/operator/nodes/*)
 cp -R "${bundles[0]}" "$root/etc/keybraid/node"
 read -ra start < <(sed -n "/^ExecStart=/ s|[= ]/| $root/|gp" "$root/usr/lib/systemd/system/keybraid-node.service")
-"${start[@]:1}" 2>"$root/log" &
+# Stand in for systemd: wait to be told that the node is ready, and then run the unit's reload.
+export NOTIFY_SOCKET=$root/notify RUNTIME_DIRECTORY=$root
+exec 3< <(timeout 60 python3 -uc 'import os, socket
+notices = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+notices.bind(os.environ["NOTIFY_SOCKET"])
+print("bound")
+print(notices.recv(99).decode())')
+read -r <&3
+"${start[@]:1}" &
 node=$!
-await() { timeout 60 grep -q "$1" <(tail --pid "$node" -n +1 -F "$root/log" 2>/dev/null) || { cat "$root/log"; exit 1; }; }
-await 'serves https'
-kill -HUP "$node"
-await SIGHUP
+grep -qx READY=1 <&3
+reload=$(sed -n '/^ExecReload=/ { s/^ExecReload=//; s/\$\$/$/g; p }' "$root/usr/lib/systemd/system/keybraid-node.service")
+MAINPID=$node sh -c "$reload"
+sed -i '/^api_listen/ s/:[0-9]*"/:9899"/' "$root/etc/keybraid/node/node.toml"
+if MAINPID=$node sh -c "$reload"; then
+    echo "A reload that the node refused was reported as done"
+    exit 1
+fi
 kill "$node"
 wait "$node"
 node=

@@ -1,59 +1,154 @@
-# Alert rules for nodes that are scraped as the job "keybraid". docs/monitoring.md says how to answer each.
+# Alert rules for machines that are scraped as the job "keybraid". One cause gives one page, which names its
+# sites. docs/monitoring.md says how to answer each: point runbook_url at a copy that your pager can open.
 groups:
-  - name: keybraid-service
+  - name: keybraid
     rules:
+      # A dead machine says nothing, so its names are those that it last gave, or else its address.
+      - record: keybraid:machine
+        expr: |
+          (
+            group by (instance, node, machine) (keybraid_info)
+            or on (instance) topk by (instance) (1, last_over_time(keybraid:machine[1h]))
+          ) and on (instance) up{job="keybraid"}
+          or on (instance) label_replace(label_replace(
+            group by (instance) (up{job="keybraid"}), "node", "$1", "instance", "(.*)"), "machine", "$1", "instance", "(.*)")
+      - record: keybraid:has_applications
+        expr: max by (instance) (keybraid_has_applications) or last_over_time(keybraid:has_applications[1h]) and on (instance) up
+      - record: keybraid:machine_out
+        expr: keybraid:machine unless on (instance) keybraid_ready == 1
+      - record: keybraid:site_out
+        expr: |
+          group by (node) (keybraid:machine_out unless on (instance) keybraid:has_applications == 0)
+          unless on (node) (keybraid:machine unless keybraid:machine_out)
+      - record: keybraid:link_without_key
+        expr: group by (node, peer) (keybraid_alarm{kind="no-key"} * on (instance) group_left (node) keybraid:machine)
+      # Only one end of a link may raise the alarm, so it counts for both.
+      - record: keybraid:site_without_supply
+        expr: |
+          count by (node) (group by (node, peer) (
+            (keybraid_link_usable and on (instance) keybraid:has_applications == 1) * on (instance) group_left (node) keybraid:machine))
+          == count by (node) (keybraid:link_without_key or on (node, peer) label_replace(label_replace(label_replace(
+            keybraid:link_without_key, "far", "$1", "node", "(.*)"), "node", "$1", "peer", "(.*)"), "peer", "$1", "far", "(.*)"))
+      # The pairs that no other alert explains.
+      - record: keybraid:going_without
+        expr: |
+          sum by (source, destination, reason) (keybraid_going_without_pairs)
+          unless on (source) label_replace(keybraid:site_out or keybraid:site_without_supply, "source", "$1", "node", "(.*)")
+          unless on (destination)
+            label_replace(keybraid:site_out or keybraid:site_without_supply, "destination", "$1", "node", "(.*)")
+      - record: keybraid:going_without_by_site
+        expr: |
+          sum by (node, reason) (
+            label_replace(keybraid:going_without, "node", "$1", "source", "(.*)")
+            or label_replace(keybraid:going_without, "node", "$1", "destination", "(.*)"))
+
       - alert: KeybraidNodeDown
-        expr: up{job="keybraid"} == 0
+        expr: count(keybraid:site_out)
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} does not answer" }
-      - alert: KeybraidNodeNotReady
-        expr: keybraid_ready == 0
+        annotations:
+          summary: >-
+            No machine serves at{{ range query "keybraid:site_out" | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#a-site-is-down
+      - alert: KeybraidMachinesDown
+        expr: count(group by (node) (keybraid:machine_out)) > 1 unless count(keybraid:site_out)
         for: 30s
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} cannot issue keys" }
-      - alert: KeybraidCoverLost
-        expr: keybraid_covered == 0
-        for: 1m
-        labels: { severity: ticket }
-        annotations: { summary: "The node of {{ $labels.instance }} would not survive the loss of a machine" }
-      - alert: KeybraidTakeover
-        expr: increase(keybraid_takeovers_total[10m]) > 0
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} has become the active machine" }
-      - alert: KeybraidSecondCopy
-        expr: max_over_time(keybraid_alarm{kind="second-copy"}[10m]) == 1
+        annotations:
+          summary: >-
+            {{ $value }} nodes have each lost a machine, as if by one power feed or
+            switch:{{ range query "keybraid:machine_out" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#many-machines-are-down
+      - alert: KeybraidNoSupply
+        expr: count(keybraid:site_without_supply)
+        for: 30s
         labels: { severity: page }
-        annotations: { summary: "Two processes claim the identity of {{ $labels.peer }}" }
+        annotations:
+          summary: >-
+            No link yields key
+            at{{ range query "keybraid:site_without_supply" | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#a-site-has-no-supply
       - alert: KeybraidRefusals
-        expr: rate(keybraid_refusals_total[1m]) > 0
+        expr: sum by (reason) (keybraid:going_without{reason!="rate_limit"})
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} refuses requests: {{ $labels.reason }}" }
+        annotations:
+          summary: >-
+            Pairs are going without ({{ $labels.reason }}), most of all
+            at{{ range printf "keybraid:going_without_by_site{reason=%q} == on () group_left max(keybraid:going_without_by_site{reason=%[1]q})" $labels.reason | query | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#pairs-are-going-without
+      - alert: KeybraidShutOut
+        expr: group by (node) ((keybraid_shut_out_applications > 0) * on (instance) group_left (node) keybraid:machine)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: An enrolled application keeps getting 401 at {{ $labels.node }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#an-application-is-shut-out
+      # These can clear by themselves within seconds, and someone should still look. An empty disk, as after
+      # `admin replace`, is no copy of anything.
+      - alert: KeybraidTampering
+        expr: |
+          group by (kind, subject) (
+            max_over_time(keybraid_alarm{kind=~"eavesdropping|divergence|bad-frame"}[10m])
+            or max_over_time(keybraid_alarm{kind="rolled-back"}[10m]) unless on (instance) last_over_time(keybraid_new_disk[10m]) == 1)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.kind }} at {{ $labels.subject }}"
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#answering-an-alarm
+      - alert: KeybraidSecondCopy
+        expr: group by (subject) (max_over_time(keybraid_alarm{kind="second-copy"}[10m]))
+        labels: { severity: page }
+        annotations:
+          summary: Two processes claim the identity of {{ $labels.subject }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#answering-an-alarm
+
+      - alert: KeybraidMachineDown
+        expr: keybraid:machine_out and on () count(group by (node) (keybraid:machine_out)) == 1 unless on (node) keybraid:site_out
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.machine }} is out of service, and no application has lost its node"
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
+      - alert: KeybraidCoverLost
+        expr: count(keybraid_covered == 0) unless count(keybraid:machine_out)
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            These would not survive the loss of a
+            machine:{{ range query "group by (node) (keybraid:machine and on (instance) keybraid_covered == 0)" | sortByLabel "node" }} {{ .Labels.node }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
+      - alert: KeybraidTakeover
+        expr: count(increase(keybraid_takeovers_total[10m]) > 0) unless count(keybraid:machine_out)
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            These have become the active
+            machine:{{ range query "keybraid:machine and on (instance) increase(keybraid_takeovers_total[10m]) > 0" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
+      - alert: KeybraidAlarm
+        expr: count by (kind) (keybraid_alarm{kind!~"eavesdropping|divergence|bad-frame|second-copy|no-cover|no-active|shortage"})
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.kind }} at:{{ range printf "group by (subject) (keybraid_alarm{kind=%q})" $labels.kind | query | sortByLabel "subject" }} {{ .Labels.subject }};{{ end }}
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#answering-an-alarm
       - alert: KeybraidSlowKeys
-        expr: histogram_quantile(0.99, rate(keybraid_wait_seconds_bucket[5m])) > 0.1
+        expr: (histogram_quantile(0.99, rate(keybraid_wait_seconds_bucket[5m])) > 0.1) * on (instance) group_left (machine) keybraid:machine
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "1% of {{ $labels.call }} calls at {{ $labels.instance }} take over 100 ms" }
-      - alert: KeybraidCertificateExpires
-        expr: keybraid_certificate_expiry_seconds - time() < 14 * 86400
-        labels: { severity: ticket }
-        annotations: { summary: "The certificate of {{ $labels.instance }} expires within two weeks" }
-
-  - name: keybraid-key
-    rules:
-      # These can clear by themselves within seconds, and someone should still look.
-      - alert: KeybraidTampering
-        expr: max_over_time(keybraid_alarm{kind=~"eavesdropping|divergence|bad-frame|rolled-back"}[10m]) == 1
-        labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} raised {{ $labels.kind }} about {{ $labels.peer }}" }
-      - alert: KeybraidAlarm
-        expr: keybraid_alarm{kind!~"eavesdropping|divergence|bad-frame|rolled-back"} == 1
-        for: 1m
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} raised {{ $labels.kind }} about {{ $labels.peer }}" }
+        annotations:
+          summary: 1% of {{ $labels.call }} calls at {{ $labels.machine }} take over 100 ms
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets
       - alert: KeybraidLinkRunsDry
-        expr: predict_linear(keybraid_link_reserve_bytes[2m], 300) < 0 and deriv(keybraid_link_reserve_bytes[2m]) < 0
+        expr: |
+          group by (node, peer) (
+            (predict_linear(keybraid_link_reserve_bytes[2m], 300) < 0 and deriv(keybraid_link_reserve_bytes[2m]) < 0)
+            * on (instance) group_left (node) keybraid:machine)
         for: 1m
         labels: { severity: ticket }
-        annotations: { summary: "The link from {{ $labels.instance }} to {{ $labels.peer }} will be dry within 5 minutes" }
+        annotations:
+          summary: The link from {{ $labels.node }} to {{ $labels.peer }} will be dry within 5 minutes
+          runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#tickets

@@ -100,6 +100,10 @@ impl Source for LiveNetwork {
         Ok(opened.operator.map.clone())
     }
 
+    fn directory(&self) -> PathBuf {
+        self.operator().layout.root().into()
+    }
+
     fn applications(&self) -> Option<Arc<[Application]>> {
         self.0.lock().expect("no holder panics").applications.clone()
     }

@@ -2,6 +2,7 @@
 //!
 //! They wait generously for what must happen, and leave exact deadlines to the simulator.
 
+mod alerts;
 mod applications;
 mod apply;
 mod atomic;

@@ -88,3 +88,29 @@ async fn the_trail_says_who_got_a_key_and_shows_a_lost_disk() {
     net.status("west").await;
     is_broken(&[&before, &audit(&net, "export --node west").succeeds().stdout], "lost its disk");
 }
+
+#[tokio::test]
+async fn a_health_probe_is_no_refused_caller() {
+    use tokio::io::AsyncWriteExt;
+    let net = Net::start(SMALL).await;
+    let settings = net.cluster.settings("west").unwrap();
+    for address in [settings.api_listen, settings.peer_listen] {
+        for resets in [true, false] {
+            let probe = tokio::net::TcpStream::connect(address).await.unwrap();
+            net.status("west").await;
+            if resets {
+                probe.set_zero_linger().unwrap();
+            }
+        }
+    }
+    net.status("west").await;
+    let mut stranger = tokio::net::TcpStream::connect(settings.api_listen).await.unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    let refusals = async || {
+        let lines = audit(&net, "query --events --json --node west").succeeds().stdout;
+        Vec::from_iter(lines.lines().filter(|line| line.contains("refused")).map(String::from))
+    };
+    until("the stranger is in the trail", async || !refusals().await.is_empty()).await;
+    let found = refusals().await;
+    assert!(found.iter().all(|line| line.contains("corrupt message")), "{found:?}");
+}

@@ -108,8 +108,9 @@ struct Stunnel {
 }
 
 impl Stunnel {
-    fn start(net: &Net) -> Self {
-        let (folder, bob) = (net.dir().join("stunnel"), net.layout().application("bob"));
+    fn start(net: &Net, has_tls_1_3: bool) -> Self {
+        let (folder, bob) =
+            (net.dir().join(format!("stunnel-{has_tls_1_3}")), net.layout().application("bob"));
         std::fs::create_dir(&folder).unwrap();
         for (from, to) in [(net.layout().ca(), "ca.pem"), (bob.cert, "bob.pem"), (bob.key, "bob.key")] {
             std::fs::copy(from, folder.join(to)).unwrap();
@@ -117,6 +118,7 @@ impl Stunnel {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
         let node = &net.cluster.operator().unwrap().map.nodes[net.id("east").index()].url;
         let recipe = include_str!("../../../../examples/stunnel-skip.conf")
+            .replace("sslVersionMax", if has_tls_1_3 { "; sslVersionMax" } else { "sslVersionMax" })
             .replace("0.0.0.0:8443", &address)
             .replace("localhost:7443", node.trim_start_matches("https://"))
             .replace("/var/lib/keybraid-skip", folder.to_str().unwrap());
@@ -163,8 +165,12 @@ impl Drop for Stunnel {
 #[ignore = "needs stunnel and openssl"]
 async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
     let net = Net::start(NETWORK).await;
-    let (alice, stunnel) = (net.app("alice"), Stunnel::start(&net));
-    for tls in ["-tls1_2 -cipher PSK-AES256-GCM-SHA384", "-tls1_3"] {
+    let (alice, usual, newer) = (net.app("alice"), Stunnel::start(&net, false), Stunnel::start(&net, true));
+    for (tls, stunnel) in [
+        ("-tls1_2 -cipher PSK-AES256-GCM-SHA384", &usual),
+        ("-ciphersuites TLS_AES_256_GCM_SHA384", &usual),
+        ("-tls1_3", &newer),
+    ] {
         let router = async |target: &str| eventually(async || stunnel.get(tls, PSK, target)).await;
         assert_eq!(router("/capabilities").await["localSystemID"], "bob");
 

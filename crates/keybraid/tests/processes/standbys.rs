@@ -256,6 +256,18 @@ fn a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise() {
     );
 }
 
+#[test]
+#[ignore = "needs HAProxy"]
+fn the_balancer_starts_although_one_name_does_not_resolve() {
+    // The C library asks no resolver about a name that starts with a hyphen.
+    let machines = [("FIRST", "127.0.0.1:1"), ("SECOND", "-none.invalid:1")];
+    let mut haproxy = std::process::Command::new("haproxy");
+    haproxy.args(["-c", "-f", &format!("{ROOT}/examples/haproxy.cfg")]).envs(machines);
+    haproxy.envs([("LISTEN", "127.0.0.1:1"), ("FIRST_MONITOR", "1"), ("SECOND_MONITOR", "1")]);
+    let output = haproxy.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
 #[tokio::test]
 #[ignore = "needs HAProxy and the PyPI package etsi-qkd-014-client"]
 async fn an_outside_client_keeps_rekeying_through_takeovers_behind_haproxy() {

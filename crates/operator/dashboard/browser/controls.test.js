@@ -77,6 +77,28 @@ describe("controls", { concurrency: 4 }, () => {
     },
   );
 
+  onNetwork(
+    "hub.toml",
+    "search finds a pair of sites and a standby, in a narrow window too",
+    async (page, cluster) => {
+      await cluster.insist("bank1", "bank2/enc_keys");
+      await sees(page, "#selection li", "s1 → s2");
+      await page.keyboard.press("Escape");
+      await find(page, "s2 s1");
+      await sees(page, "#pair h3", "s1 → s2");
+      await find(page, "s4.stand");
+      await sees(page, "#selection h3", /^s4/);
+      for (let width = 400; width <= 1280; width += 40) {
+        await page.setViewportSize({ width, height: 720 });
+        const typed = width % 80 ? "bank" : "ledger";
+        await page.getByRole("searchbox").fill(typed);
+        await sees(page, "#found li", typed);
+        const name = await page.locator("#found li span").first().boundingBox();
+        assert.ok(name && name.x >= 0 && name.width > 20, `no name at ${width} px`);
+      }
+    },
+  );
+
   onNetwork("network.toml", "the keyboard alone reaches a healthy link and cuts it", async (page) => {
     /** @param {string} text */
     async function tabTo(text) {

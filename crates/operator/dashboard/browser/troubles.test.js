@@ -47,7 +47,7 @@ describe("troubles", { concurrency: 4 }, () => {
       assert.equal(await page.locator("#alarms > ul > li").count(), 1);
       await sees(page, "#alarms li li", /s4\s*shortage/);
       await sees(page, "#draining li", /exchange-primary – r1\s*dry/);
-      await sees(page, "#counts", "applications get 0 kbit/s");
+      await sees(page, "#counts", /applications get 0 kbit\/s of the [1-9]\S* that they ask for/);
 
       await find(page, "exchange r1");
       await sees(page, "#selection h3", "exchange-primary – r1");
@@ -120,8 +120,9 @@ describe("troubles", { concurrency: 4 }, () => {
       await cluster.up();
       await sees(page, "#counts", "5 of 5 nodes up");
       await page.locator("#alarms .cause > button", { hasText: "frozen-key" }).first().click();
-      await sees(page, "#alarms", /keybraid admin thaw --discard.*kB of key is frozen/);
-      await keybraid("admin", "--dir", cluster.dir, "thaw");
+      await sees(page, "#alarms", /keybraid admin .* thaw --discard.*kB of key is frozen/);
+      const pasted = await page.locator("#alarms code", { hasText: /thaw$/ }).innerText();
+      await keybraid(...pasted.split(" ").slice(1));
       await sees(page, "#verdict.good", "no alarms");
     },
   );

@@ -3,13 +3,16 @@
 //! It is only a client of the nodes' operator API, and asks them nothing unless someone is looking.
 
 mod access;
+mod advice;
 mod overview;
 mod readings;
 mod routes;
 mod server;
 mod table;
+mod wants;
 mod watcher;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -18,16 +21,21 @@ use keybraid_model::LinkFault;
 use keybraid_node::admin_api::StatusReport;
 use keybraid_node::config::{Application, NetworkMap};
 
+pub use advice::Trouble;
 pub use overview::{AlarmView, LinkView, MachineView, NodeState, NodeView, Overview, Totals, Waits};
-pub use routes::{Hurt, Route};
+pub use routes::Route;
 pub use server::Dashboard;
 pub use table::{printable, status_table, word};
+pub use wants::{GoingWithout, Place, Want};
 pub use watcher::Watcher;
 
 /// The network being watched.
 pub trait Source: Send + Sync + 'static {
     /// Called before each round of [`status`](Self::status), so that changes show.
     fn map(&self) -> Result<NetworkMap>;
+
+    /// For the commands that the advice gives.
+    fn directory(&self) -> PathBuf;
 
     /// Those in service, as of the last call to [`map`](Self::map). An auditor is not given them.
     fn applications(&self) -> Option<Arc<[Application]>>;

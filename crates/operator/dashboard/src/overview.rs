@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anyhow::{Context, Result};
 use keybraid_core::{AlarmKind, AlarmSubject, FullQuota, NodeId, Refusal, Role};
 use keybraid_node::admin_api::{RefusedPairs, StatusReport, WAIT_BOUNDS_MS, WaitHistogram};
-use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
+use keybraid_node::config::{MapLink, MapNode, NetworkMap};
 use serde::Serialize;
 
+use crate::advice::{self, Trouble};
 use crate::readings::{Readings, Span, kbps, link_to};
 use crate::routes::{self, Route};
+use crate::{GoingWithout, Source};
 
 /// A pool that loses less than this share of its supply is only fluctuating.
 const MIN_DRAIN_SHARE: f64 = 0.1;
@@ -23,6 +25,8 @@ pub struct Overview {
     /// Some links are simulated.
     pub simulated: bool,
     pub totals: Totals,
+    pub going_without: GoingWithout,
+    pub troubles: Vec<Trouble>,
     pub alarms: Vec<AlarmView>,
     /// The certificates behind any `certificate-expiring` alarm.
     pub expiring: BTreeSet<String>,
@@ -54,6 +58,8 @@ pub struct Totals {
     pub refused_per_s: BTreeMap<Refusal, f64>,
     pub enc_wait_ms: Option<Waits>,
     pub dec_wait_ms: Option<Waits>,
+    /// These are the previous reading's, since a change of role spoilt this one.
+    pub is_stale: bool,
 }
 
 /// Time spent inside a node, estimated from its histogram. The highest bound stands for any more.
@@ -137,12 +143,12 @@ impl Overview {
     /// `by_node` has an entry for each node of the map, with its first machine's readings and its second's.
     pub(crate) fn new(
         map: &NetworkMap,
-        applications: Option<&[Application]>,
+        source: &impl Source,
         by_node: &[[Readings; 2]],
-        simulated: bool,
         earlier: Option<&Self>,
     ) -> Result<Self> {
-        let readings = by_node.as_flattened();
+        let (readings, applications) = (by_node.as_flattened(), source.applications());
+        let applications = applications.as_deref();
         let ids = map.ids()?;
         let mut raised = BTreeMap::<_, Vec<String>>::new();
         for report in readings.iter().filter_map(Readings::latest) {
@@ -184,7 +190,7 @@ impl Overview {
             ..NodeView::new(node, readings)
         };
         let nodes: Vec<_> = map.nodes.iter().zip(by_node).map(node).collect();
-        let mut refused = routes::refused(&nodes, by_node);
+        let mut refused = routes::refused(readings);
         let earlier_routes = earlier.map_or(&[][..], |earlier| &earlier.routes);
         let routes = routes::routes(
             readings.iter().filter_map(Readings::latest),
@@ -192,17 +198,26 @@ impl Overview {
             &nodes,
             &mut refused,
         );
-        let totals = Totals::new(&links, &routes, readings);
+        // What a machine did in its last second as the active one is never reported, which is no loss of service.
+        let has_taken_over = |(node, both): (&NodeView, &[Readings; 2])| {
+            node.covered.is_some() && node.state != NodeState::Unreachable && foremost(both).is_first()
+        };
+        let totals = match earlier.filter(|_| nodes.iter().zip(by_node).any(has_taken_over)) {
+            Some(earlier) if !earlier.totals.is_stale => Totals { is_stale: true, ..earlier.totals.clone() },
+            _ => Totals::new(&links, &routes, readings),
+        };
         let expiring =
             readings.iter().filter_map(Readings::latest).flat_map(|report| report.expiring.clone()).collect();
         let statuses = readings.iter().filter_map(Readings::latest).map(|report| &report.status);
         let full_quotas = statuses.flat_map(|status| status.full_quotas.clone()).collect();
         Ok(Self {
             name: map.name.clone(),
+            going_without: GoingWithout::new(&nodes, &refused),
+            troubles: advice::troubles(&nodes, &alarms, &source.directory()),
             full_quotas,
             refused,
             expiring,
-            simulated,
+            simulated: source.is_simulated(),
             totals,
             alarms,
             nodes,
@@ -214,11 +229,7 @@ impl Overview {
     /// Every node in service answers and can issue keys, none has lost its cover, no pair is going
     /// without, and there is no alarm.
     pub fn is_healthy(&self) -> bool {
-        let is_ailing =
-            |node: &NodeView| matches!(node.state, NodeState::CatchingUp | NodeState::Unreachable);
-        self.alarms.is_empty()
-            && self.refused.pairs == 0
-            && !self.nodes.iter().any(|node| is_ailing(node) || node.covered == Some(false))
+        self.troubles.is_empty() && self.going_without.wants.is_empty()
     }
 }
 

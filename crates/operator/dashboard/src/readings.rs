@@ -43,6 +43,11 @@ impl Readings {
         self.reports.back()
     }
 
+    /// It has answered only once in its present role, so it has no rates yet.
+    pub fn is_first(&self) -> bool {
+        self.reports.len() == 1
+    }
+
     pub fn window(&self) -> Option<Span<'_>> {
         Some(Span { old: self.reports.front()?, new: self.latest()? })
     }

@@ -3,16 +3,15 @@
 use std::collections::HashMap;
 
 use keybraid_core::{Grade, NodeId, Path, Refusal};
-use keybraid_node::admin_api::{RefusedGroup, RefusedPairs, StatusReport};
+use keybraid_node::admin_api::{RefusedPairs, StatusReport};
 use serde::{Deserialize, Serialize};
 
 use crate::readings::{Readings, kbps};
+use crate::wants::in_words;
 use crate::{NodeState, NodeView};
 
 const MAX_ROUTES: usize = 100;
 const MAX_GROUPS: usize = 200;
-/// A client that one of a node's machines tells to wait asks the other, and may never come back.
-const SWITCHED_AFTER_S: f64 = 15.0;
 
 /// The way that key last took from one node to another.
 #[derive(Clone, Debug, Serialize)]
@@ -25,33 +24,17 @@ pub struct Route {
     pub stock_bytes: u64,
     /// With the bytes that each carried.
     pub paths: Vec<(Path, u32)>,
-    pub hurt: Option<Hurt>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Hurt {
-    SourceDown,
-    DestinationDown,
-    /// At least one pair of applications is.
-    #[serde(untagged)]
-    Refused(Refusal),
+    /// Why at least one of its pairs of applications is going without.
+    pub hurt: Option<&'static str>,
 }
 
 /// The pairs that all the machines name, the most urgent first.
-pub(crate) fn refused(nodes: &[NodeView], by_node: &[[Readings; 2]]) -> RefusedPairs {
+pub(crate) fn refused(readings: &[Readings]) -> RefusedPairs {
     let mut all = RefusedPairs::default();
-    for (node, both) in nodes.iter().zip(by_node) {
-        for RefusedPairs { pairs, groups } in both.iter().filter_map(|one| Some(&one.latest()?.refused)) {
-            let has_switched = |group: &&RefusedGroup| {
-                node.covered.is_some()
-                    && group.reason == Refusal::CatchingUp
-                    && group.ago_s > SWITCHED_AFTER_S
-            };
-            let switched: usize = groups.iter().filter(has_switched).map(|group| group.pairs).sum();
-            all.pairs += pairs.saturating_sub(switched);
-            all.groups.extend(groups.iter().filter(|group| !has_switched(group)).cloned());
-        }
+    for StatusReport { refused, .. } in readings.iter().filter_map(Readings::latest) {
+        all.pairs += refused.pairs;
+        all.groups.extend_from_slice(&refused.groups);
+        all.shut_out.extend_from_slice(&refused.shut_out);
     }
     all.groups.sort_by_key(|group| group.priority);
     all
@@ -73,11 +56,11 @@ pub(crate) fn routes<'a>(
     let mut routes: Vec<_> = reports.flat_map(routes_from).chain(remembered).collect();
     for route in &mut routes {
         route.hurt = if is_down(route.from) {
-            Some(Hurt::SourceDown)
+            Some("source down")
         } else if is_down(route.to) {
-            Some(Hurt::DestinationDown)
+            Some(in_words(Refusal::PeerUnreachable))
         } else {
-            reasons.get(&([route.from, route.to], route.grade.priority)).copied().map(Hurt::Refused)
+            reasons.get(&([route.from, route.to], route.grade.priority)).copied().map(in_words)
         };
     }
     routes.sort_by(|a, b| {
@@ -125,12 +108,15 @@ impl RouteFilter {
     pub fn apply(&self, routes: &[Route]) -> Routes {
         let matching: Vec<_> = routes.iter().filter(|route| self.matches(route)).collect();
         let count = |holds: &dyn Fn(&Route) -> bool| matching.iter().filter(|route| holds(route)).count();
+        // Every pair can be found at its source, however many busier ones pass through there.
+        let is_listed =
+            |(rank, route): &(usize, &&Route)| *rank < MAX_ROUTES || Some(route.from) == self.node;
         Routes {
             count: matching.len(),
             hurt: count(&|route| route.hurt.is_some()),
             starting: count(&|route| Some(route.from) == self.node),
             ending: count(&|route| Some(route.to) == self.node && route.from != route.to),
-            first: matching.iter().copied().take(MAX_ROUTES).cloned().collect(),
+            first: matching.iter().enumerate().filter(is_listed).map(|(_, &route)| route.clone()).collect(),
         }
     }
 
@@ -141,5 +127,27 @@ impl RouteFilter {
             && self.to.is_none_or(|to| to == route.to)
             && self.node.is_none_or(|node| nodes.any(|other| *other == node))
             && self.a.zip(self.b).is_none_or(|(a, b)| hops.any(|hop| hop == [a, b] || hop == [b, a]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_pair_is_listed_at_its_source_behind_any_number_of_busy_ones() {
+        let route = |from, to| Route {
+            from: NodeId(from),
+            to: NodeId(to),
+            grade: Grade::default(),
+            demand_kbps: 0.0,
+            stock_bytes: 0,
+            paths: Vec::new(),
+            hurt: None,
+        };
+        let routes: Vec<_> = (1..300).map(|from| route(from, 0)).chain([route(0, 1)]).collect();
+        let at_node = RouteFilter { from: None, to: None, node: Some(NodeId(0)), a: None, b: None };
+        let listed = at_node.apply(&routes).first;
+        assert_eq!((listed.len(), listed[MAX_ROUTES].from), (MAX_ROUTES + 1, NodeId(0)));
     }
 }

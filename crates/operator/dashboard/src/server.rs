@@ -29,7 +29,7 @@ const PAGE: &str = include_str!("../web/index.html");
 const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript": "advice.js", "api.js", "causes.js", "charts.js", "dom.js", "format.js", "header.js",
+    "text/javascript": "api.js", "causes.js", "charts.js", "dom.js", "format.js", "header.js",
         "main.js", "map.js", "search.js", "selection.js", "troubles.js";
 };
 

@@ -1,13 +1,14 @@
 //! An overview as text.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
-use keybraid_core::AlarmKind;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
-use crate::{NodeState, Overview, Waits};
+use crate::{GoingWithout, NodeState, Overview, Trouble, Waits, Want};
+
+const MAX_ADVICE: usize = 3;
 
 /// The totals, every node, the links that need attention (or all of them), and the alarms.
 pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io::Result<()> {
@@ -47,7 +48,7 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         writeln!(out, "{ends}\t{state}\t{pool:.1}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
     }
 
-    going_without(overview, &mut out)?;
+    going_without(&overview.going_without, &mut out)?;
 
     let heading = match overview.alarms.is_empty() {
         false => "ALARM\tABOUT\tRAISED BY",
@@ -81,50 +82,33 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
     out.flush()
 }
 
-fn going_without(Overview { refused, nodes, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
-    if refused.pairs > 0 {
-        writeln!(out, "\nGOING WITHOUT ({})\tPRIORITY\tREASON\tPAIRS\tSUCH AS\tLAST REFUSED", refused.pairs)?;
+fn going_without(GoingWithout { count, wants, .. }: &GoingWithout, out: &mut impl Write) -> io::Result<()> {
+    if !wants.is_empty() {
+        writeln!(out, "\nGOING WITHOUT ({count})\tWHY")?;
     }
-    for group in &refused.groups {
-        let ends = group.nodes.map(|id| nodes.get(id.index()).map_or("?", |node| &node.name)).join(" -> ");
-        let example = group.named.first().map_or(String::new(), |pair| pair.join(" -> "));
-        let (ends, example) = (printable(&ends), printable(&example));
-        let (priority, reason) = (word(group.priority), word(group.reason));
-        writeln!(out, "{ends}\t{priority}\t{reason}\t{}\t{example}\t{:.0} s ago", group.pairs, group.ago_s)?;
-    }
-    Ok(())
+    wants.iter().try_for_each(|Want { who, why, detail, .. }| {
+        writeln!(out, "{}\t{why}\t{}", printable(who), printable(detail))
+    })
 }
 
-/// What to do about the alarms that wait for an operator.
-fn advice(Overview { alarms, nodes, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
-    let is_raised = |kind| alarms.iter().any(|alarm| alarm.kind == kind);
-    if is_raised(AlarmKind::FrozenKey) {
-        let frozen = kilobytes(nodes.iter().map(|node| node.frozen_bytes).sum());
-        writeln!(
-            out,
-            "\n{frozen:.1} kB of stored key is frozen, since the nodes cannot tell their disks from restored copies."
-        )?;
-        writeln!(out, "If any disk was restored, or you are unsure, run `keybraid admin thaw --discard`.")?;
-        writeln!(out, "If none was, run `keybraid admin thaw`.")?;
+/// Each piece once, and a few for each kind of trouble.
+fn advice(Overview { troubles, nodes, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
+    let mut by_kind = BTreeMap::<_, BTreeSet<_>>::new();
+    for Trouble { kind, advice, .. } in troubles {
+        by_kind.entry(kind).or_default().insert(advice.join("`"));
     }
-    if is_raised(AlarmKind::NoActive) {
-        writeln!(
-            out,
-            "\nA machine waits for its partner, or for its witnesses' vote. Start them if you can."
-        )?;
-        writeln!(out, "If its partner has stopped for good, run `keybraid admin take-over MACHINE`.")?;
+    for (kind, texts) in by_kind {
+        texts.iter().take(MAX_ADVICE).try_for_each(|text| writeln!(out, "\n{kind}: {}", printable(text)))?;
     }
-    if is_raised(AlarmKind::NoWitnesses) {
-        let silent: BTreeSet<_> = nodes.iter().flat_map(|node| &node.silent_witnesses).collect();
-        let names: Vec<_> =
-            silent.iter().filter_map(|id| Some(printable(&nodes.get(id.index())?.name))).collect();
-        writeln!(out, "\nThese witnesses do not answer: {}.", names.join(", "))?;
-        writeln!(out, "Name any that will not come back to `keybraid admin replace-witnesses`.")?;
+    match nodes.iter().map(|node| node.frozen_bytes).sum() {
+        0 => Ok(()),
+        frozen => writeln!(out, "\n{:.1} kB of stored key is frozen.", kilobytes(frozen)),
     }
-    Ok(())
 }
 
-fn summary(Overview { name, totals, nodes, links, .. }: &Overview, out: &mut impl Write) -> io::Result<()> {
+fn summary(overview: &Overview, out: &mut impl Write) -> io::Result<()> {
+    let Overview { name, totals, nodes, links, going_without, .. } = overview;
+    going_without.headline.iter().try_for_each(|line| writeln!(out, "{}", printable(line)))?;
     let count = |states: &[NodeState]| nodes.iter().filter(|node| states.contains(&node.state)).count();
     let (ready, all) =
         (count(&[NodeState::Ready, NodeState::Drained]), nodes.len() - count(&[NodeState::Retired]));
@@ -138,6 +122,10 @@ fn summary(Overview { name, totals, nodes, links, .. }: &Overview, out: &mut imp
     write!(out, "keys\t{:.0}/s issued", totals.issued_per_s)?;
     for (reason, rate) in totals.refused_per_s.iter().filter(|(_, rate)| **rate > 0.0) {
         write!(out, ", {rate:.0}/s refused ({})", word(reason))?;
+    }
+    let (issued, asked) = (totals.issued_kbps, totals.demand_kbps);
+    if !going_without.wants.is_empty() {
+        write!(out, "\napplications\t{issued:.0} kbit/s given, {asked:.0} asked for")?;
     }
     let (spent, supply, capacity) = (totals.spent_kbps, totals.supply_kbps, totals.capacity_kbps);
     writeln!(out, "\nlink key\t{spent:.0} kbit/s spent, {supply:.0} supplied, {capacity:.0} nominal")?;

@@ -81,13 +81,7 @@ impl<S: Source> Watcher<S> {
         earlier: Option<&Overview>,
     ) -> Result<Overview> {
         let map = self.poll(readings).await?;
-        Overview::new(
-            &map,
-            self.source.applications().as_deref(),
-            readings,
-            self.source.is_simulated(),
-            earlier,
-        )
+        Overview::new(&map, &self.source, readings, earlier)
     }
 
     async fn poll(&self, readings: &mut Vec<[Readings; 2]>) -> Result<NetworkMap> {

@@ -4,7 +4,7 @@ mod support;
 
 use std::time::Duration;
 
-use keybraid_core::{AlarmKind, NodeId, Refusal};
+use keybraid_core::{AlarmKind, NodeId, Refusal, Side};
 use keybraid_dashboard::{NodeState, Overview, Watcher, status_table};
 use keybraid_model::LinkFault;
 use support::Ring;
@@ -89,4 +89,38 @@ async fn the_table_shows_trouble_and_keeps_names_as_text() {
     assert!(words.contains("keys 400/s issued, 40/s refused (shortage)\n"), "{text}");
     assert!(words.contains("zürich\\t\\u{1b}[2J - n1 no-key 30.0 0.0 8.0 30 s\n"), "{text}");
     assert!(!text.contains(['\t', '\x1b']) && !words.contains("n1 - n2"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_answers_but_cannot_serve_is_going_without() {
+    let ring = Ring::new(4);
+    ring.state.lock().unwrap().waiting = Some(NodeId(2));
+    let overview = measure(&ring).await;
+    assert_eq!(overview.going_without.headline, ["n2 is not serving: its applications get no keys"]);
+    let mut text = Vec::new();
+    status_table(&overview, false, &mut text).unwrap();
+    let text = String::from_utf8(text).unwrap();
+    assert!(text.starts_with("n2 is not serving") && text.contains("kbit/s given, 4 asked for"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_is_no_dip_in_the_rates() {
+    let ring = Ring::new(4);
+    let watcher = Watcher::new(ring.clone());
+    for active in [Side::First, Side::First, Side::Second, Side::Second] {
+        ring.state.lock().unwrap().active = Some(active);
+        sleep(Duration::from_secs(1)).await;
+        let overview = watcher.overview().await.unwrap();
+        assert_eq!((overview.totals.issued_per_s.round(), overview.going_without.wants.len()), (400.0, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_in_the_advice_gives_the_shell_the_very_names() {
+    let mut ring = Ring::new(4);
+    ring.names[1] = "-o'brien `x` $HOME".into();
+    ring.state.lock().unwrap().dead = Some(NodeId(1));
+    let command = measure(&ring).await.troubles[0].advice[1].replacen("keybraid", "printf '%s|'", 1);
+    let words = std::process::Command::new("sh").args(["-c", &command]).output().unwrap().stdout;
+    assert_eq!(String::from_utf8(words).unwrap(), "admin|--dir|/srv/key net|replace|--|-o'brien `x` $HOME|");
 }

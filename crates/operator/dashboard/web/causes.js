@@ -7,23 +7,12 @@ const MAX_APART = 3;
 /** These follow from a lack of key. Signs of tampering are never put under another cause. */
 const SHORTAGE_KINDS = ["shortage", "single-path", "no-key"];
 
-/** @param {AlarmView} alarm @param {string} name */
+/** @param {Trouble} alarm @param {string} name */
 const involves = ({ about, raised_by }, name) =>
   about.includes(name) || raised_by.some((machine) => format.nodeOf(machine) === name);
 
-/** The nodes' alarms, and the states in which a node may raise none. @param {Overview} overview */
-function troubles({ nodes, alarms }) {
-  const uncovered = new Set(alarms.filter(({ kind }) => kind === "no-cover").map(({ about }) => about[0]));
-  const states = nodes.flatMap(({ name, state, covered }) => {
-    const isAiling = state === "unreachable" || state === "catching-up";
-    if (!isAiling && (covered !== false || uncovered.has(name))) return [];
-    return [{ kind: isAiling ? state : "no-cover", about: [name], raised_by: [] }];
-  });
-  return [...states, ...alarms];
-}
-
 /** The node at an end of the most pairs that are short, if that is at least a third of them. */
-function hub(/** @type {AlarmView[]} */ alarms) {
+function hub(/** @type {Trouble[]} */ alarms) {
   const pairs = alarms
     .filter(({ kind }) => kind === "shortage")
     .flatMap(({ about, raised_by }) => raised_by.map((machine) => [about[0], format.nodeOf(machine)]));
@@ -38,10 +27,10 @@ function hub(/** @type {AlarmView[]} */ alarms) {
 
 /** @param {Overview} overview @returns {Cause[]} */
 export function causes(overview) {
-  let left = troubles(overview);
+  let left = overview.troubles;
   /** @type {Cause[]} */
   const found = [];
-  /** @param {string} kind @param {Subject} about @param {string} title @param {(alarm: AlarmView) => boolean} holds */
+  /** @param {string} kind @param {Subject} about @param {string} title @param {(alarm: Trouble) => boolean} holds */
   const gather = (kind, about, title, holds) => {
     const alarms = left.filter(holds);
     left = left.filter((alarm) => !holds(alarm));
@@ -65,7 +54,7 @@ export function causes(overview) {
     const links = overview.links.filter(({ ends }) => ends.includes(at));
     const failed = links.filter(format.isBroken).length;
     const why = failed ? `: ${failed} of its ${format.count(links.length, "link")} failed` : "";
-    const holds = (/** @type {AlarmView} */ alarm) =>
+    const holds = (/** @type {Trouble} */ alarm) =>
       SHORTAGE_KINDS.includes(alarm.kind) && involves(alarm, at);
     gather("shortage", [at], `Shortage at ${at}${why}`, holds);
   }

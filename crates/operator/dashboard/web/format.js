@@ -51,11 +51,11 @@ export const pair = (names) => names.join(" → ");
 /** @param {Overview} overview @param {number[]} ids */
 export const names = (overview, ids) => ids.map((id) => overview.nodes[id]?.name ?? `#${id}`);
 
+/** @param {Route} route */
+export const grade = ({ grade }) => `${grade.priority}${grade.shielded ? ", shielded" : ""}`;
+
 /** @param {string} machine */
 export const nodeOf = (machine) => machine.replace(/\.standby$/, "");
-
-/** It is down, and is not known to be a mere relay. @param {NodeView} node */
-export const strands = (node) => node.state === "unreachable" && node.applications !== 0;
 
 /** @param {number} seconds */
 export const urgency = (seconds) => (seconds < 15 ? "bad" : seconds < 60 ? "warn" : "muted");

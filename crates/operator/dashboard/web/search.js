@@ -1,4 +1,4 @@
-// Finds nodes, links and applications by any part of their names.
+// Finds nodes, machines, links, pairs of sites and applications by any part of their names.
 
 import * as api from "./api.js";
 import { button, byId, hint, html, keyed, list, show, span } from "./dom.js";
@@ -6,18 +6,35 @@ import * as format from "./format.js";
 
 const MAX_FOUND = 5;
 
+/** @param {string} name @param {string} part */
+const has = (name, part) => name.toLowerCase().includes(part);
+
+/** The pairs, either way round, between the two nodes that these words name best. @param {Overview} overview @param {string[]} words */
+async function pairsNamed({ nodes }, words) {
+  const best = (/** @type {string[]} */ part) => {
+    const named = nodes.filter(({ name }) => has(name, part.join(" ")));
+    return nodes.indexOf(named.sort((a, b) => a.name.length - b.name.length)[0]);
+  };
+  // A name may hold spaces, so try each place at which the second could start.
+  const splits = words.slice(1).map((_, at) => [best(words.slice(0, at + 1)), best(words.slice(at + 1))]);
+  const [a, b] = splits.find(([a, b]) => a >= 0 && b >= 0 && a !== b) ?? [];
+  if (a === undefined) return [];
+  const both = await Promise.all([api.routes({ from: a, to: b }), api.routes({ from: b, to: a })]);
+  return both.flatMap(({ first }) => first);
+}
+
 /** @param {() => Overview | undefined} latest @param {Actions} actions */
 export function enableSearch(latest, actions) {
   const [box, results] = [byId("finder"), byId("found")];
   const input = /** @type {HTMLInputElement} */ (byId("search"));
   let searching = Promise.resolve();
 
-  /** @param {string} name @param {string} what @param {Subject} subject @param {Application} [application] */
-  function row(name, what, subject, application) {
+  /** @param {string} name @param {string} what @param {() => void} act */
+  function row(name, what, act) {
     const choose = () => {
       input.focus();
       results.hidden = true;
-      actions.reveal(subject, application);
+      act();
     };
     return keyed([what, name], button(choose, "", span(name), span(what, "muted")));
   }
@@ -27,27 +44,42 @@ export function enableSearch(latest, actions) {
     const text = typed.trim().toLowerCase();
     results.hidden = !text;
     if (!text) return;
-    const found = await api.applications(text).catch(() => undefined);
-    if (input.value !== typed) return;
+    const words = text.split(/\s*(?:->|→)\s*|\s+[-–]\s+|\s+/);
+    const [found, pairs] = await Promise.all([
+      api.applications(text).catch(() => undefined),
+      overview ? pairsNamed(overview, words).catch(() => []) : [],
+    ]);
+    if (input.value !== typed || !overview) return;
 
-    const words = text.split(/\s+[-–]\s+|\s+/);
-    const has = (/** @type {string} */ name, /** @type {string} */ part) => name.toLowerCase().includes(part);
-    const nodes = (overview?.nodes ?? []).filter(({ name, state }) => state !== "retired" && has(name, text));
-    nodes.sort((a, b) => a.name.length - b.name.length);
-    const links = (overview?.links ?? []).filter(({ ends }) =>
-      words.every((word) => has(ends.join(" "), word)),
-    );
+    const machines = overview.nodes
+      .filter(({ state }) => state !== "retired")
+      .flatMap((node) =>
+        [node.name, ...node.machines.slice(1).map(({ name }) => name)].map((name) => ({ name, node })),
+      )
+      .filter(({ name }) => has(name, text))
+      .sort((a, b) => a.name.length - b.name.length);
+    const links = overview.links.filter(({ ends }) => words.every((word) => has(ends.join(" "), word)));
     const rows = [
-      ...nodes.slice(0, MAX_FOUND).map(({ name }) => row(name, "node", [name])),
+      ...machines
+        .slice(0, MAX_FOUND)
+        .map(({ name, node }) =>
+          row(name, name === node.name ? "node" : "machine", () => actions.reveal([node.name])),
+        ),
       ...(found?.first ?? [])
         .slice(0, MAX_FOUND)
-        .map((app) => row(app.name, `application at ${app.node}`, [app.node], app)),
-      ...links.slice(0, MAX_FOUND).map(({ ends }) => row(format.subject(ends), "link", ends)),
+        .map((app) => row(app.name, `application at ${app.node}`, () => actions.reveal([app.node], app))),
+      ...links
+        .slice(0, MAX_FOUND)
+        .map(({ ends }) => row(format.subject(ends), "link", () => actions.reveal(ends))),
+      ...pairs.map((route) => {
+        const name = format.pair(format.names(overview, [route.from, route.to]));
+        return row(name, `pair, ${format.grade(route)}`, () => actions.follow(route));
+      }),
     ];
     const isExact = (/** @type {HTMLElement} */ one) =>
       Number(one.firstChild?.textContent?.toLowerCase() === text);
     rows.sort((a, b) => isExact(b) - isExact(a));
-    const more = nodes.length + links.length + (found?.count ?? 0) - rows.length;
+    const more = machines.length + links.length + pairs.length + (found?.count ?? 0) - rows.length;
     const unknown =
       found === null ? "This dashboard is not given their names." : "The server does not answer.";
     show(results, [

@@ -1,6 +1,5 @@
 // The panels that show what the user has chosen: a node or a link with its pairs, and one pair's paths.
 
-import { reason } from "./advice.js";
 import { bar, button, byId, figures, heading, hint, html, keyed, list, show, span } from "./dom.js";
 import * as format from "./format.js";
 
@@ -15,8 +14,6 @@ const FAULTS = [
 
 /** @param {string} name @param {string} state @param {string} tone */
 const title = (name, state, tone) => html("h3", "", name, html("small", tone, state));
-/** @param {Route} route */
-const gradeOf = ({ grade }) => `${grade.priority}${grade.shielded ? ", shielded" : ""}`;
 /** @param {LinkView} link */
 const stateOf = (link) => link.alarms.join(", ") || (link.usable ? "up" : "down");
 
@@ -27,8 +24,8 @@ export function showSelection(overview, { subject, application }, routes, action
   const close = button(() => actions.reveal([]), "quiet", "Close");
   const rows = routes.first.map((route) => {
     const pair = html("span", "", format.pair(format.names(overview, [route.from, route.to])));
-    if (gradeOf(route) !== "normal") pair.append(" ", span(gradeOf(route), "muted"));
-    const state = route.hurt ? span(reason(route.hurt), "bad") : span(format.kbps(route.demand_kbps));
+    if (format.grade(route) !== "normal") pair.append(" ", span(format.grade(route), "muted"));
+    const state = route.hurt ? span(route.hurt, "bad") : span(format.kbps(route.demand_kbps));
     return keyed(
       [route.from, route.to, route.grade],
       button(() => actions.follow(route), "", pair, state),
@@ -66,7 +63,7 @@ export function showSelection(overview, { subject, application }, routes, action
 /** @param {NodeView} node @param {Routes} routes */
 function pairsAt(node, { count, starting, ending }) {
   const rest = `${ending} end here, ${count - starting - ending} pass through`;
-  if (!format.strands(node)) return `${starting} start here, ${rest}`;
+  if (node.state !== "unreachable" || node.applications === 0) return `${starting} start here, ${rest}`;
   return starting ? `${starting} started here, ${rest}` : `${rest}. It cannot say which start here.`;
 }
 
@@ -148,11 +145,7 @@ export function showPair(overview, followed, route, actions) {
     const cells = [bar(bytes / total, "path"), span(`${Math.round((100 * bytes) / total)}%`)];
     return keyed(path, html("div", "", span(format.path(format.names(overview, path))), ...cells));
   });
-  const [state, tone] = !route
-    ? ["", ""]
-    : route.hurt
-      ? [reason(route.hurt), "bad"]
-      : [stockOf(route), "muted"];
+  const [state, tone] = !route ? ["", ""] : route.hurt ? [route.hurt, "bad"] : [stockOf(route), "muted"];
   show(byId("pair"), [
     heading(
       "Latest paths",
@@ -167,5 +160,5 @@ export function showPair(overview, followed, route, actions) {
 function stockOf(route) {
   const lasts =
     route.demand_kbps > 0.001 && format.duration(format.secondsOf(route.stock_bytes, route.demand_kbps));
-  return `${gradeOf(route)}, ${lasts || format.bytes(route.stock_bytes)} in stock`;
+  return `${format.grade(route)}, ${lasts || format.bytes(route.stock_bytes)} in stock`;
 }

@@ -1,42 +1,22 @@
 // The panels that say what is wrong: who goes without, the alarms' causes, and the pools that drain.
 
-import { ADVICE, reason } from "./advice.js";
 import { bar, button, byId, heading, hint, html, keyed, list, MAX_ROWS, show, span } from "./dom.js";
 import * as format from "./format.js";
 
 /** @param {Overview} overview @param {Actions} actions */
-export function showUnserved(overview, actions) {
-  const { refused, nodes } = overview;
-  const stranded = nodes.filter(format.strands);
-  const sites = stranded.slice(0, MAX_ROWS).map(({ name, applications }) => {
-    const who = applications === null ? "Any applications" : format.count(applications, "application");
-    const cells = [span(`${who} at ${name}`), span("node down", "bad")];
-    return keyed(
-      name,
-      button(() => actions.reveal([name]), "", ...cells),
-    );
+export function showUnserved({ going_without: { count, wants } }, actions) {
+  const rows = wants.slice(0, MAX_ROWS).map((want) => {
+    const who = html("span", "", want.who, html("small", "", want.detail));
+    const [key, choose] =
+      "node" in want
+        ? [want.who, () => actions.reveal([want.node])]
+        : [
+            [want.from, want.to, want.priority],
+            () => actions.follow({ from: want.from, to: want.to, grade: { priority: want.priority } }),
+          ];
+    return keyed([key, want.why], button(choose, "", who, span(want.why, "bad")));
   });
-  const pairs = refused.groups.slice(0, MAX_ROWS).map((group) => {
-    const { nodes: ends, priority, named } = group;
-    const more = group.pairs > 1 ? ` and ${group.pairs - 1} more` : "";
-    const facts = [
-      format.pair(format.names(overview, ends)),
-      priority,
-      `${format.duration(group.ago_s)} ago`,
-    ];
-    const who = html("span", "", format.pair(named[0]) + more, html("small", "", facts.join(" · ")));
-    who.title = named.map(format.pair).join("\n");
-    const follow = () => actions.follow({ from: ends[0], to: ends[1], grade: { priority } });
-    return keyed([ends, priority, group.reason], button(follow, "", who, span(reason(group.reason), "bad")));
-  });
-  const counts = [
-    ...(stranded.length ? [format.count(stranded.length, "node")] : []),
-    ...(refused.pairs ? [format.count(refused.pairs, "pair")] : []),
-  ];
-  show(byId("unserved"), [
-    heading("Going without", counts.join(", ")),
-    list("all", sites.length > 2 ? [...pairs, ...sites] : [...sites, ...pairs], "Nobody."),
-  ]);
+  show(byId("unserved"), [heading("Going without", count), list("all", rows, "Nobody.")]);
 }
 
 /** @param {Overview} overview @param {Cause[]} causes @param {string | undefined} opened @param {Actions} actions */
@@ -58,7 +38,8 @@ export function showAlarms(overview, causes, opened, actions) {
 
 /** @param {Overview} overview @param {Cause} cause @param {Actions} actions */
 function details(overview, { kind, alarms }, actions) {
-  const advice = (ADVICE[kind] ?? "").split("`").map((part, at) => (at % 2 ? html("code", "", part) : part));
+  const parts = alarms.find((alarm) => alarm.kind === kind)?.advice ?? [];
+  const advice = parts.map((part, at) => (at % 2 ? html("code", "", part) : part));
   // The links that have failed come before what follows from them.
   const ordered = alarms.toSorted((a, b) => b.about.length - a.about.length);
   const rows = ordered.slice(0, MAX_ROWS).map(({ kind, about, raised_by }) => {

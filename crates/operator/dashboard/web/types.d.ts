@@ -49,11 +49,17 @@ interface LinkView {
   alarms: string[];
 }
 
-interface AlarmView {
+interface Trouble {
   kind: string;
   about: string[];
   raised_by: string[];
+  advice: string[];
 }
+
+type Want = { who: string; why: string; detail: string } & (
+  | { node: string }
+  | { from: number; to: number; priority: string }
+);
 
 interface RefusedGroup {
   priority: string;
@@ -74,7 +80,8 @@ interface Overview {
   name: string;
   simulated: boolean;
   totals: Totals;
-  alarms: AlarmView[];
+  going_without: { headline: string[]; count: string; wants: Want[] };
+  troubles: Trouble[];
   refused: { pairs: number; groups: RefusedGroup[] };
   expiring: string[];
   full_quotas: { master: string; slave: string; uncollected_keys: number }[];
@@ -124,7 +131,7 @@ interface Cause {
   kind: string;
   about: Subject;
   title: string;
-  alarms: AlarmView[];
+  alarms: Trouble[];
 }
 
 interface Actions {

@@ -19,7 +19,7 @@ pub use line::Backlog;
 pub use listen::listen;
 pub use request::{HttpRequest, Unreadable};
 pub use response::{HttpError, Response};
-pub use server::{ServeLimits, Server};
+pub use server::{ServeLimits, Server, has_hung_up};
 
 type TlsStream = tokio_rustls::server::TlsStream<tokio::net::TcpStream>;
 

@@ -141,7 +141,7 @@ impl Server {
         // Boxed, so that the handshake's state is not carried for the connection's life.
         let (stream, caller) = match Box::pin(self.handshake(stream)).await {
             Ok(accepted) => accepted,
-            Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => return,
+            Err(cause) if has_hung_up(&cause) => return,
             Err(cause) => {
                 self.0.on_refusal.get().inspect(|handler| handler(address.ip(), &cause));
                 return self.warn(format_args!("no TLS session with {address}: {cause}"));
@@ -203,4 +203,10 @@ impl Server {
 pub(crate) async fn drain(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<u64> {
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+}
+
+/// Whether a handshake ended because the caller left, as a health probe does, and not because it was refused.
+pub fn has_hung_up(cause: &std::io::Error) -> bool {
+    use std::io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, UnexpectedEof};
+    matches!(cause.kind(), UnexpectedEof | ConnectionReset | BrokenPipe | NotConnected)
 }

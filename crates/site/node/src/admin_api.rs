@@ -112,15 +112,34 @@ pub struct StatusReport {
     pub issued_bytes: u64,
     #[serde(default)]
     pub refused: RefusedPairs,
+    /// A node without any only relays.
+    #[serde(default)]
+    pub has_applications: bool,
+    /// This process started with nothing stored.
+    #[serde(default)]
+    pub has_new_disk: bool,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have
-/// passed with no other, or until it has not asked for 10 minutes.
+/// passed with no other, or until it has not asked for 10 minutes. Where the other machine may have
+/// served it, 15 s are enough.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RefusedPairs {
     pub pairs: usize,
     /// By priority. Their number is bounded, so they may not cover all the pairs.
     pub groups: Vec<RefusedGroup>,
+    #[serde(default)]
+    pub shut_out: Vec<ShutOut>,
+}
+
+/// An enrolled application that keeps getting 401.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShutOut {
+    pub application: AppName,
+    /// Where it calls.
+    pub node: NodeId,
+    pub why: String,
+    pub ago_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::admin_api::Update;
 use crate::api::Api;
 use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
-use crate::config::{Loaded, finish_replacing};
+use crate::config::{Loaded, Refused, Revision, finish_replacing};
 use crate::engine::Engine;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
 use crate::peers::{accept_peers, connect_ahead};
@@ -103,7 +103,7 @@ async fn serve(
         records.len()
     );
 
-    let audit = store.audit();
+    let (audit, has_new_disk) = (store.audit(), records.is_empty());
     let (engine, inlets) = Engine::start(config, store, records)?;
     let mut engine = tokio::spawn(engine.run());
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
@@ -117,14 +117,18 @@ async fn serve(
         [(CATCH_UP_PROTOCOL, callers), (TRAIL_PROTOCOL, readers)],
         audit.clone(),
     ));
-    let api = Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail);
+    let api =
+        Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail, has_new_disk);
     // Before the first application is served, since it may have been revoked while the node was down.
     CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }.start(catch_up_callers).await;
     let accepting = tokio::spawn(api.clone().serve(api_listener));
     if let Some(listener) = monitor_listener {
         tokio::spawn(api.clone().serve_monitor(listener));
     }
-    let reload = || drop(api.reconfigurer.apply(Update::default(), "SIGHUP"));
+    let reload = || drop(tokio::spawn(report_reload(api.reconfigurer.apply(Update::default(), "SIGHUP"))));
+    if let Err(cause) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!("cannot tell systemd that the node is ready: {cause}");
+    }
     // The files may have changed since this start read them.
     if hung_up.load(Ordering::SeqCst) {
         reload();
@@ -141,4 +145,14 @@ async fn serve(
     accepting.abort();
     inlets.engine.stop();
     Ok(engine.await??)
+}
+
+/// A signal has no answer, so the unit's `ExecReload` reads the outcome from a file.
+async fn report_reload(reload: impl Future<Output = Result<Revision, Refused>>) {
+    let outcome = reload.await.map_or_else(|refused| format!("{refused}\n"), |_| "done\n".into());
+    if let Some(folder) = std::env::var_os("RUNTIME_DIRECTORY")
+        && let Err(cause) = tokio::fs::write(Path::new(&folder).join("reload"), outcome).await
+    {
+        tracing::warn!("cannot report the reload: {cause}");
+    }
 }

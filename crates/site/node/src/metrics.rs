@@ -1,6 +1,6 @@
 //! A status report in Prometheus's text format.
 
-use keybraid_core::{AlarmSubject, LinkStatus, Refusal, Role, StockStatus};
+use keybraid_core::{AlarmSubject, LinkEnds, LinkStatus, Refusal, Role, StockStatus};
 use num_traits::AsPrimitive;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
@@ -41,6 +41,12 @@ pub fn render(report: &StatusReport) -> String {
         );
     }
     page.single("ready", "Whether the node can issue keys.", u8::from(status.ready));
+    page.single("has_applications", "0 for a node that only relays.", u8::from(report.has_applications));
+    page.single(
+        "new_disk",
+        "Whether this process started with nothing stored.",
+        u8::from(report.has_new_disk),
+    );
     page.single("uptime_seconds", "Time since the node started.", report.uptime_s);
     page.single(
         "certificate_expiry_seconds",
@@ -107,13 +113,33 @@ pub fn render(report: &StatusReport) -> String {
 
     page.family("alarm", "Alarms now raised. `peer` is the link's other end, or the node concerned.");
     for alarm in &status.alarms {
-        let (about, peer) = match alarm.about {
-            AlarmSubject::Link(ends) if ends.leader == report.id => ("link", ends.follower),
-            AlarmSubject::Link(ends) => ("link", ends.leader),
-            AlarmSubject::Node(node) => ("node", node),
+        // Both ends of a link give it the same subject.
+        let (about, peer, subject) = match alarm.about {
+            AlarmSubject::Link(LinkEnds { leader, follower }) => {
+                let peer = if leader == report.id { follower } else { leader };
+                ("link", peer, format!("{} - {}", name(leader), name(follower)))
+            }
+            AlarmSubject::Node(node) => ("node", node, name(node).into()),
         };
-        page.sample(&[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer))], 1);
+        page.sample(
+            &[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer)), ("subject", &subject)],
+            1,
+        );
     }
+
+    page.family(
+        "going_without_pairs",
+        "Pairs that this machine is refusing, as `keybraid status` lists them.",
+    );
+    for group in &report.refused.groups {
+        let ([source, destination], reason) = (group.nodes.map(name), word(group.reason));
+        let priority = word(group.priority);
+        let labels =
+            [("reason", &*reason), ("source", source), ("destination", destination), ("priority", &priority)];
+        page.sample(&labels, group.pairs);
+    }
+    let help = "Enrolled applications that keep getting 401 here.";
+    page.single("shut_out_applications", help, report.refused.shut_out.len());
 
     page.family_of(MetricType::HISTOGRAM, "wait_seconds", "Time that served requests spent in this node.");
     for (call, waits) in [("enc_keys", &report.enc_waits), ("dec_keys", &report.dec_waits)] {

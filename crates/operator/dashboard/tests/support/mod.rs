@@ -22,13 +22,25 @@ pub struct State {
     pub calls: usize,
     pub dead: Option<NodeId>,
     pub paused: Option<NodeId>,
+    /// It answers, and cannot issue keys.
+    pub waiting: Option<NodeId>,
+    /// Node 0 has a standby, and this is its active machine. The first is dead if it is not that.
+    pub active: Option<Side>,
     /// Any fault cuts the link between nodes 0 and 1, as if from the start.
     pub fault: Option<LinkFault>,
 }
 
 impl Ring {
     pub fn new(nodes: usize) -> Self {
-        let state = State { started: Instant::now(), calls: 0, dead: None, paused: None, fault: None };
+        let state = State {
+            started: Instant::now(),
+            calls: 0,
+            dead: None,
+            paused: None,
+            waiting: None,
+            active: None,
+            fault: None,
+        };
         Self { names: (0..nodes).map(|id| format!("n{id}")).collect(), state: Arc::new(state.into()) }
     }
 
@@ -78,7 +90,7 @@ impl Ring {
             expiring: Vec::new(),
             certificate_expires_unix_s: 0,
             status: NodeStatus {
-                ready: true,
+                ready: state.waiting != Some(id),
                 links: vec![link(self.after(id, 1)), link(self.after(id, self.names.len() - 1))],
                 stocks: vec![stock],
                 alarms: alarm.into_iter().collect(),
@@ -91,6 +103,8 @@ impl Ring {
             api_connections: 0,
             issued_bytes: total(100.0),
             refused: Default::default(),
+            has_applications: true,
+            has_new_disk: false,
             peer_connections: 0,
             unconnected: Vec::new(),
         }
@@ -99,7 +113,10 @@ impl Ring {
 
 impl Source for Ring {
     fn map(&self) -> Result<NetworkMap> {
-        let nodes = self.names.iter().map(|name| MapNode { name: name.clone(), ..MapNode::default() });
+        let mut standby = self.state.lock().unwrap().active.map(|_| Default::default());
+        let node =
+            |name: &String| MapNode { name: name.clone(), standby: standby.take(), ..MapNode::default() };
+        let nodes = self.names.iter().map(node);
         let pairs = self.names.iter().zip(self.names.iter().cycle().skip(1));
         let links = pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0 });
         Ok(NetworkMap {
@@ -110,18 +127,27 @@ impl Source for Ring {
         })
     }
 
+    fn directory(&self) -> std::path::PathBuf {
+        "/srv/key net".into()
+    }
+
     fn applications(&self) -> Option<Arc<[Application]>> {
         None
     }
 
-    async fn status(&self, MachineId { node, .. }: MachineId) -> Result<StatusReport> {
+    async fn status(&self, MachineId { node, side }: MachineId) -> Result<StatusReport> {
         if self.state.lock().unwrap().paused == Some(node) {
             std::future::pending::<()>().await;
         }
         let mut state = self.state.lock().unwrap();
         state.calls += 1;
-        if state.dead == Some(node) {
+        if state.dead == Some(node) || (node.0, side, state.active) == (0, Side::First, Some(Side::Second)) {
             bail!("connection refused");
+        }
+        if (side, state.active) == (Side::Second, Some(Side::First)) {
+            let machine = MachineStatus { side, role: Role::Standby, ..MachineStatus::default() };
+            let status = NodeStatus { ready: true, machine, ..NodeStatus::default() };
+            return Ok(StatusReport { status, issued_bytes: 0, ..self.report(node, &state) });
         }
         Ok(self.report(node, &state))
     }

@@ -31,6 +31,7 @@ pub struct Api {
     callers: Arc<Callers>,
     due_callers: Arc<DueCallers>,
     audit: AuditReader,
+    has_new_disk: bool,
     pub reconfigurer: Arc<Reconfigurer>,
 }
 
@@ -41,6 +42,7 @@ impl Api {
         audit: AuditReader,
         settings_path: PathBuf,
         trail: ChangeTrail,
+        has_new_disk: bool,
     ) -> Arc<Self> {
         let loaded = config.borrow().clone();
         let limits = ServeLimits {
@@ -59,7 +61,17 @@ impl Api {
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, reconfigurer })
+        Arc::new(Self {
+            callers,
+            due_callers,
+            engine,
+            config,
+            keys,
+            server,
+            audit,
+            has_new_disk,
+            reconfigurer,
+        })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {

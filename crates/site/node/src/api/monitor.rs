@@ -46,6 +46,7 @@ impl Api {
             expiring,
             issued_bytes,
             refused,
+            has_new_disk: self.has_new_disk,
             ..report
         })
     }

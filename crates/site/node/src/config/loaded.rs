@@ -283,6 +283,10 @@ impl Loaded {
         self.nodes.get(node.index()).map_or("unknown", |node| &node.name)
     }
 
+    pub fn has_standby(&self, node: NodeId) -> bool {
+        self.nodes[node.index()].standby.is_some()
+    }
+
     /// Every node's, by number.
     pub fn names(&self) -> Vec<String> {
         self.nodes.iter().map(|node| node.name.clone()).collect()

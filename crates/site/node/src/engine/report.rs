@@ -45,6 +45,8 @@ impl Engine {
             api_connections: 0,
             issued_bytes: 0,
             refused: Default::default(),
+            has_applications: config.directory.has_applications_here,
+            has_new_disk: false,
             peer_connections: self.peers.connection_count(),
         }
     }

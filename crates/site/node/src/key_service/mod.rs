@@ -4,6 +4,7 @@
 mod call;
 mod refused;
 mod shedding;
+mod shut_out;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,6 +21,7 @@ pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
 pub use call::{Answer, Ask, Call, Rejection, Supply};
 use refused::{Asker, Cause, Refused};
+use shut_out::ShutOutCallers;
 
 /// A smaller size is far more often one given in bytes than one that is meant.
 const USUAL_MIN_KEY_BYTES: u32 = 16;
@@ -29,13 +31,22 @@ pub struct KeyService {
     config: Current,
     audit: AuditReader,
     refused: Refused,
+    shut_out: ShutOutCallers,
     issued_bytes: AtomicU64,
     shed: AtomicU64,
 }
 
 impl KeyService {
     pub fn new(engine: EngineHandle, config: Current, audit: AuditReader) -> Self {
-        Self { engine, config, audit, refused: Refused::default(), issued_bytes: 0.into(), shed: 0.into() }
+        Self {
+            engine,
+            config,
+            audit,
+            refused: Refused::default(),
+            shut_out: ShutOutCallers::default(),
+            issued_bytes: 0.into(),
+            shed: 0.into(),
+        }
     }
 
     pub fn issued_bytes(&self) -> u64 {
@@ -49,15 +60,22 @@ impl KeyService {
 
     pub fn refused_pairs(&self) -> RefusedPairs {
         let config: Arc<Loaded> = self.config.borrow().clone();
-        self.refused.report(Instant::now(), |name| config.directory.find(name).is_some())
+        let (now, is_enrolled) = (Instant::now(), |name: &str| config.directory.find(name).is_some());
+        let shut_out = self.shut_out.report(now, config.core.id, is_enrolled);
+        RefusedPairs { shut_out, ..self.refused.report(now, is_enrolled) }
     }
 
     /// The application that a certificate stands for, if it may call this node.
     pub fn admit(&self, identity: &Identity) -> Result<AppName, Rejection> {
-        let admitted = self.config.borrow().admit_application(identity);
-        let admitted =
-            admitted.inspect_err(|cause| self.audit.refused(Caller::Known(identity.to_string()), cause));
-        admitted.map_err(|cause| Rejection::Forbidden(cause.to_string()))
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        config.admit_application(identity).map_err(|cause| {
+            self.audit.refused(Caller::Known(identity.to_string()), &cause);
+            let mut names = [&identity.name].into_iter().chain(&identity.alternative_names);
+            if let Some(name) = names.find(|name| config.directory.find(name).is_some()) {
+                self.shut_out.note(Instant::now(), name.clone(), cause.to_string());
+            }
+            Rejection::Forbidden(cause.to_string())
+        })
     }
 
     /// The applications that this one may pair with, or `None` if it is not restricted.
@@ -72,6 +90,7 @@ impl KeyService {
         self.decide(call).await.inspect_err(|rejection| {
             if let Rejection::Forbidden(why) = rejection {
                 self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
+                self.shut_out.note(Instant::now(), caller, why.clone());
             }
         })
     }
@@ -156,7 +175,8 @@ impl KeyService {
         };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
-            self.refused.note_refusal(Instant::now(), asker, cause);
+            let has_partner = config.has_standby(own.node);
+            self.refused.note_refusal(Instant::now(), asker, cause, has_partner);
         } else {
             self.refused.note_service(&asker);
         }

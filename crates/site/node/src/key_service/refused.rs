@@ -55,10 +55,11 @@ struct State {
 }
 
 impl Refused {
-    pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause) {
+    /// A machine that has a partner never hears that the partner served the pair, so it assumes so.
+    pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause, has_partner: bool) {
         self.edit(now, |entries| {
             if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
-                entries.insert(asker, Entry { cause, refused_at: now, is_served: false });
+                entries.insert(asker, Entry { cause, refused_at: now, is_served: has_partner });
             }
         });
     }
@@ -94,7 +95,7 @@ impl Refused {
             }
         });
         let pairs = groups.values().map(|group| group.pairs).sum();
-        RefusedPairs { pairs, groups: groups.into_values().take(MAX_GROUPS).collect() }
+        RefusedPairs { pairs, groups: groups.into_values().take(MAX_GROUPS).collect(), shut_out: Vec::new() }
     }
 
     fn edit<T>(&self, now: Instant, edit: impl FnOnce(&mut HashMap<Asker, Entry>) -> T) -> T {
@@ -126,8 +127,9 @@ mod tests {
     fn a_pair_is_listed_until_it_is_served_is_revoked_or_stops_asking() {
         let (refused, start) = (Refused::default(), Instant::now());
         for name in ["served", "revoked", "waiting"] {
-            refused.note_refusal(start, master(name), shortage(Priority::Normal, 1));
+            refused.note_refusal(start, master(name), shortage(Priority::Normal, 1), false);
         }
+        refused.note_refusal(start, master("switched"), shortage(Priority::Normal, 1), true);
         refused.note_service(&master("served"));
         refused.note_service(&Asker { is_slave: true, ..master("waiting") });
         let listed = |seconds| {
@@ -136,7 +138,7 @@ mod tests {
                 report.groups.iter().flat_map(|group| &group.named).map(|[name, _]| name.to_string()),
             )
         };
-        assert_eq!(listed(10), ["served", "waiting"]);
+        assert_eq!(listed(10), ["served", "switched", "waiting"]);
         assert_eq!(listed(590), ["waiting"]);
         assert!(listed(610).is_empty());
     }
@@ -144,9 +146,14 @@ mod tests {
     #[test]
     fn the_report_is_bounded_and_puts_critical_pairs_first() {
         let (refused, now) = (Refused::default(), Instant::now());
-        refused.note_refusal(now, master("ledger"), shortage(Priority::Critical, 999));
+        refused.note_refusal(now, master("ledger"), shortage(Priority::Critical, 999), false);
         for n in 0..2 * MAX_PAIRS {
-            refused.note_refusal(now, master(&n.to_string()), shortage(Priority::Bulk, n as u16 % 500));
+            refused.note_refusal(
+                now,
+                master(&n.to_string()),
+                shortage(Priority::Bulk, n as u16 % 500),
+                false,
+            );
         }
         let report = refused.report(now, |_| true);
         assert_eq!((report.pairs, report.groups.len()), (MAX_PAIRS, MAX_GROUPS));

@@ -105,6 +105,7 @@ pub async fn accept_peers(
                     let drain = Drain::new(peer.node == own_node);
                     connection::run(stream, peer, identity, drain, false, events).await;
                 }
+                Err(error) if error.downcast_ref().is_some_and(keybraid_https::has_hung_up) => {}
                 Err(error) => {
                     let why = explain(&error);
                     audit.refused(Caller::Stranger(address.ip()), format!("as a node: {why}"));

@@ -1,0 +1,134 @@
+//! What is wrong, and the step that mends it, with commands that work when pasted.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use keybraid_core::AlarmKind;
+use serde::Serialize;
+
+use crate::{AlarmView, NodeState, NodeView, word};
+
+/// An alarm, or a state in which a node may raise none.
+#[derive(Clone, Debug, Serialize)]
+pub struct Trouble {
+    pub kind: String,
+    /// A node, or a link's two ends.
+    pub about: Vec<String>,
+    pub raised_by: Vec<String>,
+    /// Text and commands by turns.
+    pub advice: Vec<String>,
+}
+
+pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Path) -> Vec<Trouble> {
+    let dir = format!("--dir {}", quoted(&directory.to_string_lossy()));
+    let trouble = |kind: String, about: &[String], raised_by: &[String], text: &str, names: &[&str]| {
+        let fill = |(at, part): (usize, &str)| match at % 2 {
+            0 => part.into(),
+            _ => command(part, &dir, names),
+        };
+        let advice = text.split('`').enumerate().map(fill).collect();
+        Trouble { kind, about: about.into(), raised_by: raised_by.into(), advice }
+    };
+
+    let uncovered = alarms.iter().filter(|alarm| alarm.kind == AlarmKind::NoCover);
+    let uncovered: HashSet<_> = uncovered.flat_map(|alarm| &alarm.about).collect();
+    let states = nodes.iter().filter_map(|node| {
+        let (kind, text) = match node.state {
+            NodeState::Unreachable => (word(node.state), UNREACHABLE),
+            NodeState::CatchingUp => (word(node.state), CATCHING_UP),
+            _ if node.covered == Some(false) && !uncovered.contains(&node.name) => {
+                (word(AlarmKind::NoCover), advice(AlarmKind::NoCover))
+            }
+            _ => return None,
+        };
+        Some(trouble(kind, std::slice::from_ref(&node.name), &[], text, &[&node.name]))
+    });
+
+    let silent: HashSet<_> =
+        nodes.iter().flat_map(|node| &node.silent_witnesses).map(|id| id.index()).collect();
+    let silent: Vec<_> =
+        (0..nodes.len()).filter(|at| silent.contains(at)).map(|at| &*nodes[at].name).collect();
+    let alarms = alarms.iter().map(|AlarmView { kind, about, raised_by }| {
+        let names = if *kind == AlarmKind::NoWitnesses { &silent[..] } else { &[&*raised_by[0]] };
+        trouble(word(kind), about, raised_by, advice(*kind), names)
+    });
+    states.chain(alarms).collect()
+}
+
+fn command(pattern: &str, dir: &str, names: &[&str]) -> String {
+    let end_of_options = names.iter().any(|name| name.starts_with('-')).then_some("--".into());
+    let names =
+        Vec::from_iter(end_of_options.into_iter().chain(names.iter().map(|name| quoted(name)))).join(" ");
+    let fill = |word| match word {
+        "DIR" => dir,
+        "NAMES" => &names,
+        word => word,
+    };
+    format!("keybraid {}", Vec::from_iter(pattern.split(' ').map(fill)).join(" "))
+}
+
+fn quoted(text: &str) -> String {
+    shlex::try_quote(text).expect("no name or path holds a NUL").into()
+}
+
+const UNREACHABLE: &str =
+    "Start what has stopped, or mend the network to it. For a dead machine, run `admin DIR replace NAMES`.";
+const CATCHING_UP: &str =
+    "It cannot issue keys yet. If this lasts, start its other machine if it has one, and its witnesses.";
+
+/// Commands are in backticks.
+fn advice(kind: AlarmKind) -> &'static str {
+    match kind {
+        AlarmKind::NoKey => {
+            "The link yields no key. Both ends' logs say which device fails. If none does, check the fibre."
+        }
+        AlarmKind::Eavesdropping => {
+            "A device reports a high error rate. Treat it as a security incident, and inspect the fibre."
+        }
+        AlarmKind::Divergence => {
+            "The two ends get different bits, which are dropped unused. Check both devices."
+        }
+        AlarmKind::BadFrame => {
+            "A message failed authentication. Renew and revoke the certificates of the nodes involved, and \
+             examine their machines."
+        }
+        AlarmKind::PeerDown => {
+            "Its neighbours do not hear it. Mend the network between them. Their logs name a bad certificate."
+        }
+        AlarmKind::SinglePath => "Keys take one path, since no second has key. Repair the other path.",
+        AlarmKind::Shortage => {
+            "More key is asked for than the links can carry. Repair or add links, or cut demand. \
+             `plan DIR` names the best upgrade."
+        }
+        AlarmKind::Quota => {
+            "A slave has left too many keys uncollected. Bring it back, or revoke it, which erases them."
+        }
+        AlarmKind::RolledBack => {
+            "It started from an old or empty disk. Unless it was just replaced, find who restored the disk, \
+             and destroy the copy."
+        }
+        AlarmKind::NoWitnesses => {
+            "Too few witnesses answer, so reserves go unused. Bring them back. If they are gone for good, \
+             run `admin DIR replace-witnesses NAMES`."
+        }
+        AlarmKind::FrozenKey => {
+            "Nodes cannot tell their disks from restored copies, so stored key goes unused. If any disk was \
+             restored, or you are unsure, run `admin DIR thaw --discard`. If none was, run `admin DIR thaw`."
+        }
+        AlarmKind::ConfigConflict => "Two changes raced. Run `admin DIR pull`.",
+        AlarmKind::ConfigBehind => {
+            "It lacks a signed change. If this lasts, run `admin DIR sync`, which names the cause."
+        }
+        AlarmKind::CertificateExpiring => "Run `admin DIR renew`. For a CA, move to the next one.",
+        AlarmKind::SecondCopy => {
+            "Two processes have run as one machine, and the earlier has stopped serving. Stop one for good."
+        }
+        AlarmKind::NoCover => {
+            "The node would stop if its active machine failed now. Bring back its other machine, or its witnesses."
+        }
+        AlarmKind::NoActive => {
+            "It waits for its partner or for a vote, and refuses every call. Start them, or if the partner has \
+             stopped for good, run `admin DIR take-over NAMES`."
+        }
+    }
+}

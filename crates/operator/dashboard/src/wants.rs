@@ -1,0 +1,152 @@
+//! Who is going without key, and why. `status` and the page both show this, and work out nothing themselves.
+
+use keybraid_core::{NodeId, Priority, Refusal};
+use keybraid_node::admin_api::{RefusedGroup, RefusedPairs, ShutOut};
+use serde::Serialize;
+
+use crate::{NodeState, NodeView};
+
+/// More stranded sites than this would hide the pairs, so they go last.
+const MAX_SITES_FIRST: usize = 2;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct GoingWithout {
+    /// A sentence for each kind of want.
+    pub headline: Vec<String>,
+    /// Such as `2 nodes, 14 pairs`.
+    pub count: String,
+    pub wants: Vec<Want>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Want {
+    pub who: String,
+    pub why: &'static str,
+    pub detail: String,
+    #[serde(flatten)]
+    pub place: Place,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum Place {
+    Node { node: String },
+    Pair { from: NodeId, to: NodeId, priority: Priority },
+}
+
+impl GoingWithout {
+    pub(crate) fn new(nodes: &[NodeView], refused: &RefusedPairs) -> Self {
+        let name = |id: NodeId| nodes.get(id.index()).map_or("?", |node| &node.name);
+        let stranded: Vec<_> = nodes.iter().filter(|node| node.strands_applications()).collect();
+        let sites = stranded.iter().map(|node| Want {
+            who: format!(
+                "{} at {}",
+                node.applications
+                    .map_or("Any applications".into(), |enrolled| count(enrolled, "application")),
+                node.name
+            ),
+            why: if node.state == NodeState::Unreachable { "node down" } else { "node not serving" },
+            detail: String::new(),
+            place: Place::Node { node: node.name.clone() },
+        });
+        let shut_out = refused.shut_out.iter().map(|ShutOut { application, node, why, ago_s }| Want {
+            who: format!("{application} at {}", name(*node)),
+            why: "gets 401",
+            detail: format!("{why} · {ago_s:.0} s ago"),
+            place: Place::Node { node: name(*node).into() },
+        });
+        let pairs =
+            refused.groups.iter().map(|group @ &RefusedGroup { nodes: [from, to], priority, .. }| Want {
+                who: match group.pairs {
+                    1 => first_named(group),
+                    pairs => format!("{} and {} more", first_named(group), pairs - 1),
+                },
+                why: in_words(group.reason),
+                detail: format!(
+                    "{} → {} · {} · {:.0} s ago",
+                    name(from),
+                    name(to),
+                    crate::word(priority),
+                    group.ago_s
+                ),
+                place: Place::Pair { from, to, priority },
+            });
+        let mut wants: Vec<_> = sites.chain(pairs).chain(shut_out).collect();
+        if stranded.len() > MAX_SITES_FIRST {
+            wants.rotate_left(stranded.len());
+        }
+
+        let counts =
+            [(stranded.len(), "node"), (refused.pairs, "pair"), (refused.shut_out.len(), "application")];
+        let counts =
+            counts.into_iter().filter(|(number, _)| *number > 0).map(|(number, noun)| count(number, noun));
+        let is_silent = |node: &NodeView| matches!(node.state, NodeState::Unreachable | NodeState::Retired);
+        let headline = if nodes.iter().all(is_silent) {
+            vec!["No node answers: nobody gets keys".into()]
+        } else {
+            [of_sites(&stranded), of_pairs(refused), of_shut_out(&refused.shut_out)]
+                .into_iter()
+                .flatten()
+                .collect()
+        };
+        Self { headline, count: Vec::from_iter(counts).join(", "), wants }
+    }
+}
+
+impl NodeView {
+    /// None of its machines serves, and it is not known to be a mere relay. It cannot say whom it fails.
+    fn strands_applications(&self) -> bool {
+        matches!(self.state, NodeState::Unreachable | NodeState::CatchingUp) && self.applications != Some(0)
+    }
+}
+
+fn of_sites(stranded: &[&NodeView]) -> Option<String> {
+    let (first, others) = stranded.split_first()?;
+    let are_silent = stranded.iter().all(|node| node.state == NodeState::Unreachable);
+    let state = if are_silent { "down" } else { "not serving" };
+    Some(match others.len() {
+        0 => format!("{} is {state}: its applications get no keys", first.name),
+        more => {
+            format!(
+                "{} and {} are {state}: their applications get no keys",
+                first.name,
+                count(more, "more site")
+            )
+        }
+    })
+}
+
+fn of_pairs(RefusedPairs { pairs, groups, .. }: &RefusedPairs) -> Option<String> {
+    let mut reasons: Vec<_> = groups.iter().map(|group| group.reason).collect();
+    reasons.sort();
+    reasons.dedup();
+    let reasons = Vec::from_iter(reasons.into_iter().map(in_words)).join(", ");
+    Some(format!("{} going without: {reasons}", subject(&first_named(groups.first()?), *pairs, "more pair")))
+}
+
+fn of_shut_out(all: &[ShutOut]) -> Option<String> {
+    Some(format!("{} refused with 401", subject(&all.first()?.application, all.len(), "more application")))
+}
+
+fn subject(first: &str, all: usize, noun: &str) -> String {
+    if all > 1 { format!("{first} and {} are", count(all - 1, noun)) } else { format!("{first} is") }
+}
+
+fn first_named(group: &RefusedGroup) -> String {
+    group.named.first().map_or(String::new(), |pair| pair.join(" → "))
+}
+
+fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+pub(crate) fn in_words(reason: Refusal) -> &'static str {
+    match reason {
+        Refusal::Shortage => "short of key",
+        Refusal::Quota => "at its quota",
+        Refusal::RateLimit => "over its rate cap",
+        Refusal::PeerUnreachable => "far end down",
+        Refusal::CatchingUp => "node catching up",
+        Refusal::Overloaded => "node overloaded",
+    }
+}
