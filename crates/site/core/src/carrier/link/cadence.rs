@@ -46,12 +46,19 @@ impl Release {
 
 impl Cadence {
     pub fn new(now: Micros) -> Self {
-        Self { silent_since: now, usual_gap: FIRST_GAP, ..Self::default() }
+        Self {
+            silent_since: now,
+            least_wait: DRAWING_FRACTION * SECOND,
+            usual_gap: FIRST_GAP,
+            ..Self::default()
+        }
     }
 
     /// Nothing could be drawn until now, so the silence was not the device's.
     pub fn excuse_silence(&mut self, now: Micros) {
-        (self.silent_since, self.least_wait) = (now, self.period.unwrap_or(0));
+        // A new link cannot come up before its first burst, so that wait does count towards the period.
+        self.least_wait = self.period.unwrap_or(self.least_wait + now - self.silent_since);
+        self.silent_since = now;
     }
 
     pub fn on_block(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
@@ -138,6 +145,14 @@ mod tests {
         assert_eq!(after_blocks(&[(40, 40_000)]).burst(50 * SECOND, RATE, || 300 * SECOND).bridge, 290_000);
         let smooth = after_blocks(&[(1, 1000), (2, 1000)]);
         assert_eq!(smooth.burst(2 * SECOND, RATE, || 300 * SECOND).bridge, RATE);
+    }
+
+    #[test]
+    fn the_burst_that_brings_a_link_up_is_one_burst_too() {
+        let mut cadence = Cadence::new(0);
+        cadence.excuse_silence(200 * SECOND);
+        [200, 201, 202].into_iter().for_each(|at_s| cadence.on_block(at_s * SECOND, 70_000, RATE));
+        assert!(burst(&cadence, 210).bridge >= 190_000);
     }
 
     #[test]
