@@ -86,7 +86,8 @@ pub enum Input {
     Issue(RequestId, IssueRequest),
     /// `dec_keys`.
     Collect(RequestId, CollectRequest),
-    /// Follows each reply with keys to an [`Input::Collect`], once or twice: how far it has got.
+    /// Follows each reply with keys to a slave, once or twice: how far it has got. Of one to a master, only
+    /// [`Progress::Unsent`] matters. It erases the keys, so it must be certain.
     Replied { ids: Vec<KeyId>, progress: Progress },
     /// This application is no longer enrolled, so its pairs' keys will never be collected. See
     /// [`Node::owed_applications`](crate::Node::owed_applications).
@@ -107,6 +108,8 @@ pub enum Progress {
     Written,
     /// It has been written, and there is evidence that the caller has read it.
     Read,
+    /// The other machine had it when the two lost touch.
+    Unknown,
 }
 
 #[derive(Debug)]

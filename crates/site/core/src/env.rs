@@ -23,10 +23,6 @@ pub(crate) struct Env {
     pub now: Micros,
     pub unix_ms: u64,
     pub started_at: Micros,
-    /// When the node last ran after being held up, as by a pause.
-    pub resumed_at: Micros,
-    /// Until when applications may have been calling an earlier process of this node.
-    pub copy_may_run_until: Option<Micros>,
     pub journal: Journal,
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
@@ -47,8 +43,6 @@ impl Env {
             now: now.micros,
             unix_ms: now.unix_ms,
             started_at: now.micros,
-            resumed_at: now.micros,
-            copy_may_run_until: None,
             journal: Journal::default(),
             out: Vec::new(),
             alarms: BTreeSet::new(),

@@ -126,7 +126,8 @@ impl World {
         }
         // A client closes the connection of the machine that it no longer waits for.
         let delivery = self.calls.open.get(&attempt.call).map_or(Delivery::Broken, |call| call.delivery);
-        if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects) {
+        if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects || delivery == Delivery::Broken)
+        {
             let steps: &[_] = match delivery {
                 Delivery::Whole => &[Progress::Written, Progress::Read],
                 Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],

@@ -166,6 +166,11 @@ impl Active {
     }
 
     pub fn on_follow(&mut self, port: &mut Port, follow: Follow) {
+        if self.follower.is_none() {
+            // A partner that was held up still says which replies came too late for their callers.
+            let calls = follow.calls.iter().filter_map(|call| decode(call.expose()));
+            self.fence.for_node.extend(calls.filter(|call| matches!(call, Call::Replied { .. })));
+        }
         let Some(follower) = self.follower.as_mut().filter(|follower| follower.session == follow.session)
         else {
             return;
@@ -228,11 +233,7 @@ impl Active {
             parts.disk.is_unreadable = true;
             return false;
         }
-        // After a pause the session is kept a little longer, although the partner may have taken over.
         let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
-        if !self.is_serving(parts) || silent_since.is_some_and(|at| parts.port.time() >= at + SILENCE) {
-            self.node.iter_mut().for_each(|node| node.on_fenced(parts.port.now));
-        }
         if !self.is_sure(parts) {
             let wants_word = self.withheld_from.is_some() && silent_since.is_none();
             self.follower.iter_mut().filter(|_| wants_word).for_each(|follower| _ = follower.mark());

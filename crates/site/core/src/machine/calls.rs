@@ -1,4 +1,6 @@
 //! The calls that applications have made at this machine. They outlast a change of role.
+//!
+//! Only this machine has their connections, so it owns their deadline, and the node hears of any keys that miss it.
 
 use std::collections::BTreeMap;
 

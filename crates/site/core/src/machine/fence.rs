@@ -29,6 +29,8 @@ pub(super) struct Fence {
     passed: BTreeMap<RequestId, (RequestId, bool)>,
     /// The keys that the partner is handing to slaves.
     handing_over: BTreeSet<KeyId>,
+    /// Those in replies to masters, until the partner has said that it has the reply.
+    issuing: VecDeque<(Mark, KeyId)>,
     calls_passed: u64,
     /// What the node has yet to be told.
     pub for_node: Vec<Call>,
@@ -53,8 +55,9 @@ impl Fence {
     /// The partner's replies may or may not have reached their applications.
     pub fn on_session_ended(&mut self) {
         self.passed.clear();
-        let ids = Vec::from_iter(std::mem::take(&mut self.handing_over));
-        self.for_node.push(Call::Replied { ids, progress: Progress::Unsent });
+        let issuing = self.issuing.drain(..).map(|(_, id)| id);
+        let ids = issuing.chain(std::mem::take(&mut self.handing_over)).collect();
+        self.for_node.push(Call::Replied { ids, progress: Progress::Unknown });
         self.held.iter_mut().for_each(|(mark, _)| *mark = FIRST_MARK.min(*mark));
     }
 
@@ -78,8 +81,9 @@ impl Fence {
     /// Lets go, in order, of all that may go.
     pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>) {
         let is_open = parts.canvass.is_alone() || planted::has(Bug::ReplyUnconfirmed);
-        let confirmed =
-            if is_open { Mark::MAX } else { follower.as_ref().map_or(0, |follower| follower.confirmed) };
+        let taken = follower.as_ref().map_or(0, |follower| follower.confirmed);
+        while self.issuing.pop_front_if(|(mark, _)| *mark <= taken).is_some() {}
+        let confirmed = if is_open { Mark::MAX } else { taken };
         while let Some((_, held)) = self.held.pop_front_if(|(mark, _)| *mark <= confirmed) {
             match held {
                 Held::Tally(to, tally) => parts.port.answer(to, tally),
@@ -88,8 +92,11 @@ impl Fence {
                 }
                 Held::Reply(id, reply) => match self.passed.remove(&id).zip(follower.as_mut()) {
                     Some(((theirs, collects), follower)) => {
-                        let collected = reply.iter().filter(|_| collects).flat_map(|served| &served.keys);
-                        self.handing_over.extend(collected.map(|(id, _)| *id));
+                        let ids = reply.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
+                        match collects {
+                            true => self.handing_over.extend(ids),
+                            false => self.issuing.extend(ids.map(|id| (follower.mark(), id))),
+                        }
                         follower.push(&mut parts.port, Order::Reply(theirs, reply));
                     }
                     None => self.for_node.extend(Call::unsent(&reply)),

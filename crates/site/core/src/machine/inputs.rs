@@ -5,7 +5,7 @@ use super::messages::Call;
 use super::parts::Parts;
 use super::{Machine, State};
 use crate::wire::{MachineMessage, Packet};
-use crate::{Input, Node, NodeId, Side};
+use crate::{Input, NodeId, Side};
 
 impl Machine {
     pub(super) fn give(&mut self, input: Input) {
@@ -81,9 +81,6 @@ impl Machine {
             Some(Ok(MachineMessage::Who { has_copy })) => {
                 if has_copy {
                     replaced.on_copy_seen(port.time());
-                    if let State::Active(active) = &mut self.state {
-                        active.node.iter_mut().for_each(Node::on_copy_seen);
-                    }
                 }
                 self.announce(from);
             }

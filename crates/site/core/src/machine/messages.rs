@@ -130,7 +130,7 @@ impl Call {
         }
     }
 
-    /// Tells the node that the keys of a collection will not reach the slave.
+    /// Tells the node that these keys will not reach their caller.
     pub fn unsent(reply: &Result<Served, Denied>) -> Option<Self> {
         let ids = reply.as_ref().ok()?.keys.iter().map(|(id, _)| *id).collect();
         Some(Self::Replied { ids, progress: Progress::Unsent })

@@ -58,8 +58,6 @@ pub struct Machine {
     /// When it could last serve calls, and when it last had cover.
     served_at: Micros,
     covered_at: Micros,
-    /// Until then, a call may be waiting that came while no node ran.
-    times_calls_until: Micros,
     takeovers: u64,
 }
 
@@ -104,14 +102,7 @@ impl Machine {
             Node::new(parts.port.config.clone(), stored, (parts.entropy)(), now)?;
             State::Waiting(waiting)
         };
-        Ok(Self {
-            parts,
-            state,
-            served_at: now.micros,
-            covered_at: now.micros,
-            times_calls_until: 0,
-            takeovers: 0,
-        })
+        Ok(Self { parts, state, served_at: now.micros, covered_at: now.micros, takeovers: 0 })
     }
 
     /// Takes one event. Call [`poll`](Self::poll) after one or several.

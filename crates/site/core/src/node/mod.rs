@@ -19,11 +19,7 @@ use crate::{
 };
 
 const TICK: Micros = 200 * MILLISECOND;
-/// A driver that leaves the node alone for this long has been held up.
-const HELD_UP: Micros = TICK + 100 * MILLISECOND;
 const EXPIRE_EVERY: Micros = SECOND;
-/// News of a second copy comes several times in this long, while it runs.
-const COPY_NEWS_LASTS: Micros = SECOND;
 
 /// One run of one node. The [crate's page](crate) shows how to drive it.
 pub struct Node {
@@ -190,16 +186,6 @@ impl Node {
         }
     }
 
-    /// No reply can leave the machine at present, which to applications is like a pause.
-    pub(crate) fn on_fenced(&mut self, now: Now) {
-        self.env.resumed_at = now.micros;
-    }
-
-    /// A peer says that an earlier process of this node is running.
-    pub(crate) fn on_copy_seen(&mut self) {
-        self.env.copy_may_run_until = Some(self.env.now + COPY_NEWS_LASTS);
-    }
-
     pub(crate) fn uncommitted_audit(&self) -> &[crate::AuditEntry] {
         self.env.journal.uncommitted_audit()
     }
@@ -229,9 +215,6 @@ impl Node {
     }
 
     fn set_time(&mut self, now: Now) {
-        if now.micros >= self.env.now + HELD_UP {
-            self.env.resumed_at = now.micros;
-        }
         self.env.now = self.env.now.max(now.micros);
         self.env.unix_ms = now.unix_ms;
     }

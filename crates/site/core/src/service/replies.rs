@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::stock::{Ending, Order, Stocks};
-use crate::{AppName, IssueRequest, KeyId, Output, Refusal, Served};
+use crate::stock::{Order, Stocks};
+use crate::{AppName, IssueRequest, KeyId, Output, Progress, Refusal, Served};
 
 struct Held {
     order: Order,
@@ -43,11 +43,7 @@ impl Replies {
                 Ok(served) => reply(env, &order, served),
                 Err(served) if !env.reached(order.deadline) => self.held.push(Held { order, ids, served }),
                 Err(_) => {
-                    // Only a retry could ever learn these IDs, and until they end they fill the quota.
-                    if order.request.retry.is_none() {
-                        let stock = order.request.stock_at(env.me());
-                        ids.into_iter().for_each(|id| stocks.finish(env, stock, id, Ending::Expired));
-                    }
+                    stocks.on_replied(env, &ids, Progress::Unsent);
                     env.refuse(order.id, Refusal::Overloaded);
                 }
             }

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::ledger::{Ending, ReadyKey, Replay, StoredKey, TagKey};
+use super::ledger::{ReadyKey, Replay, StoredKey, TagKey};
 use super::{Order, Stocks};
 use crate::env::Env;
-use crate::wire::StockId;
 use crate::{AppName, FullQuota, KeyId, RetryToken};
 
 pub(crate) enum Quota {
@@ -65,9 +64,5 @@ impl Stocks {
         let (stored, ready) = (0..order.request.count).map(make).unzip();
         let bound = self.common.ledger.bind(env, stock, stored, ());
         self.common.fill(env, order, ready, &bound);
-    }
-
-    pub fn finish(&mut self, env: &mut Env, stock: StockId, id: KeyId, ending: Ending) {
-        self.common.ledger.finish(env, stock, id.untagged(), ending);
     }
 }

@@ -27,7 +27,7 @@ pub(crate) use context::{Order, StockEvent};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
 use ledger::Ledger;
-pub(crate) use ledger::{Ending, Replay};
+pub(crate) use ledger::Replay;
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};

@@ -22,7 +22,7 @@ pub enum KeyRequest {
     Collect(CollectRequest),
 }
 
-/// Collected keys come with a receipt, which tells the core how far their reply gets.
+/// Keys come with a receipt, which tells the core how far their reply gets.
 pub type Answer = Result<(Served, Option<Receipt>), Denied>;
 
 pub(super) enum Event {

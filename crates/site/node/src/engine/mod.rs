@@ -144,7 +144,6 @@ impl Engine {
                 self.machine.poll(now, &mut actions);
             }
             actions.drain(..).for_each(|action| self.act(now.micros, action));
-            self.calls.refuse_overdue(now.micros);
             self.stock_queries.answer(now.micros, &self.machine);
 
             let stop_at = self.stop_at.filter(|_| !self.committing);
@@ -155,8 +154,7 @@ impl Engine {
             }
 
             // Moving a timer earlier costs a system call, and waking early only an empty turn.
-            let wake_at =
-                self.machine.wake_at().min(self.calls.deadline()).min(stop_at).min(now.micros + 60 * SECOND);
+            let wake_at = self.machine.wake_at().min(stop_at).min(now.micros + 60 * SECOND);
             let wake_at = self.started + Duration::from_micros(wake_at);
             if timer.is_elapsed() || wake_at < timer.deadline() {
                 timer.as_mut().reset(wake_at);

@@ -1,4 +1,4 @@
-//! Tells the core how far a reply with collected keys has got.
+//! Tells the core how far a reply with keys has got.
 
 use keybraid_core::Progress;
 

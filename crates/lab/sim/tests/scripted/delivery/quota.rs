@@ -1,7 +1,7 @@
 //! Whom uncollected keys hold up.
 
-use keybraid_core::{AlarmKind, Limits, Refusal, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Fault};
+use keybraid_core::{AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
 
@@ -93,5 +93,43 @@ fn abandoned_keys_leave_the_quota_once_a_later_one_is_collected_and_are_never_ev
         net.rekey(&to_slave(1, node, 10));
         abandoned.iter().for_each(|keys| assert!(net.collect(&one, keys).is_ok()));
         net.rekey(&one);
+    }
+}
+
+#[test]
+fn keys_whose_reply_was_never_written_are_erased_unless_a_retry_may_want_them() {
+    for (node, retry) in [(A, None), (B, None), (B, Some([1; 16]))] {
+        let (mut net, pair) = (with_quota(10), to_slave(0, node, 10));
+        let lost = pair.clone().with(|request| request.retry = retry);
+        assert!(net.call(A, Request::Issue(lost.request), Delivery::Broken).is_none());
+        net.wait(MILLISECOND);
+        assert_eq!(net.status(A).uncollected_keys, if retry.is_some() { 10 } else { 0 });
+        net.rekey(&pair);
+    }
+}
+
+/// The standby passes a call on and stops. The node issues the keys, and no master ever sees them.
+#[test]
+fn calls_through_a_standby_that_stalls_do_not_lock_their_pair_out() {
+    for (stall, is_told) in [(Fault::Pause(A), true), (Fault::Cut(A, Cut::Everyone), false)] {
+        let (mut net, pair) = (with_quota(10), to_slave(0, B, 10));
+        net.world().add_standby(A);
+        let (second, mut lost) = (MachineId { node: A, side: Side::Second }, 0);
+        for after in (0..600).step_by(50) {
+            net.wait(3 * SECOND);
+            net.rekey(&pair);
+            let id = net.world().call_machine(second, Request::Issue(pair.request.clone()), Delivery::Whole);
+            net.wait(after);
+            let stall = net.begin(stall.clone().at(Which::Side(Side::Second)));
+            net.wait(SECOND);
+            net.end(stall);
+            match net.finish_asking(&pair, id).unwrap() {
+                Ok(keys) => assert!(net.collect(&pair, &keys).is_ok()),
+                Err(_) => lost += 1,
+            }
+        }
+        // Keys are erased only on the standby's word that nobody had them.
+        net.wait(3 * SECOND);
+        assert!(lost > 0 && (net.status(A).uncollected_keys == 0) == is_told);
     }
 }

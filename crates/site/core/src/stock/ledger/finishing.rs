@@ -47,13 +47,22 @@ impl Ledger {
         served
     }
 
-    /// How far one reply to a slave has got.
+    /// How far one reply has got.
     pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
         let (mut written, mut newest) = (Vec::new(), None);
         for untagged in ids.iter().map(|id| id.untagged()) {
             let Some(stock) = self.locate(env.me(), untagged) else { continue };
             let HeldKey { stored, state, .. } = self.get_mut(stock, untagged).expect("it was just located");
             match (progress, *state) {
+                // No slave has asked for it, so the reply was its master's. Only a retry could learn its ID now.
+                (Progress::Unsent, State::Fresh)
+                    if stored.issued.as_ref().is_some_and(|key| key.retry.is_none()) =>
+                {
+                    self.finish(env, stock, untagged, Ending::Expired)
+                }
+                (Progress::Unsent | Progress::Unknown, State::Fresh) => {
+                    stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued))
+                }
                 (Progress::Read, State::Written(reply)) if reply.token.is_some() => {
                     *state = State::Read(reply)
                 }
@@ -61,8 +70,10 @@ impl Ledger {
                 (Progress::Written, State::Sending(_)) if planted::has(Bug::TakeWrittenAsRead) => {
                     self.finish(env, stock, untagged, Ending::Collected)
                 }
-                (Progress::Unsent, State::Sending(_)) if !stored.is_handed_over => *state = State::InDoubt,
-                (Progress::Written | Progress::Unsent, State::Sending(reply)) => {
+                (Progress::Unsent | Progress::Unknown, State::Sending(_)) if !stored.is_handed_over => {
+                    *state = State::InDoubt
+                }
+                (Progress::Written | Progress::Unsent | Progress::Unknown, State::Sending(reply)) => {
                     *state = State::Written(reply);
                     written.extend(stored.issued.clone());
                     if !stored.is_handed_over {

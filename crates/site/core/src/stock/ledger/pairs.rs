@@ -1,7 +1,8 @@
 //! What a master's node keeps for each pair: its last ID, and its quota of uncollected keys.
 //!
 //! A reply that its master never read looks just like one that it did, so such keys live out their lifetime.
-//! They leave the quota once the slave has **passed** them, by collecting a later one.
+//! They leave the quota once the slave has **passed** them, by collecting a later one. So do those in a reply
+//! that may never have been written, or a pair could fill its quota with no later key to collect.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,6 +91,14 @@ impl Pairs {
         master.uncollected += 1;
         pair.awaited.insert(issued.id);
         (pair.last_issued, pair.last_issued_at) = (pair.last_issued.max(issued.id.untagged()), now);
+    }
+
+    pub(super) fn pass(&mut self, issued: &Issued) {
+        if let Some(pair) =
+            self.0.get_mut(&issued.master).and_then(|master| master.by_slave.get_mut(&issued.slave))
+        {
+            pair.passed.extend(pair.awaited.take(&issued.id));
+        }
     }
 
     /// Returns whether the key was counted.
