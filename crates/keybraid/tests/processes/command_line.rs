@@ -45,3 +45,14 @@ fn a_command_finishes_when_nobody_reads_its_output() {
     }
     App::enrolled(&deployed.dir, "carol");
 }
+
+#[test]
+fn admin_lists_its_commands_under_headings() {
+    let help = keybraid(&["admin", "--help"]).succeeds().stdout;
+    let under = |heading| help.split(heading).nth(1).unwrap().split("\n\n").next().unwrap();
+    assert!(
+        under("\nApplications:").contains("  revoke ") && under("\nCAs:").contains("  trust-ca "),
+        "{help}"
+    );
+    assert!(under("\nOptions:").contains("--dir") && !help.contains("Commands:"), "{help}");
+}

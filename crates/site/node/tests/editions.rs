@@ -44,3 +44,13 @@ fn settling_with_a_revoked_operators_edition_takes_nothing_from_it() {
     assert!(settled.supersedes(&made_up) && settled.supersedes(&second));
     assert_eq!((settled.number(), settled.history.len()), (3, 3));
 }
+
+#[test]
+fn whoever_passes_an_edition_on_cannot_change_its_signers_chain() {
+    let edition = after(&[], &operator("ann"), &Revocations::default());
+    let another_ca = serde_json::to_string(&Authority::create("revoked").unwrap().pem().cert).unwrap();
+    let end = r#"-----END CERTIFICATE-----\n""#;
+    let longer = edition.to_text().replace(end, &format!("{}{}", &end[..end.len() - 1], &another_ca[1..]));
+    assert!(Edition::parse(&edition.to_text()).is_ok());
+    assert!(Edition::parse(&longer).unwrap_err().to_string().contains("its certificates are not those"));
+}

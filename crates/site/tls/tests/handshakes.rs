@@ -224,3 +224,55 @@ fn files_survive_windows_and_mistakes_are_named() {
     assert!(Trust::load([&key]).unwrap_err().to_string().contains("no PEM certificate"));
     assert!(Authority::from_pem(alice).is_err());
 }
+
+/// Signed by itself, with the common name `kme-1`.
+fn device(alternative_names: &[&str], hours: [i64; 2]) -> Pem {
+    let names: Vec<_> = alternative_names.iter().map(ToString::to_string).collect();
+    let (key, mut params) = (KeyPair::generate().unwrap(), CertificateParams::new(names).unwrap());
+    params.distinguished_name.push(DnType::CommonName, "kme-1");
+    [params.not_before, params.not_after] =
+        hours.map(|hours| time::OffsetDateTime::now_utc() + time::Duration::hours(hours));
+    Pem { cert: params.self_signed(&key).unwrap().pem(), key: key.serialize_pem().into() }
+}
+
+#[test]
+fn a_pinned_device_must_be_in_date_and_its_alternative_names_overrule_its_common_name() {
+    let (ca, trust) = network();
+    let call = |host, device: Pem| {
+        let pinned = Trust::from_pem(&device.cert).unwrap();
+        let client = api_client(&issue(&ca, Role::Node, "a"), &pinned, Role::Device).unwrap();
+        handshake(client, host, api_server(&device.credentials().unwrap(), &trust).unwrap()).is_ok()
+    };
+    assert!(call("kme-1", device(&[], [-1, 1])) && call("kme-2", device(&["kme-2"], [-1, 1])));
+    assert!(!call("kme-1", device(&[], [-2, -1])) && !call("kme-1", device(&[], [1, 2])));
+    assert!(!call("kme-1", device(&["kme-2"], [-1, 1])));
+}
+
+#[test]
+fn a_certificate_for_an_hour_is_due_in_its_last_twenty_minutes() {
+    let brief = Certificate::all_in(&device(&[], [0, 1]).cert).unwrap().remove(0);
+    assert!((1199..=1200).contains(&(brief.not_after_unix_s - brief.due_unix_s())));
+}
+
+#[test]
+fn a_ca_for_applications_certifies_no_server_even_by_way_of_a_wider_ca() {
+    let root = foreign(&[(DnType::CommonName, "Root")], true, None);
+    let desks = foreign(&[(DnType::CommonName, "Desks")], true, Some(&root));
+    let wide = Trust::from_pem(&(root.cert.clone() + &desks.cert)).unwrap();
+    let limits = [(wide.authorities()[1].key_id.clone(), [Role::Application].into())];
+    let narrow = Trust::from_pem(&wide.limited(limits.into()).unwrap().to_pem()).unwrap();
+
+    let mut unmarked = foreign(&[(DnType::CommonName, "kme-1")], false, Some(&desks));
+    unmarked.cert += &desks.cert;
+    let operator = issue(&Authority::from_pem(desks).unwrap(), Role::Operator, "olga");
+    let own = issue(&Authority::from_pem(root).unwrap(), Role::Node, "a");
+    for (trust, is_wide) in [(&wide, true), (&narrow, false)] {
+        let server = api_server(&unmarked.credentials().unwrap(), trust).unwrap();
+        assert_eq!(
+            handshake(api_client(&own, trust, Role::Device).unwrap(), "kme-1", server).is_ok(),
+            is_wide
+        );
+        assert_eq!(trust.accepts(&operator.identity), is_wide);
+        assert!(trust.accepts(&unmarked.credentials().unwrap().identity));
+    }
+}

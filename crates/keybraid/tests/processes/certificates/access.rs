@@ -32,7 +32,7 @@ fn twin_of(pem: &Pem) -> Credentials {
 }
 
 /// A connection to `west` as another node, if `west` greets it.
-async fn greeted(net: &Net, own: &Credentials) -> Option<impl AsyncReadExt + Unpin + use<>> {
+pub async fn greeted(net: &Net, own: &Credentials) -> Option<impl AsyncReadExt + Unpin + use<>> {
     let tls = peer_client(own, &Trust::load([net.layout().ca()]).unwrap(), "west").unwrap();
     let socket = TcpStream::connect(&net.cluster.operator().unwrap().map.nodes[0].address).await.unwrap();
     let host = ServerName::try_from("localhost").unwrap();

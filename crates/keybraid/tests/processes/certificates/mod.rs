@@ -2,8 +2,10 @@
 
 mod access;
 mod bank;
+mod in_use;
 mod outside;
 mod rollout;
+mod trusted;
 
 use keybraid_cluster::{IdentityFiles, Issuer, Options};
 use keybraid_etsi::Request;
