@@ -25,7 +25,7 @@ pub struct Target {
     pub test_inputs: u32,
 }
 
-pub const TARGETS: [Target; 37] = [
+pub const TARGETS: [Target; 38] = [
     protocol::FORGED_PACKETS,
     protocol::FAULTY_PEER,
     protocol::STORED_RECORDS,
@@ -48,6 +48,7 @@ pub const TARGETS: [Target; 37] = [
     certificates::CERTIFICATE,
     certificates::IDENTITY_FILE,
     certificates::CA_FILE,
+    certificates::CA_TERMS,
     certificates::SIGNING_REQUEST,
     files::NETWORK_FILE,
     files::SCENARIO_FILE,

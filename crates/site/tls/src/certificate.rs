@@ -54,9 +54,7 @@ impl Certificate {
 
     /// Every certificate in a PEM file, and never none. Keys and other text are passed over.
     pub fn all_in(pem: &str) -> Result<Vec<Self>, Error> {
-        let read = |der: Result<CertificateDer, _>| Self::from_der(&der.map_err(formats::damaged)?);
-        let all: Vec<_> =
-            CertificateDer::pem_slice_iter(pem.as_bytes()).map(read).collect::<Result<_, _>>()?;
+        let all: Vec<_> = Self::each_in(pem).collect::<Result<_, _>>()?;
         if all.len() > MAX_IN_FILE {
             return Err(Error::invalid(format!("a file may hold {MAX_IN_FILE} certificates at most")));
         }
@@ -67,6 +65,11 @@ impl Certificate {
             )));
         }
         if all.is_empty() { Err(formats::no_certificate(pem)) } else { Ok(all) }
+    }
+
+    pub(crate) fn each_in(pem: &str) -> impl Iterator<Item = Result<Self, Error>> {
+        CertificateDer::pem_slice_iter(pem.as_bytes())
+            .map(|der| Self::from_der(&der.map_err(formats::damaged)?))
     }
 
     pub fn to_pem(&self) -> String {
@@ -138,6 +141,13 @@ impl Certificate {
     fn is_signed_by(&self, ca: &Self) -> bool {
         let ca = ca.parsed();
         der::is_signed_by(&self.der, &ca).unwrap_or_else(|| path::is_named_by(&ca, &self.parsed()))
+    }
+
+    /// Whether it is for the same subject as `old`, and ends after it without beginning before it.
+    pub fn succeeds(&self, old: &Self) -> bool {
+        self.subject == old.subject
+            && self.not_before_unix_s >= old.not_before_unix_s
+            && self.not_after_unix_s > old.not_after_unix_s
     }
 
     /// Whether it has the name and key of `old`, and outlasts it.

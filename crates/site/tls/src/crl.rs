@@ -43,8 +43,9 @@ impl RevocationList {
         &self.issuer.1
     }
 
+    /// One whose signature cannot be checked goes by name: a list can only shut people out.
     pub fn is_from(&self, ca: &Certificate) -> bool {
-        self.issuer.0 == ca.subject && der::is_signed_by(&self.der, &ca.parsed()) == Some(true)
+        self.issuer.0 == ca.subject && der::is_signed_by(&self.der, &ca.parsed()) != Some(false)
     }
 
     pub fn revokes(&self, certificate: &Certificate, issuer: &Certificate) -> bool {

@@ -42,6 +42,9 @@ fn other_format(bytes: &[u8]) -> Option<(&'static str, &'static str)> {
                 _ if X509CertificationRequest::from_der(bytes).is_ok() => {
                     ("a signing request in DER", "openssl req -inform DER -in FILE -out NEW.pem")
                 }
+                _ if x509_parser::parse_x509_crl(bytes).is_ok() => {
+                    ("a CRL in DER", "openssl crl -inform DER -in FILE -out NEW.pem")
+                }
                 _ => ("DER, most likely a private key", "openssl pkey -inform DER -in FILE -out NEW.pem"),
             }
         }
@@ -72,6 +75,8 @@ pub(crate) fn no_certificate(pem: &str) -> Error {
         convert("PKCS#7", "openssl pkcs7 -in FILE -print_certs -out NEW.pem")
     } else if pem.contains("BEGIN TRUSTED CERTIFICATE") {
         convert("a certificate with OpenSSL's trust settings", "openssl x509 -in FILE -out NEW.pem")
+    } else if pem.contains("BEGIN X509 CRL") {
+        Error::invalid("this is a CRL alone. Put it in one file with its CA, and give that to `trust-ca`")
     } else if pem.contains("CERTIFICATE REQUEST") {
         Error::invalid("this is a signing request, not the certificate that a CA makes from it")
     } else {

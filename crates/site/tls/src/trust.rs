@@ -59,13 +59,10 @@ impl Trust {
     /// Every certificate, on the terms that [`to_pem`](Self::to_pem) has marked it with, and every CRL.
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
         let mut contents = Contents { lists: lists_in(pem)?, ..Contents::default() };
-        let texts = pem.split_inclusive("-----END CERTIFICATE-----");
-        let all = Certificate::all_in(pem)?;
-        // Or a mark could fall to another certificate than the one that it stands before.
-        if pem.matches("-----END CERTIFICATE-----").count() != all.len() {
-            return Err(Error::invalid("a PEM block is cut short or damaged"));
-        }
-        for (ca, text) in all.into_iter().zip(texts) {
+        // The whole file first, for its limits and for the words that name another format.
+        Certificate::all_in(pem)?;
+        for text in pem.split_inclusive("-----END CERTIFICATE-----") {
+            let Some(ca) = Certificate::each_in(text).next().transpose()? else { continue };
             if let Some((_, rest)) = text.split_once(ONLY_FOR) {
                 // A role that a later release has added is one that nobody has here.
                 let listed: Vec<_> = rest.lines().take(1).flat_map(|line| line.split([' ', ','])).collect();

@@ -222,6 +222,9 @@ fn files_survive_windows_and_mistakes_are_named() {
     let message = Credentials::load(&cert, &key).unwrap_err().to_string();
     assert!(message.contains("alice.key") && message.contains("does not belong"), "{message}");
     assert!(Trust::load([&key]).unwrap_err().to_string().contains("no PEM certificate"));
+    let struck_out: String = alice.cert.lines().map(|line| format!("# {line}\n")).collect();
+    let cas = Trust::from_pem(&windows(&(struck_out + &ca.pem().cert))).unwrap();
+    assert_eq!(cas.authorities(), trust.authorities());
     assert!(Authority::from_pem(alice).is_err());
 }
 

@@ -117,3 +117,26 @@ async fn a_certificate_whose_key_nobody_is_known_to_have_is_not_installed() {
     assert!(dir.join("nodes/east/node.key").exists() && dir.join("apps/bob.key").exists());
     bank.run(dir, "admin install-cert @bob.pem --yes").succeeds();
 }
+
+#[tokio::test]
+async fn a_certificate_for_a_device_is_replaced_only_by_one_that_is_not_older() {
+    let (deployed, bank) = (Deployed::bundle(), Bank::new());
+    let (dir, _running, machine) = (&deployed.dir, deployed.start_all(), deployed.machine("nodes/east"));
+    let bundle = dir.join("nodes/east");
+    let put = |folder: &std::path::Path, days| {
+        bank.issue("own", "issuing", "/CN=sae-east", &format!("{P256} {HOLDER}"), days);
+        bank.sh(&format!("cp own.pem own.key {}", folder.display()));
+        bank.sh("cat own.pem")
+    };
+    let settings = read_to_string(bundle.join("node.toml")).unwrap();
+    write(bundle.join("node.toml"), settings + "cert = 'own.pem'\nkey = 'own.key'\n").unwrap();
+    put(&bundle, 10);
+    deployed.sync().await;
+
+    let renewed = put(&machine, 20);
+    run_in(dir, "admin enrol carol --node west").succeeds();
+    assert_eq!(read_to_string(machine.join("own.pem")).unwrap(), renewed);
+    let latest = put(&bundle, 30);
+    deployed.sync().await;
+    assert_eq!(read_to_string(machine.join("own.pem")).unwrap(), latest);
+}

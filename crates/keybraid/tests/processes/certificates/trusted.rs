@@ -97,6 +97,7 @@ async fn a_crl_in_a_cas_file_is_obeyed_or_refused() {
     let mut open = at_west(net.dir(), lost.clone()).endpoint.connect().await.unwrap();
     assert_eq!(open.send(&Request::status("bob")).await.unwrap().status, 200);
 
+    bank.run(net.dir(), "admin revoke-cert @list.crl").fails(2, "this is a CRL alone");
     bank.run(net.dir(), "admin trust-ca @wrong.pem").fails(2, "no CA in this file signed the CRL");
     bank.run(net.dir(), "admin trust-ca @listed.pem").succeeds();
     assert!(open.send(&Request::status("bob")).await.is_err());

@@ -1,6 +1,6 @@
 //! Reads a node's files, each from an [`Update`] if it is there, and otherwise from the disk.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -97,6 +97,22 @@ impl<'a> Files<'a> {
         pem.credentials().with_context(|| format!("{} with {}", cert.0.display(), key.0.display()))
     }
 
+    /// Whether the disk has a later certificate for a device than the one that was `sent`. Every change
+    /// sends the operator's copy, and a device's CA often renews on the machine itself.
+    fn is_renewed_here(
+        &self,
+        [cert, key]: [&Path; 2],
+        sent: Option<&str>,
+        revoked: &BTreeSet<String>,
+    ) -> bool {
+        let sent = sent.and_then(|text| Identity::from_pem(without_bom(text)).ok());
+        sent.is_some_and(|sent| {
+            Credentials::load(&self.folder.join(cert), &self.folder.join(key)).is_ok_and(|here| {
+                here.identity.certificate().succeeds(sent.certificate()) && !here.identity.is_revoked(revoked)
+            })
+        })
+    }
+
     pub fn device(
         &mut self,
         settings: &DeviceSettings,
@@ -119,6 +135,9 @@ impl<'a> Files<'a> {
             None => (trust.0.clone(), trust.1.to_owned()),
         };
         let credentials = match (&settings.cert, &settings.key) {
+            (Some(cert), Some(key)) if self.is_renewed_here([cert, key], new(cert), trust.revoked()) => {
+                self.credentials([(cert, None), (key, None)])?
+            }
             (Some(cert), Some(key)) => self.credentials([(cert, new(cert)), (key, new(key))])?,
             (None, None) => own.clone(),
             _ => anyhow::bail!("`cert` and `key` go together"),
