@@ -46,3 +46,44 @@ are also taken out of the trusted set.
 A timer for each connection would need the chain that was really verified, which rustls does not hand back; the chain that is
 shown may hold expired extras, and lacks the trusted CA. So once a second a node compares each connection's dates, and its CAs',
 with the time since it last looked, and verifies again only when one fell in that time.
+
+## Checking a chain as OpenSSL does
+
+Chains that `openssl verify` refuses got 200: a sub-CA under a path length of 0, a name outside the root's constraint, an issuing CA
+limited to `serverAuth`. webpki's source shows why. A trust anchor is only a name, a key and its name constraints, so nothing else of the
+trusted CA is read, and nothing at all of the CAs above it. It also ignores key usage, key identifiers, and names in the subject, which is where an SAE ID is.
+
+| Option | Why not, or why |
+|---|---|
+| Link OpenSSL | Exact, but a second cryptographic library in every node. Not built. |
+| Make the root the anchor, and require the named CA on the path | webpki then checks the named CA, but still not the root. It fails where the file has no root. Not built. |
+| webpki finds the path and checks signatures, and its `verify_path` hook checks the rest up to the root | Chosen. The hook also carries roles and CRLs, and webpki tries another path when one is turned down. |
+
+Hand-written checks need an outside judge. `tests/side_by_side.rs` generates chains and asks both, in both directions. Of the first 4,000, none was
+accepted that OpenSSL 3.0 refuses. Two were refused wrongly: OpenSSL compares names without regard to case or spacing when it asks whether a CA issued itself.
+@TALLY@
+
+webpki refuses every name that a URI, email or directory-name constraint touches, so such a CA was accepted and then certified nobody. Those constraints are
+now taken off the anchor and applied in the hook. They cannot be taken off a CA that the caller shows.
+
+CRLs could have been refused in words. But a device's CA file that already held one would then have kept its node from starting after an upgrade. webpki's
+own reader refuses version 1, which `openssl ca -gencrl` writes by default, so the serial numbers are read with x509-parser.
+
+Issuers were found by name, so of two roots with one name the first in the file stood for both. They are now found by signature.
+
+## What a further CA may certify
+
+Its roles are another comment in `ca.pem`. A member of the map would not have reached link simulators or clients, and a higher edition format would have stopped old nodes from taking
+any edition during the upgrade. The cost: a node enforces the limit only once it is upgraded. In an older directory, such a CA is narrowed at the next change to the roles that it is seen to be used for.
+
+A server is checked against the role that it is taken in, not the one in its certificate: an unmarked certificate counts as an application's, and could otherwise have posed as a device.
+
+## Whose certificate is the newer
+
+Every change sent a node the directory's certificate if its own differed, which undid a renewal made on the machine. Comparing dates fails, since our CA dates certificates a day back and
+others do not. So the directory lists those that it has known, and takes in one that it has not. That also lets `replace` revoke it. A device's client certificates all come from one outside CA, so dates do for those.
+
+## Whom a change of CA cuts off
+
+The directory held new certificates for everyone, and so saw no reason to keep the old CA while applications still called with old ones. Requiring each to be seen with a new certificate
+would let one idle application block the change for ever. So nodes remember the CA of each caller's latest connection, and only what is seen stops it.

@@ -28,6 +28,7 @@ pub struct Config {
     #[serde(deserialize_with = "positive")]
     pub store_s: f64,
     /// Serve keys of one size, as real devices do.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub devices: Option<DeviceSizes>,
     /// Behave like the least helpful real devices.
     pub awkward: bool,
