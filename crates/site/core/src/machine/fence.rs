@@ -95,7 +95,7 @@ impl Fence {
                         let ids = reply.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
                         match collects {
                             true => self.handing_over.extend(ids),
-                            false => self.issuing.extend(ids.map(|id| (follower.mark(), id))),
+                            false => self.issuing.extend(ids.map(|id| (follower.sent + 1, id))),
                         }
                         follower.push(&mut parts.port, Order::Reply(theirs, reply));
                     }

@@ -44,7 +44,7 @@ pub(super) struct Follower {
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
     pub is_covered: bool,
-    sent: Mark,
+    pub sent: Mark,
     received: u64,
     /// How many of the next commit's audit entries it has.
     audited: usize,
