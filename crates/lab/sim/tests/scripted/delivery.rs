@@ -1,5 +1,6 @@
 //! What applications are promised about each key.
 
+mod absence;
 mod quota;
 mod rate;
 mod released;

@@ -18,12 +18,11 @@ use crate::pool::Ruling;
 use crate::wire::{
     Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
-use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
 const BAD_FRAME_ALARM: Micros = 5 * SECOND;
-const ASK_SPACING: Micros = 30 * MILLISECOND;
 
 enum Role {
     Source(Box<Source>),
@@ -84,8 +83,7 @@ impl End {
 
     /// Returns whether to wait for a count of collected keys that is no older than `since`.
     pub fn recount(&mut self, env: &mut Env, since: Micros) -> bool {
-        self.connect(env);
-        self.ledger_sync.recount(env.now, since, &mut self.shared)
+        !self.is_current(env, since) && self.ledger_sync.is_answer_due(env.now, since)
     }
 
     pub fn expect(&mut self, env: &mut Env) {
@@ -102,15 +100,9 @@ impl End {
         }
     }
 
-    /// Whether the peer has spoken since then, in a session whose ledgers are compared. If not, it is asked to.
-    pub fn is_in_step_since(&mut self, env: &mut Env, since: Micros) -> bool {
-        let channel = &mut self.shared.channel;
-        let is_in_step =
-            channel.is_open() && self.ledger_sync.is_in_step() && channel.liveness.heard >= since;
-        if !is_in_step {
-            channel.probe_every(env, ASK_SPACING);
-        }
-        is_in_step
+    /// Whether this node has heard all that the peer had done by then. If not, it asks.
+    pub fn is_current(&mut self, env: &mut Env, since: Micros) -> bool {
+        self.ledger_sync.is_current(env, since, &mut self.shared)
     }
 
     /// Returns false if a session must open first.

@@ -89,7 +89,7 @@ impl Stocks {
         inbound.source != env.me()
             && self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
             && !env.is_retired(inbound.source)
-            && !self.table.activate(env, inbound).is_in_step_since(env, since)
+            && !self.table.activate(env, inbound).is_current(env, since)
     }
 
     fn seek_at_former_homes(&mut self, env: &mut Env, claim: KeyClaim) -> Denied {

@@ -15,6 +15,7 @@ use crate::{KeyId, MILLISECOND, Micros};
 const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 /// This many are reported without delay.
 const REPORT_BATCH: usize = 256;
+const ASK_SPACING: Micros = 30 * MILLISECOND;
 const IDS_PER_REPORT: usize = 16_384;
 /// A destination that takes longer over a recount leaves the source to go by the count that it has.
 const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
@@ -34,7 +35,7 @@ pub(super) struct LedgerSync {
     pub restoring: Restoring,
     session: Session,
     report_at: Option<Micros>,
-    /// When the source asked for the recount that it awaits, and for the last one that it got.
+    /// When this node asked for the recount that it awaits, and for the last one that it got.
     recounting_since: Option<Micros>,
     recounted_as_of: Option<Micros>,
 }
@@ -74,19 +75,23 @@ impl LedgerSync {
         }
     }
 
-    /// Returns whether to wait for a count of collected keys that is no older than `since`.
-    pub fn recount(&mut self, now: Micros, since: Micros, shared: &mut Shared) -> bool {
-        if !self.is_in_step() {
-            return now < since + RECOUNT_WITHIN;
-        }
+    /// Whether the other node has answered a question that was put no earlier than `since`. If not, it is asked.
+    /// Nothing else that it says is sure to be as recent, since it may have lain unread through a pause.
+    pub fn is_current(&mut self, env: &mut Env, since: Micros, shared: &mut Shared) -> bool {
         if self.recounted_as_of >= Some(since) {
-            return false;
+            return true;
         }
-        let asked_at = *self.recounting_since.get_or_insert_with(|| {
+        if self.is_in_step() && self.recounting_since.is_none() {
+            self.recounting_since = Some(env.now);
             shared.send(StockMessage::Recount);
-            now
-        });
-        now < asked_at.min(since) + RECOUNT_WITHIN
+        }
+        shared.channel.probe_every(env, ASK_SPACING);
+        false
+    }
+
+    /// Whether a call that came at `since` should still wait for that answer.
+    pub fn is_answer_due(&self, now: Micros, since: Micros) -> bool {
+        now < self.recounting_since.map_or(since, |asked_at| asked_at.min(since)) + RECOUNT_WITHIN
     }
 
     pub fn on_recount(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
