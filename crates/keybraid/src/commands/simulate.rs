@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use indicatif::{ProgressBar, ProgressStyle};
-use keybraid_core::{SECOND, Tuning};
+use keybraid_core::{Limits, SECOND, Tuning};
 use keybraid_sim::micros;
 use keybraid_sim::scenario::{Settings, simulate};
 use keybraid_sim::world::Noise;
@@ -23,6 +23,9 @@ pub struct Args {
     /// How long a `machine-isolate` takes to part the machine from every other
     #[arg(long, default_value_t = 0.0, value_name = "MS", value_parser = within(0.0, 60_000.0))]
     spread_ms: f64,
+    /// How many seconds of its own rate each link may hold in reserve
+    #[arg(long, default_value_t = Limits::default().reserve_s, value_name = "SECONDS")]
+    reserve_s: u64,
     /// Change one of routing's tuning values at every node. A wrong name lists them all
     #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',', value_parser = tuning_value)]
     tune: Vec<(String, f32)>,
@@ -81,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         tuning.set(name, *value).map_err(|cause| anyhow!("--tune: {cause}"))?;
     }
     let settings = Settings {
-        tuning,
+        limits: Limits { tuning, reserve_s: args.reserve_s, ..Limits::default() },
         sync_time: micros(args.sync_ms / 1000.0),
         noise: Noise { loss, duplicate, reorder, replay, forge },
         isolation_spreads: micros(args.spread_ms / 1000.0),

@@ -8,7 +8,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use keybraid_check::{Checker, LATE_MS, Options, Report, ViolationKind};
-use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND, Tuning};
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::{Disk, FaultKind, Scenario, Target};
 use serde::Serialize;
 
@@ -30,7 +30,7 @@ const READ_DEVICES_EVERY: Micros = LATE_MS as Micros * MILLISECOND;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub sync_time: Micros,
-    pub tuning: &'static Tuning,
+    pub limits: Limits,
     /// Applies throughout.
     pub noise: Noise,
     /// How long an isolation takes to part a machine from every other.
@@ -48,7 +48,7 @@ impl Default for Settings {
         let (history, levels_every, trace) = (None, None, None);
         Self {
             sync_time: DEFAULT_SYNC,
-            tuning: &Tuning::USUAL,
+            limits: Limits::default(),
             noise: Noise::default(),
             isolation_spreads: 0,
             history,
@@ -97,7 +97,7 @@ pub fn simulate(
     if let Some(path) = &settings.history {
         checker.write_history(path)?;
     }
-    let mut world = World::new(scenario, Limits { tuning: settings.tuning, ..Limits::default() });
+    let mut world = World::new(scenario, settings.limits);
     (world.sync_time, world.trace) = (settings.sync_time, settings.trace);
     if settings.noise != Noise::default() {
         world.begin(Fault::Noise(settings.noise));
