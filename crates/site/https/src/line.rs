@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
@@ -35,6 +35,8 @@ pub struct Backlog {
     pub persistence: f32,
 }
 
+pub(crate) type Pace = dyn Fn() -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync;
+
 #[derive(Default)]
 pub(crate) struct Line {
     state: Mutex<State>,
@@ -42,6 +44,7 @@ pub(crate) struct Line {
     waited_us: AtomicU64,
     persistence: AtomicU32,
     has_joiners: Notify,
+    pub pace: OnceLock<Box<Pace>>,
     places: AtomicU64,
 }
 
@@ -60,7 +63,7 @@ struct State {
 impl Line {
     /// Calls those who wait. Nobody gets past a first round unless this is running.
     pub async fn run(self: Arc<Self>) -> Infallible {
-        let mut called = Vec::new();
+        let (mut called, mut unfinished) = (Vec::new(), None);
         loop {
             let Backlog { waited, persistence } = lock(&self.state).begin_round(&mut called);
             self.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
@@ -70,6 +73,11 @@ impl Line {
             } else {
                 called.drain(..).for_each(|place| place.call());
                 tokio::task::yield_now().await;
+                // One round may be unfinished, so that other threads have work meanwhile.
+                let this_round = self.pace.get().map(|pace| pace());
+                if let Some(last_round) = std::mem::replace(&mut unfinished, this_round) {
+                    last_round.await;
+                }
             }
         }
     }
@@ -185,7 +193,7 @@ impl Ticket {
 
 /// A stream whose reader waits in the line. Replies do not.
 pub(crate) struct Queued<'a, S> {
-    pub stream: S,
+    stream: S,
     ticket: &'a Ticket,
 }
 

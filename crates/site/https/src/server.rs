@@ -91,6 +91,15 @@ impl Server {
         self.0.on_caller.get_or_init(|| Box::new(handler));
     }
 
+    /// Has requests read no faster than the handler's own queue takes them, so that they wait where their
+    /// [`Backlog`](crate::Backlog) shows it. A future from `taken` ends when all that was queued before it has been taken.
+    pub fn pace_by<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        taken: impl Fn() -> F + Send + Sync + 'static,
+    ) {
+        self.0.line.pace.get_or_init(|| Box::new(move || Box::pin(taken())));
+    }
+
     /// Applies to new connections. Open ones carry on.
     pub fn set_tls(&self, tls: Arc<ServerConfig>) {
         *lock(&self.0.tls) = tls;

@@ -56,6 +56,8 @@ impl Api {
         let callers = Arc::<Callers>::default();
         let (noted, current) = (callers.clone(), config.clone());
         server.on_caller(move |caller| noted.note(caller, &Arc::clone(&current.borrow())));
+        let pacer = engine.clone();
+        server.pace_by(move || pacer.taken());
         let keys = KeyService::new(engine.clone(), config.clone(), audit.clone());
         let reconfigurer =
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);

@@ -34,6 +34,8 @@ pub(super) enum Event {
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
     DiskFailed(DiskFailure),
+    /// Dropped when it is taken.
+    Marker(oneshot::Sender<()>),
     Stop,
 }
 
@@ -70,6 +72,13 @@ impl EngineHandle {
     /// Also warns the core that a request for this stock is likely.
     pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
         self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.unwrap_or(0)
+    }
+
+    /// Ends once the engine has taken all that was sent to it before this call.
+    pub fn taken(&self) -> impl Future<Output = ()> + use<> {
+        let (marker, dropped) = oneshot::channel();
+        self.send(Event::Marker(marker));
+        async { _ = dropped.await }
     }
 
     pub async fn status(&self) -> Option<StatusReport> {

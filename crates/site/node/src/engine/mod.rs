@@ -41,6 +41,9 @@ const TURN_EVENTS: usize = 512;
 /// Long enough for a handover, and for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
 
+/// Waking early costs an empty turn. A timer is left to do so by this much, or a busy node would move it in every turn.
+const TIMER_SLACK: Duration = Duration::from_millis(10);
+
 pub struct Engine {
     machine: Machine,
     /// As they were after the last turn.
@@ -153,11 +156,11 @@ impl Engine {
                 return self.finish();
             }
 
-            // Moving a timer earlier costs a system call, and waking early only an empty turn.
             let wake_at = self.machine.wake_at().min(stop_at).min(now.micros + 60 * SECOND);
             let wake_at = self.started + Duration::from_micros(wake_at);
-            if timer.is_elapsed() || wake_at < timer.deadline() {
-                timer.as_mut().reset(wake_at);
+            if timer.is_elapsed() || wake_at < timer.deadline() || wake_at > timer.deadline() + TIMER_SLACK {
+                // A timer that is only reset to a later time still wakes its thread at the first.
+                timer.set(sleep_until(wake_at));
             }
         }
     }
@@ -205,6 +208,7 @@ impl Engine {
                 self.withdraw_revoked(now);
                 let _ = caller.send(());
             }
+            Event::Marker(marker) => drop(marker),
             Event::DiskFailed(error) => return Err(error),
             Event::Stop => {
                 self.machine.handle(now, MachineEvent::HandOver);
