@@ -49,6 +49,12 @@ tuning! {
     band_power = 0.7 in 0.1..=2.0;
     /// Critical stocks leave only this fraction of a floor, and it stays while a burst is awaited.
     firm_share = 0.15 in 0.0..=1.0;
+    /// Lower classes leave a link this many seconds of what critical stocks take from it.
+    critical_s = 4.0 in 0.0..=60.0;
+    /// Once it is widened they also leave this much of its own rate, for critical stocks that start then.
+    newcomer_s = 1.0 in 0.0..=60.0;
+    /// Bulk may draw a link this far below the most that it has held. The rest is kept for others.
+    bulk_window_s = 40.0 in 1.0..=3600.0;
     /// Beside higher classes, bulk leaves this many times their highest floor, so that a fresh block does
     /// not let it in while they are refused.
     bulk_gap = 1.75 in 0.0..=4.0;

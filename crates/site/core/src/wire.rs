@@ -167,7 +167,8 @@ pub enum LinkMessage {
     },
     /// The sender gives up its right to send under this pad.
     Give(Vec<Span>),
-    Gossip(Vec<LinkReport>),
+    /// The reports, and then each one's [`Terms::kept`], since the items of a list cannot grow.
+    Gossip(Vec<LinkReport>, Vec<u32>),
     /// Asks for every report that the other end has.
     AskGossip,
 }
@@ -215,6 +216,9 @@ pub struct Terms {
     pub widening_percent: u16,
     /// The shares of its rate that the critical and the normal class take, out of 255.
     pub taken: [u8; 2],
+    /// The bytes of its reserve that bulk must leave. [`LinkMessage::Gossip`] carries this apart.
+    #[serde(skip)]
+    pub kept: u32,
 }
 
 /// How a link's device releases key. For one that trickles, both numbers are small.

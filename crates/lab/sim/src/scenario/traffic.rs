@@ -114,7 +114,7 @@ fn packet_kind(packet: &Packet) -> Kind {
 
 fn message_kind(message: &Message) -> Kind {
     match message {
-        Message::Link(LinkMessage::Gossip(_)) => Kind::Gossip,
+        Message::Link(LinkMessage::Gossip(..)) => Kind::Gossip,
         Message::Link(LinkMessage::Give(_)) | Message::Pool(_) => Kind::Pool,
         Message::Link(_) => Kind::Intake,
         Message::Relay(RelayMessage::Frame(_)) => Kind::Frame,

@@ -58,7 +58,7 @@ pub(super) struct Gossip {
     leader: Word,
     follower: Word,
     /// The last level that was passed on whatever its reach.
-    level_sent_far: u32,
+    level_sent_far: [u32; 2],
     filling_until: Micros,
 }
 
@@ -73,7 +73,7 @@ impl Gossip {
             reported_at: 0,
             leader,
             follower,
-            level_sent_far: 0,
+            level_sent_far: [0; 2],
             filling_until: 0,
         }
     }
@@ -88,8 +88,7 @@ impl Gossip {
         let level = reading.level.unwrap_or(0);
         let has_filled = u64::from(level) > FILLED_GROWTH * u64::from(self.level);
         // An empty link's first key is worth telling at once: nothing can use it until then.
-        let has_moved =
-            (has_filled && now > self.reported_at) || self.is_outdated(level, reading.burst.bridge, now);
+        let has_moved = (has_filled && now > self.reported_at) || self.is_outdated(level, reading, now);
 
         let word = self.word_mut(me);
         let is_new_epoch = word.usable != usable || word.version == 0;
@@ -124,7 +123,7 @@ impl Gossip {
             (self.burst, self.terms) = (report.burst, report.terms);
             goes_far |= self.has_halved_or_doubled(link);
             if goes_far {
-                self.level_sent_far = self.level;
+                self.level_sent_far = views(self.level, self.terms);
             }
         }
         let reach = report.reach.saturating_sub(1);
@@ -149,8 +148,14 @@ impl Gossip {
         reports.into_iter().filter(|report| report.version > 0)
     }
 
-    fn is_outdated(&self, level: u32, bridge: u32, now: Micros) -> bool {
-        let has_moved = level.abs_diff(self.level) > self.level / LEVEL_STEP
+    fn is_outdated(
+        &self,
+        level: u32,
+        Reading { burst: Burst { bridge, .. }, terms, .. }: Reading,
+        now: Micros,
+    ) -> bool {
+        let mut pairs = views(level, terms).into_iter().zip(views(self.level, self.terms));
+        let has_moved = pairs.any(|(new, old)| new.abs_diff(old) > old / LEVEL_STEP)
             || (bridge == 0) != (self.burst.bridge == 0)
             || bridge.abs_diff(self.burst.bridge) > level / BRIDGE_STEP;
         now >= self.reported_at + if has_moved { REPORT_SPACING } else { REPORT_AT_LEAST }
@@ -158,8 +163,9 @@ impl Gossip {
 
     /// A second of the link's rate is allowed for, since a nearly empty link doubles all the time.
     fn has_halved_or_doubled(&self, link: &LinkSpec) -> bool {
-        let (low, high) = (self.level.min(self.level_sent_far), self.level.max(self.level_sent_far));
-        u64::from(high) > 2 * u64::from(low) + u64::from(link.bytes_per_s)
+        views(self.level, self.terms).into_iter().zip(self.level_sent_far).any(|(new, old)| {
+            u64::from(new.max(old)) > 2 * u64::from(new.min(old)) + u64::from(link.bytes_per_s)
+        })
     }
 
     fn report(&self, reporter: NodeId, reach: u8) -> LinkReport {
@@ -183,6 +189,11 @@ impl Gossip {
     fn word_mut(&mut self, end: NodeId) -> &mut Word {
         if end == self.ends.leader { &mut self.leader } else { &mut self.follower }
     }
+}
+
+/// A level as it matters to the higher classes, and to bulk.
+fn views(level: u32, terms: Terms) -> [u32; 2] {
+    [level, level.saturating_sub(terms.kept)]
 }
 
 /// An epoch is odd if the link is usable. Two runs of a node may pick the same one, and must then agree.

@@ -17,35 +17,52 @@ impl Quote<'_> {
     /// The bytes that a source must expect a shipment with this claim to leave on the link.
     pub(super) fn floor(&self, tuning: &Tuning, claim: Claim) -> u32 {
         let Claim::Share { priority, bytes_per_s, .. } = claim else { return 0 };
+        (self.kept_from(tuning, priority) + self.band(tuning, priority, bytes_per_s)) as u32
+    }
+
+    /// The key that the classes above this one have to themselves.
+    pub(super) fn kept_from(&self, tuning: &Tuning, priority: Priority) -> f32 {
+        let [critical, normal] = self.terms.taken.map(|taken| f32::from(taken) / 255.0);
+        let is_widened = (f32::from(self.terms.widening_percent) / 100.0).min(1.0);
+        let for_critical = critical * self.burst.bridge as f32
+            + (critical * tuning.critical_s + is_widened * tuning.newcomer_s) * self.second();
+        match priority {
+            Priority::Critical => 0.0,
+            Priority::Normal => for_critical,
+            Priority::Bulk => for_critical + normal * self.burst.bridge as f32 + self.terms.kept as f32,
+        }
+    }
+
+    /// What a stock that gets so many bytes a second leaves to those that get less.
+    fn band(&self, tuning: &Tuning, priority: Priority, bytes_per_s: u32) -> f32 {
         // Mostly a common measure, so that a stock has much the same floor on every link but a very slow one.
         let (rate, typical) = (self.spec.bytes_per_s.max(1) as f32, self.typical_bytes_per_s as f32);
         let measure = (typical * (rate / typical).sqrt().sqrt()).min(3.0 * rate);
         let own = tuning.band_s * (bytes_per_s as f32 / measure).powf(tuning.band_power).min(TOP);
-        let (top, [critical, normal]) = (tuning.band_s * TOP, self.terms.taken.map(f32::from));
-        // A class leaves the highest floor of those above it, once they take a quarter of the link.
-        let (above, for_them) = match priority {
-            Priority::Critical => return (tuning.firm_share * own * self.second()) as u32,
-            Priority::Normal => (critical / 255.0, tuning.firm_share * top * self.second()),
-            // What others leave is noisy, so it takes a wider band to share it fairly.
-            Priority::Bulk => (
-                (critical + normal) / 255.0,
-                (tuning.bulk_gap * top + tuning.bulk_band * own) * self.widened_second(),
-            ),
+        let yields = match priority {
+            Priority::Critical => return tuning.firm_share * own * self.second(),
+            Priority::Normal => 0.0,
+            // Bulk is as normal traffic on a link with no higher class and no reserve to keep for one.
+            Priority::Bulk => {
+                let taken = self.terms.taken.map(f32::from).iter().sum::<f32>() / 255.0;
+                (4.0 * taken + self.terms.kept as f32 / self.second() / 10.0).min(1.0)
+            }
         };
-        let kept = (4.0 * above).min(1.0) * for_them + above * self.burst.bridge as f32;
+        // What others leave is noisy, so it takes a wider band to share it fairly.
+        let for_others = yields * (tuning.bulk_gap * tuning.band_s * TOP + tuning.bulk_band * own);
+        let calm = if self.terms.widening_percent == 0 && yields == 0.0 { CALM } else { 1.0 };
+        let band = own * self.widened_second() * calm;
         // Key that is waiting in the device counts, so a burst's trough is no shortage.
-        let band = own
-            * self.widened_second()
-            * if self.terms.widening_percent == 0 && above == 0.0 { CALM } else { 1.0 };
         let band = (band - self.in_device()).max(tuning.firm_share * band);
-        (tuning.bottom_s * self.widened_second() + band + kept) as u32
+        (tuning.bottom_s + for_others) * self.widened_second() + band
     }
 
     /// Whether the link itself lets a shipment leave it with `left`. It bears with a source whose news was
     /// a moment old, so that requests are refused at their source and not after a round trip.
     pub fn admits(&self, tuning: &Tuning, claim: Claim, left: u32) -> bool {
-        let is_doubtful = matches!(claim, Claim::Share { is_doubtful: true, .. });
-        left as f32
-            >= self.floor(tuning, claim) as f32 * if is_doubtful { 1.0 } else { tuning.enforced_share }
+        let Claim::Share { priority, bytes_per_s, is_doubtful } = claim else { return true };
+        let kept = if priority == Priority::Bulk { self.terms.kept as f32 } else { 0.0 };
+        let rest = self.kept_from(tuning, priority) - kept + self.band(tuning, priority, bytes_per_s);
+        left as f32 >= kept + rest * if is_doubtful { 1.0 } else { tuning.enforced_share }
     }
 }

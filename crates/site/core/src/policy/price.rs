@@ -3,8 +3,8 @@
 //! The price is gentle in the link's level, which is noisy, and steep in what the link usually holds,
 //! which is not. Sources then spread their load without all rushing to the same path.
 
-use crate::Tuning;
 use crate::levels::Quote;
+use crate::{Priority, Tuning};
 
 /// Keeps every price far below 1.
 const UNIT: f64 = 1e-7;
@@ -14,13 +14,23 @@ impl Quote<'_> {
         let spare_s = self.spare_s(tuning);
         let usual_s = self.terms.usual_ms.max(10) as f32 / 1000.0;
         // The powers are 3/4, 5/4 and 1/4.
-        UNIT * f64::from((spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s))
+        let by_level = (spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s);
+        UNIT * f64::from(by_level * self.for_spent_inflow(tuning))
+    }
+
+    /// A link whose inflow is all being used is dearer, however large its reserve. Bulk then finds the links
+    /// that have some left, and other traffic leaves it those that it needs.
+    fn for_spent_inflow(&self, tuning: &Tuning) -> f32 {
+        let window = tuning.bulk_window_s * self.second();
+        let spare = self.level as f32 - self.burst.bridge as f32;
+        let within_window = |bytes: f32| bytes.clamp(0.0, window) + window / 10.0;
+        within_window(spare) / within_window(spare - self.terms.kept as f32)
     }
 
     /// The seconds of key that it has to spare, made smooth so that they never reach 0. What
     /// must last until the next burst is not spare, or the link would look rich and poor by turns.
     pub(super) fn spare_s(&self, tuning: &Tuning) -> f32 {
-        let spare = self.level as f32 - self.burst.bridge as f32;
+        let spare = self.level as f32 - self.kept_from(tuning, Priority::Normal) - self.burst.bridge as f32;
         let soft = tuning.softness_s * self.second() + tuning.burst_doubt * self.burst.bytes as f32;
         (if spare >= 0.0 { spare + soft } else { soft / (1.0 - spare / soft) }) / self.widened_second()
     }

@@ -22,7 +22,7 @@ const SECOND_SHARE_FALLOFF: i32 = 64;
 const SPARE_FRACTION: u32 = 8;
 /// A key is spread only over paths of at most twice the usual hops, and this many more.
 const SPREAD_SLACK_HOPS: usize = 6;
-/// No floor is higher than this, in widened seconds beyond the bridge.
+/// No floor is higher than this, in widened seconds beyond the bridge and the kept reserve.
 const PLENTY_S: f32 = 30.0;
 
 /// What a stock asks of the router.
@@ -112,6 +112,11 @@ impl Router<'_> {
         })
     }
 
+    /// Whether it must give way to a higher class.
+    fn yields(&self) -> bool {
+        matches!(self.query.claim, Claim::Share { priority, .. } if priority != Priority::Critical)
+    }
+
     fn least(&self) -> u32 {
         self.query.size.least + self.query.overhead
     }
@@ -126,12 +131,10 @@ impl Router<'_> {
             path => path.map_or(f64::INFINITY, |path| self.price(&path)),
         };
         // Were detours free, every refused stock would drain the links around it, and then those around them.
-        let yields =
-            matches!(self.query.claim, Claim::Share { priority, .. } if priority != Priority::Critical);
         let is_worthwhile = |path: &Vec<_>| {
             let extra =
                 self.tuning.detour + self.tuning.detour_per_s * self.seconds_held(path, self.query.claim);
-            !yields || self.price(path) <= best_price * f64::from(1.0 + extra)
+            !self.yields() || self.price(path) <= best_price * f64::from(1.0 + extra)
         };
         match self.cheapest(admitted).filter(is_worthwhile) {
             Some(path) => Ok(path),
@@ -224,7 +227,7 @@ impl Router<'_> {
 
     fn admits(&self, quote: Quote, claim: Claim, bytes: u32) -> bool {
         // The first test saves working out a floor for most links.
-        let plenty = PLENTY_S * quote.widened_second() + quote.burst.bridge as f32;
+        let plenty = PLENTY_S * quote.widened_second() + quote.burst.bridge as f32 + quote.terms.kept as f32;
         quote
             .level
             .checked_sub(bytes)
@@ -233,7 +236,8 @@ impl Router<'_> {
 
     /// The link's floor, and what a source leaves beyond that of its own accord.
     fn floor(&self, quote: Quote, claim: Claim) -> u32 {
-        let is_ahead = self.query.awaited.is_none() && claim != Claim::Essential;
+        // Critical stocks are topped up to the last, so that their requests need not wait for a link.
+        let is_ahead = self.query.awaited.is_none() && claim != Claim::Essential && self.yields();
         let headroom = if is_ahead { self.tuning.headroom_s * quote.second() } else { 0.0 };
         quote.floor(self.tuning, claim).saturating_add(headroom as u32)
     }

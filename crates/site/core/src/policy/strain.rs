@@ -1,9 +1,10 @@
 //! What a link's leader remembers of it, and announces as the link's terms.
 
+use super::pools;
 use crate::decay::Fading;
 use crate::levels::Quote;
 use crate::wire::Terms;
-use crate::{MILLISECOND, Micros, Priority, SECOND, Tuning};
+use crate::{Limits, MILLISECOND, Micros, Priority, SECOND};
 
 const REVIEW_EVERY: Micros = 100 * MILLISECOND;
 
@@ -31,7 +32,8 @@ impl Strain {
 
     /// Narrow floors refuse nobody while supply is only thin, and wide ones share fairly. So they widen
     /// slowly while the link stays nearly dry, and give back what they have kept as soon as it is not.
-    pub fn review(&mut self, tuning: &Tuning, link: Quote, now: Micros) {
+    pub fn review(&mut self, limits: &Limits, link: Quote, now: Micros) {
+        let tuning = limits.tuning;
         if now < self.reviewed_at + REVIEW_EVERY {
             return;
         }
@@ -49,7 +51,8 @@ impl Strain {
         if self.widening == 0.0 {
             self.usual = self.usual.max(spare.min(tuning.least_usual_s.ln()));
         }
-        let is_dry = link.level as f32 + link.in_device() < tuning.dry_s * link.widened_second();
+        let open = link.level as f32 - link.kept_from(tuning, Priority::Normal);
+        let is_dry = open + link.in_device() < tuning.dry_s * link.widened_second();
         self.widening += if is_dry { seconds / tuning.widen_s } else { -seconds / tuning.narrow_s };
         self.widening = self.widening.clamp(0.0, 1.0);
         let share =
@@ -58,6 +61,16 @@ impl Strain {
             usual_ms: (1000.0 * self.usual.exp()) as u32,
             widening_percent: (100.0 * tuning.most_widening * self.widening) as u16,
             taken: self.carried.map(share),
+            kept: kept_from_bulk(limits, link),
         };
     }
+}
+
+/// A mark that the level drags behind it as it rises, and pushes down only as higher classes spend the
+/// reserve. So bulk gets the inflow that they leave, however full the link is, and little more.
+fn kept_from_bulk(limits: &Limits, link: Quote) -> u32 {
+    let window = ((limits.tuning.bulk_window_s * link.second()) as u32).saturating_add(link.burst.bytes);
+    // Above this the key would go on spreading, which bulk comes before.
+    let surplus = (limits.tuning.spread_fill * pools::reserve_limit(link.spec, limits) as f32) as u32;
+    link.terms.kept.clamp(link.level.saturating_sub(window), link.level).min(surplus.saturating_sub(window))
 }

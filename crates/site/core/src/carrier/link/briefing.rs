@@ -40,7 +40,8 @@ impl Link {
     pub(super) fn send_gossip(&mut self) {
         if !self.briefing.unsent.is_empty() {
             let reports = std::mem::take(&mut self.briefing.unsent);
-            self.channel.send(Message::Link(LinkMessage::Gossip(reports)));
+            let kept = reports.iter().map(|report| report.terms.kept).collect();
+            self.channel.send(Message::Link(LinkMessage::Gossip(reports, kept)));
         }
     }
 }

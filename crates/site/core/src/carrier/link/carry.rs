@@ -30,9 +30,7 @@ impl Link {
         let level = self.is_usable(env.now).then(|| self.level(env));
         let burst = self.intake.cadence.burst(env.now, self.spec.bytes_per_s, || levels.longest_period());
         match level {
-            Some(level) => {
-                self.strain.review(env.config.limits.tuning, Quote { level, burst, ..last }, env.now)
-            }
+            Some(level) => self.strain.review(&env.config.limits, Quote { level, burst, ..last }, env.now),
             None => self.strain = Default::default(),
         }
         Some(Reading { level, burst, terms: self.strain.terms })

@@ -220,7 +220,10 @@ impl Link {
     fn on_message(&mut self, env: &mut Env, message: Message) -> Option<Incoming> {
         match message {
             Message::Relay(message) => return Some(Incoming::Relay(message)),
-            Message::Link(LinkMessage::Gossip(reports)) => return Some(Incoming::Gossip(reports)),
+            Message::Link(LinkMessage::Gossip(mut reports, kept)) => {
+                reports.iter_mut().zip(kept).for_each(|(report, kept)| report.terms.kept = kept);
+                return Some(Incoming::Gossip(reports));
+            }
             Message::Link(LinkMessage::AskGossip) => self.briefing.is_complete = false,
             Message::Link(LinkMessage::Offer(offer)) if !self.leads() => {
                 self.intake.on_offer(offer, Kind::Pad)

@@ -1,0 +1,48 @@
+//! What each class of traffic leaves for those above it.
+
+use keybraid_check::Report;
+use keybraid_core::Priority;
+use keybraid_model::{Scenario, Traffic};
+use keybraid_sim::generate::{Recipe, Shape};
+use keybraid_sim::scenario::{Settings, simulate};
+
+fn run(scenario: &Scenario) -> Report {
+    let report = simulate(scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty(), "{report}");
+    report
+}
+
+fn refused(report: &Report, class: Priority) -> u64 {
+    report.refused.iter().filter(|each| each.priority == class).map(|each| each.refused).sum()
+}
+
+#[test]
+fn bulk_gets_the_inflow_that_others_leave_and_not_the_reserves() {
+    let recipe = Recipe {
+        nodes: 12,
+        pairs: Some(120),
+        seed: 3,
+        supply: 2.0,
+        head_start_s: 200.0,
+        duration_s: 300.0,
+        ..Recipe::new(Shape::Mesh)
+    };
+    let mut scenario = recipe.generate().unwrap();
+    // Bulk asks for four times the inflow that is left. The rush then needs half of what the links had stored.
+    let more = |times: f64, priority, start_s, stop_s| {
+        let more = move |usual: &Traffic| Traffic {
+            rekey_hz: times * usual.rekey_hz,
+            priority,
+            start_s,
+            stop_s: Some(stop_s),
+            ..usual.clone()
+        };
+        scenario.traffic.iter().map(more).collect::<Vec<_>>()
+    };
+    let (flood, rush) = (more(4.0, Priority::Bulk, 0.0, 200.0), more(3.0, Priority::Normal, 200.0, 300.0));
+    let flood_keys: f64 = flood.iter().map(|bulk| 200.0 * bulk.rekey_hz * f64::from(bulk.pairs)).sum();
+    scenario.traffic.extend(flood.into_iter().chain(rush));
+    let report = run(&scenario);
+    let served = 1.0 - refused(&report, Priority::Bulk) as f64 / flood_keys;
+    assert!(refused(&report, Priority::Normal) == 0 && served >= 0.25, "{served} {report}");
+}
