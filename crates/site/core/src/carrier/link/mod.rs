@@ -212,7 +212,7 @@ impl Link {
     fn open_session(&mut self, now: Micros) {
         self.pool.open_session(&mut self.channel);
         self.intake.open_session(now);
-        self.outbound = Outbound::default();
+        self.outbound.restart(now);
         self.peer_beat = Beat::default();
         self.ask_for_gossip();
     }

@@ -17,10 +17,10 @@ pub(super) enum Settled {
 }
 
 struct Hold {
-    bytes: u32,
+    booking: Booking,
     since: Micros,
-    /// The lane, until its first node has been told that the next hop is silent.
-    unreported: Option<Path>,
+    /// Its lane's first node has been told that the next hop is silent.
+    is_reported: bool,
 }
 
 /// A booking that is waiting for pad.
@@ -41,6 +41,14 @@ pub(super) struct Outbound {
 }
 
 impl Outbound {
+    /// The other end has restarted, so the pad is gone, and so are the bookings that it was sent. Their
+    /// sources would wait for them, so they are made again.
+    pub fn restart(&mut self, now: Micros) {
+        let Self { holds, parked, .. } = std::mem::take(self);
+        let bookings = holds.into_values().map(|hold| hold.booking);
+        bookings.chain(parked.into_iter().map(|it| it.booking)).for_each(|booking| self.park(now, booking));
+    }
+
     pub fn bytes(&self) -> u32 {
         self.bytes
     }
@@ -63,7 +71,10 @@ impl Outbound {
     /// The bookings that were passed on at or after `since`, and have not been returned before.
     pub fn take_unreported(&mut self, since: Micros) -> Vec<(Ticket, Path)> {
         let holds = self.holds.iter_mut().filter(|(_, hold)| hold.since >= since);
-        holds.filter_map(|(ticket, hold)| Some((*ticket, hold.unreported.take()?))).collect()
+        let unreported = |(ticket, hold): (&Ticket, &mut Hold)| {
+            (!std::mem::replace(&mut hold.is_reported, true)).then(|| (*ticket, hold.booking.path.clone()))
+        };
+        holds.filter_map(unreported).collect()
     }
 
     pub fn has_parked(&self) -> bool {
@@ -119,8 +130,7 @@ impl Outbound {
             return Some(Settled::Lapsed(booking));
         }
         self.release(booking.ticket);
-        let unreported = Some(booking.path.clone());
-        self.holds.insert(booking.ticket, Hold { bytes: booking.bytes, since: now, unreported });
+        self.holds.insert(booking.ticket, Hold { booking: booking.clone(), since: now, is_reported: false });
         self.held += booking.bytes;
         Some(Settled::Held(booking))
     }
@@ -129,13 +139,13 @@ impl Outbound {
     pub fn release(&mut self, ticket: Ticket) -> bool {
         self.parked.retain(|parked| parked.booking.ticket != ticket);
         let Some(hold) = self.holds.remove(&ticket) else { return false };
-        self.held -= hold.bytes;
+        self.held -= hold.booking.bytes;
         true
     }
 
     pub fn expire(&mut self, now: Micros) {
         for (_, hold) in self.holds.extract_if(.., |_, hold| now >= hold.since + HOLD) {
-            self.held -= hold.bytes;
+            self.held -= hold.booking.bytes;
         }
     }
 }
