@@ -27,6 +27,8 @@ pub(crate) struct Env {
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
     pub counters: Counters,
+    /// The nodes that have been asked for a sign of life since the machine last looked.
+    pub probed: BTreeSet<NodeId>,
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
     /// The witnesses have vouched for the disk and still answer, so reserves can be spent.
@@ -47,6 +49,7 @@ impl Env {
             out: Vec::new(),
             alarms: BTreeSet::new(),
             counters: Counters::default(),
+            probed: BTreeSet::new(),
             wake: Micros::MAX,
             may_grant: false,
             disk_may_be_old: true,

@@ -68,7 +68,7 @@ mod node;
 pub mod planted;
 mod policy;
 mod pool;
-mod quorum;
+pub mod quorum;
 mod serials;
 mod service;
 mod status;

@@ -3,12 +3,12 @@
 use crate::NodeId;
 
 /// Any two such sets overlap.
-pub(crate) fn majority(witnesses: usize) -> usize {
+pub fn majority(witnesses: usize) -> usize {
     witnesses / 2 + 1
 }
 
 /// The fewest that overlap every [`majority`].
-pub(crate) fn half(witnesses: usize) -> usize {
+pub fn half(witnesses: usize) -> usize {
     witnesses + 1 - majority(witnesses)
 }
 

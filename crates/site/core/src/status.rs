@@ -29,6 +29,17 @@ pub struct NodeStatus {
     pub frozen_bytes: u64,
     /// The witnesses that have not kept up with this node.
     pub silent_witnesses: Vec<NodeId>,
+    /// `None` unless the node has a standby.
+    #[serde(default)]
+    pub voters: Option<Voters>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Voters {
+    /// The witnesses whose vote would let this machine serve alone.
+    pub in_force: Vec<NodeId>,
+    /// They are not yet the configured ones, or still vote as in the first release.
+    pub is_changing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,6 +19,14 @@ const LOG_EVERY_S: i64 = 3600;
 const FORGET_AFTER_S: i64 = 86_400;
 const MAX_CALLERS_NAMED: usize = 10;
 
+/// A handover needs the partner's connection, which ends with the certificate, and by the partner's clock.
+pub const HAND_OVER_AHEAD_S: i64 = 60;
+
+/// The last Unix time at which others accept this machine's certificate.
+pub fn own(config: &Loaded) -> i64 {
+    config.trust.first_to_expire(&config.credentials.identity).not_after_unix_s
+}
+
 /// The stretches of Unix time in which to look for an expiry.
 pub struct Sweeps {
     last_unix_s: i64,

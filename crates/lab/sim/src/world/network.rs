@@ -84,15 +84,24 @@ impl Network {
     }
 
     fn is_cut(&self, now: Micros, a: MachineId, b: MachineId) -> bool {
-        self.cuts.iter().filter(|(machine, _)| [a, b].contains(machine)).any(|(machine, cut)| match *cut {
-            Cut::Partner => a.node == b.node,
-            Cut::OtherNodes => a.node != b.node,
-            Cut::Everyone => true,
-            Cut::Spreading { from, over } => {
-                let other = if a == *machine { b } else { a };
-                now >= from + FixedState::with_seed(from).hash_one(other) % over.max(1)
+        let parts = |(machine, cut): &(MachineId, Cut)| {
+            let other = if a == *machine { b } else { a };
+            [a, b].contains(machine) && now >= cut.parts_at(*machine, other)
+        };
+        self.cuts.iter().any(parts)
+    }
+}
+
+impl Cut {
+    /// From when it parts `machine` from `other`, while it is in force.
+    pub fn parts_at(self, machine: MachineId, other: MachineId) -> Micros {
+        match (self, machine.node == other.node) {
+            (Self::Partner, false) | (Self::OtherNodes, true) => Micros::MAX,
+            (Self::Spreading { from, over }, _) => {
+                from + FixedState::with_seed(from).hash_one(other) % over.max(1)
             }
-        })
+            _ => 0,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use keybraid_core::{
     AlarmKind, AlarmSubject, MILLISECOND, MachineId, MachineStatus, Micros, NodeId, Refusal, Role, SECOND,
 };
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Noise, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -329,4 +329,16 @@ fn a_key_is_on_the_standbys_disk_before_it_is_acknowledged() {
 fn committing_to_one_disk_would_lose_that_key() {
     keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::CommitToOneDisk));
     a_key_is_on_the_standbys_disk_before_it_is_acknowledged();
+}
+
+#[test]
+fn lost_packets_and_dead_peers_cause_no_handover() {
+    let (mut net, pair) = covered();
+    net.begin(Fault::Noise(Noise { loss: 0.05, ..Noise::default() }));
+    net.begin(kill(R2, DiskFate::Kept, true));
+    for _ in 0..600 {
+        let _ = net.try_rekey(&pair);
+        net.wait(100 * MILLISECOND);
+    }
+    assert!([A, B, R1].iter().all(|node| net.status(*node).machine.takeovers == 0));
 }

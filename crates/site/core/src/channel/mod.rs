@@ -164,6 +164,7 @@ impl Channel {
     /// Asks the peer for a sign of life and for anything that was lost.
     pub fn probe(&mut self, env: &mut Env) {
         self.last_probe = env.now;
+        env.probed.insert(self.peer);
         match &mut self.session {
             Some(session) => session.stream.probe(env.now),
             None => self.greet(env),

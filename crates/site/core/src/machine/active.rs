@@ -8,6 +8,7 @@ use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, Position, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
+use super::reach::ANSWER_WITHIN;
 use super::vote::Stance;
 use super::votes::Votes;
 use super::waiting::{DISK_LAG, PATIENCE};
@@ -186,6 +187,11 @@ impl Active {
         }
     }
 
+    /// Asks the follower for a sign of life. Returns whether there is one.
+    pub fn ask_follower(&mut self) -> bool {
+        self.follower.as_mut().map(Follower::mark).is_some()
+    }
+
     pub fn end_session(&mut self) {
         (self.follower, self.release_at, self.partner_behind) = (None, None, None);
         self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
@@ -242,6 +248,9 @@ impl Active {
             parts.calls.unanswered().filter(is_withheld).for_each(|call| self.give(parts, call.into_input()));
         }
         self.run_node(parts);
+        if let Some(node) = &mut self.node {
+            parts.reach.doubt(&mut parts.port, node.take_probed());
+        }
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
         let is_covered = self.is_covered(parts);
         if let Some(follower) = &mut self.follower {
@@ -274,7 +283,7 @@ impl Active {
         self.follower.as_ref().is_some_and(|follower| follower.could_win)
     }
 
-    /// Whether the partner would serve better: this disk has stalled, or only it reaches the witnesses.
+    /// Whether the partner would serve better: this disk has stalled, or it reaches more of the network.
     fn should_give_way(&mut self, parts: &mut Parts) -> bool {
         let (now, could) = (parts.port.time(), self.is_in_step(parts) && self.partner_could_win());
         let is_stored_there =
@@ -288,7 +297,9 @@ impl Active {
             self.own_behind_since.map(|at| at + parts.port.patience(DISK_LAG)),
             self.outshone_since.map(|at| at + parts.port.patience(OUTSHONE_FOR)),
         ];
-        could && ends.into_iter().flatten().any(|at| parts.port.has_waited_until(at))
+        could
+            && (ends.into_iter().flatten().any(|at| parts.port.has_waited_until(at))
+                || parts.reach.is_outdone(&mut parts.port, &parts.directory))
     }
 
     /// Moves between being alone and being in step.
@@ -299,6 +310,10 @@ impl Active {
             || (self.follower.is_some() && !parts.port.has_partner())
         {
             self.end_session();
+        } else if silent_since
+            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(ANSWER_WITHIN)))
+        {
+            parts.miss_partner();
         }
         let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
         self.partner_behind.take_if(|(mark, _)| synced >= *mark);

@@ -69,6 +69,8 @@ pub enum Event {
     TakeOver,
     /// The last process on this disk did not [stop](super::Machine::stop). It comes before the first poll.
     Crashed,
+    /// Whether this machine's certificate is about to run out, after which nobody will talk to it.
+    Expiring(bool),
 }
 
 #[derive(Debug)]

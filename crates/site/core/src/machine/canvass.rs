@@ -20,6 +20,8 @@ const ANSWER_LASTS: Micros = ASK_WHEN_SETTLED + 3 * ASK_EVERY / 2;
 const RESEND_CLAIM: Micros = 20 * MILLISECOND;
 /// A claim that the partner's stands in the way of is withdrawn after between this long and twice it.
 const CONTEST: Micros = 40 * MILLISECOND;
+/// A machine whose certificate is running out lets its partner claim first, for this long.
+const LAST_RESORT: Micros = SECOND;
 
 /// A list that is being closed.
 struct Closing {
@@ -83,12 +85,13 @@ impl Canvass {
         self.against.len() >= majority(self.roll.voters.len())
     }
 
-    /// Whether a majority answers, and would grant this machine's claim.
+    /// Whether a majority answers, will go on doing so, and would grant this machine's claim.
     pub fn could_win(&self, port: &Port) -> bool {
         let other = port.machines.side.other() as usize;
         let is_willing =
             |(at, tally): &&(Micros, Tally)| !tally.granted[other] && port.time() < at + ANSWER_LASTS;
-        self.tallies.values().filter(is_willing).count() >= majority(self.roll.voters.len())
+        !port.is_expiring
+            && self.tallies.values().filter(is_willing).count() >= majority(self.roll.voters.len())
     }
 
     /// Ends any claim. `stance` must not be a new one.
@@ -103,6 +106,9 @@ impl Canvass {
     /// Call on every poll for as long as this machine should try to be alone.
     pub fn claim(&mut self, port: &mut Port, directory: &Directory, only_if_held: bool) {
         let wanting_since = *self.wanting_since.get_or_insert(port.time());
+        if port.is_expiring && !port.reached(wanting_since + LAST_RESORT) {
+            return;
+        }
         if self.withdraw_at.take_if(|at| port.reached(*at)).is_some() {
             // Two claims can split the witnesses, so both step back for a random time.
             self.change(port, directory, Stance::Watching);

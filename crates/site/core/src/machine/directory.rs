@@ -80,6 +80,19 @@ impl Directory {
         self.send(port, to, Packet::Machine(message).encode());
     }
 
+    pub fn holder(&self, node: NodeId) -> MachineId {
+        self.peers.get(&node).and_then(|peer| peer.holder).map_or(node.into(), |holder| holder.line.machine)
+    }
+
+    /// Each node begins with the one after it, so that the first few differ.
+    pub fn connected_holders(&self, me: NodeId) -> impl Iterator<Item = MachineId> {
+        self.peers
+            .range(me..)
+            .chain(self.peers.range(..me))
+            .map(|(_, peer)| peer)
+            .filter_map(|peer| Some(peer.holder?.line.machine))
+    }
+
     pub fn tell_first_machine(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
         port.send(to.into(), self.line_to(port, to.into()), message);
     }

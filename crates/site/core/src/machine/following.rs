@@ -15,6 +15,7 @@ use crate::{Batch, Denied, Grade, MILLISECOND, Micros, NodeId, Refusal, SECOND};
 
 /// Leaves half of a rekey's 200 ms for the takeover and the first keys.
 const SILENCE: Micros = 100 * MILLISECOND;
+const MISSED_BEAT: Micros = 60 * MILLISECOND;
 /// Commits must not pile up in memory behind a disk that has hung.
 const DISK_HUNG: Micros = 5 * SECOND;
 /// Keeps a message within its limit, since a call names up to 128 keys.
@@ -175,6 +176,10 @@ impl Following {
             port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
-        !is_hung && !port.has_waited_until(self.heard + port.patience(SILENCE))
+        let follows = !is_hung && !port.has_waited_until(self.heard + port.patience(SILENCE));
+        if follows && port.has_waited_until(self.heard + port.patience(MISSED_BEAT)) {
+            parts.miss_partner();
+        }
+        follows
     }
 }

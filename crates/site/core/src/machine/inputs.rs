@@ -64,8 +64,9 @@ impl Machine {
     }
 
     pub(super) fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
-        let Parts { port, directory, canvass, replaced, votes, .. } = &mut self.parts;
+        let Parts { port, directory, canvass, reach, replaced, votes, .. } = &mut self.parts;
         let node = from.machine.node;
+        reach.on_heard(node);
         match Packet::machine_message(&bytes) {
             None => {
                 if directory.admits(port, from) {
@@ -97,6 +98,23 @@ impl Machine {
             Some(Ok(MachineMessage::Motion { roll, motion, .. })) => {
                 if let State::Active(active) = &mut self.state {
                     active.on_motion(&mut self.parts, from, roll, motion);
+                }
+            }
+            Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
+                reach.on_ping(port, from, nonce, misses_partner);
+                // Machines often fail together, and an idle one would not miss its follower until it was needed.
+                if let (State::Active(active), true) = (&mut self.state, misses_partner) {
+                    active.ask_follower();
+                }
+            }
+            Some(Ok(MachineMessage::Pong { nonce, partner_lives })) => {
+                reach.on_pong(from.machine, nonce, partner_lives)
+            }
+            Some(Ok(MachineMessage::Missed)) => {
+                if let State::Active(active) = &mut self.state
+                    && active.ask_follower()
+                {
+                    self.parts.miss_partner();
                 }
             }
             Some(Ok(MachineMessage::Tally { roll, tally })) => {

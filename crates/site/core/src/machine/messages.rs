@@ -1,7 +1,10 @@
 //! The messages between a node's two machines. They hold key, which never leaves the site.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
+use super::api::MachineId;
 use crate::wire::Incarnation;
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
@@ -30,6 +33,15 @@ pub(crate) enum ToPartner {
     Following,
     Lead(Lead),
     Follow(Follow),
+    /// The receiver is to ping these, and say which are `Silent`.
+    Ping {
+        nonce: u64,
+        machines: BTreeSet<MachineId>,
+    },
+    Silent {
+        nonce: u64,
+        machines: BTreeSet<MachineId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod lateness;
 pub(crate) mod messages;
 mod parts;
 mod port;
+mod reach;
 mod replaced;
 mod roles;
 mod roll;
@@ -43,7 +44,7 @@ use crate::journal::decode;
 use crate::wire::Incarnation;
 use crate::{
     Batch, Config, DamagedRecord, Grade, Input, MachineStatus, Micros, Node, NodeId, NodeStatus, Now,
-    RecordKey, Refusal, Role, Secret,
+    RecordKey, Refusal, Role, Secret, Voters,
 };
 
 enum State {
@@ -71,7 +72,7 @@ impl Machine {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, votes, calls, devices, replaced, latest) = Default::default();
+        let (directory, reach, votes, calls, devices, replaced, latest) = Default::default();
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
         let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses));
         let (life, entropy) = (port.random(), Box::new(entropy));
@@ -81,6 +82,7 @@ impl Machine {
             disk,
             directory,
             canvass,
+            reach,
             votes,
             calls,
             devices,
@@ -139,6 +141,7 @@ impl Machine {
                     self.step_down();
                 }
             }
+            Event::Expiring(is_expiring) => self.parts.port.is_expiring = is_expiring,
             Event::TakeOver => self.take_over_on_word(),
             Event::Crashed => self.parts.has_all_entries = false,
         }
@@ -156,7 +159,8 @@ impl Machine {
         self.review_votes();
         let is_running = self.node().is_some();
         let wants_records = self.parts.port.has_partner() || !is_running;
-        let Parts { port, disk, directory, canvass, replaced, .. } = &mut self.parts;
+        let Parts { port, disk, directory, canvass, reach, replaced, .. } = &mut self.parts;
+        reach.poll(port);
         canvass.poll(port, directory);
         replaced.poll(port, directory, is_running);
         disk.poll(port, wants_records);
@@ -230,12 +234,14 @@ impl Machine {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let Parts { port, calls, .. } = &self.parts;
+        let Parts { port, calls, canvass, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
         status.ready = match &self.state {
             State::Following(following) => following.is_ready,
             _ => status.ready && self.is_serving(),
         };
+        let (in_force, is_changing) = (canvass.roll().voters.clone(), *canvass.roll() != canvass.wanted);
+        status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);
         if calls.refused > 0 {
             *status.counters.refusals.entry(Refusal::CatchingUp).or_default() += calls.refused;

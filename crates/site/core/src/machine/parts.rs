@@ -8,6 +8,7 @@ use super::devices::DeviceOrders;
 use super::directory::Directory;
 use super::disk::Disk;
 use super::port::Port;
+use super::reach::Reach;
 use super::replaced::Replaced;
 use super::vote::Stance;
 use super::votes::Votes;
@@ -20,6 +21,7 @@ pub(super) struct Parts {
     pub disk: Disk,
     pub directory: Directory,
     pub canvass: Canvass,
+    pub reach: Reach,
     /// This process's own votes for other nodes. `None` while it may be a second copy, which would vote twice.
     pub votes: Option<Votes>,
     pub calls: Calls,
@@ -40,7 +42,13 @@ impl Parts {
     }
 
     pub fn claim(&mut self, only_if_held: bool) {
-        self.canvass.claim(&mut self.port, &self.directory, only_if_held);
+        if !self.reach.should_yield(&mut self.port) {
+            self.canvass.claim(&mut self.port, &self.directory, only_if_held);
+        }
+    }
+
+    pub fn miss_partner(&mut self) {
+        self.reach.miss_partner(&mut self.port, &self.directory, &self.canvass.roll().voters);
     }
 
     pub fn new_incarnation(&mut self) -> Incarnation {

@@ -17,6 +17,7 @@ const OVERSLEPT: Micros = 30 * MILLISECOND;
 pub(super) struct Port {
     pub config: Config,
     pub machines: Machines,
+    pub is_expiring: bool,
     pub now: Now,
     pub out: Vec<Action>,
     pub alarms: BTreeSet<Alarm>,
@@ -31,7 +32,18 @@ pub(super) struct Port {
 impl Port {
     pub fn new(config: Config, machines: Machines, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
         let (out, alarms, lateness) = Default::default();
-        Self { config, machines, now, out, alarms, wake: now.micros, lateness, drowsy_until: 0, rng }
+        Self {
+            config,
+            machines,
+            is_expiring: false,
+            now,
+            out,
+            alarms,
+            wake: now.micros,
+            lateness,
+            drowsy_until: 0,
+            rng,
+        }
     }
 
     pub fn set_time(&mut self, now: Now) {

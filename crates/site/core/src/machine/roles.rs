@@ -159,6 +159,10 @@ impl Machine {
             (State::Waiting(waiting), ToPartner::Following) if !parts.canvass.is_alone() => {
                 waiting.on_partner_heard(parts, true)
             }
+            (State::Following(_), ToPartner::Ping { nonce, machines }) => {
+                parts.reach.call_for_partner(&parts.port, nonce, machines)
+            }
+            (_, ToPartner::Silent { nonce, machines }) => parts.reach.on_report(&parts.port, nonce, machines),
             (State::Waiting(waiting), ToPartner::Unfit) => waiting.on_partner_unfit(),
             _ => {}
         }

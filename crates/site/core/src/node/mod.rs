@@ -166,6 +166,7 @@ impl Node {
             uncollected_keys: self.stocks.uncollected_keys(),
             counters: self.env.counters.clone(),
             machine: Default::default(),
+            voters: None,
             full_quotas: self.stocks.full_quotas(),
         }
     }
@@ -193,6 +194,10 @@ impl Node {
     /// An earlier run may have lost its last audit entries.
     pub(crate) fn record_doubt(&mut self) {
         self.stocks.record_doubt(&mut self.env);
+    }
+
+    pub(crate) fn take_probed(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.env.probed)
     }
 
     pub(crate) fn is_ready(&self) -> bool {

@@ -44,6 +44,12 @@ pub enum MachineMessage {
     Tally { roll: u64, tally: Tally },
     /// Takes back `Replaced` for this incarnation, since the later one's connection has closed.
     Reinstated(Incarnation),
+    /// Asks any machine for a `Pong`, whatever its role.
+    Ping { nonce: u64, misses_partner: bool },
+    /// `partner_lives` if the receiver's partner has just sent a `Ping` too.
+    Pong { nonce: u64, partner_lives: bool },
+    /// The receiver's partner says that it misses the receiver.
+    Missed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use super::Api;
 use crate::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, StatusReport};
 use crate::listener::{Strangers, accept};
 use crate::logging::Throttle;
-use crate::metrics;
+use crate::{expiry, metrics};
 
 pub const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const MAX_SCRAPERS: usize = 32;
@@ -30,6 +30,7 @@ impl Api {
         let mut report = self.engine.status().await.ok_or_else(stopping)?;
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
+        report.status.ready &= keybraid_tls::now_unix_s() <= expiry::own(&self.config());
         let expiring = self.due_callers.warnings(&self.config());
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });

@@ -22,7 +22,7 @@ pub use json::{receive, send};
 use names::Names;
 
 use crate::config::{Current, Loaded};
-use crate::expiry::Sweeps;
+use crate::expiry::{self, HAND_OVER_AHEAD_S, Sweeps};
 use crate::logging::Throttle;
 
 /// Connections that open this close together were dialled by both ends at once.
@@ -134,11 +134,11 @@ impl Peers {
                 None
             }
             PeerEvent::Sweep(since, now) => {
-                let trust = &self.config.borrow().trust;
+                let config = self.config.borrow();
                 for peer in self.peers.values_mut() {
-                    peer.connections.retain(|open| !trust.has_lapsed(&open.identity, since, now));
+                    peer.connections.retain(|open| !config.trust.has_lapsed(&open.identity, since, now));
                 }
-                None
+                Some(Event::Expiring(now + HAND_OVER_AHEAD_S > expiry::own(&config)))
             }
             PeerEvent::Message { from, bytes, .. } => Some(Event::Message { from, bytes }),
             PeerEvent::Opened(connection) => self.opened(*connection),

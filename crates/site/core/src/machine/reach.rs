@@ -1,0 +1,173 @@
+//! Finds out which of a node's two machines reaches more of the network.
+//!
+//! A machine seldom loses every peer at once. One that is losing them should hand over while it still
+//! hears its partner. Failing that, it should not win the vote: its partner would fall behind, and could
+//! not take over when the rest have gone. No promise rests on any of this.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::api::{Line, MachineId};
+use super::directory::Directory;
+use super::messages::ToPartner;
+use super::port::Port;
+use crate::wire::MachineMessage;
+use crate::{MILLISECOND, Micros, NodeId};
+
+/// Repeats make TCP resend a lost segment at once, so that only a broken path stays silent.
+const PING_EVERY: Micros = 10 * MILLISECOND;
+pub(super) const ANSWER_WITHIN: Micros = 30 * MILLISECOND;
+/// A machine that has missed answers lets a living partner claim first, for this long after it asked.
+const YIELD_FOR: Micros = 110 * MILLISECOND;
+/// After a comparison that neither machine has won.
+const REST: Micros = 200 * MILLISECOND;
+const MOST_CALLED: usize = 24;
+
+#[derive(Default)]
+struct RollCall {
+    nonce: u64,
+    began: Micros,
+    next_ping: Micros,
+    silent: BTreeSet<MachineId>,
+    /// One of those called has been called by the partner too.
+    partner_lives: bool,
+    purpose: Purpose,
+}
+
+#[derive(Default)]
+enum Purpose {
+    #[default]
+    Done,
+    /// The partner is silent.
+    Vote,
+    /// The partner has asked, and awaits the result.
+    Report,
+    /// First only the suspects are called, and then others too. `theirs` is when to judge, and whom the partner missed.
+    Compare { is_wide: bool, theirs: Option<(Micros, BTreeSet<MachineId>)> },
+}
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// The nodes that have been asked for a sign of life and have given none, and since when.
+    doubted: BTreeMap<NodeId, Micros>,
+    call: RollCall,
+    rest_until: Micros,
+    callers: BTreeMap<MachineId, (Micros, Line, u64)>,
+}
+
+impl Reach {
+    pub fn doubt(&mut self, port: &mut Port, probed: BTreeSet<NodeId>) {
+        for node in probed {
+            if port.has_partner() {
+                port.reached(*self.doubted.entry(node).or_insert(port.time()) + PING_EVERY);
+            }
+        }
+    }
+
+    pub fn on_heard(&mut self, node: NodeId) {
+        self.doubted.remove(&node);
+    }
+
+    /// Call on every poll while the partner is silent.
+    pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) {
+        let has_asked = matches!(self.call.purpose, Purpose::Vote) && port.time() < self.rest_until;
+        if !has_asked {
+            let (nonce, voters) = (port.random(), voters.iter().map(|voter| MachineId::first(*voter)));
+            self.begin(port, nonce, sample(port, directory, voters), Purpose::Vote);
+            self.rest_until = port.time() + port.patience(REST);
+        }
+    }
+
+    pub fn should_yield(&self, port: &mut Port) -> bool {
+        self.call.partner_lives && !self.call.silent.is_empty() && !port.reached(self.call.began + YIELD_FOR)
+    }
+
+    /// Whether the partner, which must be in step, reaches all that this machine does and more.
+    pub fn is_outdone(&mut self, port: &mut Port, directory: &Directory) -> bool {
+        let RollCall { began, silent, purpose, .. } = &mut self.call;
+        let (is_wide, called) = match purpose {
+            Purpose::Compare { .. } if silent.is_empty() || port.reached(*began + port.patience(REST)) => {
+                *purpose = Purpose::Done;
+                return false;
+            }
+            Purpose::Compare { is_wide, theirs: Some((at, theirs)) } if port.has_waited_until(*at) => {
+                let is_outdone = theirs.len() < silent.len() && theirs.is_subset(silent);
+                if *is_wide || !is_outdone {
+                    (*purpose, self.rest_until) = (Purpose::Done, port.time() + REST);
+                    return is_outdone;
+                }
+                (true, sample(port, directory, silent.iter().copied()))
+            }
+            Purpose::Compare { .. } => return false,
+            _ => {
+                let oldest = self.doubted.values().min().map(|since| since + port.patience(PING_EVERY));
+                if !oldest.is_some_and(|at| port.reached(at.max(self.rest_until))) {
+                    return false;
+                }
+                let suspects = std::mem::take(&mut self.doubted).into_keys().take(MOST_CALLED);
+                (false, suspects.map(|node| directory.holder(node)).collect())
+            }
+        };
+        let nonce = port.random();
+        port.tell_partner(None, &ToPartner::Ping { nonce, machines: called.clone() });
+        self.begin(port, nonce, called, Purpose::Compare { is_wide, theirs: None });
+        false
+    }
+
+    pub fn call_for_partner(&mut self, port: &Port, nonce: u64, called: BTreeSet<MachineId>) {
+        let others = called.into_iter().filter(|machine| machine.node != port.config.id);
+        self.begin(port, nonce, others.take(2 * MOST_CALLED).collect(), Purpose::Report);
+    }
+
+    pub fn on_report(&mut self, port: &Port, nonce: u64, missed: BTreeSet<MachineId>) {
+        if let Purpose::Compare { theirs, .. } = &mut self.call.purpose
+            && nonce == self.call.nonce
+        {
+            let at = (self.call.began + ANSWER_WITHIN).max(port.time() + port.patience(ANSWER_WITHIN / 2));
+            *theirs = Some((at, missed));
+        }
+    }
+
+    pub fn on_ping(&mut self, port: &mut Port, from: Line, nonce: u64, misses_partner: bool) {
+        self.callers.insert(from.machine, (port.time(), from, nonce));
+        let partner =
+            self.callers.get(&from.machine.partner()).filter(|(at, ..)| port.time() < at + YIELD_FOR);
+        if misses_partner && partner.is_none() && port.is_paired(from.machine.node) {
+            port.send(from.machine.partner(), None, MachineMessage::Missed);
+        }
+        for (line, nonce) in
+            [(from, nonce)].into_iter().chain(partner.map(|(_, line, nonce)| (*line, *nonce)))
+        {
+            port.answer(line, MachineMessage::Pong { nonce, partner_lives: partner.is_some() });
+        }
+    }
+
+    pub fn on_pong(&mut self, from: MachineId, nonce: u64, partner_lives: bool) {
+        if nonce == self.call.nonce {
+            self.call.silent.remove(&from);
+            self.call.partner_lives |= partner_lives;
+        }
+    }
+
+    pub fn poll(&mut self, port: &mut Port) {
+        let RollCall { nonce, began, next_ping, silent, purpose, .. } = &mut self.call;
+        if !silent.is_empty() && !port.reached(*began + ANSWER_WITHIN) {
+            if port.is_due(next_ping, PING_EVERY) {
+                let ping =
+                    MachineMessage::Ping { nonce: *nonce, misses_partner: matches!(purpose, Purpose::Vote) };
+                silent.iter().for_each(|machine| port.send(*machine, None, ping));
+            }
+        } else if matches!(purpose, Purpose::Report) {
+            *purpose = Purpose::Done;
+            port.tell_partner(None, &ToPartner::Silent { nonce: *nonce, machines: silent.clone() });
+        }
+    }
+
+    fn begin(&mut self, port: &Port, nonce: u64, silent: BTreeSet<MachineId>, purpose: Purpose) {
+        self.call = RollCall { nonce, began: port.time(), silent, purpose, ..RollCall::default() };
+    }
+}
+
+/// These, and some of the machines that this one deals with.
+fn sample(port: &Port, directory: &Directory, these: impl Iterator<Item = MachineId>) -> BTreeSet<MachineId> {
+    these.chain(directory.connected_holders(port.config.id).take(MOST_CALLED)).collect()
+}
