@@ -56,8 +56,12 @@ enum Action {
     ///
     /// Switch the other machine off first. If it is in fact serving, the two can issue the same key.
     TakeOver {
-        /// NODE, or NODE.standby
-        machine: String,
+        /// The one that is to serve: NODE, or NODE.standby
+        #[arg(required_unless_present = "all")]
+        machine: Option<String>,
+        /// Do so for every machine that waits and whose partner does not answer, as after a blackout
+        #[arg(long, conflicts_with = "machine")]
+        all: bool,
     },
     /// Print the network as a file for `apply`. It holds no secret
     Export,
@@ -236,7 +240,21 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             operator.hand_over(to).await?;
             println!("{:?} is active.", operator.map.machine_name(to));
         }
-        Action::TakeOver { machine } => {
+        Action::TakeOver { machine: None, .. } => {
+            let operator = Operator::open(&dir)?;
+            let outcomes = operator.take_over_all().await;
+            for (machine, outcome) in &outcomes {
+                match outcome {
+                    Ok(()) => println!("{:?} is active.", operator.map.machine_name(*machine)),
+                    Err(cause) => eprintln!("not taken over: {cause:#}"),
+                }
+            }
+            if outcomes.is_empty() {
+                println!("No machine waits for a partner that does not answer.");
+            }
+            return Ok(ExitCode::from(u8::from(outcomes.iter().any(|(_, outcome)| outcome.is_err()))));
+        }
+        Action::TakeOver { machine: Some(machine), .. } => {
             let operator = Operator::open(&dir)?;
             operator.take_over(operator.map.machine_named(&machine)?).await?;
             println!("{machine:?} is active.");

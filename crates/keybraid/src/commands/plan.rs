@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keybraid_cluster::{Measured, Operator, measure};
 use keybraid_core::Limits;
-use keybraid_model::Scenario;
+use keybraid_model::{Exposure, Scenario};
 use keybraid_plan::{Options, Plan};
 
 use super::scenario::{load_scenario, write_if_asked};
@@ -25,6 +25,9 @@ pub struct Args {
     /// Multiply every rekey rate by this
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     load: f64,
+    /// Give a second machine to every node that is not relay_only
+    #[arg(long, conflicts_with = "dir")]
+    standbys: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -40,13 +43,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let scenario = match (&args.scenario, &args.dir) {
+    let (mut scenario, exposure) = match (&args.scenario, &args.dir) {
         (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds))?,
-        (file, None) => load_scenario(file.as_ref().expect("one of the two is required"))?,
+        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None),
     };
+    if args.standbys {
+        scenario.network.add_standbys();
+    }
     let scenario = scenario.with_load(args.load)?;
-    let plan =
+    let mut plan =
         Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
+    plan.exposure = exposure.or(plan.exposure);
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
     write_if_asked(&args.html, |path| std::fs::write(path, plan.html()))?;
     std::io::stdout().write_all(output.as_bytes())?;
@@ -54,8 +61,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn measured(dir: &Path, period: Duration) -> anyhow::Result<Scenario> {
-    let Measured { scenario, notes } = measure(&Operator::open(dir)?, period).await?;
+async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>)> {
+    let operator = Operator::open(dir)?;
+    let Measured { scenario, notes } = measure(&operator, period).await?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    Ok(scenario)
+    Ok((scenario, operator.exposure().await.0))
 }

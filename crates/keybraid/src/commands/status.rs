@@ -3,8 +3,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use keybraid_cluster::drift;
+use keybraid_cluster::{Operator, drift};
 use keybraid_dashboard::{Watcher, printable, status_table};
+use keybraid_model::listed;
 
 use super::dashboard::LiveNetwork;
 
@@ -38,14 +39,29 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let watcher = Watcher::new(LiveNetwork::open(&args.dir)?);
     let period = std::time::Duration::from_secs(args.seconds);
-    let overview = watcher.measure(period).await?;
+    let operator = Operator::open(&args.dir)?;
+    let (overview, (exposure, changing)) = tokio::join!(watcher.measure(period), operator.exposure());
+    let overview = overview?;
     let drift = drift(&args.dir, args.network.as_deref()).await?;
     if args.json {
         let mut json = serde_json::to_value(&overview)?;
         json["drift"] = drift.clone().into();
+        json["exposure"] = serde_json::to_value(exposure)?;
+        json["changing_voters"] = changing.into();
         writeln!(stdout(), "{json}")?;
     } else {
         status_table(&overview, args.links, stdout().lock())?;
+        let mut lines = exposure.map(|exposure| exposure.sentences()).unwrap_or_default();
+        if !changing.is_empty() {
+            lines.push(format!(
+                "Yet to move to new voters: {}. That takes both machines, and most of the old and the new voters.",
+                listed(&changing)
+            ));
+        }
+        if !lines.is_empty() {
+            writeln!(stdout(), "\nVOTERS")?;
+        }
+        lines.iter().try_for_each(|line| writeln!(stdout(), "{}", printable(line)))?;
         drift.iter().try_for_each(|line| writeln!(stdout(), "Drift: {}", printable(line)))?;
     }
     Ok(ExitCode::from(u8::from(!overview.is_healthy() || !drift.is_empty())))

@@ -28,3 +28,4 @@ mod standbys;
 mod topology;
 mod up;
 mod upgrade;
+mod voters;

@@ -15,7 +15,7 @@ use crate::harness::{
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// `west` and `east` have standbys.
-async fn paired() -> Net {
+pub async fn paired() -> Net {
     Net::start(&SMALL.replace("apps =", "standby = true, apps =")).await
 }
 
@@ -24,13 +24,13 @@ fn urls(net: &Net, node: &str) -> String {
     format!("{},{}", entry.url, entry.standby.as_ref().unwrap().url)
 }
 
-fn client(net: &Net, app: &str, node: &str) -> Client {
+pub fn client(net: &Net, app: &str, node: &str) -> Client {
     let own = net.layout().application(app);
     Client::open(&urls(net, node), net.layout().ca(), own.cert, own.key).unwrap().with_deadline(PATIENCE)
 }
 
 /// Waits until the node would survive the loss of either machine. Returns the active one.
-async fn covered(operator: &Operator, node: &str) -> MachineId {
+pub async fn covered(operator: &Operator, node: &str) -> MachineId {
     let node = operator.node_id(node).unwrap();
     eventually(async || {
         let own = operator.status(node).await?.status.machine;
@@ -194,7 +194,7 @@ async fn sigterm_hands_over_and_a_machine_that_is_behind_waits_for_an_operator()
 
     net.cluster.kill(stopped.partner()).unwrap();
     net.cluster.restart(stopped).unwrap();
-    until("it asks for help", async || net.run("status --seconds 1").stdout.contains("admin take-over"))
+    until("it asks for help", async || net.run("status --seconds 1").stdout.contains("take-over --all"))
         .await;
     net.run(&format!("admin take-over {name}")).succeeds();
     let later = alice.new_key("bob").await.unwrap();

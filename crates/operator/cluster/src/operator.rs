@@ -21,7 +21,7 @@ use crate::{Layout, Placement, files, transaction};
 
 /// A paused node accepts a connection and then says nothing.
 const CALL_LIMIT: Duration = Duration::from_secs(5);
-const NODES_AT_ONCE: usize = 128;
+pub(crate) const NODES_AT_ONCE: usize = 128;
 
 /// Knows the network as it was when opened. Open another once [`Layout::last_edit`] has changed.
 pub struct Operator {

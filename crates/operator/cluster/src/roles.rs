@@ -1,14 +1,19 @@
 //! Changing which of a node's two machines is the active one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keybraid_core::{MachineId, NodeId, NodeStatus, Role};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use keybraid_core::{MachineId, NodeId, NodeStatus, Role, Voters};
 use keybraid_etsi::Request;
+use keybraid_model::Exposure;
 use keybraid_node::admin_api::{HAND_OVER_PATH, STOP_PATH, TAKE_OVER_PATH};
 use tokio::time::{Instant, sleep};
 
 use crate::Operator;
+use crate::operator::NODES_AT_ONCE;
 
 /// A change of role takes a fraction of a second, and a standby that is catching up a little longer.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -39,9 +44,52 @@ impl Operator {
     /// The operator's word that this machine's partner has stopped, and will stay so or start afresh.
     pub async fn take_over(&self, machine: MachineId) -> Result<()> {
         self.require_standby(machine.node)?;
-        if self.machine_status(machine.partner()).await.is_ok() {
-            bail!("{} is running; stop it first", self.describe(machine.partner()));
+        let [name, partner] = [machine, machine.partner()].map(|it| self.map.machine_name(it));
+        match tokio::join!(self.machine_status(machine), self.machine_status(machine.partner())) {
+            (Ok(_), Ok(_)) => bail!("{partner:?} is running; stop it first"),
+            (Err(_), Ok(other)) if other.status.machine.role == Role::Active => {
+                bail!("{name:?} does not answer, and {partner:?} is serving already")
+            }
+            (Err(_), Ok(_)) => bail!(
+                "{name:?} does not answer, but {partner:?} does. If {name:?} is off, run `keybraid admin take-over {partner}`"
+            ),
+            (own, Err(_)) => own?,
+        };
+        self.vouch_for(machine).await
+    }
+
+    /// The same for every machine that waits and whose partner does not answer. Returns how each fared.
+    pub async fn take_over_all(&self) -> Vec<(MachineId, Result<()>)> {
+        let reports = self.statuses().await.into_iter();
+        let roles: BTreeMap<_, _> =
+            reports.filter_map(|(machine, report)| Some((machine, report.ok()?.status.machine))).collect();
+        let waiting = roles.iter().filter(|(machine, status)| {
+            status.has_standby && status.role == Role::Waiting && !roles.contains_key(&machine.partner())
+        });
+        join_all(waiting.map(async |(machine, _)| (*machine, self.vouch_for(*machine).await))).await
+    }
+
+    /// What it would take to stop a site, with the voters that are in force. Also the sites that have yet
+    /// to move to their configured ones.
+    pub async fn exposure(&self) -> (Option<Exposure>, Vec<String>) {
+        let has_standby = |node: NodeId| self.map.nodes[node.index()].standby.is_some();
+        let name = |node: NodeId| self.map.nodes[node.index()].name.clone();
+        let sites = self.node_ids().filter(|node| has_standby(*node));
+        let (mut lists, mut changing) = (BTreeMap::new(), Vec::new());
+        let asked = stream::iter(sites).map(async |site| (site, self.status(site).await));
+        for (site, report) in asked.buffered(NODES_AT_ONCE).collect::<Vec<_>>().await {
+            let Some(Voters { mut in_force, is_changing }) = report.ok().and_then(|it| it.status.voters)
+            else {
+                continue;
+            };
+            in_force.retain(|voter| voter.index() < self.map.nodes.len());
+            lists.insert(site, in_force);
+            changing.extend(is_changing.then(|| name(site)));
         }
+        (Exposure::of(&lists, has_standby, name), changing)
+    }
+
+    async fn vouch_for(&self, machine: MachineId) -> Result<()> {
         self.order(machine, TAKE_OVER_PATH).await?;
         self.wait_for(machine, "active", |status| status.machine.role == Role::Active).await
     }

@@ -127,8 +127,8 @@ fn advice(kind: AlarmKind) -> &'static str {
             "The node would stop if its active machine failed now. Bring back its other machine, or its witnesses."
         }
         AlarmKind::NoActive => {
-            "It waits for its partner or for a vote, and refuses every call. Start them, or if the partner has \
-             stopped for good, run `admin DIR take-over NAMES`."
+            "It waits for its partner or for a vote, and refuses every call. Start them. If every machine that \
+             does not answer is off, run `admin DIR take-over --all`."
         }
     }
 }

@@ -7,6 +7,7 @@
 mod builtin;
 mod cover;
 mod device;
+mod exposure;
 mod fault;
 mod link_yield;
 mod names;
@@ -21,6 +22,7 @@ mod write;
 
 pub use builtin::scenario_names as builtin_scenarios;
 pub use device::{Device, DeviceEnd, DeviceSizes};
+pub use exposure::{Exposure, listed};
 pub use fault::{Disk, Fault, FaultKind, LinkFault, Target};
 pub use link_yield::LinkYield;
 pub use names::{check_name, from_cell, normal_name, to_cell};

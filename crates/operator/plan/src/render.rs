@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use keybraid_model::Exposure;
 use tabwriter::TabWriter;
 
 use crate::explain::{link_label, list, pairs};
@@ -109,6 +110,11 @@ impl Plan<'_> {
                 None => {}
             }
         }
+        let without = || vec!["No site has a standby, so 1 machine stops one: its own.".into()];
+        blocks.push(Block::Heading("Machines".into()));
+        blocks.extend(
+            self.exposure.as_ref().map_or_else(without, Exposure::sentences).into_iter().map(Block::Text),
+        );
         blocks
     }
 }

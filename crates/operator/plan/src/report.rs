@@ -1,6 +1,6 @@
 //! Everything that `keybraid plan` finds. Serialised, it is the output of `--json`.
 
-use keybraid_model::Scenario;
+use keybraid_model::{Exposure, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -29,6 +29,8 @@ pub struct Plan<'a> {
     pub links: usize,
     pub reserve_s: f64,
     pub phases: Vec<PhasePlan<'a>>,
+    /// `None` if no site has a standby.
+    pub exposure: Option<Exposure>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -133,7 +135,14 @@ impl<'a> Plan<'a> {
             Some(PhasePlan { from_s: phase.from_s, to_s: phase.to_s, faults, ..solved[original].clone()? })
         });
         let (nodes, links) = (network.nodes.len(), network.links.len());
-        Self { scenario: &scenario.name, nodes, links, reserve_s: options.reserve_s, phases: plans.collect() }
+        Self {
+            scenario: &scenario.name,
+            nodes,
+            links,
+            reserve_s: options.reserve_s,
+            phases: plans.collect(),
+            exposure: network.exposure(),
+        }
     }
 }
 

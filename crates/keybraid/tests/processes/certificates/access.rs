@@ -118,7 +118,7 @@ async fn a_replaced_machines_link_simulator_is_shut_out() {
 }
 
 /// OpenSSL counts in days.
-fn expiring(issuer: &Pem, subject: [&str; 2], is_ca: bool, in_s: i64) -> Pem {
+pub fn expiring(issuer: &Pem, subject: [&str; 2], is_ca: bool, in_s: i64) -> Pem {
     use rcgen::*;
     let (key, mut params) = (KeyPair::generate().unwrap(), CertificateParams::default());
     params.distinguished_name.push(DnType::OrganizationalUnitName, subject[0]);

@@ -1,6 +1,6 @@
 //! An operator renews and revokes certificates, and changes the CA, while the network runs.
 
-mod access;
+pub mod access;
 mod bank;
 mod in_use;
 mod outside;

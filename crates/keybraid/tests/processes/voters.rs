@@ -1,0 +1,86 @@
+//! Who votes, and what an operator does when nobody can.
+
+use keybraid_core::{MachineId, Role};
+
+use crate::certificates::access::expiring;
+use crate::harness::{Net, SMALL, eventually, keybraid, ring, until};
+use crate::standbys::{client, covered, paired};
+
+#[tokio::test]
+async fn one_command_brings_back_every_site_that_waits_after_a_blackout() {
+    let mut net = paired().await;
+    let operator = net.cluster.operator().unwrap();
+    let [west, east] = [covered(&operator, "west").await.node, covered(&operator, "east").await.node];
+    assert!(net.run("admin take-over --all").succeeds().stdout.contains("No machine waits"));
+    let (alice, bob) = (client(&net, "alice", "west"), client(&net, "bob", "east"));
+    let waiting = alice.new_key("bob").await.unwrap();
+
+    let missing = [MachineId::first(west), MachineId::first(east).partner()];
+    let (relays, all) = (["north", "south"], Vec::from_iter(operator.map.machines()));
+    relays.iter().for_each(|relay| net.kill(relay));
+    all.iter().filter(|it| [west, east].contains(&it.node)).for_each(|it| net.cluster.kill(*it).unwrap());
+    all.iter().filter(|it| !missing.contains(it)).for_each(|it| net.cluster.restart(*it).unwrap());
+    let advised = async || net.run("status --seconds 1").stdout.contains("take-over --all");
+    until("`status` gives the command", advised).await;
+    net.run("admin take-over west").fails(2, "run `keybraid admin take-over west.standby`");
+
+    let said = net.run("admin take-over --all").succeeds().stdout;
+    assert_eq!(said, "\"west.standby\" is active.\n\"east\" is active.\n");
+    for key in [waiting, alice.new_key("bob").await.unwrap()] {
+        assert_eq!(bob.collect_key("alice", key.id).await.unwrap(), key);
+    }
+}
+
+#[tokio::test]
+async fn arbiters_take_the_place_of_voters_with_standbys() {
+    let mut net = Net::start(&ring(4, 40.0).replace("name =", "standby = true\nname =")).await;
+    let voters = |net: &Net| net.run("status --seconds 1").stdout.split_once("VOTERS").unwrap().1.to_owned();
+    assert!(voters(&net).contains("Warning: some voters of n0, n1, n2, n3 have standbys"));
+
+    for name in ["x", "y", "z"] {
+        assert!(
+            net.run(&format!("admin add-node {name}")).stdout.contains("The witnesses of \"n0\" are now")
+        );
+        net.cluster.start().unwrap();
+    }
+    let has_moved = async || !["Warning", "Yet to move"].iter().any(|words| voters(&net).contains(words));
+    until("every site has moved to the arbiters", has_moved).await;
+    assert!(voters(&net).contains("3 machines to stop one: x, y, and n0 or n0.standby"));
+
+    let (operator, mut active) = (net.cluster.operator().unwrap(), Vec::new());
+    for node in ["n0", "n1", "n2", "n3"] {
+        active.push(covered(&operator, node).await);
+    }
+    active.into_iter().for_each(|machine| net.cluster.kill(machine).unwrap());
+    let key = client(&net, "alice", "n0").new_key("bob").await.unwrap();
+    assert_eq!(client(&net, "bob", "n2").collect_key("alice", key.id).await.unwrap(), key);
+}
+
+#[test]
+fn a_plan_names_the_fewest_machines_that_stop_a_site() {
+    assert!(keybraid(&["plan", "steady"]).succeeds().stdout.contains("No site has a standby"));
+    let plan = keybraid(&["plan", "steady", "--standbys"]).succeeds().stdout;
+    assert!(plan.contains("it takes 4 machines to stop one: r") && !plan.contains("Warning"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_machine_whose_certificate_runs_out_hands_over_and_is_not_ready() {
+    const LIFE_S: i64 = 20;
+    let mut net = Net::prepare(&SMALL.replace("apps =", "standby = true, apps ="), Default::default());
+    let (folder, ca) = (net.layout().node("west").folder, net.layout().authority().read().unwrap());
+    let brief = expiring(&ca, ["keybraid-node", "west"], false, LIFE_S);
+    brief.write(&folder.join("node.pem"), &folder.join("node.key")).unwrap();
+    net.cluster.start().unwrap();
+
+    let (operator, standby) = (net.cluster.operator().unwrap(), MachineId::first(net.id("west")).partner());
+    let status = async || eventually(async || operator.machine_status(standby).await).await.status;
+    until("the standby is active", async || status().await.machine.role == Role::Active).await;
+    let monitor = net.cluster.publish().unwrap().nodes["west"].monitor.clone().unwrap();
+    let mut curl = tokio::process::Command::new("curl");
+    curl.args(["--noproxy", "*", "-sf", &format!("{monitor}/readyz")]);
+    let mut is_ready = async || curl.output().await.unwrap().status.success();
+    until("it follows", &mut is_ready).await;
+    until("it is not ready", async || !is_ready().await).await;
+    assert!(status().await.ready && status().await.machine.takeovers == 1);
+    client(&net, "alice", "west").new_key("bob").await.unwrap();
+}
