@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Entry, Event, Retention, Stored, table};
+use crate::audit::{Encoded, Entry, Event, Retention, table};
 use crate::error::Failure;
 use crate::journal::Commit;
 use crate::migrate::{OLDEST_FORMAT, Step, latest_format};
@@ -149,11 +149,11 @@ impl Database {
 
     /// Applies the commits that follow [`folded`](Self::folded) in one synced transaction, and
     /// drops audit entries that are past their retention. With nothing to do, it writes nothing.
-    pub fn apply(&mut self, commits: Vec<Commit<Stored>>) -> Result<(), StoreError> {
+    pub fn apply(&mut self, commits: Vec<Commit<Encoded>>) -> Result<(), StoreError> {
         self.transact(commits).map_err(|failure| failure.at(&self.path))
     }
 
-    fn transact(&mut self, commits: Vec<Commit<Stored>>) -> Result<(), Failure> {
+    fn transact(&mut self, commits: Vec<Commit<Encoded>>) -> Result<(), Failure> {
         let transaction = self.connection.transaction()?;
         let mut added = 0;
         if let Some(last) = commits.last() {
@@ -162,8 +162,7 @@ impl Database {
             changes.extend(commits.iter().flat_map(|commit| commit.writes.iter().copied()));
             self.packs.apply(&transaction, &changes)?;
             self.summary.packs_digest = self.packs.digest;
-            let entries: Vec<_> =
-                commits.into_iter().flat_map(|commit| commit.audit).map(Entry::from).collect();
+            let entries: Vec<_> = commits.into_iter().flat_map(|commit| commit.audit).collect();
             added = self.summary.trail.append(&transaction, &entries)?;
             self.summary.write(&transaction, &self.sealer)?;
         }

@@ -213,8 +213,8 @@ fn replay(
             None => torn += 1,
         }
     }
-    let commits: postcard::Result<_> = texts.iter().map(|text| postcard::from_bytes(text)).collect();
-    let mut commits: Vec<Commit<Stored>> = commits.map_err(|error| StoreError::damaged(dir, error))?;
+    let commits: postcard::Result<_> = texts.iter().map(|text| Commit::parse(text)).collect();
+    let mut commits: Vec<_> = commits.map_err(|error| StoreError::damaged(dir, error))?;
     commits.retain(|commit| commit.number > database.folded());
     commits.sort_by_key(|commit| commit.number);
     if let Some((_, missing)) = commits.iter().zip(database.folded() + 1..).find(|(c, due)| c.number != *due)

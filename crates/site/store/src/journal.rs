@@ -6,10 +6,11 @@ use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_bytes::Bytes;
 
 use crate::StoreError;
+use crate::audit::Encoded;
 
 /// The file grows in steps of this size, to fit its busiest second.
 const STEP_BYTES: u64 = 128 << 10;
@@ -17,13 +18,20 @@ const STEP_BYTES: u64 = 128 << 10;
 static ZEROS: [u8; 16 << 10] = [0; _];
 
 /// What one commit's sealed text holds.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub struct Commit<'a, Audit> {
     /// Counts from 1, with no gaps.
     pub number: u64,
-    #[serde(borrow)]
     pub writes: Vec<(&'a Bytes, Option<&'a Bytes>)>,
     pub audit: Vec<Audit>,
+}
+
+impl<'a> Commit<'a, Encoded<'a>> {
+    pub fn parse(text: &'a [u8]) -> postcard::Result<Self> {
+        let ((number, writes, entries), mut rest) = postcard::take_from_bytes::<(_, _, usize)>(text)?;
+        let audit = (0..entries).map(|_| Encoded::take(&mut rest)).collect::<Result<_, _>>()?;
+        Ok(Self { number, writes, audit })
+    }
 }
 
 pub struct Journal {

@@ -25,6 +25,7 @@ pub use reader::{AuditReader, ExportPage, ExportQuery};
 pub use refusals::Caller;
 pub(crate) use refusals::Refusals;
 pub use search::{AuditPage, AuditQuery, Gap, GapCause};
+pub(crate) use stored::Encoded;
 pub use stored::Stored;
 pub use verify::{Finding, Verifier};
 

@@ -1,41 +1,41 @@
 //! The form in which entries are stored and hashed.
 
 use std::borrow::Cow;
+use std::marker::PhantomData;
 
-use keybraid_core::{AppName, AuditEntry, AuditEvent, KeyId, Path};
-use serde::{Deserialize, Serialize};
+use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId, Path};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Entry, Event};
 
 /// Hashes cover the postcard form of these, so no variant or field may ever change or move. To
 /// record something more, use an [`Event`], or add a variant at the end.
 #[derive(Serialize, Deserialize)]
-pub enum Stored<'a> {
-    Key(Key<'a>),
+pub enum Stored<'a, Paths = Cow<'a, [Path]>, Bits = Cow<'a, [u32]>> {
+    Key(#[serde(borrow)] Key<'a, Paths>),
     Created(u64),
     Restarted(u64),
     RolledBack(u64),
     Event(Cow<'a, Event>),
     /// With the bits on each path.
-    SharedKey(Key<'a>, Cow<'a, [u32]>),
+    SharedKey(Key<'a, Paths>, Bits),
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Key<'a> {
+pub struct Key<'a, Paths> {
     unix_ms: u64,
     event: AuditEvent,
     id: KeyId,
-    master: Cow<'a, AppName>,
-    slave: Cow<'a, AppName>,
+    master: &'a str,
+    slave: &'a str,
     key_bits: u32,
-    paths: Cow<'a, [Path]>,
+    paths: Paths,
 }
 
 impl<'a> From<&'a AuditEntry> for Stored<'a> {
     fn from(entry: &'a AuditEntry) -> Self {
         let &AuditEntry { unix_ms, event, id, ref master, ref slave, key_bits, ref paths, ref path_bits } =
             entry;
-        let (master, slave) = (Cow::Borrowed(master), Cow::Borrowed(slave));
         let key = Key { unix_ms, event, id, master, slave, key_bits, paths: paths.into() };
         if path_bits.is_empty() { Self::Key(key) } else { Self::SharedKey(key, path_bits.into()) }
     }
@@ -63,7 +63,41 @@ impl From<Stored<'_>> for Entry {
             Stored::RolledBack(unix_ms) => return Self::RolledBack { unix_ms },
             Stored::Event(event) => return Self::Event(event.into_owned()),
         };
-        let (master, slave) = (master.into_owned(), slave.into_owned());
+        let (master, slave) = (master.into(), slave.into());
         Self::Key(AuditEntry { unix_ms, event, id, master, slave, key_bits, paths: paths.into(), path_bits })
+    }
+}
+
+/// An entry that is still in its stored form, which is all that a fold needs.
+pub struct Encoded<'a> {
+    pub bytes: &'a [u8],
+    pub unix_ms: u64,
+    /// Entries from before this one may be missing.
+    pub is_gap: bool,
+}
+
+impl<'a> Encoded<'a> {
+    /// Takes one from the start of `bytes`.
+    pub fn take(bytes: &mut &'a [u8]) -> postcard::Result<Self> {
+        type Skimmed<'a> = Stored<'a, Vec<Skipped<Vec<Skipped<NodeId>>>>, Vec<Skipped<u32>>>;
+        let (stored, rest): (Skimmed, _) = postcard::take_from_bytes(bytes)?;
+        let (unix_ms, is_gap) = match stored {
+            Stored::Key(key) | Stored::SharedKey(key, _) => (key.unix_ms, false),
+            Stored::Event(event) => (event.unix_ms, false),
+            Stored::Created(unix_ms) | Stored::Restarted(unix_ms) | Stored::RolledBack(unix_ms) => {
+                (unix_ms, true)
+            }
+        };
+        let whole = std::mem::replace(bytes, rest);
+        Ok(Self { bytes: &whole[..whole.len() - rest.len()], unix_ms, is_gap })
+    }
+}
+
+/// Reads a value and keeps nothing, so a list of these allocates nothing.
+struct Skipped<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Skipped<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(deserializer).map(|_| Self(PhantomData))
     }
 }

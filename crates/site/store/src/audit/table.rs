@@ -4,7 +4,7 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Entry, Hash, Retention, Stored};
+use super::{Encoded, Entry, Hash, Retention, Stored};
 
 /// `position` is the size of all blocks before this one, dropped or not. `body` is compressed.
 /// `min_ms` is 0 in a block with a gap, since the entries that were lost may be of any age.
@@ -40,16 +40,19 @@ impl Head {
     }
 
     /// Returns the bytes added.
-    pub fn append(&mut self, connection: &Connection, entries: &[Entry]) -> rusqlite::Result<u64> {
+    pub fn append(&mut self, connection: &Connection, entries: &[Encoded]) -> rusqlite::Result<u64> {
         let before = self.bytes;
         let mut insert = connection.prepare_cached("INSERT INTO audit VALUES (?, ?, ?, ?, ?, ?, ?)")?;
         for block in entries.chunks(MAX_BLOCK_ENTRIES) {
-            let body = super::encode(block);
+            let mut body = postcard::to_stdvec(&block.len()).expect("a number serialises");
+            block.iter().for_each(|entry| body.extend_from_slice(entry.bytes));
             let hash = Hash::of_block(self.id, self.end, self.hash, &body);
             let body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("any bytes can be compressed");
-            let times = block.iter().map(|entry| clamp(entry.unix_ms()));
-            let (min_ms, max_ms) =
-                (if block.iter().any(Entry::is_gap) { Some(0) } else { times.clone().min() }, times.max());
+            let times = block.iter().map(|entry| clamp(entry.unix_ms));
+            let (min_ms, max_ms) = (
+                if block.iter().any(|entry| entry.is_gap) { Some(0) } else { times.clone().min() },
+                times.max(),
+            );
             insert.execute((
                 clamp(self.end),
                 clamp(self.bytes),
