@@ -36,6 +36,7 @@ pub(crate) enum Record {
     /// The machine's own, which a node never sees.
     Position,
     Frozen(ChannelId),
+    Page(StockId, u64),
 }
 
 impl Record {

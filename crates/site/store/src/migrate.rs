@@ -21,7 +21,7 @@ pub type Step = fn(&Connection, &mut Packs) -> Result<(), Failure>;
 pub const STEPS: &[Step] = &[
     // 3: events in the trail, and blocks with a gap are found by every search.
     |connection, _| Ok(table::mark_gaps(connection)?),
-    // 4: entries for keys that a crash has left in doubt.
+    // 4: entries for keys that a crash has left in doubt, and records that hold many keys.
     |_, _| Ok(()),
 ];
 

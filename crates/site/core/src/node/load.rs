@@ -25,6 +25,7 @@ impl Node {
             | Record::Reserve(..)
             | Record::Frozen(_)
             | Record::Key(..)
+            | Record::Page(..)
             | Record::Watermark(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
             Record::Position => {}

@@ -35,7 +35,9 @@ impl Stocks {
     }
 
     pub fn full_quotas(&self) -> Vec<FullQuota> {
-        self.common.ledger.pairs.full_quotas().collect()
+        let mut full = Vec::from_iter(self.common.ledger.pairs.full_quotas());
+        full.sort_by_key(|full| (full.master.clone(), full.slave.clone()));
+        full
     }
 
     pub fn owed_applications(&self) -> BTreeSet<AppName> {

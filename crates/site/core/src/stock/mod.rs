@@ -57,11 +57,15 @@ impl Stocks {
             // Its holders still have it, if it is unfinished.
             Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
-            Record::Key(stock, id) => {
+            Record::Key(stock, _) | Record::Page(stock, _) => {
                 if stock.peer_of(env.me()).is_some() {
                     self.table.activate(env, stock);
                 }
-                ledger.load(env, stock, id, journal::decode(value)?);
+                match record {
+                    Record::Key(_, id) => ledger.load(env, stock, id, journal::decode(value)?, true),
+                    Record::Page(_, page) => ledger.load_page(env, stock, page, value)?,
+                    _ => return None,
+                }
             }
             Record::Delivered(token) => {
                 ledger.load_delivered(env, token, journal::decode(value)?);
@@ -182,11 +186,11 @@ impl Stocks {
     /// The next run could not tell unissued keys from issued ones, or handed-over keys from the rest,
     /// and would keep them until they expire.
     pub fn stop(&mut self, env: &mut Env) {
-        self.common.ledger.store_handovers(env);
         self.table.each(|end| {
             end.discard_unissued(env, &mut self.common.ledger);
             false
         });
+        self.common.ledger.store_changes(env);
     }
 
     pub fn record_doubt(&self, env: &mut Env) {

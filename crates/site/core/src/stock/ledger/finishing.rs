@@ -11,7 +11,6 @@
 use super::key::Reply;
 use super::{Ending, HeldKey, Issued, Ledger, State};
 use crate::env::Env;
-use crate::journal::Record;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
 use crate::{AuditEvent, CollectRequest, KeyId, Progress, Served};
@@ -109,12 +108,11 @@ impl Ledger {
         }
     }
 
-    /// Records who has been sent each key, or a restart would keep it for its whole lifetime.
-    pub fn store_handovers(&mut self, env: &mut Env) {
+    /// Records erasures, and who has been sent each key, or a restart would keep it for its whole lifetime.
+    pub fn store_changes(&mut self, env: &mut Env) {
         for (stock, untagged) in std::mem::take(&mut self.unstored) {
-            if let Some(held) = self.get(stock, untagged) {
-                env.journal.put(Record::Key(stock, untagged), &held.stored);
-            }
+            self.store_alone(env, stock, untagged);
         }
+        self.store_pages(env);
     }
 }

@@ -118,6 +118,8 @@ pub(crate) struct HeldKey {
     pub stored: StoredKey,
     pub state: State,
     pub(super) expires: Micros,
+    /// Otherwise it is stored in a [page](super::pages).
+    pub(super) has_own_record: bool,
 }
 
 impl HeldKey {

@@ -7,6 +7,7 @@ mod account;
 mod finishing;
 mod key;
 mod moved;
+mod pages;
 mod pairs;
 mod reconcile;
 mod retries;
@@ -17,6 +18,7 @@ use std::collections::BTreeMap;
 
 pub(crate) use account::Account;
 pub(crate) use key::{HeldKey, Issued, ReadyKey, State, StoredKey};
+use pages::Pages;
 use pairs::Pairs;
 pub(crate) use reconcile::Listing;
 pub(crate) use retries::Replay;
@@ -25,10 +27,14 @@ pub(crate) use tag::TagKey;
 use unconfirmed::Unconfirmed;
 
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::journal::{Pending, Record};
+use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
 use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
+
+/// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
+/// operator chooses names.
+type ByName<Name, Value> = std::collections::HashMap<Name, Value, foldhash::fast::FixedState>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -46,6 +52,7 @@ pub(crate) enum Ending {
 #[derive(Default)]
 pub(crate) struct Ledger {
     accounts: BTreeMap<StockId, Account>,
+    pages: Pages,
     pub pairs: Pairs,
     pub retries: Retries,
     unconfirmed: Unconfirmed,
@@ -92,11 +99,18 @@ impl Ledger {
     }
 
     /// A loaded key gets a whole lifetime again, since no clock is trusted across a restart.
-    pub fn load(&mut self, env: &Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
+    pub fn load(
+        &mut self,
+        env: &Env,
+        stock: StockId,
+        untagged: KeyId,
+        stored: StoredKey,
+        has_own_record: bool,
+    ) {
         // A source that has not noticed the restart may yet issue it.
         let unissued = if stock.source == env.me() { 0 } else { UNISSUED_LIFETIME };
         let expires = expiry(env).saturating_add(unissued);
-        self.insert(env, stock, untagged, HeldKey { stored, state: State::Loaded, expires });
+        self.insert(env, stock, untagged, HeldKey { stored, state: State::Loaded, expires, has_own_record });
     }
 
     /// Names every key that an earlier run could have given out and lost the entry for. A key is durable
@@ -120,26 +134,36 @@ impl Ledger {
         let expires = expiry(env).saturating_add(UNISSUED_LIFETIME);
         for (untagged, stored) in keys {
             if self.is_vacant(stock, untagged) {
-                env.journal.put(Record::Key(stock, untagged), &stored);
-                self.insert(env, stock, untagged, HeldKey { stored, state: State::Fresh, expires });
+                let has_own_record = !self.pages.can_hold(stock, untagged, &stored);
+                self.insert(
+                    env,
+                    stock,
+                    untagged,
+                    HeldKey { stored, state: State::Fresh, expires, has_own_record },
+                );
+                match has_own_record {
+                    true => self.store_alone(env, stock, untagged),
+                    false => self.pages.touch(stock, untagged),
+                }
             }
         }
+        self.store_pages(env);
         env.journal.once_durable(value)
     }
 
     /// Takes out a key that this run bound and nobody has had, so that it can be bound under a new ID.
     pub fn unbind(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> Option<StoredKey> {
         self.get(stock, untagged).filter(|held| !held.may_be_issued())?;
-        env.journal.delete(Record::Key(stock, untagged));
         self.account(stock).store_watermark(env, stock, untagged);
         self.remove(env, stock, untagged).map(|held| held.stored)
     }
 
     /// Enters a key, or just its ID, that this node had lost.
     pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
-        env.journal.put(Record::Key(stock, untagged), &stored);
         self.remove(env, stock, untagged);
-        self.insert(env, stock, untagged, HeldKey { stored, state: State::InDoubt, expires: expiry(env) });
+        let held = HeldKey { stored, state: State::InDoubt, expires: expiry(env), has_own_record: true };
+        self.insert(env, stock, untagged, held);
+        self.store_alone(env, stock, untagged);
     }
 
     /// Gives keys that this run bound to a pair. The reply waits for `bound`, the write that
@@ -183,14 +207,13 @@ impl Ledger {
         entry.stored.issued = Some(issued);
         entry.expires = expiry(env);
         if retry.is_some() {
-            env.journal.put(Record::Key(stock, untagged), &entry.stored);
+            self.store_alone(env, stock, untagged);
         }
         (id, key)
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
         let Some(HeldKey { stored, .. }) = self.remove(env, stock, untagged) else { return };
-        env.journal.delete(Record::Key(stock, untagged));
         let account = self.account(stock);
         account.store_watermark(env, stock, untagged);
         if ending != Ending::Reported && stock.peer_of(env.me()).is_some() {
@@ -221,7 +244,7 @@ impl Ledger {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        self.store_handovers(env);
+        self.store_changes(env);
         self.retries.expire(env);
     }
 
@@ -256,7 +279,9 @@ impl Ledger {
     }
 
     fn remove(&mut self, env: &Env, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
-        self.accounts.get_mut(&stock)?.remove(untagged, stock.source == env.me())
+        let held = self.accounts.get_mut(&stock)?.remove(untagged, stock.source == env.me())?;
+        self.pages.erase(stock, untagged, &held);
+        Some(held)
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Ending, Issued};
+use super::{ByName, Ending, Issued};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros, NodeId,
@@ -30,7 +30,7 @@ struct Pair {
 #[derive(Default)]
 struct Master {
     uncollected: u32,
-    by_slave: BTreeMap<AppName, Pair>,
+    by_slave: ByName<AppName, Pair>,
 }
 
 impl Pair {
@@ -48,7 +48,7 @@ impl Pair {
 }
 
 #[derive(Default)]
-pub(crate) struct Pairs(BTreeMap<AppName, Master>);
+pub(crate) struct Pairs(ByName<AppName, Master>);
 
 impl Pairs {
     /// The pair's next key must have a higher ID than this.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Ending, Issued};
+use super::{ByName, Ending, Issued};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::{AppName, KeyId, Micros, SECOND};
@@ -28,7 +28,7 @@ struct Pair {
 }
 
 #[derive(Default)]
-pub(super) struct Unconfirmed(BTreeMap<(AppName, AppName), Pair>);
+pub(super) struct Unconfirmed(ByName<(AppName, AppName), Pair>);
 
 impl Unconfirmed {
     pub fn add(&mut self, key: &Issued) {

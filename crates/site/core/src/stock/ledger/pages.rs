@@ -1,0 +1,217 @@
+//! Stores a stock's keys many to a record, since most of what a key costs on a disk is its record.
+//!
+//! A **page** holds the keys whose serials differ only in their last bits, as they were bound. A key of which
+//! more must be stored gets a record of its own, which counts in place of any copy in its page.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+
+use super::{HeldKey, Ledger, StoredKey, TagKey};
+use crate::env::Env;
+use crate::journal::Record;
+use crate::wire::{Shares, StockId};
+use crate::{KeyId, Secret};
+
+const PAGE_KEYS: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Line<'a> {
+    place: u8,
+    #[serde(borrow)]
+    key: &'a Bytes,
+    single_path: bool,
+    /// `None` if they are those of the line before.
+    origin: Option<(TagKey, Shares)>,
+}
+
+/// What has changed in memory and not yet in the journal.
+#[derive(Default)]
+pub(super) struct Pages {
+    changed: Vec<(StockId, u64)>,
+    /// Keys that have gone, and had records of their own.
+    erased: Vec<(StockId, KeyId)>,
+    /// The node's other machine could not start from a page.
+    are_unused: bool,
+}
+
+impl Pages {
+    pub fn touch(&mut self, stock: StockId, untagged: KeyId) {
+        let page = (stock, untagged.serial() / PAGE_KEYS);
+        if self.changed.last() != Some(&page) {
+            self.changed.push(page);
+        }
+    }
+
+    pub fn erase(&mut self, stock: StockId, untagged: KeyId, held: &HeldKey) {
+        self.touch(stock, untagged);
+        self.erased.extend(held.has_own_record.then_some((stock, untagged)));
+    }
+
+    /// A peer may name a key by an ID that its place could not give back.
+    pub fn can_hold(&self, stock: StockId, untagged: KeyId, stored: &StoredKey) -> bool {
+        !self.are_unused && stored.key.is_some() && untagged == id_at(stock, untagged.serial())
+    }
+}
+
+fn id_at(stock: StockId, serial: u64) -> KeyId {
+    KeyId::new(serial, stock.source, stock.grade)
+}
+
+impl Ledger {
+    /// Stores all that is known of a key, if it is here.
+    pub(super) fn store_alone(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        if let Some(held) = self.get_mut(stock, untagged) {
+            held.has_own_record = true;
+            env.journal.put(Record::Key(stock, untagged), &held.stored);
+        }
+    }
+
+    /// Writes every bind and erasure so far, so that one commit has them all.
+    pub(super) fn store_pages(&mut self, env: &mut Env) {
+        for (stock, untagged) in std::mem::take(&mut self.pages.erased) {
+            if !self.get(stock, untagged).is_some_and(|held| held.has_own_record) {
+                env.journal.delete(Record::Key(stock, untagged));
+            }
+        }
+        self.pages.changed.sort_unstable();
+        self.pages.changed.dedup();
+        for (stock, page) in self.pages.changed.drain(..) {
+            let [first, last] = [0, PAGE_KEYS - 1].map(|place| id_at(stock, page * PAGE_KEYS + place));
+            let (mut lines, mut origin) = (Vec::new(), None);
+            for (id, HeldKey { stored, has_own_record, .. }) in
+                self.accounts[&stock].entries.range(first..=last)
+            {
+                let Some(key) = stored.key.as_ref().filter(|_| !has_own_record) else { continue };
+                let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
+                lines.push(Line {
+                    place: (id.serial() % PAGE_KEYS) as u8,
+                    key: Bytes::new(key.expose()),
+                    single_path: stored.single_path,
+                    origin: is_new.then(|| (stored.tag_key.clone(), stored.paths.clone())),
+                });
+            }
+            match lines.is_empty() {
+                true => env.journal.delete(Record::Page(stock, page)),
+                false => env.journal.put(Record::Page(stock, page), &lines),
+            }
+        }
+    }
+
+    /// Returns `None` if it is damaged. Keys' own records come first.
+    pub fn load_page(&mut self, env: &Env, stock: StockId, page: u64, value: &[u8]) -> Option<()> {
+        let mut origin = None;
+        for line in postcard::from_bytes::<Vec<Line>>(value).ok()? {
+            origin = line.origin.or(origin);
+            let (tag_key, paths) = origin.clone()?;
+            let untagged = id_at(stock, page.checked_mul(PAGE_KEYS)? + u64::from(line.place) % PAGE_KEYS);
+            if self.get(stock, untagged).is_none() {
+                let stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
+                self.load(env, stock, untagged, StoredKey { paths, ..stored }, false);
+            }
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use rand::SeedableRng;
+
+    use super::super::Ending;
+    use super::*;
+    use crate::stock::Stocks;
+    use crate::{Config, Grade, NodeId, Now, Priority, RecordKey, journal};
+
+    const GRADE: Grade = Grade { priority: Priority::Normal, shielded: false };
+    const STOCK: StockId = StockId { source: NodeId(0), destination: NodeId(0), grade: GRADE };
+
+    type Disk = BTreeMap<RecordKey, Secret>;
+
+    fn env() -> Env {
+        let (topology, moves, witnesses, limits) = Default::default();
+        let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        Env::new(
+            Config { id: NodeId(0), topology, moves, witnesses, limits },
+            rng,
+            Now { micros: 0, unix_ms: 0 },
+        )
+    }
+
+    fn bind(ledger: &mut Ledger, env: &mut Env, serials: std::ops::Range<u64>) {
+        let tag_key = TagKey::random(env);
+        let key = |serial: u64| {
+            let stored = StoredKey::new(env.random_secret(16), &tag_key, serial.is_multiple_of(3));
+            let paths = [([NodeId(serial as u16 / 5)].into(), 16)].into();
+            (id_at(STOCK, serial), StoredKey { paths, ..stored })
+        };
+        let keys = serials.map(key).collect();
+        let _ = ledger.bind(env, STOCK, keys, ());
+    }
+
+    fn commit(env: &mut Env, disk: &mut Disk) {
+        for (name, value) in std::mem::take(&mut env.journal).into_batch().writes {
+            _ = if let Some(value) = value { disk.insert(name, value) } else { disk.remove(&name) };
+        }
+    }
+
+    fn keys(ledger: &Ledger) -> Vec<(KeyId, Secret)> {
+        let entries = ledger.accounts.values().flat_map(|account| &account.entries);
+        entries.map(|(id, held)| (*id, crate::encoding::encode_secret(&held.stored))).collect()
+    }
+
+    fn reload(env: &mut Env, disk: &Disk) -> Ledger {
+        let mut stocks = Stocks::new(0);
+        for (name, value) in disk {
+            stocks.load(env, journal::decode(name).unwrap(), value.expose()).unwrap();
+        }
+        stocks.common.ledger
+    }
+
+    #[test]
+    fn many_keys_share_a_record() {
+        let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
+        bind(&mut ledger, &mut env, 0..640);
+        commit(&mut env, &mut disk);
+        assert_eq!(disk.len(), 10);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn the_disk_holds_just_the_keys_that_the_ledger_does(steps in prop::collection::vec((0..7u8, 0..40u64), 1..60)) {
+            let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
+            let (mut next, mut gone) = (50, Vec::new());
+            for (step, number) in steps {
+                let id = id_at(STOCK, next - 1 - number);
+                let key = ledger.get(STOCK, id).and_then(|held| held.stored.key.clone());
+                match step {
+                    0 | 1 => bind(&mut ledger, &mut env, std::mem::replace(&mut next, id.serial() + 1 + 2 * number)..next),
+                    2 | 3 => {
+                        gone.extend(key);
+                        ledger.finish(&mut env, STOCK, id, Ending::Unused);
+                    }
+                    4 => {
+                        ledger.on_collected(STOCK, id);
+                        ledger.store_alone(&mut env, STOCK, id);
+                    }
+                    5 => {
+                        gone.extend(key);
+                        ledger.restore(&mut env, STOCK, id, StoredKey::default());
+                    }
+                    _ => {
+                        ledger.store_pages(&mut env);
+                        commit(&mut env, &mut disk);
+                        let reloaded = reload(&mut env, &disk);
+                        prop_assert_eq!(keys(&reloaded), keys(&std::mem::replace(&mut ledger, reload(&mut env, &disk))));
+                        let stored = || disk.values().flat_map(|value| value.expose().windows(16));
+                        prop_assert!(gone.iter().all(|key| stored().all(|bytes| bytes != key.expose())));
+                    }
+                }
+            }
+        }
+    }
+}
