@@ -30,13 +30,23 @@ pub(crate) struct Connection<'a> {
     head: Vec<u8>,
     /// For the last reply until there is evidence that it was read, with when its request came.
     unconfirmed: Option<(Box<dyn Receipt>, Option<Instant>)>,
+    /// When the last reply was begun, if it was followed. The next request is later, unless it runs ahead.
+    replied_at: Option<Instant>,
     /// The caller has not waited for some reply, so nothing that it does next is evidence.
     runs_ahead: bool,
 }
 
 impl<'a> Connection<'a> {
     pub fn new(stream: TlsStream, ticket: &'a Ticket, limits: ServeLimits) -> Self {
-        Self { stream, ticket, limits, head: Vec::new(), unconfirmed: None, runs_ahead: false }
+        Self {
+            stream,
+            ticket,
+            limits,
+            head: Vec::new(),
+            unconfirmed: None,
+            replied_at: None,
+            runs_ahead: false,
+        }
     }
 
     pub async fn serve<F: Future<Output = Response>>(&mut self, handler: impl Fn(HttpRequest) -> F) {
@@ -80,10 +90,12 @@ impl<'a> Connection<'a> {
         afterwards: Afterwards,
         has_body: bool,
     ) -> io::Result<()> {
-        let (Self { stream, head, runs_ahead, limits, .. }, receipt) = (&mut *self, response.receipt.take());
+        let (Self { stream, head, runs_ahead, replied_at, limits, .. }, receipt) =
+            (&mut *self, response.receipt.take());
         response.write_head(head, afterwards);
-        let asked_at = receipt.as_ref().and_then(|_| last_asked(stream));
-        let is_followed = receipt.is_some();
+        let is_followed = receipt.as_ref().is_some_and(|receipt| receipt.awaits_reading());
+        let asked_at = is_followed.then(|| last_asked(stream, *replied_at)).flatten();
+        *replied_at = is_followed.then(Instant::now);
         let mut parts = [IoSlice::new(head), IoSlice::new(if has_body { response.body() } else { &[] })];
         let mut unwritten = &mut parts[..];
         let write = poll_fn(|cx| {
@@ -103,7 +115,7 @@ impl<'a> Connection<'a> {
         patiently(limits.patience, pin!(write)).await.ok_or(io::ErrorKind::TimedOut)??;
         if let Some(mut receipt) = receipt {
             receipt.written();
-            self.unconfirmed = (!self.runs_ahead).then_some((receipt, asked_at));
+            self.unconfirmed = (is_followed && !self.runs_ahead).then_some((receipt, asked_at));
         }
         Ok(())
     }

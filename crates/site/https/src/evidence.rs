@@ -22,6 +22,10 @@ use crate::TlsStream;
 
 /// Told how far a reply got. It is dropped once no more can be learnt.
 pub trait Receipt: Send {
+    /// Whether [`read`](Self::read) matters to it. Following a reply that far costs system calls.
+    fn awaits_reading(&self) -> bool {
+        true
+    }
     /// All of the reply has gone to the kernel.
     fn written(&mut self);
     /// Follows [`written`](Self::written), on evidence that the caller has read the reply.
@@ -33,15 +37,18 @@ const CLOSING_STEP: Duration = Duration::from_millis(10);
 /// A close this soon after the request is no timeout.
 const PROMPTLY: Duration = Duration::from_millis(50);
 
+const JUST_NOW: Duration = Duration::from_millis(15);
+
 /// When the caller last sent each.
 struct Heard {
     data: Instant,
     packet: Instant,
 }
 
-/// When the caller's last bytes reached this machine.
-pub(crate) fn last_asked(stream: &TlsStream) -> Option<Instant> {
-    Some(kernel::heard(stream.get_ref().0)?.data)
+/// When the caller's last bytes reached this machine, or a little earlier. It is known to have sent them
+/// after `since`, and if that was only just now it saves asking the kernel.
+pub(crate) fn last_asked(stream: &TlsStream, since: Option<Instant>) -> Option<Instant> {
+    since.filter(|since| since.elapsed() < JUST_NOW).or_else(|| Some(kernel::heard(stream.get_ref().0)?.data))
 }
 
 /// Whether the caller closes in order and promptly, having taken all that was sent. It may not return at all.

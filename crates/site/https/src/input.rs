@@ -73,7 +73,9 @@ impl<S: AsyncRead + Unpin> Input<S> {
         if bytes > self.buffer.len() {
             let wanted = bytes.max(self.buffer.len() * 2).max(FIRST_BUFFER_BYTES);
             let mut larger = Secret::zeroed(wanted.min(self.max_bytes));
-            larger.expose_mut()[..self.filled].copy_from_slice(self.bytes());
+            if self.filled > 0 {
+                larger.expose_mut()[..self.filled].copy_from_slice(self.bytes());
+            }
             self.buffer = larger;
         }
         Ok(())

@@ -111,7 +111,8 @@ impl HttpRequest {
 
     /// The first of that name.
     pub fn header(&self, name: &str) -> Option<&[u8]> {
-        let (mut headers, mut head) = ([MaybeUninit::uninit(); MAX_HEADERS], httparse::Request::new(&mut []));
+        let (mut headers, mut head) =
+            ([const { MaybeUninit::uninit() }; MAX_HEADERS], httparse::Request::new(&mut []));
         head.parse_with_uninit_headers(self.bytes.expose(), &mut headers).ok()?;
         head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name)).map(|header| header.value)
     }
@@ -142,7 +143,8 @@ struct Head {
 
 impl Head {
     fn parse(bytes: &[u8]) -> Result<Option<Self>, Unreadable> {
-        let (mut headers, mut head) = ([MaybeUninit::uninit(); MAX_HEADERS], httparse::Request::new(&mut []));
+        let (mut headers, mut head) =
+            ([const { MaybeUninit::uninit() }; MAX_HEADERS], httparse::Request::new(&mut []));
         let len = match head.parse_with_uninit_headers(bytes, &mut headers) {
             Ok(httparse::Status::Complete(len)) => len,
             Ok(httparse::Status::Partial) => return Ok(None),

@@ -4,7 +4,7 @@ mod secret;
 
 use serde::{Deserialize, Serialize};
 
-pub use secret::Secret;
+pub use secret::{Secret, wipe};
 
 pub const MIN_KEY_BYTES: u32 = 2;
 pub const MAX_KEY_BYTES: u32 = 1024;

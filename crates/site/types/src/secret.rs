@@ -14,7 +14,7 @@ impl Secret {
     }
 
     pub fn copy_of(bytes: &[u8]) -> Self {
-        Self(bytes.into())
+        if bytes.is_empty() { Self::default() } else { Self(bytes.into()) }
     }
 
     pub fn concat(parts: &[&[u8]]) -> Self {
@@ -58,9 +58,16 @@ impl From<Vec<u8>> for Secret {
 
 impl Drop for Secret {
     fn drop(&mut self) {
-        // `zeroize` writes a byte at a time, which is slow for the blocks of a fast link.
-        self.0.fill(0);
-        zeroize::optimization_barrier(&*self.0);
+        wipe(&mut self.0);
+    }
+}
+
+/// `zeroize` writes a byte at a time, which is slow for the blocks of a fast link.
+pub fn wipe(bytes: &mut [u8]) {
+    // An empty slice has no real address, and even a store of no bytes there is slow with AVX-512.
+    if !bytes.is_empty() {
+        bytes.fill(0);
+        zeroize::optimization_barrier(bytes);
     }
 }
 

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use zeroize::Zeroize;
-
 use crate::Secret;
 use crate::wire::{BlockId, Span};
 
@@ -102,7 +100,7 @@ impl WorkingPool {
         let used = &mut piece.buffer.expose_mut()[first_unspent..][..(skipped + moved) as usize];
         into[..moved as usize].copy_from_slice(&used[skipped as usize..]);
         let head = Secret::copy_of(&used[..skipped as usize]);
-        used.zeroize();
+        keybraid_types::wipe(used);
         piece.len -= skipped + moved;
         self.bytes -= u64::from(skipped + moved);
         if piece.len == 0 {

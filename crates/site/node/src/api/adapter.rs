@@ -29,6 +29,10 @@ pub fn with_receipt(mut response: Response, receipt: Option<Receipt>) -> Respons
 }
 
 impl keybraid_https::Receipt for Receipt {
+    fn awaits_reading(&self) -> bool {
+        self.is_for_slave
+    }
+
     fn written(&mut self) {
         Receipt::written(self);
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{Denied, Input, Micros, Progress, Refusal, RequestId, Served};
+use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, Served};
 use tokio::sync::oneshot;
 
 use super::handle::{Answer, EngineHandle, KeyRequest};
@@ -62,7 +62,7 @@ impl Calls {
         let answer = reply.map(|served| {
             let waits = if collects { &mut self.dec_waits } else { &mut self.enc_waits };
             waits.record((now - since) as f64 / 1000.0);
-            let receipt = receipt(&served, collects, engine);
+            let receipt = Receipt::new(&served, collects, engine);
             (served, Some(receipt))
         });
         // If the caller has gone, dropping the receipt says so.
@@ -74,18 +74,9 @@ impl Calls {
     }
 }
 
-fn receipt(served: &Served, collects: bool, engine: &EngineHandle) -> Receipt {
-    let (ids, engine): (Vec<_>, _) = (served.keys.iter().map(|(id, _)| *id).collect(), engine.clone());
-    Receipt::new(move |progress| {
-        if collects || progress == Progress::Unsent {
-            engine.input(Input::Replied { ids: ids.clone(), progress });
-        }
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use keybraid_core::CollectRequest;
+    use keybraid_core::{CollectRequest, Progress};
     use tokio::sync::mpsc;
 
     use super::super::handle::Event;

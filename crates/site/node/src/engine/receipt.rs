@@ -1,34 +1,46 @@
 //! Tells the core how far a reply with keys has got.
 
-use keybraid_core::Progress;
+use keybraid_core::{Input, KeyId, Progress, Served};
+
+use super::EngineHandle;
 
 /// Reports [`Progress::Unsent`] if it is dropped anywhere on the way to the caller's connection.
 pub struct Receipt {
-    report: Box<dyn Fn(Progress) + Send>,
+    ids: Vec<KeyId>,
+    engine: EngineHandle,
+    /// Of a reply to a master, the core needs to hear only that it was not sent.
+    pub is_for_slave: bool,
     written: bool,
 }
 
 impl Receipt {
-    pub fn new(report: impl Fn(Progress) + Send + 'static) -> Self {
-        Self { report: Box::new(report), written: false }
+    pub(super) fn new(served: &Served, is_for_slave: bool, engine: &EngineHandle) -> Self {
+        let ids = served.keys.iter().map(|(id, _)| *id).collect();
+        Self { ids, engine: engine.clone(), is_for_slave, written: false }
     }
 
     pub fn written(&mut self) {
-        if !std::mem::replace(&mut self.written, true) {
-            (self.report)(Progress::Written);
+        if !std::mem::replace(&mut self.written, true) && self.is_for_slave {
+            self.engine.input(Input::Replied { ids: self.ids.clone(), progress: Progress::Written });
         }
     }
 
     pub fn read(mut self) {
         self.written();
-        (self.report)(Progress::Read);
+        if self.is_for_slave {
+            self.end(Progress::Read);
+        }
+    }
+
+    fn end(&mut self, progress: Progress) {
+        self.engine.input(Input::Replied { ids: std::mem::take(&mut self.ids), progress });
     }
 }
 
 impl Drop for Receipt {
     fn drop(&mut self) {
         if !self.written {
-            (self.report)(Progress::Unsent);
+            self.end(Progress::Unsent);
         }
     }
 }

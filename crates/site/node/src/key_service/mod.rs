@@ -67,7 +67,7 @@ impl KeyService {
 
     /// The application that a certificate stands for, if it may call this node.
     pub fn admit(&self, identity: &Identity) -> Result<AppName, Rejection> {
-        let config: Arc<Loaded> = self.config.borrow().clone();
+        let config = self.config.borrow();
         config.admit_application(identity).map_err(|cause| {
             self.audit.refused(Caller::Known(identity.to_string()), &cause);
             let mut names = [&identity.name].into_iter().chain(&identity.alternative_names);

@@ -11,7 +11,6 @@ use keybraid_tls::Identity;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
-use zeroize::Zeroize;
 
 use super::{PeerEvent, PeerEvents};
 use crate::framing::{push_frame, read_frame};
@@ -48,7 +47,7 @@ impl Frames {
 
     fn clear(&mut self) {
         if self.hold_key {
-            self.bytes[..].zeroize();
+            keybraid_types::wipe(&mut self.bytes);
         }
         self.bytes.clear();
         self.bytes.shrink_to(KEPT_BUFFER_BYTES);
