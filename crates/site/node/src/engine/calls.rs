@@ -62,7 +62,8 @@ impl Calls {
         let answer = reply.map(|served| {
             let waits = if collects { &mut self.dec_waits } else { &mut self.enc_waits };
             waits.record((now - since) as f64 / 1000.0);
-            let receipt = Receipt::new(&served, collects, engine);
+            let engine = engine.clone();
+            let receipt = Receipt::new(&served, collects, move |input| engine.input(input));
             (served, Some(receipt))
         });
         // If the caller has gone, dropping the receipt says so.

@@ -2,26 +2,24 @@
 
 use keybraid_core::{Input, KeyId, Progress, Served};
 
-use super::EngineHandle;
-
 /// Reports [`Progress::Unsent`] if it is dropped anywhere on the way to the caller's connection.
 pub struct Receipt {
     ids: Vec<KeyId>,
-    engine: EngineHandle,
+    report: Box<dyn Fn(Input) + Send>,
     /// Of a reply to a master, the core needs to hear only that it was not sent.
     pub is_for_slave: bool,
     written: bool,
 }
 
 impl Receipt {
-    pub(super) fn new(served: &Served, is_for_slave: bool, engine: &EngineHandle) -> Self {
+    pub(super) fn new(served: &Served, is_for_slave: bool, report: impl Fn(Input) + Send + 'static) -> Self {
         let ids = served.keys.iter().map(|(id, _)| *id).collect();
-        Self { ids, engine: engine.clone(), is_for_slave, written: false }
+        Self { ids, report: Box::new(report), is_for_slave, written: false }
     }
 
     pub fn written(&mut self) {
         if !std::mem::replace(&mut self.written, true) && self.is_for_slave {
-            self.engine.input(Input::Replied { ids: self.ids.clone(), progress: Progress::Written });
+            (self.report)(Input::Replied { ids: self.ids.clone(), progress: Progress::Written });
         }
     }
 
@@ -33,7 +31,7 @@ impl Receipt {
     }
 
     fn end(&mut self, progress: Progress) {
-        self.engine.input(Input::Replied { ids: std::mem::take(&mut self.ids), progress });
+        (self.report)(Input::Replied { ids: std::mem::take(&mut self.ids), progress });
     }
 }
 

@@ -30,8 +30,8 @@ pub(super) struct Pages {
     changed: Vec<(StockId, u64)>,
     /// Keys that have gone, and had records of their own.
     erased: Vec<(StockId, KeyId)>,
-    /// The node's other machine could not start from a page.
-    are_unused: bool,
+    /// Whether the node's other machine could start from a page, once that is known.
+    are_allowed: Option<bool>,
 }
 
 impl Pages {
@@ -49,7 +49,7 @@ impl Pages {
 
     /// A peer may name a key by an ID that its place could not give back.
     pub fn can_hold(&self, stock: StockId, untagged: KeyId, stored: &StoredKey) -> bool {
-        !self.are_unused && stored.key.is_some() && untagged == id_at(stock, untagged.serial())
+        self.are_allowed == Some(true) && stored.key.is_some() && untagged == id_at(stock, untagged.serial())
     }
 }
 
@@ -141,6 +141,7 @@ mod tests {
     }
 
     fn bind(ledger: &mut Ledger, env: &mut Env, serials: std::ops::Range<u64>) {
+        ledger.pages.are_allowed = Some(true);
         let tag_key = TagKey::random(env);
         let key = |serial: u64| {
             let stored = StoredKey::new(env.random_secret(16), &tag_key, serial.is_multiple_of(3));
