@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::OnceLock;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::CertificateDer;
@@ -19,7 +20,7 @@ pub(crate) const MAX_CHAIN: usize = 8;
 const DAY_S: i64 = 86_400;
 const WARNING_S: i64 = 30 * DAY_S;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Certificate {
     pub(crate) der: CertificateDer<'static>,
     /// The SHA-256 of the whole certificate in lower-case hex, which tells it from its renewal.
@@ -28,7 +29,7 @@ pub struct Certificate {
     /// so revocations go by it.
     pub key_id: String,
     /// The fingerprint that it would have with the other ECDSA signature that anyone can work out.
-    twin: Option<String>,
+    twin: OnceLock<Option<String>>,
     /// In DER.
     pub(crate) subject: Vec<u8>,
     issuer: Vec<u8>,
@@ -43,7 +44,7 @@ impl Certificate {
         Ok(Self {
             fingerprint: sha256_hex(der),
             key_id: sha256_hex(parsed.public_key().raw),
-            twin: der::ecdsa_twin(der).as_deref().map(sha256_hex),
+            twin: OnceLock::new(),
             not_before_unix_s: parsed.validity().not_before.timestamp(),
             not_after_unix_s: parsed.validity().not_after.timestamp(),
             subject: parsed.subject().as_raw().into(),
@@ -78,7 +79,9 @@ impl Certificate {
 
     /// Whether `list` has its key, or the fingerprint of either it or its twin.
     pub fn is_among(&self, list: &BTreeSet<String>) -> bool {
-        [&self.key_id, &self.fingerprint].into_iter().chain(&self.twin).any(|name| list.contains(name))
+        let twin = || self.twin.get_or_init(|| der::ecdsa_twin(&self.der).as_deref().map(sha256_hex));
+        !list.is_empty()
+            && [&self.key_id, &self.fingerprint].into_iter().chain(twin()).any(|name| list.contains(name))
     }
 
     pub fn is_ca(&self) -> bool {
@@ -167,6 +170,14 @@ impl Certificate {
         parse_x509_certificate(&self.der).expect("it was parsed when it was read").1
     }
 }
+
+impl PartialEq for Certificate {
+    fn eq(&self, other: &Self) -> bool {
+        self.der == other.der
+    }
+}
+
+impl Eq for Certificate {}
 
 /// Its subject, quoted.
 impl fmt::Display for Certificate {

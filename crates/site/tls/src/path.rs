@@ -117,8 +117,12 @@ fn check_above(ca: &X509Certificate, below: &[X509Certificate], is_top: bool) ->
 
 fn check_may_sign(ca: &X509Certificate, cas_below: &[X509Certificate], is_top: bool) -> Result<(), String> {
     let (basic, uses) = (ca.basic_constraints().ok().flatten(), ca.key_usage().ok().flatten());
-    // An old root says that it is a CA by its key usage, or has nowhere to say so.
-    let is_old_root = is_top && is_self_issued(ca) && (uses.is_some() || ca.version() == X509Version::V1);
+    // An old root says that it is a CA by its key usage or Netscape type, or has nowhere to say so.
+    let is_netscape_ca = ca.extensions().iter().any(|extension| {
+        matches!(extension.parsed_extension(), ParsedExtension::NSCertType(kind) if kind.ssl_ca())
+    });
+    let says_so = uses.is_some() || is_netscape_ca || ca.version() == X509Version::V1;
+    let is_old_root = is_top && says_so && is_self_issued(ca);
     if !basic.as_ref().map_or(is_old_root, |basic| basic.value.ca) {
         return Err("is not a CA".into());
     }
