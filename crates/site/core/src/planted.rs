@@ -31,6 +31,8 @@ pub enum Bug {
     VoteAfterRestart,
     /// Win a vote with under a strict majority.
     HalfIsMajority,
+    /// Move to new voters without closing the old ones.
+    KeepOldListOpen,
     /// Carry on from memory with a partner that may have been active since.
     ResumeAfterTakeover,
     /// Keep serving after being told of a later incarnation.

@@ -6,6 +6,7 @@
 use super::follower::{Follower, Mark};
 use super::messages::Order;
 use super::parts::Parts;
+use crate::planted::{self, Bug};
 use crate::{Micros, SECOND};
 
 /// An attempt is given up after this long, and the old list cleared again for as long.
@@ -20,6 +21,8 @@ enum Step {
     /// The follower has yet to confirm that it has stopped clearing the old list.
     Quieting(Mark),
     ClosingOld,
+    /// The follower has yet to show that it still follows. It could have won just before the list was closed.
+    Confirming(Mark),
 }
 
 #[derive(Default)]
@@ -53,9 +56,16 @@ impl Changeover {
             Step::ClosingNew if canvass.has_closed(port) => (canvass.roll().clone(), true),
             Step::Quieting(mark) if follower.confirmed >= mark => {
                 self.step = Step::ClosingOld;
+                if planted::has(Bug::KeepOldListOpen) {
+                    return;
+                }
                 return canvass.close(port, directory, canvass.roll().clone());
             }
             Step::ClosingOld if canvass.has_closed(port) => {
+                self.step = Step::Confirming(follower.mark());
+                return;
+            }
+            Step::Confirming(mark) if follower.confirmed >= mark => {
                 *self = Self::default();
                 (canvass.wanted.clone(), false)
             }
