@@ -9,6 +9,12 @@ const GRACE_S: f64 = 2.0;
 const LOST_DISK_GRACE_S: f64 = 10.0;
 /// Peers have compared ledgers with the process that is left within this long.
 const COPY_UNNOTICED_S: f64 = 3.0;
+/// A call takes 200 ms, and what it changes is committed within 400 ms more.
+const STORE_LAG_S: f64 = 0.8;
+/// Collected keys are reported after 1.4 s, on a tick of 200 ms.
+const REPORT_LAG_S: f64 = 1.7;
+/// A report that a fault has swallowed is sent again after 5 s.
+const RESEND_LAG_S: f64 = 5.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Outages {
@@ -166,6 +172,31 @@ impl Outages {
     /// Whether `node` may have lost something that it wrote between these times.
     pub fn lost_write(&self, node: NodeId, from_s: f64, to_s: f64) -> bool {
         self.losses(node, from_s, to_s).any(|crash| crash.at_s >= from_s)
+    }
+
+    /// When `node` must have stored what a call at `at_s` changed.
+    pub(crate) fn stored_by_s(&self, node: NodeId, at_s: f64) -> f64 {
+        self.done_by_s((node, node), at_s, STORE_LAG_S, 0.0)
+    }
+
+    /// When the master's node must have heard of what the slave's knew at `at_s`.
+    pub(crate) fn reported_by_s(&self, ends: (NodeId, NodeId), at_s: f64) -> f64 {
+        self.done_by_s(ends, at_s, REPORT_LAG_S, RESEND_LAG_S)
+    }
+
+    /// For work that takes `lag_s`, and begins again `retry_s` after each outage of these nodes.
+    fn done_by_s(&self, ends: (NodeId, NodeId), since_s: f64, lag_s: f64, retry_s: f64) -> f64 {
+        self.spans.iter().filter(|outage| outage.parts(ends)).fold(since_s + lag_s, |due_s, outage| {
+            let again_s = outage.recovered_s().max(outage.to_s + retry_s);
+            if outage.from_s < due_s && since_s < again_s { due_s.max(again_s + lag_s) } else { due_s }
+        })
+    }
+
+    /// The crashes after `since_s` that may have cost `node` what it wrote by `by_s`.
+    pub(crate) fn setbacks(&self, node: NodeId, since_s: f64, by_s: f64) -> impl Iterator<Item = Crash> {
+        self.crashes.iter().copied().chain(self.copies_of(node)).filter(move |crash| {
+            crash.node == node && crash.at_s >= since_s && crash.at_s.min(crash.loses_from_s) <= by_s
+        })
     }
 
     /// Whether each end lost its copy of a key, issued between these times, before the other had its own back.

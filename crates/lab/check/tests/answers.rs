@@ -14,6 +14,7 @@ const AT_10_S: Exchange = Exchange {
     acknowledged_s: 10.0,
     unread: None,
     is_unconfirmed: false,
+    has_token: false,
     collected_s: None,
     was_always_stored: false,
 };
@@ -67,7 +68,8 @@ fn an_unread_reply_can_be_had_again_until_its_slave_has_moved_on() {
     assert!(!is_excused(&[(12.0, 1, true), (71.9, 2, true)]));
     assert!(!is_excused(&[(12.0, 1, false), (72.0, 1, true)]));
     assert!(is_excused(&[(12.0, 1, false), (12.0, 2, false), (12.0, 3, false)]));
-    assert!(!is_excused(&[(12.0, 1, false), (12.0, 2, false), (12.0, 3, true)]));
+    assert!(is_excused(&[(12.0, 1, false), (12.0, 2, false), (13.0, 3, true)]));
+    assert!(!is_excused(&[(12.0, 1, false), (13.0, 2, true), (14.0, 3, true)]));
 }
 
 #[test]
@@ -80,6 +82,22 @@ fn only_a_crash_excuses_new_keys_for_a_retry_or_the_same_key_twice() {
         |node, marked| after(&kept(node), |safety| safety.handed_over_again(11.0, &collected, marked));
     assert_eq!(again(SLAVE, true), []);
     assert_eq!([again(SLAVE, false), again(MASTER, true)], [[Kind::RepeatedKey]; 2]);
+}
+
+#[test]
+fn a_collection_is_undone_only_by_losing_the_record_of_it() {
+    let collected = Exchange { collected_s: Some(10.0), ..AT_10_S };
+    let judge = |crashes: &[Crash]| {
+        let mut safety = Safety::new(Vec::new(), false);
+        safety.outages.crashes = crashes.into();
+        safety.handed_over_again(30.0, &collected, true);
+        (safety.violations().is_empty(), safety.may_be_forgotten(&collected))
+    };
+    assert_eq!(judge(&[crash(SLAVE, 10.5, f64::INFINITY)]), (true, true));
+    assert_eq!(judge(&[crash(SLAVE, 11.0, f64::INFINITY)]), (false, false), "it was stored by then");
+    assert_eq!(judge(&[crash(SLAVE, 20.0, 15.0)]), (false, false), "that copy has it");
+    assert_eq!(judge(&[crash(SLAVE, 20.0, 9.0)]), (true, false), "the master's node knows");
+    assert_eq!(judge(&[crash(SLAVE, 20.0, 9.0), crash(MASTER, 20.0, 9.0)]), (true, true));
 }
 
 #[test]

@@ -13,8 +13,8 @@ use crate::{Digest, ViolationKind as Kind};
 const RETRY_WINDOW_S: f64 = 2.0;
 /// A slave that is sent two later keys this far apart has moved on.
 const MOVED_ON_S: f64 = 60.0;
-/// Two machines that part this soon after a reply may lose the news that it was read.
-const NEWS_S: f64 = 3.0;
+/// Within this long of a call, its node has answered and heard that the reply was read.
+const ANSWER_S: f64 = 0.21;
 
 /// Keys that a master got in one reply, and what their pair has seen of them since.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +32,8 @@ pub struct Exchange {
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
+    /// Its call had an `Idempotency-Key`, so the keys stay stored, and only memory says that they were read.
+    pub has_token: bool,
     /// The driver has seen the keys on a disk of one of these nodes, each time that either started.
     pub was_always_stored: bool,
 }
@@ -125,8 +127,10 @@ impl Safety {
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
         let is_marked = possible_repeat || self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s);
-        let may_repeat =
-            exchange.is_unconfirmed || self.excuse_if(self.may_be_undone(exchange), Excuse::CollectionUndone);
+        let has_restarted = |since_s| self.outages.crashed(exchange.ends.1, since_s..f64::INFINITY);
+        let is_undone = self.may_be_undone(exchange)
+            || exchange.has_token && exchange.collected_s.is_some_and(has_restarted);
+        let may_repeat = exchange.is_unconfirmed || self.excuse_if(is_undone, Excuse::CollectionUndone);
         if !(may_repeat && is_marked) {
             let marked = if possible_repeat { "" } else { ", unmarked" };
             let detail = format!("pair {} got {} a second time{marked}", exchange.pair, exchange.id);
@@ -147,12 +151,27 @@ impl Safety {
         self.excuse_if(self.outages.has_copy(node, time_s), Excuse::SecondCopy)
     }
 
-    /// Whether the slave's node has crashed since it handed the keys over, or its machines were parted as it did.
-    pub fn may_be_undone(&self, exchange: &Exchange) -> bool {
-        exchange.collected_s.is_some_and(|at_s| {
-            self.outages.crashed(exchange.ends.1, at_s..f64::INFINITY)
-                || self.outages.is_unsettled(exchange.ends.1, at_s..at_s + NEWS_S)
+    /// Whether the slave's node may have lost its record of the collection: in a crash before it was
+    /// stored, with a disk from before then, or between two machines that were parted as it was made.
+    fn may_be_undone(&self, &Exchange { ends, collected_s, .. }: &Exchange) -> bool {
+        collected_s.is_some_and(|at_s| {
+            self.outages.setbacks(ends.1, at_s, self.outages.stored_by_s(ends.1, at_s)).next().is_some()
+                || self.outages.is_unsettled(ends.1, at_s..at_s + ANSWER_S)
         })
+    }
+
+    /// Whether both nodes may have lost theirs, so that the keys wait on a disk until they expire.
+    pub fn may_be_forgotten(&self, exchange: &Exchange) -> bool {
+        let (&Exchange { ends, asked_s, .. }, outages) = (exchange, &self.outages);
+        let Some(at_s) = exchange.collected_s else { return false };
+        let known_by_s =
+            outages.stored_by_s(ends.0, outages.reported_by_s(ends, outages.stored_by_s(ends.1, at_s)));
+        // Old disks can hold the keys under the IDs that they had before they were renumbered.
+        let was_rolled_back =
+            |node| outages.setbacks(node, asked_s, known_by_s).any(|crash| crash.loses_from_s <= known_by_s);
+        let is_early = outages.setbacks(ends.1, at_s, known_by_s).any(|crash| crash.at_s <= known_by_s)
+            || outages.is_unsettled(ends.1, at_s..at_s + ANSWER_S);
+        self.may_be_undone(exchange) && is_early || was_rolled_back(ends.0) && was_rolled_back(ends.1)
     }
 
     /// The slave was told that the keys are not there for it. That needs an excuse.
@@ -189,12 +208,19 @@ impl Safety {
 
     /// Whether what the slave has been sent since `at_s`, when it last asked for this key, finishes it.
     fn has_moved_on(&self, pair: u32, id: KeyId, at_s: f64) -> bool {
-        let since = self.written.get(&pair).into_iter().flatten().filter(|key| key.at_s >= at_s);
-        let unconfirmed =
-            BTreeSet::from_iter(since.clone().filter(|key| !key.is_plainly_read).map(|key| key.id));
-        let mut later = since.filter(|key| key.id > id && key.at_s > at_s);
+        let written = self.written.get(&pair).map_or(&[][..], Vec::as_slice);
+        let since = &written[written.partition_point(|key| key.at_s < at_s)..];
+        let mut unconfirmed = BTreeSet::new();
+        // Even a reply that is plainly read is unfinished for a moment.
+        let was_crowded = since.chunk_by(|a, b| a.at_s == b.at_s).any(|reply| {
+            unconfirmed.extend(reply.iter().map(|key| key.id));
+            let count = unconfirmed.len();
+            reply.iter().filter(|key| key.is_plainly_read).for_each(|key| _ = unconfirmed.remove(&key.id));
+            count > self.limits.quota_keys as usize
+        });
+        let mut later = since.iter().filter(|key| key.id > id && key.at_s > at_s);
         let first = later.next();
-        unconfirmed.len() > self.limits.quota_keys as usize
+        was_crowded
             || first.is_some_and(|first| {
                 later.any(|key| key.id != first.id && key.at_s >= first.at_s + MOVED_ON_S)
             })
@@ -215,6 +241,7 @@ impl Safety {
             unread: None,
             collected_s: None,
             is_unconfirmed: false,
+            has_token: false,
             was_always_stored: false,
         };
         let held_up = self.outages.holds_up_key(ends, at_s, end_s).then_some(Excuse::HeldUp);

@@ -3,6 +3,8 @@
 //!
 //! It needs every reply as the node wrote it, whether or not the master read it.
 
+use std::ops::Range;
+
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Refusal, Served};
 use rustc_hash::FxHashMap;
 
@@ -11,10 +13,8 @@ use crate::{Outages, ViolationKind};
 
 /// A node looks for expired keys once a second, on a tick of 200 ms.
 const EXPIRY_LAG_S: f64 = 1.2;
-/// Collected keys are reported after 1.4 s, on such a tick.
-const REPORT_LAG_S: f64 = 1.7;
-/// A report that a fault has swallowed is sent again after 5 s.
-const RESEND_LAG_S: f64 = 5.0;
+/// Under the time that it takes to report a collected key, so a full count stays full for this long.
+const COUNT_LASTS_S: f64 = 1.0;
 
 /// A pair, and a number that one `enc_keys` shares with its retries.
 type Call = (u32, usize);
@@ -27,6 +27,8 @@ pub(super) struct Account {
     in_doubt: FxHashMap<usize, Keys>,
     /// The master's node and the slave's, from its latest call.
     ends: Option<(NodeId, NodeId)>,
+    /// While it is known to have no room for so many keys. A pair may be refused for an hour on end.
+    full: Option<(u32, Range<f64>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,12 +73,25 @@ impl Safety {
             let key = Keys { count: 1, ends, issued_by_s: at_s, outlive_restarts, finished_s: None };
             account.keys.entry(*id).or_insert(key);
         }
-        if matches!(reply, Err(Denied::Refused(Refusal::Quota))) {
-            let held: u32 = self.counted(at_s, pair).map(|(_, count)| count).sum();
-            if held + wanted <= self.limits.quota_keys {
-                let detail = format!("pair {pair} was refused {wanted} keys with at most {held} uncollected");
-                self.log.add(at_s, ViolationKind::FalseQuota, detail);
-            }
+        let is_known_full = account.full.as_ref().is_some_and(|(count, time_s)| {
+            let has_restarted = |(node, _)| self.outages.last_start_s(node) >= time_s.start;
+            *count <= wanted && time_s.contains(&at_s) && !ends.is_some_and(has_restarted)
+        });
+        if matches!(reply, Err(Denied::Refused(Refusal::Quota))) && !is_known_full {
+            self.check_refusal(at_s, pair, wanted);
+        }
+    }
+
+    fn check_refusal(&mut self, at_s: f64, pair: u32, wanted: u32) {
+        if let Some(until_s) = self.quota_full_until_s(at_s, pair, wanted) {
+            self.accounts.entry(pair).or_default().full =
+                Some((wanted, at_s..until_s.min(at_s + COUNT_LASTS_S)));
+            return;
+        }
+        let held: u32 = self.counted(at_s, pair).map(|(_, count)| count).sum();
+        if held + wanted <= self.limits.quota_keys {
+            let detail = format!("pair {pair} was refused {wanted} keys with at most {held} uncollected");
+            self.log.add(at_s, ViolationKind::FalseQuota, detail);
         }
     }
 
@@ -129,16 +144,7 @@ impl Keys {
         }
         let expired_by_s = self.issued_by_s.max(restarted_s) + lifetime_s + EXPIRY_LAG_S;
         let Some(finished_s) = self.finished_s else { return expired_by_s };
-        let since_s = finished_s.max(restarted_s);
-        let interruptions = outages.spans.iter().filter(|outage| outage.parts(ends));
-        let reported_by_s = interruptions.fold(since_s + REPORT_LAG_S, |due_s, outage| {
-            let resent_s = outage.to_s + RESEND_LAG_S;
-            if outage.from_s < due_s && since_s < resent_s {
-                due_s.max(resent_s + REPORT_LAG_S)
-            } else {
-                due_s
-            }
-        });
+        let reported_by_s = outages.reported_by_s(ends, finished_s.max(restarted_s));
         // A crash before the report can undo a collection, and the key then waits to expire.
         let is_undone = outages.crashed(ends.1, finished_s..reported_by_s);
         if is_undone { expired_by_s } else { reported_by_s.min(expired_by_s) }

@@ -32,6 +32,8 @@ pub(super) struct Order {
     pub unread: Option<(NodeId, Micros)>,
     /// When the slave made the call that got it the keys.
     pub collected_at: Option<Micros>,
+    /// When it had them.
+    pub received_at: Option<Micros>,
     pub collected_from: Option<NodeId>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
@@ -67,6 +69,7 @@ impl Order {
             unread: self.unread.map(|(node, at)| (node, seconds(at))),
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
+            has_token: self.token.is_some(),
             was_always_stored: !self.was_on_no_disk,
         }
     }

@@ -86,7 +86,7 @@ impl Clients {
     /// Why a collected key may wait on a disk until it expires.
     fn why_unerased(&self, order: &Order, lab: &Lab) -> Option<Excuse> {
         let stranded = self.may_be_stranded(order, lab).then_some(Excuse::Stranded);
-        lab.safety.may_be_undone(&order.exchange()).then_some(Excuse::CollectionUndone).or(stranded)
+        lab.safety.may_be_forgotten(&order.exchange()).then_some(Excuse::CollectionUndone).or(stranded)
     }
 
     /// Whether its slave has given a sign that finishes its keys.
