@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keybraid_core::{AppName, Config, History, Inquiry, MachineId, NodeId, Stay, Unsettled};
+use keybraid_core::{AppName, History, Inquiry, MachineId, NodeId, Stay, Unsettled};
 
 use crate::world::World;
 
@@ -41,8 +41,7 @@ impl Mover {
 
     pub fn tell(&self, world: &mut World, machine: MachineId) {
         let moves = Arc::new(self.histories.clone().into_iter().collect());
-        let config = Config { moves, ..world.config(machine.node).clone() };
-        world.configure(machine, &config);
+        world.reconfigure_machine(machine, |config| config.moves = moves);
     }
 
     /// Asks the machines that are running and that `answers` allows, and records the ceilings that follow.

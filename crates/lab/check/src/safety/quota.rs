@@ -13,8 +13,8 @@ use crate::{Outages, ViolationKind};
 
 /// A node looks for expired keys once a second, on a tick of 200 ms.
 const EXPIRY_LAG_S: f64 = 1.2;
-/// Under the time that it takes to report a collected key, so a full count stays full for this long.
-const COUNT_LASTS_S: f64 = 1.0;
+/// No key stops counting sooner than this after anything that happens to it, so a full count stays full.
+const COUNT_LASTS_S: f64 = 0.8;
 
 /// A pair, and a number that one `enc_keys` shares with its retries.
 type Call = (u32, usize);
@@ -42,6 +42,8 @@ struct Keys {
     outlive_restarts: bool,
     /// When the slave got them, or was told that they are gone.
     finished_s: Option<f64>,
+    /// The node saw that their reply never left.
+    is_unsent: bool,
 }
 
 impl Safety {
@@ -54,6 +56,7 @@ impl Safety {
             issued_by_s: f64::INFINITY,
             outlive_restarts,
             finished_s: None,
+            is_unsent: false,
         };
         account.in_doubt.insert(number, keys);
         account.ends = Some((node, request.slave_node));
@@ -70,7 +73,14 @@ impl Safety {
         }
         let ends = account.in_doubt.remove(&number).map_or(account.ends, |keys| keys.ends);
         for (id, _) in reply.iter().flat_map(|served| &served.keys) {
-            let key = Keys { count: 1, ends, issued_by_s: at_s, outlive_restarts, finished_s: None };
+            let key = Keys {
+                count: 1,
+                ends,
+                issued_by_s: at_s,
+                outlive_restarts,
+                finished_s: None,
+                is_unsent: false,
+            };
             account.keys.entry(*id).or_insert(key);
         }
         let is_known_full = account.full.as_ref().is_some_and(|(count, time_s)| {
@@ -99,6 +109,15 @@ impl Safety {
     pub fn left_in_doubt(&mut self, at_s: f64, (pair, number): Call) {
         let call = self.accounts.entry(pair).or_default().in_doubt.entry(number);
         call.and_modify(|keys| keys.issued_by_s = keys.issued_by_s.min(at_s));
+    }
+
+    /// The node has seen that this reply, to a call with no `Idempotency-Key`, did not reach the master.
+    pub fn never_sent(&mut self, pair: u32, served: &Served) {
+        let account = self.accounts.entry(pair).or_default();
+        served
+            .keys
+            .iter()
+            .for_each(|(id, _)| _ = account.keys.entry(*id).and_modify(|key| key.is_unsent = true));
     }
 
     /// The slave has these keys, or has been told that they are gone.
@@ -141,6 +160,9 @@ impl Keys {
         let restarted_s = outages.last_start_s(ends.0);
         if restarted_s > self.issued_by_s && !self.outlive_restarts {
             return 0.0;
+        }
+        if self.is_unsent {
+            return outages.stored_by_s(ends.0, self.issued_by_s);
         }
         let expired_by_s = self.issued_by_s.max(restarted_s) + lifetime_s + EXPIRY_LAG_S;
         let Some(finished_s) = self.finished_s else { return expired_by_s };

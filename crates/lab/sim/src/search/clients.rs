@@ -1,6 +1,8 @@
 //! The search's applications. They dawdle, lose replies, retry, repeat themselves and pry, and they
 //! show every answer to the checker.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use keybraid_check::{Exchange, Excuse, ViolationKind};
 use keybraid_core::{
@@ -13,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use super::coverage::{Coverage, Reached};
 use super::disks;
 use super::draw::{Habits, Trial, pick};
+use super::feeds::DRILL;
 use super::moves::Moving;
 use super::order::Order;
 use super::recovery::Progress;
@@ -39,6 +42,8 @@ pub(super) struct Clients {
     pub healed_at: Micros,
     /// Every slave has moved on from the keys that it collected before then.
     pub moved_on_from: Micros,
+    /// Until then each application calls the machine that last served it.
+    balanced_from: Micros,
     slowness: u64,
     rng: ChaCha8Rng,
 }
@@ -92,6 +97,7 @@ impl Clients {
             echoes_made: 0,
             healed_at: trial.healed_at,
             moved_on_from: 0,
+            balanced_from: if trial.has_drill { DRILL.end } else { 0 },
             slowness: trial.slowness,
             rng: trial.rng.clone(),
         }
@@ -141,6 +147,15 @@ impl Clients {
         }
     }
 
+    /// The rekeys that had their time `within` this and were not served in it, each with its pair and that time.
+    pub fn misses(&self, within: Range<Micros>) -> impl Iterator<Item = (usize, Range<Micros>)> {
+        self.orders.iter().filter_map(move |order| {
+            let time = order.asked_at..order.asked_at + ANSWER_LIMIT;
+            let is_missed = order.received_at.is_none_or(|at| at > time.end);
+            (is_missed && within.start <= time.start && time.end <= within.end).then_some((order.pair, time))
+        })
+    }
+
     /// `node` has started, perhaps from a disk that lacks some keys.
     pub fn look_at_disks(&mut self, node: NodeId, world: &World) {
         let is_there = |order: &&mut Order| order.ends.is_some_and(|ends| [ends.0, ends.1].contains(&node));
@@ -168,6 +183,10 @@ impl Clients {
         }
         let order @ &Order { pair, .. } = &self.orders[index];
         lab.safety.replied(lab.now_s(), (pair as u32, index), order.request(&self.pairs[pair]).count, reply);
+        // The node saw that this reply never left, and only a retry could still get its keys.
+        if let (Ok(served), Delivery::Broken, None) = (reply, delivery, order.token) {
+            lab.safety.never_sent(pair as u32, served);
+        }
         if !order.is_unusual {
             self.progress[pair].at_quota = matches!(reply, Err(Denied::Refused(Refusal::Quota)));
         }
@@ -277,7 +296,7 @@ impl Clients {
             (node, Request::Collect(collect))
         };
         // As behind a load balancer, which may pick a machine that has been replaced.
-        if lab.world.has_standby(node) && self.rng.random_ratio(1, 3) {
+        if lab.world.has_standby(node) && now >= self.balanced_from && self.rng.random_ratio(1, 3) {
             lab.world.steer(&request, pick(&mut self.rng, &[Side::First, Side::Second]));
         }
         let id = lab.world.call(node, request, delivery);
@@ -382,6 +401,7 @@ impl Clients {
         let progress = &mut self.progress[order.pair];
         progress.rekeys_since_healed += u32::from(order.asked_at >= self.healed_at.max(progress.since));
         (order.collected_at, order.collected_from) = (Some(call.made_at), Some(call.node));
+        order.received_at = Some(now);
         order.close();
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());
         if self.rng.random_ratio(1, 4) {

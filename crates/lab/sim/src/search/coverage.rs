@@ -97,6 +97,9 @@ pub enum Reached {
     BothMachinesRunTheNode,
     BothMachinesDown,
     MachineCutOff,
+    WitnessesChanged,
+    Drill,
+    DrillWithNoMiss,
     SecondCopy,
     AlarmSecondCopy,
     AlarmNoCover,
@@ -266,6 +269,7 @@ impl Coverage {
             Fault::KillAtWrite { .. } => {}
             Fault::At(_, fault) => self.fault(now, fault),
             Fault::Cut(..) => self.add(Reached::MachineCutOff),
+            Fault::Witnesses { .. } => self.add(Reached::WitnessesChanged),
             Fault::HandOver(_) => self.add(Reached::HandedOver),
             Fault::SecondCopy { .. } => self.add(Reached::SecondCopy),
             Fault::DiskFull(_) => self.add(Reached::DiskFull),

@@ -29,7 +29,10 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<Machine
     let in_role = |id, role| world.machine(id).filter(|machine| machine.role() == role);
     let serving = in_role(active, Role::Active)?;
     let lacks = |machine: &MachineId| !keys.iter().all(|key| holds(world, *machine, ends, key));
-    let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
+    // A second copy may have taken the standby's place.
+    let is_following =
+        |id: &MachineId| in_role(*id, Role::Standby).is_some() && world.second_copy(id.node).is_none();
+    let standby = Some(active.partner()).filter(is_following);
     Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))
 }
 

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::mishaps::{Mishaps, Planned};
 use super::moves::{self, Move};
-use super::{restores, standbys};
+use super::{feeds, restores, standbys};
 use crate::seconds;
 
 /// Keeps a request within what a slow link makes in a few seconds.
@@ -24,8 +24,8 @@ pub struct Trial {
     pub(super) limits: Limits,
     pub(super) sync_time: Micros,
     pub(super) pairs: Vec<Habits>,
-    /// The nodes that have one.
-    pub(super) standbys: Vec<NodeId>,
+    /// It begins with a [drill](feeds::DRILL).
+    pub(super) has_drill: bool,
     pub(super) faults: Vec<Planned>,
     pub(super) moves: Vec<Move>,
     /// Every fault has ended by this time.
@@ -60,12 +60,13 @@ impl Trial {
     pub fn draw(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
-        let (network, ring) = draw_network(&mut rng);
-        let mut scenario = Scenario::new(network, 0.0);
-        (scenario.seed, scenario.burst_s) = (seed, pick(&mut rng, &[0.1, 0.25, 0.5, 0.5]));
+        let (mut network, ring) = draw_network(&mut rng);
+        let burst_s = pick(&mut rng, &[0.1, 0.25, 0.5, 0.5]);
+        let mut standby_rng = ChaCha8Rng::seed_from_u64(seed);
+        standby_rng.set_stream(8);
 
         // Stocks keep a reserve only once their links are rich, which takes the longest of these.
-        let quiet_until =
+        let mut quiet_until =
             pick(&mut rng, &[200, 200, 1500, 1500, 3000, 3000, 6000, 6000, 10_000, 20_000, 70_000])
                 * MILLISECOND;
         // A few seeds run for long enough to reach timeouts of minutes or an hour.
@@ -75,11 +76,15 @@ impl Trial {
             4..=12 => 15,
             _ => 1,
         };
+        let has_drill = slowness == 1 && standby_rng.random_ratio(1, 10);
+        if has_drill {
+            quiet_until = quiet_until.min(3 * SECOND) + feeds::DRILL.end;
+        }
         let window = quiet_until..quiet_until + pick(&mut rng, &[1, 2, 3, 5, 8]) * SECOND * slowness;
         let pair_count = rng.random_range(2..=6);
         let mut pairs: Vec<Habits> = Vec::new();
         for index in 0..pair_count {
-            pairs.push(draw_pair(index, &scenario.network, &ring, &pairs, &window, &mut rng));
+            pairs.push(draw_pair(index, &network, &ring, &pairs, &window, &mut rng));
         }
         let usual = Limits::default();
         let limits = match rng.random_range(0..12) {
@@ -88,18 +93,25 @@ impl Trial {
             2 => Limits { reserve_age_s: rng.random_range(2..6), ..usual },
             _ => usual,
         };
-        let sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
-        let mut faults = Mishaps::draw(&scenario.network, &pairs, window.clone(), slowness, &mut rng);
-        let mut standby_rng = ChaCha8Rng::seed_from_u64(seed);
-        standby_rng.set_stream(8);
-        let standbys = standbys::draw(&scenario.network, &pairs, window, &mut faults, &mut standby_rng);
+        let mut sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
+        standbys::give(&mut network, &pairs, has_drill, window.end, &mut standby_rng);
+        let mut faults = Mishaps::draw(&network, &pairs, window.clone(), slowness, &mut rng);
+        standbys::draw(&network, &pairs, window, &mut faults, &mut standby_rng);
         let mut restore_rng = ChaCha8Rng::seed_from_u64(seed);
         restore_rng.set_stream(7);
-        restores::draw(&scenario.network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
+        restores::draw(&network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
         let moves = moves::draw(seed, &ring, &pairs, &faults, quiet_until.min(healed_at)..healed_at);
         pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.min(healed_at));
-        Self { scenario, limits, sync_time, pairs, standbys, faults, moves, healed_at, slowness, rng }
+        if has_drill {
+            sync_time = sync_time.min(2000);
+            pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.max(feeds::DRILL.end));
+            (0..3).for_each(|_| pairs.push(feeds::light_pair(pairs.len(), &ring, &mut standby_rng)));
+            faults.extend(feeds::drill(&network, &standbys::of(&network), &mut standby_rng));
+            faults.sort_by_key(|planned| planned.at);
+        }
+        let scenario = Scenario { seed, burst_s, ..Scenario::new(network, 0.0) };
+        Self { scenario, limits, sync_time, pairs, has_drill, faults, moves, healed_at, slowness, rng }
     }
 }
 
@@ -211,7 +223,7 @@ impl fmt::Display for Trial {
         for (index, link) in network.links.iter().enumerate() {
             writeln!(f, "link {index}: {}, {:.1} kbit/s", network.link_names(link).join("-"), link.kbps)?;
         }
-        writeln!(f, "standbys: {:?}", self.standbys)?;
+        writeln!(f, "standbys: {:?}", standbys::of(network))?;
         for (index, pair) in self.pairs.iter().enumerate() {
             writeln!(f, "pair {index}: {pair:?}")?;
         }

@@ -26,6 +26,7 @@ impl Planned {
 }
 
 pub(super) struct Mishaps<'a> {
+    /// Without arbiters.
     nodes: Vec<NodeId>,
     topology: Topology,
     candidates: Candidates,
@@ -46,7 +47,8 @@ impl<'a> Mishaps<'a> {
         slowness: u64,
         rng: &'a mut ChaCha8Rng,
     ) -> Vec<Planned> {
-        let (nodes, topology) = (network.node_ids().collect(), network.topology());
+        let topology = network.topology();
+        let nodes = network.node_ids().filter(|node| !topology.neighbours(*node).is_empty()).collect();
         let mut all = Self {
             nodes,
             topology,

@@ -5,6 +5,7 @@ mod clients;
 mod coverage;
 mod disks;
 mod draw;
+mod feeds;
 mod mishaps;
 mod moves;
 mod order;

@@ -37,6 +37,7 @@ pub(super) fn planned(faults: &[Planned], standbys: &[NodeId]) -> Outages {
 /// The time in which a planned fault may keep nodes apart, if it can.
 fn outage(planned: &Planned) -> Option<Outage> {
     let (kind, grace) = match planned.fault {
+        _ if is_routine(&planned.fault) => return None,
         Fault::Kill(node, _) | Fault::KillAtWrite { node, .. } | Fault::DiskFull(node) => {
             (OutageKind::Down { node, silent: false }, 0)
         }
@@ -51,6 +52,7 @@ fn outage(planned: &Planned) -> Option<Outage> {
         | Fault::DevicesDown
         | Fault::ClockJump { .. }
         | Fault::Retire { .. }
+        | Fault::Witnesses { .. }
         | Fault::Thaw { .. } => {
             return None;
         }
@@ -71,7 +73,10 @@ fn copy(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
 /// When a fault may part a node's two machines, or give it two processes.
 fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f64>)> {
     let is_copy = matches!(planned.fault.kind(), Fault::SecondCopy { .. });
-    let node = planned.fault.node().filter(|node| is_copy || standbys.contains(node))?;
+    let node = planned
+        .fault
+        .node()
+        .filter(|node| is_copy || standbys.contains(node) && !is_routine(&planned.fault))?;
     Some((node, seconds(planned.at)..seconds(planned.over_by() + CATCHING_UP)))
 }
 
@@ -145,10 +150,14 @@ impl Recorder {
     }
 }
 
+/// These excuse nothing, whichever machine they strike.
+fn is_routine(fault: &Fault) -> bool {
+    matches!(fault.kind(), Fault::Witnesses { .. } | Fault::ClockJump { .. })
+}
+
 /// Whether one machine may go on writing without the other.
 fn may_part(fault: &Fault) -> bool {
     matches!(fault, Fault::At(..) | Fault::Cut(..) | Fault::KillAtWrite { .. } | Fault::DiskFull(_))
-        && !matches!(fault.kind(), Fault::ClockJump { .. })
 }
 
 fn loses_from_s(disk: DiskFate) -> f64 {

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND, Side};
-use keybraid_model::Network;
+use keybraid_model::{Network, Node};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::draw::{Habits, pick};
+use super::feeds;
 use super::mishaps::Planned;
 use crate::world::{Crash, Cut, DiskFate, Fault, Partition, Which};
 
@@ -21,20 +22,50 @@ struct Draw<'a> {
     rng: &'a mut ChaCha8Rng,
 }
 
-/// Adds to a seed's `faults` within `window`. Returns the nodes that have a standby.
+/// Gives some seeds' nodes standbys, and some of those networks arbiters. Faults begin until `last_fault`.
+pub(super) fn give(
+    network: &mut Network,
+    pairs: &[Habits],
+    has_drill: bool,
+    last_fault: Micros,
+    rng: &mut ChaCha8Rng,
+) {
+    // A standby's heartbeats would make the longest seeds too slow.
+    if !(has_drill || rng.random_ratio(1, 3) && last_fault < 300 * SECOND) {
+        return;
+    }
+    let (ends, share): (_, f64) = (ends(pairs), if has_drill { pick(rng, &[0.5, 0.8, 1.0]) } else { 0.3 });
+    for (node, id) in network.nodes.iter_mut().zip((0..).map(NodeId)) {
+        node.standby =
+            id == ends[0] || rng.random_bool(if ends.contains(&id) { share.max(0.7) } else { share });
+    }
+    if rng.random_ratio(1, 3) {
+        let voters = network.nodes.iter().filter(|node| !node.standby).count();
+        for _ in voters..feeds::ENOUGH_VOTERS {
+            let at_km = network.nodes.choose(rng).expect("there are four nodes").at_km;
+            network.nodes.push(Node { name: network.nodes.len().to_string(), at_km, ..Node::default() });
+        }
+    }
+}
+
+/// The nodes that have one.
+pub(super) fn of(network: &Network) -> Vec<NodeId> {
+    network.node_ids().filter(|node| network.node(*node).standby).collect()
+}
+
+fn ends(pairs: &[Habits]) -> Vec<NodeId> {
+    pairs.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect()
+}
+
+/// Adds to a seed's `faults` within `window`.
 pub(super) fn draw(
     network: &Network,
     pairs: &[Habits],
     window: Range<Micros>,
     faults: &mut Vec<Planned>,
     rng: &mut ChaCha8Rng,
-) -> Vec<NodeId> {
-    let ends: Vec<_> = pairs.iter().flat_map(|pair| [pair.node, pair.request.slave_node]).collect();
-    // A standby's heartbeats would make the longest seeds too slow.
-    let has_standbys = rng.random_ratio(2, 5) && window.end < 300 * SECOND;
-    let is_paired =
-        |node: &NodeId| *node == ends[0] || rng.random_bool(if ends.contains(node) { 0.7 } else { 0.3 });
-    let paired: Vec<_> = network.node_ids().filter(|_| has_standbys).filter(is_paired).collect();
+) {
+    let (ends, paired) = (ends(pairs), of(network));
     let mut draw = Draw { network, faults, rng };
     draw.narrow_to_one_machine(&paired);
     for _ in 0..draw.rng.random_range(1..=3) {
@@ -43,12 +74,19 @@ pub(super) fn draw(
         let at = draw.rng.random_range(window.clone());
         node.into_iter().for_each(|node| draw.takeover(*node, at));
     }
+    if draw.rng.random_ratio(1, 5) {
+        let at = draw.rng.random_range(window.clone());
+        draw.faults.extend(feeds::loss(&paired, at, true, draw.rng));
+    }
+    if draw.rng.random_ratio(1, if paired.is_empty() { 10 } else { 2 }) {
+        let at = draw.rng.random_range(window.clone());
+        draw.change_witnesses(ends[0], at);
+    }
     if draw.rng.random_ratio(1, 6) {
         let (node, at) = (pick(draw.rng, &ends), draw.rng.random_range(window));
         draw.second_copy(node, at);
     }
     faults.sort_by_key(|planned| planned.at);
-    paired
 }
 
 impl Draw<'_> {
@@ -77,7 +115,8 @@ impl Draw<'_> {
                 4 | 5 => Fault::Pause(node).at(self.which()),
                 6 => Fault::SlowDisk { node, sync_time: pick(self.rng, &[90, 150, 900]) * MILLISECOND }
                     .at(self.which()),
-                7 | 8 => Fault::Cut(node, Cut::Everyone).at(self.which()),
+                7 => Fault::Cut(node, Cut::Everyone).at(self.which()),
+                8 => Fault::Cut(node, Cut::Spreading { from: at, over: lasts / 2 }).at(self.which()),
                 9 | 10 => Fault::Cut(node, Cut::Partner),
                 11 => Fault::Cut(node, Cut::OtherNodes).at(self.which()),
                 12 | 13 => Fault::HandOver(node),
@@ -102,6 +141,40 @@ impl Draw<'_> {
             self.faults.push(Planned { at, lasts, fault });
             at += pick(self.rng, &[0, 0, lasts / 2, lasts]) + self.rng.random_range(0..TAKEOVER);
         }
+    }
+
+    /// Each machine hears of the new list in its own time, and perhaps of a change back. A takeover may come
+    /// at any step. Or it comes afterwards, just as one machine is restored with the old list.
+    fn change_witnesses(&mut self, node: NodeId, at: Micros) {
+        let old = self.network.candidates().witnesses(node);
+        let mut new = Vec::from_iter(self.network.node_ids().filter(|other| *other != node));
+        new.shuffle(self.rng);
+        if self.rng.random() {
+            new.sort_by_key(|other| old.contains(other));
+        }
+        new.truncate(pick(self.rng, &[1, 2, 3, 3, 5]));
+        let lists = [new.clone(), if self.rng.random_ratio(1, 3) { old } else { new }];
+        let change = Fault::Witnesses { node, lists };
+        if !self.network.node(node).standby {
+            let lasts = self.length();
+            return self.faults.push(Planned { at, lasts, fault: change });
+        }
+        let (lasts, lag) = (self.length(), pick(self.rng, &[1, 1, MILLISECOND, SECOND]));
+        let heard_at = [Side::First, Side::Second].map(|side| {
+            let at = at + self.rng.random_range(0..lag);
+            self.faults.push(Planned { at, lasts, fault: change.clone().at(Which::Side(side)) });
+            at
+        });
+        let agreed_at = heard_at[0].max(heard_at[1]);
+        if self.rng.random() {
+            let within = pick(self.rng, &[MILLISECOND, 25 * MILLISECOND, SECOND]);
+            let at = agreed_at + self.rng.random_range(0..within);
+            return self.takeover(node, at);
+        }
+        let (restored_at, disk) = (agreed_at + self.length(), DiskFate::CopyFrom(at));
+        let restore = Fault::Kill(node, Crash { disk, ..self.crash() }).at(self.which());
+        self.faults.push(Planned { at: restored_at, lasts: TAKEOVER, fault: restore });
+        self.faults.push(Planned { at: restored_at, lasts: SECOND, fault: Fault::Cut(node, Cut::Partner) });
     }
 
     fn restart_witnesses(&mut self, node: NodeId, at: Micros) {

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 
 use keybraid_check::{Excuse, Violation, ViolationKind};
-use keybraid_core::{MILLISECOND, Micros, NodeId, Role, SECOND};
+use keybraid_core::{MILLISECOND, Machine, Micros, NodeId, Role, SECOND};
 
 use super::clients::Clients;
-use super::coverage::{Coverage, ReachedSet};
+use super::coverage::{Coverage, Reached, ReachedSet};
 use super::draw::Trial;
+use super::feeds::{self, DRILL};
 use super::record::{self, Recorder};
+use super::standbys;
 use crate::lab::Lab;
+use crate::seconds;
 use crate::world::{Notice, Trace};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
@@ -44,8 +47,8 @@ impl Trial {
 
     fn run_in(self, mut lab: Lab) -> Verdict {
         (lab.world.sync_time, lab.safety.limits) = (self.sync_time, self.limits);
-        lab.safety.outages = record::planned(&self.faults, &self.standbys);
-        self.standbys.iter().for_each(|node| lab.world.add_standby(*node));
+        let standbys = standbys::of(&self.scenario.network);
+        lab.safety.outages = record::planned(&self.faults, &standbys);
         self.faults
             .iter()
             .for_each(|planned| lab.world.plan(planned.at, planned.lasts, planned.fault.clone()));
@@ -53,10 +56,13 @@ impl Trial {
             lab.world.device_habits(link).repeats_keys = self.scenario.seed % REPEATING_DEVICES_EVERY == 1;
         }
         let nodes: Vec<_> = self.scenario.network.node_ids().collect();
-        let recorder = Recorder::new(&self.faults, &self.standbys);
+        let recorder = Recorder::new(&self.faults, &standbys);
         let mut run =
             Run { lab, recorder, clients: Clients::new(&self), coverage: Coverage::new(nodes.len()), nodes };
 
+        if self.has_drill {
+            run.drill(&self);
+        }
         let room_at = run.recover(self.healed_at, true);
         let recovered_in = run.lab.world.now().saturating_sub(self.healed_at);
         if let Some(room_at) = room_at {
@@ -86,6 +92,29 @@ struct Run {
 }
 
 impl Run {
+    /// Rekeys must be served while the machines are away, and once they are back.
+    fn drill(&mut self, trial: &Trial) {
+        while self.advance() < DRILL.end && self.lab.safety.violations().is_empty() {}
+        self.coverage.add(Reached::Drill);
+        self.coverage.add_if(self.clients.misses(DRILL).next().is_none(), Reached::DrillWithNoMiss);
+        let miss = self.clients.misses(DRILL).find(|(_, time)| feeds::is_steady(&trial.faults, time.clone()));
+        let miss =
+            miss.map(|(pair, time)| format!("pair {pair} missed a rekey at {:.3} s", seconds(time.start)));
+        // Witnesses that have just changed roles themselves cannot vouch for a disk.
+        let frozen = self.frozen_node().filter(|_| feeds::has_enough_voters(&trial.scenario.network));
+        if let Some(what) = miss.or(frozen.map(|node| format!("node {} is left with frozen key", node.0))) {
+            self.lab.fail(ViolationKind::Hang, format!("after losing a machine at each site, {what}"));
+        }
+    }
+
+    fn frozen_node(&self) -> Option<NodeId> {
+        self.nodes.iter().copied().find(|node| {
+            let status = self.lab.world.node(*node).map(Machine::status).unwrap_or_default();
+            let links = status.links.iter().map(|link| link.frozen_bytes);
+            links.chain(status.stocks.iter().map(|stock| stock.frozen_bytes)).any(|bytes| bytes > 0)
+        })
+    }
+
     /// Runs past `from` until the network has recovered, or something has failed.
     ///
     /// A master that has filled its quota with keys whose replies it lost gets no more until they
@@ -93,10 +122,7 @@ impl Run {
     /// will have room.
     fn recover(&mut self, from: Micros, may_put_off: bool) -> Option<Micros> {
         while self.lab.safety.violations().is_empty() {
-            let until = self.lab.world.now() + CHECK_EVERY;
-            if !self.advance(until) {
-                self.lab.fail(ViolationKind::Hang, "the nodes are caught in a storm of packets".into());
-            }
+            let until = self.advance();
             if until < from {
                 continue;
             }
@@ -140,9 +166,10 @@ impl Run {
         })
     }
 
-    /// Returns false if it gave up in a storm of packets.
-    fn advance(&mut self, until: Micros) -> bool {
+    /// Runs to the next check, and returns its time.
+    fn advance(&mut self) -> Micros {
         let Self { lab, recorder, clients, coverage, nodes } = self;
+        let until = lab.world.now() + CHECK_EVERY;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
             match lab.run_until(until.min(clients.next_at())) {
@@ -161,10 +188,11 @@ impl Run {
                     coverage.machines(&notice, &lab.world);
                 }
                 None if clients.next_at() <= until => clients.act(lab, coverage),
-                None => return true,
+                None => return until,
             }
         }
-        false
+        lab.fail(ViolationKind::Hang, "the nodes are caught in a storm of packets".into());
+        until
     }
 }
 
@@ -186,7 +214,8 @@ mod tests {
         (trial.healed_at, trial.slowness) = (10 * SECOND, 1);
         trial.faults = vec![Planned { at: 0, lasts: trial.healed_at, fault: Fault::Noise(Noise::default()) }];
         trial.pairs.truncate(1);
-        trial.standbys.clear();
+        trial.has_drill = false;
+        trial.scenario.network.nodes.iter_mut().for_each(|node| node.standby = false);
         trial.moves.clear();
         let pair = &mut trial.pairs[0];
         (pair.request.count, pair.request.key_bytes, pair.request.refuse_single_path) = (1, 32, false);

@@ -1,5 +1,7 @@
 //! Everything that can be made to go wrong. Faults may overlap in any way.
 
+use std::sync::Arc;
+
 use keybraid_core::{Input, MILLISECOND, MachineId, Micros, NodeId, Topology};
 use keybraid_model::LinkFault;
 
@@ -47,6 +49,11 @@ pub enum Fault {
         link: usize,
         node: NodeId,
     },
+    /// The node is given the first list of witnesses, and at the end the second.
+    Witnesses {
+        node: NodeId,
+        lists: [Vec<NodeId>; 2],
+    },
     Partition(Partition),
     Noise(Noise),
     /// The node's machines cannot exchange messages with these. Applications and devices still reach them.
@@ -71,6 +78,8 @@ pub enum Cut {
     Partner,
     OtherNodes,
     Everyone,
+    /// From every second machine if it is a first one, and the other way round.
+    OtherSide,
     /// From everyone, but from each machine at a time of its own, within `over` after `from`.
     Spreading {
         from: Micros,
@@ -99,6 +108,7 @@ impl Fault {
             | Self::ClockJump { node, .. }
             | Self::Cut(node, _)
             | Self::HandOver(node)
+            | Self::Witnesses { node, .. }
             | Self::SecondCopy { node, .. } => Some(node),
             _ => None,
         }
@@ -111,7 +121,7 @@ impl Fault {
 
     /// Whether this can make the node start again, on either machine.
     pub(crate) fn restarts(&self, id: NodeId) -> bool {
-        self.node() == Some(id) && !matches!(self.kind(), Self::SlowDisk { .. })
+        self.node() == Some(id) && !matches!(self.kind(), Self::SlowDisk { .. } | Self::Witnesses { .. })
     }
 
     pub(crate) fn copies_a_disk(&self) -> bool {
@@ -207,6 +217,9 @@ impl World {
         if let Fault::SecondCopy { node, copy_is_left } = *fault.kind() {
             self.end_copy(node, copy_is_left);
         }
+        if let Fault::Witnesses { lists: [_, list], .. } = fault.kind() {
+            self.give_witnesses(self.struck_by(&fault), list);
+        }
         self.refresh(&fault);
     }
 
@@ -223,6 +236,7 @@ impl World {
         match *fault.kind() {
             Fault::Kill(_, crash) => struck.into_iter().for_each(|host| self.stop(host, crash)),
             Fault::HandOver(node) => self.hand_over(node),
+            Fault::Witnesses { lists: [ref list, _], .. } => self.give_witnesses(struck, list),
             Fault::Thaw { discard } => {
                 for node in (0..self.topology.node_slots() as u16).map(NodeId) {
                     if let Some(run) = self.node(node).map(|machine| machine.status().run) {
@@ -234,6 +248,12 @@ impl World {
             _ => {}
         }
         self.refresh(&fault);
+    }
+
+    fn give_witnesses(&mut self, hosts: Vec<HostId>, list: &[NodeId]) {
+        for host in hosts {
+            self.reconfigure_machine(self.hosts[host].machine, |config| config.witnesses = list.into());
+        }
     }
 
     fn struck_by(&self, fault: &Fault) -> Vec<HostId> {
@@ -285,8 +305,10 @@ impl World {
     fn refresh_topology(&mut self, node: NodeId) {
         let is_kept = |link| !self.faults.values().any(|fault| *fault == Fault::Retire { link, node });
         let links = self.topology.links().iter().enumerate().filter(|(link, _)| is_kept(*link));
-        let topology = Topology::new(links.map(|(_, spec)| *spec).collect(), Default::default());
-        self.reconfigure(node, |config| config.topology = topology.into());
+        let topology = Arc::new(Topology::new(links.map(|(_, spec)| *spec).collect(), Default::default()));
+        for machine in [MachineId::first(node), MachineId::first(node).partner()] {
+            self.reconfigure_machine(machine, |config| config.topology = topology.clone());
+        }
     }
 
     /// Brings whatever `changed` touches into line with the faults now active.

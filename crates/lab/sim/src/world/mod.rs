@@ -201,7 +201,14 @@ impl World {
         &self.hosts[self.hosts_of(node).start].config
     }
 
-    /// The same for one machine, and any copy of it.
+    /// The same for one machine, whose configuration may differ from its partner's.
+    pub fn reconfigure_machine(&mut self, machine: MachineId, change: impl FnOnce(&mut Config)) {
+        let mut config = self.hosts[self.host_of(machine)].config.clone();
+        change(&mut config);
+        self.configure(machine, &config);
+    }
+
+    /// Replaces the configuration of one machine, and of any copy of it.
     pub fn configure(&mut self, machine: MachineId, config: &Config) {
         for host in self.hosts_of(machine.node) {
             if self.hosts[host].machine != machine {

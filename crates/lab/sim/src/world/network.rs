@@ -97,6 +97,7 @@ impl Cut {
     pub fn parts_at(self, machine: MachineId, other: MachineId) -> Micros {
         match (self, machine.node == other.node) {
             (Self::Partner, false) | (Self::OtherNodes, true) => Micros::MAX,
+            (Self::OtherSide, _) if machine.side == other.side => Micros::MAX,
             (Self::Spreading { from, over }, _) => {
                 from + FixedState::with_seed(from).hash_one(other) % over.max(1)
             }

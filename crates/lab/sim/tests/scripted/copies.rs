@@ -1,10 +1,15 @@
 //! Two processes run as one node.
 
 use keybraid_core::wire::{Message, PoolMessage};
-use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, Refusal, Role, SECOND};
-use keybraid_sim::world::{DiskFate, Fault, Partition};
+use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Side};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::net::*;
+
+const SIDES: [Side; 2] = [Side::First, Side::Second];
 
 fn copy_of(node: NodeId, copy_is_left: bool) -> Fault {
     Fault::SecondCopy { node, copy_is_left }
@@ -154,4 +159,75 @@ fn a_grant_that_is_under_way_when_the_disk_turns_out_old_is_dropped() {
         net.sent[woke..].iter().filter(|sent| sent.from == R1).flat_map(|sent| sent.packet.messages());
     assert!(!told.any(|message| matches!(message, Message::Pool(PoolMessage::Grant(_)))));
     spend(&mut net);
+}
+
+/// Operators say falsely that partners have stopped, so both machines of several nodes serve, from one
+/// reserve. Only the order of IDs goes unchecked. Returns how often both served in one round.
+fn false_word_storm(seed: u64) -> u32 {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (mut net, ends) = (Net::warm(), [(A, B), (A, R1), (B, A), (A, A)]);
+    let paired = Vec::from_iter(EVERY_NODE.into_iter().filter(|node| *node == A || rng.random_ratio(2, 3)));
+    paired.iter().for_each(|node| net.world().add_standby(*node));
+    net.wait(2 * SECOND);
+    if rng.random_ratio(3, 4) {
+        net.begin(Fault::DevicesDown);
+    }
+    let split = Vec::from_iter(paired.into_iter().filter(|node| *node == A || rng.random()));
+    split.iter().for_each(|node| _ = net.begin(Fault::Cut(*node, Cut::Partner)));
+    if rng.random() {
+        split.iter().for_each(|node| _ = net.begin(Fault::Cut(*node, Cut::OtherSide)));
+    }
+    let (mut faults, mut calls, mut both_served) = (Vec::new(), 0, 0);
+    for _ in 0..30 {
+        let (node, side) = (*split.choose(&mut rng).unwrap(), *SIDES.choose(&mut rng).unwrap());
+        match rng.random_range(0..10) {
+            0 | 1 => faults.push(net.begin(Fault::Cut(node, Cut::OtherNodes).at(Which::Side(side)))),
+            2 => {
+                let nodes = Vec::from_iter(EVERY_NODE.into_iter().filter(|_| rng.random()));
+                faults.push(net.begin(Fault::Partition(Partition::of(nodes))));
+            }
+            3 => {
+                let kill = net.begin(Fault::Kill(node, Default::default()).at(Which::Side(side)));
+                net.end(kill);
+            }
+            4..=6 if !faults.is_empty() => net.end(faults.swap_remove(rng.random_range(0..faults.len()))),
+            _ => {}
+        }
+        for machine in split.iter().flat_map(|&node| SIDES.map(|side| MachineId { node, side })) {
+            if rng.random_ratio(1, 3) {
+                net.world().take_over(machine);
+            }
+        }
+        net.wait(rng.random_range(0..300 * MILLISECOND));
+        let (node, slave_node) = *ends.choose(&mut rng).unwrap();
+        let request = Pair::new(0, node, slave_node).with(|it| it.count = rng.random_range(1..32)).request;
+        let served = net.world().machines_of(node).filter(|machine| {
+            // Under a number of its own, a call is held to no earlier ID.
+            calls += 1;
+            let pair = Pair { number: calls, node, request: request.clone() };
+            let call = net.world().call_machine(*machine, Request::Issue(request.clone()), Delivery::Whole);
+            let Some(Ok(keys)) = net.finish_asking(&pair, call) else { return false };
+            for machine in net.world().machines_of(slave_node) {
+                let call = net.world().call_machine(machine, pair.collection(&keys), Delivery::Whole);
+                net.finish_collecting(&pair, &keys, call);
+            }
+            true
+        });
+        both_served += u32::from(served.count() == 2 && split.contains(&node));
+    }
+    both_served
+}
+
+#[test]
+fn a_false_take_over_issues_no_key_or_id_twice_and_uses_no_pad_twice() {
+    let both_served: u32 = (0..100).map(false_word_storm).sum();
+    assert!(both_served > 30, "{both_served}");
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "Reused")]
+fn a_false_take_over_would_use_key_twice_if_an_old_disk_were_trusted() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TrustOldDisk));
+    (0..100).for_each(|seed| _ = false_word_storm(seed));
 }

@@ -61,6 +61,13 @@ impl Pair {
         Self::new(0, A, B)
     }
 
+    /// The slave's call for these keys.
+    pub fn collection(&self, keys: &Served) -> Request {
+        let IssueRequest { master, slave, retry, .. } = self.request.clone();
+        let ids = keys.keys.iter().map(|(id, _)| *id).collect();
+        Request::Collect(CollectRequest { master, slave, ids, retry })
+    }
+
     pub fn with(mut self, change: impl FnOnce(&mut IssueRequest)) -> Self {
         change(&mut self.request);
         self
@@ -186,10 +193,13 @@ impl Net {
 
     #[track_caller]
     pub fn collect_with(&mut self, pair: &Pair, keys: &Served, delivery: Delivery) -> Answer {
-        let IssueRequest { master, slave, slave_node, retry, .. } = pair.request.clone();
-        let ids = keys.keys.iter().map(|(id, _)| *id).collect();
-        let reply =
-            self.call(slave_node, Request::Collect(CollectRequest { master, slave, ids, retry }), delivery);
+        let id = self.world().call(pair.request.slave_node, pair.collection(keys), delivery);
+        self.finish_collecting(pair, keys, id)
+    }
+
+    #[track_caller]
+    pub fn finish_collecting(&mut self, pair: &Pair, keys: &Served, id: RequestId) -> Answer {
+        let reply = self.answer(pair.request.slave_node, id);
         if let Some(Ok(served)) = &reply {
             self.lab.collected(pair.number, served);
             assert_eq!(served.keys, keys.keys);
