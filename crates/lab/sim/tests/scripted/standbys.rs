@@ -342,3 +342,25 @@ fn lost_packets_and_dead_peers_cause_no_handover() {
     }
     assert!([A, B, R1].iter().all(|node| net.status(*node).machine.takeovers == 0));
 }
+
+/// If the partner is the first to go, nothing shows which of the two is being cut off.
+#[test]
+fn an_isolation_that_spreads_costs_nothing_if_a_peer_goes_before_the_partner() {
+    for which in [Which::Active, Which::Standby] {
+        let (mut net, there) = covered();
+        let back = Pair::new(1, B, A);
+        for _ in 0..20 {
+            let struck = net.world().resolve(A, which);
+            let peers = [B, R1, R2, R3, R4].map(|node| net.world().resolve(node, Which::Active));
+            let is_fair = |cut: &Cut| {
+                peers.iter().any(|peer| cut.parts_at(struck, *peer) < cut.parts_at(struck, struck.partner()))
+            };
+            let cut = (net.now()..).map(|from| Cut::Spreading { from, over: SECOND }).find(is_fair).unwrap();
+            let fault = net.begin(Fault::Cut(A, cut).at(which));
+            rekey_closely(&mut net, 2 * SECOND, &[&there, &back]);
+            net.end(fault);
+            net.rekey_for(8 * SECOND, &there);
+            net.sent.clear();
+        }
+    }
+}

@@ -1,8 +1,9 @@
 //! What reaches a machine from applications, devices, its disk and other nodes.
 
 use super::api::Line;
-use super::messages::Call;
+use super::messages::{Call, ToPartner};
 use super::parts::Parts;
+use super::reach::UNHEARD;
 use super::{Machine, State};
 use crate::wire::{MachineMessage, Packet};
 use crate::{Input, NodeId, Side};
@@ -66,9 +67,9 @@ impl Machine {
     pub(super) fn on_message(&mut self, from: Line, bytes: Vec<u8>) {
         let Parts { port, directory, canvass, reach, replaced, votes, .. } = &mut self.parts;
         let node = from.machine.node;
-        reach.on_heard(node);
         match Packet::machine_message(&bytes) {
             None => {
+                reach.on_heard(node);
                 if directory.admits(port, from) {
                     self.give(Input::Message { from: node, bytes });
                 }
@@ -102,9 +103,13 @@ impl Machine {
             }
             Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
                 reach.on_ping(port, from, nonce, misses_partner);
-                // Machines often fail together, and an idle one would not miss its follower until it was needed.
-                if let (State::Active(active), true) = (&mut self.state, misses_partner) {
-                    active.ask_follower();
+                match (&mut self.state, misses_partner) {
+                    // Machines often fail together, and an idle one would not miss its follower until it was needed.
+                    (State::Active(active), true) => _ = active.ask_follower(),
+                    (State::Following(_), false) if nonce == UNHEARD => {
+                        port.tell_partner(None, &ToPartner::Ping { nonce, machines: [from.machine].into() })
+                    }
+                    _ => {}
                 }
             }
             Some(Ok(MachineMessage::Pong { nonce, partner_lives })) => {

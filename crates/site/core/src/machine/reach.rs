@@ -21,6 +21,8 @@ const YIELD_FOR: Micros = 110 * MILLISECOND;
 /// After a comparison that neither machine has won.
 const REST: Micros = 200 * MILLISECOND;
 const MOST_CALLED: usize = 24;
+/// The nonce of a ping that says that its sender cannot hear the active machine.
+pub(super) const UNHEARD: u64 = 1;
 
 #[derive(Default)]
 struct RollCall {
@@ -49,22 +51,38 @@ enum Purpose {
 pub(super) struct Reach {
     /// The nodes that have been asked for a sign of life and have given none, and since when.
     doubted: BTreeMap<NodeId, Micros>,
+    suspects: BTreeSet<NodeId>,
     call: RollCall,
     rest_until: Micros,
     callers: BTreeMap<MachineId, (Micros, Line, u64)>,
 }
 
 impl Reach {
+    /// Call on every poll. It may be the other node's active machine that is losing its peers, which
+    /// it cannot know while it has nothing to ask them. So its standby is pinged too.
     pub fn doubt(&mut self, port: &mut Port, probed: BTreeSet<NodeId>) {
-        for node in probed {
-            if port.has_partner() {
-                port.reached(*self.doubted.entry(node).or_insert(port.time()) + PING_EVERY);
+        probed.into_iter().for_each(|node| _ = self.doubted.entry(node).or_insert(port.time()));
+        let overdue =
+            self.doubted.extract_if(.., |_, since| port.reached(*since + port.patience(PING_EVERY)));
+        for (node, _) in Vec::from_iter(overdue) {
+            self.suspect(port, node);
+            let first = MachineId::first(node);
+            if port.is_paired(node) {
+                let ping = MachineMessage::Ping { nonce: UNHEARD, misses_partner: false };
+                [first, first.partner()].into_iter().for_each(|machine| port.send(machine, None, ping));
             }
+        }
+    }
+
+    pub fn suspect(&mut self, port: &mut Port, node: NodeId) {
+        if port.has_partner() && node != port.config.id && self.suspects.insert(node) {
+            port.wake = port.time();
         }
     }
 
     pub fn on_heard(&mut self, node: NodeId) {
         self.doubted.remove(&node);
+        self.suspects.remove(&node);
     }
 
     /// Call on every poll while the partner is silent.
@@ -98,12 +116,9 @@ impl Reach {
                 (true, sample(port, directory, silent.iter().copied()))
             }
             Purpose::Compare { .. } => return false,
+            _ if self.suspects.is_empty() || !port.reached(self.rest_until) => return false,
             _ => {
-                let oldest = self.doubted.values().min().map(|since| since + port.patience(PING_EVERY));
-                if !oldest.is_some_and(|at| port.reached(at.max(self.rest_until))) {
-                    return false;
-                }
-                let suspects = std::mem::take(&mut self.doubted).into_keys().take(MOST_CALLED);
+                let suspects = std::mem::take(&mut self.suspects).into_iter().take(MOST_CALLED);
                 (false, suspects.map(|node| directory.holder(node)).collect())
             }
         };

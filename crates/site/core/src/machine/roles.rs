@@ -162,6 +162,9 @@ impl Machine {
             (State::Following(_), ToPartner::Ping { nonce, machines }) => {
                 parts.reach.call_for_partner(&parts.port, nonce, machines)
             }
+            (State::Active(_), ToPartner::Ping { machines, .. }) => {
+                machines.iter().for_each(|machine| parts.reach.suspect(&mut parts.port, machine.node))
+            }
             (_, ToPartner::Silent { nonce, machines }) => parts.reach.on_report(&parts.port, nonce, machines),
             (State::Waiting(waiting), ToPartner::Unfit) => waiting.on_partner_unfit(),
             _ => {}
