@@ -68,7 +68,7 @@ impl Outage {
         match &self.kind {
             OutageKind::Down { node, .. } => [a, b].contains(node),
             OutageKind::CutOff(nodes) => nodes.contains(&a) != nodes.contains(&b),
-            OutageKind::Noise => true,
+            OutageKind::Noise => a != b,
         }
     }
 
