@@ -19,6 +19,7 @@ use crate::change_trail::ChangeTrail;
 use crate::config::{Loaded, Refused, Revision, finish_replacing};
 use crate::engine::Engine;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
+use crate::naps::take_naps;
 use crate::peers::{accept_peers, connect_ahead};
 use crate::refill::Refill;
 
@@ -64,7 +65,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     let trail = ChangeTrail::open(store.audit(), &data, &config);
 
     let runtime = match thread_count(&config) {
-        0 | 1 => Builder::new_current_thread().enable_all().build(),
+        0 | 1 => take_naps(&mut Builder::new_current_thread()).enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
     let outcome = runtime.block_on(serve(config, settings_path, &data, store, records, trail, &hung_up));

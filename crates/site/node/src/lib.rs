@@ -19,6 +19,7 @@ mod key_service;
 mod listener;
 mod logging;
 mod metrics;
+mod naps;
 mod peers;
 mod reconfigure;
 mod refill;
