@@ -22,7 +22,7 @@ pub struct Args {
     /// Give every site a second machine
     #[arg(long)]
     standbys: bool,
-    /// Load the overload cases by this capacity [default: the rate of the `capacity` case]
+    /// Load the overload cases by this capacity [default: what a closed loop reaches]
     #[arg(long, value_name = "REKEYS_PER_S", value_parser = within(1.0, 1e7))]
     capacity: Option<f64>,
     /// Keep each drill's JSON report in this folder

@@ -118,9 +118,13 @@ impl State {
         let requests = self.requests.drain(..self.requests_passed);
         called.extend(requests.map(|(_, place)| place));
 
-        self.handshakes_passed = self.handshakes.len().min(HANDSHAKE_STEPS_PER_ROUND);
-        let handshakes = std::iter::from_fn(|| self.handshakes.pop_first()).take(self.handshakes_passed);
-        called.extend(handshakes.map(|(_, place)| place));
+        // Callers who are connected come first, but a handshake must still get somewhere.
+        let steps = if self.requests.is_empty() { HANDSHAKE_STEPS_PER_ROUND } else { 1 };
+        called.extend(std::iter::from_fn(|| self.handshakes.pop_first()).take(steps).map(|(_, place)| place));
+        self.handshakes_passed = match self.handshakes.is_empty() {
+            true => called.len() - self.requests_passed,
+            false => HANDSHAKE_STEPS_PER_ROUND,
+        };
         Backlog { waited, persistence: self.persistence }
     }
 

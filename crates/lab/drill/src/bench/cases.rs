@@ -90,7 +90,7 @@ pub(super) const CAPACITY: Case = Case {
 };
 pub(super) const OVERLOAD_CORES: usize = 2;
 
-pub const CASES: [Case; 25] = [
+pub const CASES: [Case; 24] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -118,7 +118,6 @@ pub const CASES: [Case; 25] = [
     on_two_paths("idempotent", TWO_CLIENTS, &["--closed-loop", "--threads=2", "--idempotent"]),
     two_paths("one-client-2-hops", 2, 1, &["--closed-loop", "--threads=1"]),
     two_paths("one-client-4-hops", 4, 1, &["--closed-loop", "--threads=1"]),
-    CAPACITY,
     overload("near-capacity", Pressure::NearCapacity),
     overload("overload", Pressure::Peak { kills: false }),
     overload("overload-kill", Pressure::Peak { kills: true }),

@@ -85,14 +85,13 @@ impl Pressure {
         })?;
         let number = |pointer| report.pointer(pointer).and_then(Value::as_f64).context(pointer);
         let mut verdict = self.judge_rekeys(capacity, number("/duration_s")?, &rekeys);
-        if self != Self::Reconnect {
+        // A kill or a rush of handshakes holds up some calls, and those cases ask only that it is soon over.
+        if matches!(self, Self::NearCapacity | Self::Peak { kills: false }) {
             let slow = number("/generator/calls/slow")? / number("/generator/calls/made")?;
             verdict.require(slow <= 0.001, format!("{:.2}% of calls took over 200 ms", 100.0 * slow));
             let causes = report["generator"]["causes"].as_object().context("the report has no causes")?;
-            let kills = self == Self::Peak { kills: true };
             for (cause, count) in causes {
-                let is_right =
-                    cause == "enc_keys: 503 overloaded" || kills && cause == "enc_keys: 503 catching_up";
+                let is_right = cause == "enc_keys: 503 overloaded";
                 verdict.require(is_right, format!("{} times {cause}", count["rekeys"]));
             }
         }

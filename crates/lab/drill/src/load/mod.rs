@@ -98,8 +98,11 @@ impl Generator {
         let paired: HashSet<_> =
             kit.map.nodes.iter().filter(|node| node.standby.is_some()).map(|node| &node.name).collect();
         let is_paired = |node: &&NodeId| paired.contains(&network.node(**node).name);
-        let spares = pairs.iter().flat_map(|pair| [&pair.from, &pair.to]).filter(is_paired).count() as u64;
-        let lacks_spares = spares > 0 && needed + spares + other_files > files;
+        let master_spares = pairs.iter().map(|pair| &pair.from).filter(is_paired).count() as u64;
+        let slave_spares = pairs.iter().map(|pair| &pair.to).filter(is_paired).count() as u64;
+        let has_room = |spares| spares == 0 || needed + spares + other_files <= files;
+        let (masters_have_spares, lacks_spares) =
+            (has_room(master_spares), !has_room(master_spares + slave_spares));
         ensure!(
             needed <= files,
             "{} pairs need {needed} open files, and the limit is {files}: raise it, or share the pairs among \
@@ -110,23 +113,26 @@ impl Generator {
         let both =
             |node: &MapNode| Vec::from_iter(node.sides().filter_map(|side| node.url_of(side))).join(",");
         let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, both(node))).collect();
-        let application = |name: String, node: NodeId| -> Result<Application> {
+        let application = |name: String, node: NodeId, has_spare: bool| -> Result<Application> {
             let node = &network.node(node).name;
             let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
             let site = Site::new(url, tls)?;
             Ok(Application::new(
-                if lacks_spares { site.without_spare() } else { site },
+                if has_spare { site } else { site.without_spare() },
                 !conduct.handshake_per_call,
             ))
         };
         let (shared, wrong_slaves) =
             (Arc::new(Shared { journal, calls: CallTimes::default() }), wrong_slaves(pairs));
         let task = |pair: &Pair| {
-            let ends =
-                [application(pair.master_name(), pair.from)?, application(pair.slave_name(), pair.to)?];
-            let wrong_slave =
-                wrong_slaves.get(&pair.index).map(|other| application(other.slave_name(), other.to));
+            let ends = [
+                application(pair.master_name(), pair.from, masters_have_spares)?,
+                application(pair.slave_name(), pair.to, !lacks_spares)?,
+            ];
+            let wrong_slave = wrong_slaves
+                .get(&pair.index)
+                .map(|other| application(other.slave_name(), other.to, !lacks_spares));
             Ok(PairTask::new(*pair, conduct, ends, wrong_slave.transpose()?, shared.clone()))
         };
         let waiting = pairs.iter().map(task).collect::<Result<_>>()?;
@@ -167,7 +173,7 @@ impl Generator {
         let failed = errors
             .first()
             .map(|error| format!("{} pairs could not connect ahead of time: {error}.", errors.len()));
-        let cold = "The limit on open files left each application one connection, so each switch of machine began with a handshake.";
+        let cold = "The limit on open files left some applications one connection, so each of their switches of machine began with a handshake.";
         Ok(failed.into_iter().chain(self.lacks_spares.then(|| cold.into())).collect())
     }
 

@@ -17,8 +17,8 @@ use super::{ClientError, Connection, DIAL_LIMIT, Endpoint, Reply, Request};
 const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
 /// Once one machine has said no, the other has this long to say yes. A running one answers sooner.
 const SECOND_OPINION_LIMIT: Duration = Duration::from_millis(200);
-/// For this long after a slow answer, silence counts only once it is twice as long. Otherwise all the
-/// callers of a busy site would double its load.
+/// For this long after a slow answer, silence counts only once it is four times as long. Otherwise all
+/// the callers of a busy site would double its load.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(2);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(500);
 /// For the same reason, `overloaded` is put to the other machine only this often.
@@ -35,8 +35,8 @@ pub struct Site {
     /// Whichever answered last is asked first. Twins share this.
     prefers_second: Arc<AtomicBool>,
     keeps_spare: bool,
-    /// When the last call ended, and how long it took.
-    last_call: Option<(Instant, Duration)>,
+    /// Until when a slow answer replaces [`ASK_OTHER_AFTER`], and with what.
+    patience: Option<(Instant, Duration)>,
     doubted_overload_at: Option<Instant>,
 }
 
@@ -60,7 +60,7 @@ impl Site {
                 second: second.map(Box::new),
                 prefers_second: Arc::default(),
                 keeps_spare: true,
-                last_call: None,
+                patience: None,
                 doubted_overload_at: None,
             }),
             _ => Err(ClientError::Address(urls.into())),
@@ -114,9 +114,8 @@ impl Site {
             spare.keep_warm();
         }
         let began = Instant::now();
-        let slowness = self.last_call.filter(|(ended, _)| began < *ended + SLOWNESS_LASTS);
-        let patience =
-            slowness.map_or(ASK_OTHER_AFTER, |(_, took)| (2 * took).clamp(ASK_OTHER_AFTER, LONGEST_PATIENCE));
+        let earned = self.patience.filter(|(until, _)| began < *until).map(|(_, patience)| patience);
+        let patience = earned.unwrap_or(ASK_OTHER_AFTER);
         let (may_doubt, mut is_overloaded) = (spare.open.is_some(), false);
         let is_worth_asking_other = |reply: &Reply| {
             is_overloaded = refusal(reply) == Some(Refusal::Overloaded);
@@ -127,7 +126,10 @@ impl Site {
             may_doubt && *self.doubted_overload_at.get_or_insert(began) == began
         };
         let (outcome, by_spare) = Box::pin(ask(usual, spare, request, patience, is_worth_asking_other)).await;
-        self.last_call = Some((Instant::now(), began.elapsed()));
+        let wanted = if is_overloaded { LONGEST_PATIENCE } else { LONGEST_PATIENCE.min(4 * began.elapsed()) };
+        if wanted >= patience {
+            self.patience = Some((Instant::now() + SLOWNESS_LASTS, wanted));
+        }
         let loser = if by_spare { usual } else { spare };
         if !self.keeps_spare {
             *loser = Machine::new(loser.endpoint.clone());

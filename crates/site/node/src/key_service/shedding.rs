@@ -11,8 +11,10 @@ use keybraid_https::Backlog;
 /// The wait at which normal calls begin to be refused: in a burst, and once the queue is always there.
 const BURST_MS: f32 = 90.0;
 const STANDING_MS: f32 = 20.0;
-/// After this much more, all of them are.
-const RAMP_MS: f32 = 40.0;
+const CRITICAL_MS: f32 = 150.0;
+/// After this much more, all of them are. A standing queue then stays under the 50 ms after which clients
+/// ask the other machine too.
+const RAMP_MS: f32 = 25.0;
 
 pub(super) fn is_shed(backlog: Backlog, priority: Priority) -> bool {
     !backlog.waited.is_zero() && rand::random::<f32>() < share_to_refuse(backlog, priority)
@@ -24,7 +26,7 @@ fn share_to_refuse(Backlog { waited, persistence }: Backlog, priority: Priority)
     let (from_ms, to_ms) = match priority {
         Priority::Bulk => (normal_ms / 2.0, normal_ms),
         Priority::Normal => (normal_ms, normal_ms + RAMP_MS),
-        Priority::Critical => (BURST_MS + 1.5 * RAMP_MS, BURST_MS + 2.5 * RAMP_MS),
+        Priority::Critical => (CRITICAL_MS, CRITICAL_MS + RAMP_MS),
     };
     ramp(waited.as_secs_f32() * 1e3, from_ms, to_ms)
 }
