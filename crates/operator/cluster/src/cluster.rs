@@ -102,9 +102,10 @@ impl Cluster {
         let replacements = |id| (id, deployment.inventory.machine(id).replacements);
         let wanted: BTreeMap<_, _> = deployment.map.machines().map(replacements).collect();
         self.machines.retain(|id, member| wanted.get(id) == Some(&member.replacements));
+        let is_crowded = is_crowd(wanted.len());
         for (id, replacements) in wanted {
             if let Entry::Vacant(place) = self.machines.entry(id) {
-                let process = Process::start(&self.program, deployment.bundle(id))?;
+                let process = Process::start(&self.program, deployment.bundle(id), is_crowded)?;
                 place.insert(Member { name: deployment.map.machine_name(id), replacements, process });
             }
         }
@@ -228,13 +229,13 @@ impl Cluster {
         let machine = machine.into();
         self.kill(machine)?;
         let bundle = self.process(machine)?.bundle.clone();
-        *self.process(machine)? = Process::start(&self.program, bundle)?;
+        *self.process(machine)? = Process::start(&self.program, bundle, is_crowd(self.machines.len()))?;
         Ok(())
     }
 
     pub fn restart_simulator(&mut self) -> Result<()> {
         self.simulator = None;
-        self.simulator = Some(Process::start(&self.program, self.layout.simulator(LOCALHOST))?);
+        self.simulator = Some(Process::start(&self.program, self.layout.simulator(LOCALHOST), false)?);
         Ok(())
     }
 
@@ -273,4 +274,9 @@ impl Drop for Cluster {
             let _ = process.signal(Signal::KILL);
         }
     }
+}
+
+/// Whether so many of them could well keep all this process's cores busy.
+fn is_crowd(machines: usize) -> bool {
+    machines > 16 * std::thread::available_parallelism().map_or(1, usize::from)
 }

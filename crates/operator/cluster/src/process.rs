@@ -61,13 +61,14 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn start(program: &Path, bundle: Bundle) -> Result<Self> {
+    pub fn start(program: &Path, bundle: Bundle, is_crowded: bool) -> Result<Self> {
         let log = File::options().create(true).append(true).open(bundle.log());
         let log = log.with_context(|| format!("cannot write {}", bundle.log().display()))?;
         let mut command = Command::new(program);
         command
             .args(&bundle.start_command(program)[1..])
             .env(PARENT_VARIABLE, std::process::id().to_string());
+        command.envs(is_crowded.then_some((keybraid_node::command::CROWDED_VARIABLE, "true")));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, spawned) = channel();
         SPAWNER.send((command, reply))?;

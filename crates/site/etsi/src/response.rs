@@ -1,12 +1,12 @@
 //! Builds a key manager's replies.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 
 use http::StatusCode;
 use keybraid_https::Response;
 use keybraid_https::response::{allowing, json, secret_json};
-use keybraid_types::Secret;
-use serde_json::json;
+use keybraid_types::{Refusal, Secret};
+use serde::Serialize;
 use uuid::Uuid;
 
 use crate::messages::encode_container;
@@ -29,13 +29,22 @@ pub fn status(mut status: Status) -> Response {
     json(StatusCode::OK, &status)
 }
 
+#[derive(Serialize)]
+struct ErrorBody {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    details: Option<[Detail; 1]>,
+    message: Cow<'static, str>,
+}
+
+#[derive(Serialize)]
+struct Detail {
+    keybraid_reason: Refusal,
+}
+
 /// Every error has a JSON `message`, since one client cannot read a 401 without it.
 pub fn error(error: impl Into<ApiError>) -> Response {
     let ApiError { status, message, reason } = error.into();
-    let mut body = json!({ "message": message });
-    if let Some(reason) = reason {
-        body["details"] = json!([{ "keybraid_reason": reason }]);
-    }
+    let body = ErrorBody { details: reason.map(|keybraid_reason| [Detail { keybraid_reason }]), message };
     let response = json(status, &body);
     if status == StatusCode::METHOD_NOT_ALLOWED { allowing("GET, POST", response) } else { response }
 }

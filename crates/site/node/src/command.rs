@@ -15,6 +15,9 @@ use crate::DiskFailure;
 /// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
 pub const COULD_NOT_RUN: u8 = 2;
 
+/// `true` stands for `--crowded`.
+pub const CROWDED_VARIABLE: &str = "KEYBRAID_CROWDED";
+
 // The options of every command. A doc comment here would become the program's help.
 #[derive(clap::Args)]
 pub struct Process {
@@ -71,6 +74,11 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
 
+    /// Many nodes share each of this machine's cores. Run at a lower priority, and when the cores are all busy,
+    /// trade a few milliseconds of each wait for less CPU
+    #[arg(long, env = CROWDED_VARIABLE)]
+    crowded: bool,
+
     /// Only check the configuration
     #[arg(long)]
     check: bool,
@@ -82,5 +90,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("{} is valid", args.config.display());
         return Ok(ExitCode::SUCCESS);
     }
-    crate::run(&args.config, args.data.as_deref()).map(|()| ExitCode::SUCCESS)
+    crate::run(&args.config, args.data.as_deref(), args.crowded).map(|()| ExitCode::SUCCESS)
 }

@@ -17,9 +17,9 @@ use crate::api::Api;
 use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Loaded, Refused, Revision, finish_replacing};
+use crate::crowding;
 use crate::engine::Engine;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
-use crate::naps::take_naps;
 use crate::peers::{accept_peers, connect_ahead};
 use crate::refill::Refill;
 
@@ -39,7 +39,10 @@ pub fn check(settings_path: &Path) -> Result<()> {
 }
 
 /// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`](crate::DiskFailure). `data` overrides its data folder.
-pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
+pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Result<()> {
+    if is_crowded {
+        crowding::yield_to_others();
+    }
     // Opening the store takes a while, and until it is caught, SIGHUP ends the process.
     let hung_up = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(signal_hook::consts::SIGHUP, hung_up.clone())?;
@@ -65,7 +68,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>) -> Result<()> {
     let trail = ChangeTrail::open(store.audit(), &data, &config);
 
     let runtime = match thread_count(&config) {
-        0 | 1 => take_naps(&mut Builder::new_current_thread()).enable_all().build(),
+        0 | 1 => crowding::watch(&mut Builder::new_current_thread(), is_crowded).enable_all().build(),
         threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
     let outcome = runtime.block_on(serve(config, settings_path, &data, store, records, trail, &hung_up));

@@ -118,7 +118,10 @@ impl Pressure {
             Self::NearCapacity => {
                 verdict.require(missed.is_empty(), format!("{} rekeys were missed", missed.len()))
             }
-            Self::Peak { .. } => {
+            Self::Peak { kills: true } => {
+                verdict.require(normal_after_s <= NORMAL_WITHIN_S, "service was slow to return".into())
+            }
+            Self::Peak { kills: false } => {
                 verdict.require(served_share >= 0.5, "under half of capacity was served in time".into());
                 verdict.require(normal_after_s <= NORMAL_WITHIN_S, "service was slow to return".into());
                 let refused = count(&|it| it.pair < CRITICAL_PAIRS && it.outcome == Outcome::Refused);

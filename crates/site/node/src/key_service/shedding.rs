@@ -15,9 +15,13 @@ const CRITICAL_MS: f32 = 150.0;
 /// After this much more, all of them are. A standing queue then stays under the 50 ms after which clients
 /// ask the other machine too.
 const RAMP_MS: f32 = 25.0;
+/// A call waits for a core to be read, and again to be answered.
+const TURNS_PER_CALL: u32 = 2;
 
 pub(super) fn is_shed(backlog: Backlog, priority: Priority) -> bool {
-    !backlog.waited.is_zero() && rand::random::<f32>() < share_to_refuse(backlog, priority)
+    let for_cores = Backlog { waited: TURNS_PER_CALL * crate::crowding::wait_for_core(), persistence: 1.0 };
+    let share = share_to_refuse(backlog, priority).max(share_to_refuse(for_cores, priority));
+    share > 0.0 && rand::random::<f32>() < share
 }
 
 fn share_to_refuse(Backlog { waited, persistence }: Backlog, priority: Priority) -> f32 {
