@@ -3,6 +3,8 @@
 Release 0.1.0 erased a key once its reply was written to the socket. A slave with no `Idempotency-Key` that closed its connection
 unread lost the key 20 times of 20.
 
+The next release kept such a key for 3 s. That timer is gone: [the last sections](#deleting-the-timer) say why, and the ones before them describe it as it was.
+
 ## What counts as evidence
 
 The rule is "a later request, or an orderly close after the whole reply". Each naive reading of it is wrong somewhere.
@@ -75,3 +77,51 @@ a larger number. So past ten quotas each of its pairs keeps room for 256 keys, w
 rustls has no external pre-shared keys. Native support meant OpenSSL as a second TLS library in every build, and a secret for each
 router in configuration that nodes pass to one another. stunnel needs neither, at the price of a port for each router.
 Debian's OpenSSL 3.0 turned out to have no DHE-PSK suites, so the recipe also allows plain PSK.
+
+## Deleting the timer
+
+The 3 s made the first promise depend on a clock. It had nine conditions for stopping, and the fault search still lost a key to it in 849 of
+2,000 seeds, under an excuse. A key is now finished only by what its slave does, by a count, or by its lifetime. Keys lost on real sockets, with
+`examples/small.toml` on a shared machine:
+
+| The slave | `7c3bf81` | `e593168` |
+|---|---|---|
+| Times out at a stopped node, and retries 5 s later | 80 of 80 | 0 of 80 |
+| Behind HAProxy, leaves the reply unread for 1 s, sends `close_notify` and retries | 60 of 60 | 0 of 60 |
+| Has its event loop stall past its timeout, so that its library reads the reply and closes | 10 of 10 | 0 of 10 |
+
+A second `curl` got 400 in 100 of 100 tries, before and after, directly and through HAProxy.
+
+| Choice | Why |
+|---|---|
+| The 50 ms run between the kernel's times for the request and the close | By the process's own clock, a node that wakes from a stall takes an old request for a new one, and one that is busy misses a prompt close. It costs one `getsockopt` a reply. |
+| A reply with an `Idempotency-Key` that was plainly read shuts out other calls | The design let any call have it again. But the Rust client and `keybraid key` always send one, so a replayed ID would have got its key twice, where it had got 400. |
+| A retry under that value leaves it so | At first it made the key unread again. Seed 911 had a client ask both machines, and the loser's call reopened the key. |
+| "Oldest" is by the order of replies | By ID, a late fetch of an old key would be dropped the moment that it was written. Found by reading, before any run. |
+| Keys of one batch, and repeats, are not "later keys" | Otherwise one batch and one more key would finish it |
+| The slave's node stores the pair with the handover | Without it a restart or takeover would keep every unconfirmed key for an hour |
+| `Collected` goes with each report, and again in each new session | A source that restarts counts keys with an `Idempotency-Key` against the quota again, and there can now be a quota of them |
+| A holder stops counting a key when a new home seeks it | The new home reports only finished keys, which takes later keys, which a full quota would refuse |
+
+What it costs: a pair whose slave sends an `Idempotency-Key` keeps a minute of keys on both disks. A slave's node that loses its disk is sent all of them again, under
+new pad, so the newest go first. It has lost their pairs, and keeps them for their lifetime. A master's retry is still exact for 3 s after the key is finished, since that was promised
+and can lose nothing.
+
+The search now loses a key to the new rules in 21 of 1,500 seeds, on a model of the rules kept outside the node. Its small quota is 128, with batches of up to that size.
+
+## Keys that no master got
+
+A standby refused a call at its deadline, and the node issued the keys anyway. With both machines stopped for 230 ms at a time, 26 refused batches left 3,328 keys in the
+quota for an hour. Now 22 left none.
+
+| The reply | Its keys |
+|---|---|
+| Was certainly never written | Are erased, unless a retry could ask for them |
+| Was with the standby when the two lost touch | Live on, outside the quota |
+| Was written, and perhaps never read | Leave the quota when the slave collects a later one |
+
+The first version had only the last two rows for a standby that was paused, and a test with a quota of 10 then ran into the master's ten quotas. The standby did say
+that the replies had come too late, but in a session that had ended, so the node now takes that word from any session. Having the standby report replies in messages that it
+ignores was not built: a repeated message would erase a key that a master has.
+
+The limit on memory is the master's ten quotas, which now count the keys outside the quota too. A new setting would have been one more thing to size.
