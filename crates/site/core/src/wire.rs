@@ -352,6 +352,8 @@ pub enum StockMessage {
     Taken(KeyClaim),
     /// Only earlier releases send this, to stop a timer that they had. It is ignored.
     SoughtElsewhere(Vec<KeyId>),
+    /// Precedes a destination's `Ledger`: it takes a `Renumber` of keys from earlier sessions too.
+    RenumbersStored,
 }
 
 /// An ID as a slave has named it, with its tag.

@@ -1,6 +1,7 @@
 //! What applications are promised about each key.
 
 mod absence;
+mod carried;
 mod quota;
 mod rate;
 mod released;

@@ -24,6 +24,7 @@ use crate::{
 const SILENCE: Micros = 70 * MILLISECOND;
 /// A partner whose disk has lagged must keep up for this long before commits wait for it again.
 const PROBATION: Micros = SECOND;
+const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 /// A machine that has long been cut off from the witnesses gives way to a partner that is not.
 const OUTSHONE_FOR: Micros = SECOND;
@@ -217,6 +218,7 @@ impl Active {
             && let Some(stored) = parts.disk.for_node(parts.port.has_partner())
         {
             let mut node = Node::new(parts.port.config.clone(), stored, (parts.entropy)(), parts.port.now)?;
+            node.inherit(std::mem::take(&mut parts.unissued));
             parts.calls.unanswered().for_each(|call| node.handle(parts.port.now, call.into_input()));
             self.node = Some(node);
             self.announcement()
@@ -266,13 +268,17 @@ impl Active {
         true
     }
 
-    /// Ends the incarnation. Its last writes go to the partner too, so that it starts from them.
+    /// Ends the incarnation. Its last writes and unissued keys go to the partner, which starts from them.
     pub fn stop(&mut self, parts: &mut Parts) {
         let Some(node) = self.node.take() else { return };
         let cleared = node.status().alarms.into_iter().map(|alarm| Action::Node(Output::Alarm(alarm, false)));
         parts.port.out.extend(cleared);
-        self.write(parts, node.stop());
+        let (batch, unissued) = node.stop(self.is_in_step(parts));
+        self.write(parts, batch);
         if let Some(follower) = &mut self.follower {
+            for keys in unissued.chunks(KEYS_PER_ORDER) {
+                follower.push(&mut parts.port, Order::Unissued(keys.to_vec()));
+            }
             follower.flush(&mut parts.port, None);
         }
         parts.devices.on_node_stopped();

@@ -51,6 +51,7 @@ impl Following {
     /// The active machine has begun this session, and dropped any claim of its own to do so.
     pub fn new(parts: &mut Parts, line: u64, session: u64) -> Self {
         parts.take_stance(Stance::Releasing);
+        parts.unissued.clear();
         // Unless it is of the first release, its first message names another list.
         parts.canvass.adopt(Roll::read(None, &parts.port.config.witnesses), false);
         Self {
@@ -128,6 +129,7 @@ impl Following {
             (Order::Voters { list, is_quiet }, _) => {
                 parts.canvass.adopt(Roll::read(list, &parts.port.config.witnesses), is_quiet)
             }
+            (Order::Unissued(keys), _) => parts.unissued.extend(keys),
             (Order::Stock(node, grade, bytes), _) => {
                 self.asked.remove(&(node, grade));
                 self.stock_bytes.insert((node, grade), bytes);

@@ -92,6 +92,8 @@ pub(crate) enum Order {
         list: Option<Vec<NodeId>>,
         is_quiet: bool,
     },
+    /// The node has stopped, and never issued these. Each has its destination.
+    Unissued(Vec<(NodeId, KeyId)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -91,6 +91,7 @@ impl Machine {
             life,
             latest,
             has_all_entries,
+            unissued: Vec::new(),
         };
         let mut waiting = Waiting::new(&mut parts, false);
         let state = if !parts.port.has_partner() && waiting.poll(&mut parts) {

@@ -12,6 +12,7 @@ use super::reach::Reach;
 use super::replaced::Replaced;
 use super::vote::Stance;
 use super::votes::Votes;
+use crate::stock::Unissued;
 use crate::wire::Incarnation;
 
 pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
@@ -34,6 +35,8 @@ pub(super) struct Parts {
     pub latest: Incarnation,
     /// Each key that the node has given out has an audit entry at one of its machines, or is listed as in doubt.
     pub has_all_entries: bool,
+    /// What the partner's last run left. It is in one process's memory only, so only one run can issue it.
+    pub unissued: Unissued,
 }
 
 impl Parts {

@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::journal;
 use crate::pool::Ruling;
 use crate::service::{Masters, Slaves};
-use crate::stock::Stocks;
+use crate::stock::{Stocks, Unissued};
 use crate::wire::StockId;
 use crate::witness::{NotesForOthers, Witnesses};
 use crate::{
@@ -132,9 +132,13 @@ impl Node {
 
     /// Ends the run. Commit the batch after any that is outstanding: it holds the writes that
     /// nothing was waiting for, such as audit entries and erasures.
-    pub fn stop(mut self) -> Batch {
-        self.stocks.stop(&mut self.env);
-        self.env.journal.into_batch()
+    pub(crate) fn stop(mut self, has_heir: bool) -> (Batch, Unissued) {
+        let unissued = self.stocks.stop(&mut self.env, has_heir);
+        (self.env.journal.into_batch(), unissued)
+    }
+
+    pub(crate) fn inherit(&mut self, unissued: Unissued) {
+        self.stocks.inherit(&mut self.env, unissued);
     }
 
     /// When to call [`poll`](Self::poll) again if no input comes first.

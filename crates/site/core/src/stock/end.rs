@@ -18,7 +18,7 @@ use crate::pool::Ruling;
 use crate::wire::{
     Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
-use crate::{AlarmKind, AlarmSubject, Micros, NodeId, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
@@ -192,7 +192,15 @@ impl End {
             }
             (StockMessage::Restore(keys), _) => Restoring::on_restore(env, common, shared, keys),
             (StockMessage::Ledger { held, missing, complete_to }, _) => {
-                self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to)
+                self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
+                // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
+                if let Role::Source(source) = &mut self.role
+                    && complete_to.is_some()
+                {
+                    let LedgerSync { restoring, peer_renumbers, .. } = &self.ledger_sync;
+                    let is_lost = |id| !peer_renumbers || restoring.owed.contains(&id);
+                    source.ready.discard_where(env, &mut common.ledger, is_lost);
+                }
             }
             (StockMessage::Recount, _) => self.ledger_sync.on_recount(env.now, &mut common.ledger, shared),
             (StockMessage::Collected(ids), _) => {
@@ -226,6 +234,7 @@ impl End {
                 forwarding::on_taken(env, &mut common.ledger, shared.id, &claim)
             }
             (StockMessage::SoughtElsewhere(_), _) => {}
+            (StockMessage::RenumbersStored, _) => self.ledger_sync.peer_renumbers = true,
             // These are for the other end.
             (StockMessage::Bind(_) | StockMessage::Renumber(_) | StockMessage::Borrow, Role::Source(_))
             | (StockMessage::KnownMoves(_) | StockMessage::Sighted(..), Role::Source(_))
@@ -256,9 +265,16 @@ impl End {
         env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), true);
     }
 
-    pub fn discard_unissued(&mut self, env: &mut Env, ledger: &mut Ledger) {
-        if let Role::Source(source) = &mut self.role {
-            source.ready.discard_all(env, ledger);
+    /// Ends the run. Returns the unissued keys if it `has_heir`, and otherwise discards them.
+    pub fn stop(&mut self, env: &mut Env, ledger: &mut Ledger, has_heir: bool) -> Vec<KeyId> {
+        let Role::Source(source) = &mut self.role else { return Vec::new() };
+        source.ready.discard_where(env, ledger, |_| !has_heir);
+        source.ready.carry_over(env, ledger)
+    }
+
+    pub fn inherit(&mut self, now: Micros, ledger: &Ledger, id: KeyId) {
+        if let (Role::Source(source), Some(held)) = (&mut self.role, ledger.get(self.shared.id, id)) {
+            source.ready.inherit(now, id, &held.stored);
         }
     }
 

@@ -36,7 +36,10 @@ use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Lender, Serials};
 use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
-use crate::{Micros, Moves, NodeId, StockStatus};
+use crate::{KeyId, Micros, Moves, NodeId, StockStatus};
+
+/// Bound keys that nobody has had, each with its destination.
+pub(crate) type Unissued = Vec<(NodeId, KeyId)>;
 
 pub(crate) struct Stocks {
     table: Table,
@@ -183,14 +186,29 @@ impl Stocks {
         self.table.activate_waiting();
     }
 
-    /// The next run could not tell unissued keys from issued ones, or handed-over keys from the rest,
-    /// and would keep them until they expire.
-    pub fn stop(&mut self, env: &mut Env) {
+    /// The next run could not tell unissued keys from issued ones, or handed-over keys from the rest, and
+    /// would keep them until they expire. So the unissued ones are discarded, or returned for an heir.
+    pub fn stop(&mut self, env: &mut Env, has_heir: bool) -> Unissued {
+        let mut unissued = Unissued::new();
         self.table.each(|end| {
-            end.discard_unissued(env, &mut self.common.ledger);
+            unissued.extend(
+                end.stop(env, &mut self.common.ledger, has_heir).into_iter().map(|id| (end.peer(), id)),
+            );
             false
         });
         self.common.ledger.store_changes(env);
+        unissued
+    }
+
+    /// At the start of a run, with what [`stop`](Self::stop) returned. No other run may be given that.
+    pub fn inherit(&mut self, env: &mut Env, unissued: Unissued) {
+        for (destination, id) in unissued {
+            if let Some(stock) =
+                StockId::holding(id, destination).filter(|stock| stock.peer_of(env.me()).is_some())
+            {
+                self.table.activate(env, stock).inherit(env.now, &self.common.ledger, id);
+            }
+        }
     }
 
     pub fn record_doubt(&self, env: &mut Env) {

@@ -151,9 +151,9 @@ impl Ledger {
         env.journal.once_durable(value)
     }
 
-    /// Takes out a key that this run bound and nobody has had, so that it can be bound under a new ID.
+    /// Takes out a key that its source knows it never issued, so that it can be bound under a new ID.
     pub fn unbind(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) -> Option<StoredKey> {
-        self.get(stock, untagged).filter(|held| !held.may_be_issued())?;
+        self.get(stock, untagged).filter(|held| held.stored.key.is_some() && held.stored.issued.is_none())?;
         self.account(stock).store_watermark(env, stock, untagged);
         self.remove(env, stock, untagged).map(|held| held.stored)
     }

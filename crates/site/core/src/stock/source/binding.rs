@@ -138,6 +138,13 @@ impl Source {
         }
     }
 
+    pub(super) fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared) {
+        if self.bind_paused_until.is_none() && self.ready.renumber_carried(cx, shared, BATCH) {
+            self.bind_paused_until = Some(cx.env.now + PAUSE);
+            cx.env.wake_at(cx.env.now + PAUSE);
+        }
+    }
+
     /// Makes the keys that waiting requests have overtaken fit for them again.
     fn renumber_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared) {
         let mut wanted_by_size: BTreeMap<u32, u32> = BTreeMap::new();

@@ -129,11 +129,11 @@ impl Source {
         self.waiting.insert(place, (order, rank));
     }
 
-    /// The old session's stock is gone at the other end, or in doubt there.
+    /// The old session's lots are gone at the other end.
     pub fn open_session(&mut self, env: &mut Env, ledger: &mut Ledger) {
         self.supply.lots = Lots::default();
         self.loan = Loan::default();
-        self.ready.discard_all(env, ledger);
+        self.ready.carry_over(env, ledger);
     }
 
     pub fn on_declined(&mut self) {
@@ -184,13 +184,16 @@ impl Source {
                 self.refuse(cx.env, cx.common, waiting, Refusal::CatchingUp);
             }
         }
+        self.bind_paused_until.take_if(|until| cx.env.reached(*until));
+        if is_in_step {
+            self.renumber_carried(cx, shared);
+        }
         // A session may need a first shipment, and a loan needs a session.
         let can_serve = !self.waiting.is_empty() && (has_serials(cx.common, shared) || !is_in_step);
         // A destination that has lost its secrets asks for one, so that it can get its keys back.
         if shared.is_asked_for_secret(now) || can_serve {
             self.provide_for_waiting(cx, shared, is_in_step);
         }
-        self.bind_paused_until.take_if(|until| cx.env.reached(*until));
         if is_in_step && !shared.channel.liveness.is_suspect(now) {
             self.provide_ahead(cx, shared);
         }

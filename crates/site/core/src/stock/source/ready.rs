@@ -3,12 +3,14 @@
 //!
 //! A pair's IDs increase, so one that takes a newer key of another size or grade has **overtaken**
 //! the keys that were ready. They stay for other pairs, and some are renumbered for that one.
+//!
+//! Keys that outlast their session are **carried over**. They are renumbered before any pair has them, since the
+//! destination has had them only from its disk, and would mark them as possible repeats.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
-use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};
@@ -16,6 +18,7 @@ use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
 use crate::wire::{KeySpans, Shares, StockId, StockMessage};
+use crate::{KeyId, Micros};
 
 /// Keys that are not yet durable at both nodes.
 struct Bind {
@@ -48,11 +51,14 @@ pub(in crate::stock) struct ReadyKeys {
     binding: VecDeque<Bind>,
     /// The destination holds every key up to this one durably.
     confirmed: KeyId,
+    /// Every ready key up to this one is carried over.
+    carried_to: KeyId,
 }
 
 impl ReadyKeys {
     pub fn new(stock: StockId) -> Self {
-        Self { stock, by_size: BTreeMap::new(), binding: VecDeque::new(), confirmed: KeyId::default() }
+        let (by_size, binding, confirmed, carried_to) = Default::default();
+        Self { stock, by_size, binding, confirmed, carried_to }
     }
 
     /// Keys of this size, ready or about to be.
@@ -134,6 +140,7 @@ impl ReadyKeys {
         unfit: impl Fn(&ReadyKey) -> bool,
     ) -> Option<Vec<ReadyKey>> {
         let ready = self.by_size.get_mut(&key_bytes)?;
+        last = last.max(self.carried_to);
         let mut fit = Vec::with_capacity(count as usize);
         while fit.len() < count as usize {
             let (_, key) = ready.keys.range((Excluded(last), Unbounded)).next()?;
@@ -243,11 +250,38 @@ impl ReadyKeys {
         self.by_size.retain(|_, ready| !ready.keys.is_empty());
     }
 
-    pub fn discard_all(&mut self, env: &mut Env, ledger: &mut Ledger) {
-        let Self { stock, by_size, binding, .. } = std::mem::replace(self, Self::new(self.stock));
-        let ready = by_size.into_values().flat_map(|ready| ready.keys.into_keys());
-        for id in ready.chain(binding.into_iter().flat_map(|bind| bind.ids)) {
-            ledger.finish(env, stock, id, Ending::Unused);
+    /// Ends a session. Returns the keys that are carried over.
+    pub fn carry_over(&mut self, env: &mut Env, ledger: &mut Ledger) -> Vec<KeyId> {
+        for id in self.binding.drain(..).flat_map(|bind| bind.ids) {
+            ledger.finish(env, self.stock, id, Ending::Unused);
+        }
+        let ids = Vec::from_iter(self.by_size.values().flat_map(|ready| ready.keys.keys().copied()));
+        (self.confirmed, self.carried_to) = (KeyId::default(), ids.iter().copied().max().unwrap_or_default());
+        ids
+    }
+
+    /// Carries over a key that an earlier run has left, if nobody can have had it. Call it before any bind.
+    pub fn inherit(&mut self, now: Micros, id: KeyId, stored: &StoredKey) {
+        if let Some(bytes) = &stored.key {
+            let key = ReadyKey { id, single_path: stored.single_path, bound_at: now };
+            self.by_size.entry(bytes.len() as u32).or_default().keys.insert(id, key);
+            self.carried_to = self.carried_to.max(id);
+        }
+    }
+
+    /// Renumbers up to `most` carried-over keys of each size. Returns whether there were any.
+    pub fn renumber_carried(&mut self, cx: &mut Context, shared: &mut Shared, most: u32) -> bool {
+        let sizes = self.by_size.iter().filter(|(_, ready)| ready.is_overtaken(self.carried_to));
+        let sizes = Vec::from_iter(sizes.map(|(key_bytes, _)| *key_bytes));
+        sizes.iter().for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most));
+        !sizes.is_empty()
+    }
+
+    pub fn discard_where(&mut self, env: &mut Env, ledger: &mut Ledger, is_lost: impl Fn(KeyId) -> bool) {
+        for (id, _) in
+            self.by_size.values_mut().flat_map(|ready| ready.keys.extract_if(.., |id, _| is_lost(*id)))
+        {
+            ledger.finish(env, self.stock, id, Ending::Unused);
         }
     }
 }
