@@ -11,7 +11,7 @@ use super::bank::*;
 use crate::harness::*;
 
 #[tokio::test]
-async fn a_file_leaves_alone_what_a_command_has_revoked_limited_or_retired() {
+async fn a_file_leaves_alone_what_a_command_has_revoked_limited_moved_or_retired() {
     let (net, bank) = (Net::start(SMALL).await, Bank::new());
     net.run("admin enrol carol --node east").succeeds();
     let export = || net.run("admin export").succeeds().stdout;
@@ -20,11 +20,17 @@ async fn a_file_leaves_alone_what_a_command_has_revoked_limited_or_retired() {
         bank.run(net.dir(), "admin apply @net.toml --yes").succeeds().stdout
     };
     let before = export();
-    for change in ["revoke carol", "restrict bob alice", "cap alice 2560", "retire-link west north"] {
+    for change in [
+        "revoke carol",
+        "restrict bob alice",
+        "cap alice 2560",
+        "retire-link west north",
+        "move alice --node east",
+    ] {
         net.run(&format!("admin {change}")).succeeds();
     }
     let after = export();
-    assert_eq!((apply(&before).matches("leave ").count(), export()), (4, after.clone()));
+    assert_eq!((apply(&before).matches("leave ").count(), export()), (5, after.clone()));
     assert!(!is_served(&net.app("carol"), Request::status("alice")).await);
 
     // Once the file agrees it is in charge again, but only of those that it revoked itself.

@@ -92,7 +92,10 @@ impl Deployment {
         let mut enrolled = Vec::new();
         for (node, app) in wanted.clone() {
             if self.is_enrolled(&app.name) {
-                self.move_application(&app.name, node)?;
+                let is_there = self.applications[self.place(&app.name)?].node == self.name(node);
+                if !self.leaves(home_of(&app.name), is_there, "move", unseen) {
+                    self.rehouse(&app.name, node)?;
+                }
             } else if self.place(&app.name).is_err() || self.inventory.left_out.contains(&app.name) {
                 enrolled.push(self.list(node, app.clone())?);
             } else {
@@ -195,6 +198,10 @@ const RETIREMENT: &str = "the retirement of link";
 
 pub(super) fn peers_of(application: &str) -> String {
     format!("the restriction of application {application:?}")
+}
+
+pub(super) fn home_of(application: &str) -> String {
+    format!("the move of application {application:?}")
 }
 
 pub(super) fn cap_of(application: &str) -> String {

@@ -5,6 +5,7 @@ use keybraid_core::NodeId;
 use keybraid_node::config::{Application, FormerHome, NodeSettings, SharedFile};
 
 use super::Deployment;
+use super::apply::home_of;
 use crate::files;
 
 /// A stay that has ended, but whose ceiling is not known. Until it is, the application gets no key as a master.
@@ -25,6 +26,11 @@ pub struct OpenStay {
 impl Deployment {
     /// It keeps its certificates and its terms. Moving it to where it is changes nothing.
     pub fn move_application(&mut self, name: &str, node: NodeId) -> Result<()> {
+        self.set_by_command(home_of(name), true);
+        self.rehouse(name, node)
+    }
+
+    pub(super) fn rehouse(&mut self, name: &str, node: NodeId) -> Result<()> {
         let (place, node) = (self.place(name)?, self.may_have_applications(node)?);
         let application = &mut self.applications[place];
         ensure!(!application.revoked, "{name:?} is revoked; `enrol` it again instead");
