@@ -9,6 +9,7 @@
 
 use std::borrow::Cow;
 use std::fs::{DirBuilder, File, TryLockError};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -27,8 +28,9 @@ use crate::{Records, StoreError};
 
 pub const DATABASE: &str = "store.db";
 pub const JOURNALS: [&str; 2] = ["journal-a", "journal-b"];
-/// How long deleted bytes stay in the files, plus the time that a fold takes.
-const FOLD_INTERVAL: Duration = Duration::from_secs(1);
+/// How long deleted bytes stay in the files, plus the time that a fold takes. A collected key's erasure may
+/// take 3 s of its 5 to reach its source's journal. It varies so that nodes on one machine do not fold together.
+const FOLD_INTERVAL_MS: Range<u64> = 1200..1600;
 /// A journal this full is folded without waiting for the second to end. Small folds keep the disk's
 /// queue short for commits, and their buffers small.
 const FOLD_BYTES: u64 = 4 << 20;
@@ -153,7 +155,7 @@ impl Folder {
         loop {
             let mut front = self.front.lock();
             let can_wait = |front: &mut Front| !front.closing && front.journal.used() <= FOLD_BYTES;
-            self.due.wait_while_for(&mut front, can_wait, FOLD_INTERVAL);
+            self.due.wait_while_for(&mut front, can_wait, Duration::from_millis(rand::random_range(FOLD_INTERVAL_MS)));
             let is_last = front.closing;
             drop(front);
             let refused = self.refusals.lock().take_due(Instant::now());

@@ -1,6 +1,6 @@
 //! A node's data folder: its records and its audit trail.
 //!
-//! A commit is one write and one sync to a journal file. Once a second or sooner, another thread folds the
+//! A commit is one write and one sync to a journal file. Within two seconds, another thread folds the
 //! journal into SQLite and zeroes it. Most records are deleted by then and never reach SQLite.
 
 pub mod audit;
