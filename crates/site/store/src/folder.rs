@@ -155,7 +155,11 @@ impl Folder {
         loop {
             let mut front = self.front.lock();
             let can_wait = |front: &mut Front| !front.closing && front.journal.used() <= FOLD_BYTES;
-            self.due.wait_while_for(&mut front, can_wait, Duration::from_millis(rand::random_range(FOLD_INTERVAL_MS)));
+            self.due.wait_while_for(
+                &mut front,
+                can_wait,
+                Duration::from_millis(rand::random_range(FOLD_INTERVAL_MS)),
+            );
             let is_last = front.closing;
             drop(front);
             let refused = self.refusals.lock().take_due(Instant::now());

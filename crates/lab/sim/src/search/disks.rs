@@ -5,8 +5,9 @@ use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
 use crate::world::{Which, World};
 
-/// The place of a ledger's keys among the kinds of record, which is part of the stored format.
+/// The places among the kinds of record of one key and of a page of 64, which are part of the stored format.
 const KEY_RECORD: u8 = 5;
+pub(super) const PAGE_RECORD: u8 = 11;
 
 /// A key's ID and bytes.
 pub(super) type Key = (KeyId, Secret);
@@ -38,7 +39,13 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<Machine
 
 fn holds(world: &World, machine: MachineId, (source, destination): Ends, (id, bytes): &Key) -> bool {
     let (_, grade) = id.origin().expect("a node issued it");
-    let name = postcard::to_stdvec(&(KEY_RECORD, StockId { source, destination, grade }, id.untagged()));
-    let record = world.machine_disk(machine).get(&name.expect("writing to a Vec cannot fail"));
+    let (stock, bits) = (StockId { source, destination, grade }, id.0.as_u128());
+    // The serial but for its last six bits, around the UUID's version.
+    let page = ((bits >> 80) << 8 | (bits >> 68) & 0xff) as u64;
+    let names = [
+        postcard::to_stdvec(&(KEY_RECORD, stock, id.untagged())),
+        postcard::to_stdvec(&(PAGE_RECORD, stock, page)),
+    ];
+    let record = names.into_iter().flatten().find_map(|name| world.machine_disk(machine).get(&name));
     record.is_some_and(|record| record.expose().windows(bytes.len()).any(|run| run == bytes.expose()))
 }

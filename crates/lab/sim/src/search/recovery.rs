@@ -7,11 +7,12 @@ use keybraid_check::Excuse;
 use keybraid_core::{Micros, NodeId};
 
 use super::clients::Clients;
+use super::disks::PAGE_RECORD;
 use super::order::Order;
 use crate::lab::Lab;
 use crate::{micros, seconds};
 
-/// Longer records are reserves, which would take too long to look through.
+/// Longer records are pages of keys, or else reserves, which would take too long to look through.
 const MAX_KEY_RECORD_BYTES: usize = 1200;
 /// Each pair must finish this many rekeys that it began after the last fault.
 const REKEYS_AS_PROOF: u32 = 2;
@@ -107,9 +108,10 @@ impl Clients {
             self.orders.iter().filter_map(|order| order.ends).flat_map(<[_; 2]>::from).collect();
         let mut found = BTreeMap::new();
         for machine in ends.into_iter().flat_map(|node| lab.world.machines_of(node)) {
-            let records = lab.world.machine_disk(machine).values();
-            let small = records.filter(|record| record.len() <= MAX_KEY_RECORD_BYTES);
-            let runs = small.flat_map(|record| record.expose().array_windows());
+            let records = lab.world.machine_disk(machine).iter();
+            let of_keys = records
+                .filter(|(name, record)| name[0] == PAGE_RECORD || record.len() <= MAX_KEY_RECORD_BYTES);
+            let runs = of_keys.flat_map(|(_, record)| record.expose().array_windows());
             found.extend(runs.filter_map(|run| Some((*samples.get(run)?, machine.node))));
         }
         found.into_iter().map(|(index, node)| (node, &self.orders[index])).collect()
