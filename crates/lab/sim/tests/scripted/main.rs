@@ -15,6 +15,7 @@ mod operations;
 mod reinstating;
 mod restoring;
 mod standbys;
+mod starving;
 mod supply;
 mod tampering;
 mod trail;

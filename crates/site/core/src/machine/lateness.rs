@@ -18,8 +18,8 @@ const USUAL: f64 = 3.0 * MS;
 const TAIL: f64 = 40.0;
 const MAX_ALLOWANCE: Micros = 5 * SECOND;
 const MAX_SPACING: Micros = 40 * MILLISECOND;
-/// Two machines' clocks drift apart by less than one part in this many.
-const DRIFT: Micros = 1000;
+/// The quickest message is sought in the last one or two of these, since clocks drift, and may stop in a pause.
+const WINDOW: Micros = SECOND;
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -56,17 +56,23 @@ impl Lateness {
 /// no other measure, since its timers seldom fire.
 #[derive(Default)]
 pub(super) struct Transit {
-    /// When the last was read, and the least difference between the two clocks.
-    quickest: Option<(Micros, i128)>,
+    window: u64,
+    /// The least difference between the two clocks, in this window and the one before.
+    quickest: [Option<i128>; 2],
 }
 
 impl Transit {
     /// `sent_at` is by the partner's clock, or 0 if it does not say.
     pub fn delay(&mut self, now: Micros, sent_at: Micros) -> Micros {
+        if sent_at == 0 {
+            return 0;
+        }
+        if std::mem::replace(&mut self.window, now / WINDOW) != now / WINDOW {
+            self.quickest = [None, self.quickest[0]];
+        }
         let took = i128::from(now) - i128::from(sent_at);
-        let known = self.quickest.filter(|_| sent_at > 0);
-        let least = known.map_or(took, |(at, least)| took.min(least + i128::from(now / DRIFT - at / DRIFT)));
-        self.quickest = Some((now, least));
+        self.quickest[0] = Some(self.quickest[0].map_or(took, |least| least.min(took)));
+        let least = self.quickest.into_iter().flatten().fold(took, i128::min);
         (took - least).try_into().unwrap_or(Micros::MAX)
     }
 }
@@ -92,10 +98,11 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_drifts_is_no_delay() {
+    fn a_clock_that_drifts_or_stops_for_a_while_is_no_lasting_delay() {
         let mut transit = Transit::default();
         let mut delay = |n: Micros, late| transit.delay(n * 10_001 + late, 77 * SECOND + n * 10_000);
-        assert!((0..100_000).all(|n| delay(n, 0) == 0));
-        assert!((7_900..=8_000).contains(&delay(100_000, 8_000)));
+        assert!((0..100_000).all(|n| delay(n, 0) < MILLISECOND));
+        assert!((8_000..9_000).contains(&delay(100_000, 8_000)));
+        assert!(Vec::from_iter((100_001..100_300).map(|n| delay(n, 5 * SECOND))).last() < Some(&MILLISECOND));
     }
 }
