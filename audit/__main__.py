@@ -128,6 +128,9 @@ def arguments() -> argparse.Namespace:
     signs.add_argument("--listener", required=True, help="where `listen` runs")
     signs.add_argument("--nodes", nargs="*", default=[], help="as NODE or NODE.standby")
     signs.add_argument("--disk", choices=["kept", "old", "empty"], default="kept")
+    signs.add_argument(
+        "--copied", type=float, default=0, help="an old disk's Unix time"
+    )
     listen = commands.add_parser("listen", help="record beacons, until stopped")
     for command in remote, check, listen, copy:
         command.add_argument("folder", type=Path, help="the record's folder")
@@ -161,7 +164,9 @@ def main() -> bool:
     if args.command == "check":
         held = judge(args.folder, {}, args.timed)
     elif args.command == "beacon":
-        beacon.send(args.host, args.peers, args.listener, args.nodes, args.disk)
+        beacon.send(
+            args.host, args.peers, args.listener, args.nodes, args.disk, args.copied
+        )
     elif args.command == "listen":
         beacon.listen(args.folder)
     elif args.command == "network":

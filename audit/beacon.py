@@ -29,6 +29,7 @@ class Beat(NamedTuple):
     at: float
     deaf_to: list[str]  # The machines that it has not heard lately.
     stuck_to: Sequence[str] = ()  # Those to which the kernel is sending a packet again.
+    copied: float = 0.0  # When an old disk was copied, if that is known.
 
 
 def bound(port: int) -> socket.socket:
@@ -48,7 +49,12 @@ def retransmitting() -> set[str]:
 
 
 def send(
-    host: str, peers: list[str], listener: str, nodes: list[str], disk: str
+    host: str,
+    peers: list[str],
+    listener: str,
+    nodes: list[str],
+    disk: str,
+    copied: float,
 ) -> NoReturn:
     udp, started = bound(PEER_PORT), time.time()
     udp.setblocking(False)
@@ -65,7 +71,7 @@ def send(
             while True:
                 heard[udp.recv(256).decode()] = now
         deaf_to = [peer for peer, at in heard.items() if at < now - DEAF_AFTER_S]
-        beat = Beat(host, nodes, disk, started, number, now, deaf_to, stuck_to)
+        beat = Beat(host, nodes, disk, started, number, now, deaf_to, stuck_to, copied)
         messages = [(host, (address, PEER_PORT)) for address in names]
         for text, target in [(json.dumps(beat), report_to), *messages]:
             with contextlib.suppress(OSError):  # A partition can fail the send itself.

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from audit.connection import Connection
 from audit.record import BROKEN, GAVE_UP, HUNG_UP, TIMED_OUT, UNSENT
 
-# Four times the 2 s within which a node promises at least a refusal.
+# A reply after 200 ms is a miss. None after this is a hang.
 PATIENCE_S = 8.0
 LENGTH = re.compile(rb"content-length: *(\d+)")
 MOST_IDLE = 4

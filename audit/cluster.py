@@ -151,6 +151,9 @@ class Cluster:
         names = [m for m in self.nodes if nodes == "all" or node_of(m) in nodes]
         if which == "both":
             return names
+        if which == "second":
+            return [m for m in names if m.endswith(STANDBY)]
+        names = [m for m in names if node_of(m) + STANDBY in self.nodes]
         give_up = time.time() + NO_ACTIVE_S
         while not (active := [m for m in names if self.is_active(m)]):
             if time.time() > give_up:

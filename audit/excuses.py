@@ -1,6 +1,7 @@
 """What the faults excuse. A fault strikes machines, and a node has one or two."""
 
 from collections.abc import Iterator
+from enum import StrEnum
 from functools import cache
 from itertools import product
 
@@ -12,6 +13,25 @@ AFTER_LOST_DISK_S = 10.0
 # Signs of life date a fault a little early, and its end a little late.
 DYING_S = 0.5
 NOTICED_WITHIN_S = 3.0
+ERASED_WITHIN_S = 5.0
+
+
+class Excuse(StrEnum):
+    """Every reason for which the audit lets something pass. The report counts each."""
+
+    BOTH_DISKS = "a key was lost with both of its nodes' disks"
+    UNFINISHED = "a marked repeat of a key that was not finished"
+    DOUBT = "a marked repeat of a key whose finishing a fault could undo"
+    MOVING = "either node answered as the caller's own during its move"
+    UNAWARE = "a machine that a half-made move had missed answered as before"
+    MOVE_CLOSED = "a move closed a connection"
+    MACHINE_DOWN = "a call failed at a machine that was down"
+    DEAD_CONNECTION = "a connection had outlived its machine"
+    COPY_GONE = "a second copy dropped a call"
+    NODE_AWAY = "no key in time while one of the pair's nodes was down or cut off"
+    NODE_JUST_BACK = "no key in time just after that"
+    SHED = "a prompt refusal in a real shortage"
+    STALL = "late only by a stall of the recorder or a lone machine"
 
 
 def until(fault: Fault) -> float:
@@ -20,6 +40,11 @@ def until(fault: Fault) -> float:
 
 def overlaps(fault: Fault, start: float, end: float) -> bool:
     return fault.start <= end and start <= until(fault)
+
+
+def during(fault: Fault, start: float, end: float) -> bool:
+    """As `overlaps`, with no time allowed for recovery."""
+    return fault.start <= end and start <= fault.end
 
 
 def stops(fault: Fault, machine: str) -> bool:
@@ -75,7 +100,7 @@ class Excuses:
             lambda node: list(coinciding([*map(self.stops, record.machines(node))]))
         )
         self.unaware = cache(
-            lambda m: [f for f in self.faults if f.kind == "unaware" and m in f.nodes]
+            lambda app: [f for f in self.faults if (f.kind, f.app) == ("unaware", app)]
         )
         self.parting = cache(self.find_parting)
         self.upsets = cache(self.find_upsets)
@@ -94,17 +119,14 @@ class Excuses:
         return [
             fault
             for fault in self.faults
-            if fault.kind in ("node-kill", "node-pause", "takeover", "second-copy")
+            if fault.kind in ("takeover", "second-copy")
             and node in map(node_of, fault.nodes)
+        ] + [
+            fault
+            for machine in self.record.machines(node)
+            for fault in self.stops(machine)
+            if fault.kind == "node-kill"
         ]
-
-    def ran_for(self, node: str, start: float, end: float) -> float:
-        """The longest that the node ran without an upset, from `start` to `end`."""
-        longest = 0.0
-        for fault in sorted(self.upsets(node), key=lambda fault: fault.start):
-            longest = max(longest, min(fault.start, end) - start)
-            start = max(start, fault.end)
-        return max(longest, end - start)
 
     def machine_down(self, call: Call) -> bool:
         return any(overlaps(f, call.start, call.end) for f in self.stops(call.machine))
@@ -117,20 +139,43 @@ class Excuses:
             for f in self.stops(call.machine)
         )
 
-    def pair(self, pair: Pair, start: float, end: float) -> bool:
+    def pair(self, pair: Pair, start: float, end: float) -> Excuse | None:
         """Whether one of its nodes had no machine, or was cut off from the other."""
         faults = self.parting(pair.source, pair.target)
-        return any(overlaps(fault, start, end) for fault in faults)
+        if not any(overlaps(fault, start, end) for fault in faults):
+            return None
+        away = any(during(fault, start, end) for fault in faults)
+        return Excuse.NODE_AWAY if away else Excuse.NODE_JUST_BACK
+
+    def moving(self, app: str, call: Call) -> Excuse | None:
+        """Whether the machine asked may not have known where the caller belongs."""
+        if any(during(m, call.start, call.end) for m in self.record.moves(app)):
+            return Excuse.MOVING
+        missed = any(
+            call.machine in f.nodes and during(f, call.start, call.end)
+            for f in self.unaware(app)
+        )
+        return Excuse.UNAWARE if missed else None
 
     def moves(self, pair: Pair, start: float, end: float) -> list[Fault]:
         moves = self.record.moves(pair.master) + self.record.moves(pair.slave)
         return [fault for fault in moves if overlaps(fault, start, end)]
 
-    def doubt(self, pair: Pair, start: float, end: float) -> bool:
-        """Whether a fault may have made the slave's node forget a delivery."""
-        upset = any(overlaps(f, start, end) for f in self.upsets(pair.target))
-        return (
-            upset or self.pair(pair, start, end) or bool(self.moves(pair, start, end))
+    def doubt(self, first: Call, finished: float, second: Call) -> bool:
+        """Whether a key may have been finished on no disk that the second call met."""
+        # Reading a reply does not finish a key that has an Idempotency-Key.
+        erased = second.end if first.token else finished + ERASED_WITHIN_S
+        slave = self.record.pairs[first.pair].slave
+        nodes = {node_of(first.machine), node_of(second.machine)}
+        upsets = self.record.moves(slave) + [f for n in nodes for f in self.upsets(n)]
+        return any(
+            during(f, first.start, min(erased, second.end)) for f in upsets
+        ) or any(
+            f.disk != "kept"
+            and f.copied < erased
+            and during(f, first.start, second.end)
+            for node in nodes
+            for f in self.outages(node)
         )
 
     def copied(self, node: str, start: float, end: float) -> bool:
@@ -156,18 +201,14 @@ class Excuses:
         )
 
     def both_disks_lost(self, pair: Pair, issue: Call, end: float) -> bool:
-        """Whether both nodes, at about one time, got disks that lack the issued key."""
+        """Whether both nodes were down at once, and got disks that lack the key."""
         at_source, at_target = (
             [
                 f
                 for f in self.outages(node)
-                if f.disk != "kept" and overlaps(f, issue.start, end)
-                if f.copied < issue.end
+                if f.disk != "kept" and f.copied < issue.end
+                if during(f, issue.start, end)
             ]
             for node in (pair.source, pair.target)
         )
-        return any(
-            overlaps(a, b.start, until(b)) and issue.start < max(a.end, b.end)
-            for a in at_source
-            for b in at_target
-        )
+        return any(during(a, b.start, b.end) for a in at_source for b in at_target)

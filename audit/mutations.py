@@ -9,7 +9,7 @@ from tempfile import NamedTemporaryFile
 
 from audit import leaks, safety, service
 from audit.plan import Link, Pair
-from audit.record import BROKEN, TIMED_OUT, Call, Fault, Record, Stall
+from audit.record import BROKEN, GAVE_UP, HUNG_UP, TIMED_OUT, Call, Fault, Record, Stall
 
 
 def with_key(call: Call, key: bytes) -> Call:
@@ -40,6 +40,19 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
     yield "unexplained-error", [enc._replace(status=401)]
     yield "inexact-retry", [enc, next_enc._replace(due=enc.due), dec]
     yield "inexact-retry", [enc, dec, gone._replace(op="again", token="t", end=0)]
+    tardy = gone._replace(op="again", token="t", start=dec.end + 9, end=dec.end + 9)
+    yield "inexact-retry", [enc, dec, tardy]
+    for unread in BROKEN, GAVE_UP, HUNG_UP:
+        yield (
+            "lost",
+            [enc, gone._replace(status=unread), tardy._replace(op="dec", token="")],
+        )
+    newer = [
+        dec._replace(due=enc.due + n, start=dec.end + n, end=dec.end + n, opened=n)
+        for n in (1, 62)
+    ]
+    stale = marked._replace(start=dec.end + 63, end=dec.end + 63, opened=0)
+    yield "repeat-without-doubt", [enc, dec, *newer, stale]
     yield "id-reused", [enc, enc._replace(pair=enc.pair + 1)]
     low, high = sorted([enc, next_enc], key=lambda call: call.keys)
     yield "id-order", [high._replace(due=enc.due), low._replace(due=enc.due + 1)]
@@ -151,12 +164,39 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
     yield "served-after-move", replace(base, calls=[enc, dec], faults=[move])
     shut_out = enc._replace(status=401, machine="c")
     yield "unexplained-error", replace(base, calls=[shut_out], faults=[move])
-    others = Fault("unaware", ["b"], now - 2, now + 1)
-    yield "unexplained-error", replace(base, calls=[shut_out], faults=[move, others])
+    for machine, app in ("b", move.app), ("c", "another"):
+        others = Fault("unaware", [machine], now - 2, now + 1, app=app)
+        yield (
+            "unexplained-error",
+            replace(base, calls=[shut_out], faults=[move, others]),
+        )
     dropped = shut_out._replace(status=BROKEN, opened=now - 0.5)
     yield "dropped-call", replace(base, calls=[dropped], faults=[move])
     copies = Fault("second-copy", ["a", "b"], now - 1, now + 1, "old")
     yield "lost", replace(base, calls=[enc, gone], faults=[copies])
+    in_turn = [
+        Fault("node-kill", ["a"], now + 1, now + 2, "empty"),
+        Fault("node-kill", ["b"], now + 2.1, now + 3, "empty"),
+    ]
+    yield "lost", replace(both, calls=[enc, gone._replace(end=now + 4)], faults=in_turn)
+    read = gone._replace(due=now + 1, start=dec.end, end=dec.end)
+    repeat = dec._replace(op="again", token="", note="possible_repeat", opened=0)
+    calls = [
+        enc,
+        dec._replace(token=""),
+        read,
+        repeat._replace(start=now + 15, end=now + 15),
+    ]
+    for fault in [
+        Fault("node-kill", ["a"], now, now + 1),
+        Fault("node-pause", ["b"], now, now + 1),
+        Fault("partition", ["b"], now, now + 1),
+        Fault("node-kill", ["b"], now - 2, now - 1),
+        Fault("node-kill", ["b"], now + 6, now + 7),
+        Fault("node-kill", ["b"], now + 9, now + 10, "old", copied=now + 6),
+        move._replace(start=now + 1, end=now + 2),
+    ]:
+        yield "repeat-without-doubt", replace(base, calls=calls, faults=[fault])
 
 
 def check(record: Record) -> list[tuple[str, bool]]:

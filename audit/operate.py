@@ -42,7 +42,7 @@ async def admin(keybraid: Path, chosen: dict[str, Any], job: Job) -> None:
         log(job.folder, done._replace(failed=status not in TAKEN))
         if output.startswith("not finished"):
             unreached = re.findall(r'not updated: node "(.*?)"', output)
-            unfinished.append(Fault("unaware", unreached, start, start))
+            unfinished.append(Fault("unaware", unreached, start, start, app=app))
         while unfinished and status == 0:
             log(job.folder, unfinished.pop()._replace(end=done.end))
 

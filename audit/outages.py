@@ -56,7 +56,8 @@ def stops(beats: list[Beat]) -> Iterator[tuple[str, Fault]]:
         host, nodes = after.host, after.nodes
         if after.started != before.started:
             kind = "node-kill" if nodes else "devices-down"
-            yield host, Fault(kind, nodes, before.at, after.started, after.disk)
+            fault = Fault(kind, nodes, before.at, after.started, after.disk)
+            yield host, fault._replace(copied=after.copied)
         elif (
             after.at - before.at - (after.number - before.number) * PERIOD_S >= PAUSE_S
         ):

@@ -80,6 +80,10 @@ def network_text(plan: dict[str, Any]) -> str:
         n | {"apps": apps.get(n["name"], []), "standby": n["name"] in paired}
         for n in network["node"]
     ]
+    nodes += [
+        {"name": f"arbiter-{n}", "at_km": [n, 1], "relay_only": True}
+        for n in range(plan.get("arbiters", 0))
+    ]
     return toml(nodes, network["link"])
 
 

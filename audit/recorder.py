@@ -22,13 +22,14 @@ from audit.record import BROKEN, HUNG_UP, Call, Stall
 
 # How often, in 1,000 rekeys, a pair behaves in each way. audit/README.md explains them.
 STYLES = {
-    "plain": 890,
+    "plain": 888,
     "late": 50,
     "twice": 15,
     "twice-later": 15,
     "stolen": 5,
     "retried": 10,
     "hung-up": 2,
+    "hung-up-long": 2,
     "raced": 2,
     "batch": 5,
     "shielded": 5,
@@ -214,8 +215,10 @@ class Player:
             return await self.later(r, "dec", r.token)
         if r.style == "stolen":
             return await self.steal(r)
-        if r.style == "hung-up":
+        if r.style.startswith("hung-up"):
             await self.dec(r, "hang-up", r.token)
+        if r.style == "hung-up-long":
+            return await self.later(r, "dec", r.token)
         if r.style == "raced":
             self.tasks.create_task(self.insist(r, "dec", r.token))
         await self.insist(r, "dec", r.token)

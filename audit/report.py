@@ -8,6 +8,7 @@ from pathlib import Path
 
 from audit import leaks, mutations, outages, record, safety, service
 from audit.beacon import Beat
+from audit.excuses import Excuse
 from audit.plan import COPY
 from audit.record import Fault, Record
 from audit.safety import Finding
@@ -60,10 +61,9 @@ def print_timeline(faults: list[Fault], timing: service.Service, zero: float) ->
 def print_findings(findings: list[Finding], seen: Record) -> None:
     for kind, count in Counter(finding.kind for finding in findings).items():
         print(f"{count:>9}  {kind}")
-        if not kind.startswith("allowed"):
-            for finding in [f for f in findings if f.kind == kind][:EXAMPLES_SHOWN]:
-                for call in finding.calls[:3] + finding.calls[3:][-2:]:
-                    print("     ", tuple(seen.pairs[call.pair]), *call[1:])
+        for finding in [f for f in findings if f.kind == kind][:EXAMPLES_SHOWN]:
+            for call in finding.calls[:3] + finding.calls[3:][-2:]:
+                print("     ", tuple(seen.pairs[call.pair]), *call[1:])
 
 
 def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
@@ -73,6 +73,8 @@ def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
     timing = service.check(seen)
     findings = safety.check(seen) + timing.findings
     findings += leaks.check(seen, files) if files else []
+    used = Counter(finding.kind for finding in findings) + timing.outcomes
+    findings = [f for f in findings if not isinstance(f.kind, Excuse)]
     for name, rows in ("findings", findings), ("misses", timing.misses):
         with (folder / f"{name}.jsonl").open("w") as file:
             file.writelines(json.dumps(row) + "\n" for row in rows)
@@ -81,7 +83,11 @@ def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
     print_timeline(seen.faults, timing, zero)
     print(f"\n{len(seen.calls)} calls, {timing.outcomes.total()} rekeys")
     for outcome, count in timing.outcomes.most_common():
-        print(f"{count:>9}  {outcome}")
+        if not isinstance(outcome, Excuse):
+            print(f"{count:>9}  {outcome}")
+    print("Rekeys that used each excuse:")
+    for excuse in Excuse:
+        print(f"{used[excuse]:>9}  {excuse}")
     by_copies = sum(c.status == 200 and c.machine.endswith(COPY) for c in seen.calls)
     switched = sum(call.superseded for call in seen.calls)
     print(f"{switched} tries were superseded, and second copies served {by_copies}")
@@ -90,7 +96,7 @@ def judge(folder: Path, files: dict[str, list[Path]], timed: bool) -> bool:
         print(f"Time to {len(waits)} refusals as {reason}:", percentiles(waits))
     print("Stalls:", percentiles([stall.end - stall.start for stall in seen.stalls]))
     print_findings(findings, seen)
-    broken = sorted({f.kind for f in findings if not f.kind.startswith("allowed")})
+    broken = sorted({finding.kind for finding in findings})
     if timed and timing.misses:
         broken.append("misses")
     planted = mutations.check(seen)

@@ -1,5 +1,6 @@
 """The promises that no slowness of the machine can excuse breaking."""
 
+import math
 import re
 from base64 import b64decode
 from collections import Counter, defaultdict
@@ -7,23 +8,28 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from audit.excuses import Excuses
-from audit.plan import COPY, Pair, node_of
-from audit.record import BROKEN, GAVE_UP, HUNG_UP, TIMED_OUT, UNSENT, Call, Record
+from audit.excuses import Excuse, Excuses
+from audit.plan import COPY, node_of
+from audit.record import GAVE_UP, HUNG_UP, TIMED_OUT, Call, Record
 from audit.recorder import BATCH_BITS, BATCH_KEYS
 
 UUID_V8 = re.compile(
     r"[0-9a-f]{8}-[0-9a-f]{4}-8[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"
 )
 REASONS = {"shortage", "peer_unreachable", "catching_up", "quota", "overloaded"}
-FINAL_REFUSALS = {"enc": [], "dec": [400], "again": [400], "steal": [400, 401]}
-RETRY_WITHIN_S = 3.0
-TIMER_LAG_S = 0.5
+FINAL_REFUSALS = {
+    "enc": [],
+    "dec": [400],
+    "again": [400],
+    "steal": [400, 401],
+    "skip": [],
+}
+MOVED_ON_AFTER_S = 60.0
 CHUNK = 8
 
 
 class Finding(NamedTuple):
-    """A kind that starts with `allowed` is something that the documents permit."""
+    """A broken promise, unless its kind is an `Excuse`."""
 
     kind: str
     calls: list[Call]
@@ -37,93 +43,89 @@ def rekeys(record: Record) -> list[list[Call]]:
     return [grouped[key] for key in sorted(grouped)]
 
 
-def is_home(call: Call, excuses: Excuses) -> set[bool]:
-    """Whether the node asked was the caller's own. During a move it may be either."""
-    record = excuses.record
+def caller_and_home(call: Call, record: Record) -> tuple[str, bool]:
+    """Who called, and whether the node asked was its own."""
     pair = record.pair_at(call.pair, call.start)
     app, home = (
         (pair.master, pair.source) if call.op == "enc" else (pair.slave, pair.target)
     )
-    # A move that is left half made goes on at the machines that it did not reach.
-    moving = record.moves(app) and record.moves(app) + excuses.unaware(call.machine)
-    if any(m.start <= call.end and call.start <= m.end for m in moving):
-        return {True, False}
-    return {node_of(call.machine) == home}
+    return app, node_of(call.machine) == home
+
+
+def check_failure(call: Call, excuses: Excuses) -> str:
+    """Why a call got no reply."""
+    if excuses.machine_down(call):
+        return Excuse.MACHINE_DOWN
+    if excuses.outlived_machine(call):
+        return Excuse.DEAD_CONNECTION
+    # A node may close a connection whose caller was not its own.
+    since_dialled = call._replace(start=call.opened)
+    app, at_home = caller_and_home(since_dialled, excuses.record)
+    if call.found_dead and (not at_home or excuses.moving(app, since_dialled)):
+        return Excuse.MOVE_CLOSED
+    if call.status == TIMED_OUT:
+        return "hang"
+    return Excuse.COPY_GONE if call.machine.endswith(COPY) else "dropped-call"
 
 
 def check_reply(call: Call, excuses: Excuses) -> Iterator[str]:
+    app, at_home = caller_and_home(call, excuses.record)
     if call.status == 200:
         sizes = [len(b64decode(key)) * 8 for _, key in call.keys]
         if sizes != ([BATCH_BITS] * BATCH_KEYS if call.style == "batch" else [256]):
             yield "wrong-size"
         if call.op == "steal":
             yield "stolen"
-        elif True not in is_home(call, excuses):
-            yield "served-after-move"
+        elif not at_home:
+            yield excuses.moving(app, call) or "served-after-move"
         if (
             call.op == "enc"
             and call.style == "shielded"
             and "shielded" not in call.note
         ):
             yield "downgraded"
+    elif call.status in FINAL_REFUSALS[call.op]:
+        return
+    elif call.status == 401:
+        if at_home:
+            yield excuses.moving(app, call) or "unexplained-error"
     elif call.status > 0:
-        refused = call.status == 503 and call.note in REASONS
-        moved = call.status == 401 and False in is_home(call, excuses)
-        if not (refused or moved or call.status in FINAL_REFUSALS[call.op]):
+        if call.status != 503 or call.note not in REASONS:
             yield "unexplained-error"
     elif call.status not in (HUNG_UP, GAVE_UP) and call.op != "steal":
-        if excuses.machine_down(call) or excuses.outlived_machine(call):
-            return
-        since_dialled = call._replace(start=call.opened)
-        if call.found_dead and False in is_home(since_dialled, excuses):
-            return  # A node may close a connection whose caller was not its own.
-        if call.status == TIMED_OUT:
-            yield "hang"
-        elif not call.machine.endswith(COPY):  # A copy comes and goes unannounced.
-            yield "dropped-call"
+        yield check_failure(call, excuses)
 
 
-def check_loss(issue: Call, calls: list[Call], pair: Pair, excuses: Excuses) -> str:
-    """Why an acknowledged key never reached its slave."""
-    if excuses.both_disks_lost(pair, issue, calls[-1].end):
-        return "allowed: lost with both disks"
-    tries = [c for c in calls if c.op == "dec" and c.status != UNSENT]
-    tries = [c for c in tries if not excuses.outlived_machine(c)]
-    for unheard in (c for c in tries if c.status <= BROKEN and tries[-1].status == 400):
-        retries = [c.end for c in tries if c.status > 0 and c.start >= unheard.end]
-        answered = min(retries, default=0)
-        if excuses.ran_for(pair.target, unheard.start, answered) > RETRY_WITHIN_S:
-            return "allowed: reply lost, and no retry in 3 s"
-    return "lost"
-
-
-def lacked_evidence(first: Call, second: Call, slaves_calls: list[Call]) -> bool:
-    """Whether the node may not have known by then that the first reply was read."""
-    is_prompt = second.start < first.end + RETRY_WITHIN_S + TIMER_LAG_S
-    return is_prompt and not any(
-        (later.machine, later.opened) == (first.machine, first.opened)
-        and first.end <= later.start
-        and later.status > 0
-        and (later.end <= second.start or later is second)
-        for later in slaves_calls
+def finished_by(reply: Call, second: Call, slaves: list[Call]) -> float:
+    """When the node had seen enough to finish the reply's key, if before `second`."""
+    later = [
+        c
+        for c in slaves
+        if c.status > 0 and reply.end <= c.start
+        if c.end <= second.start or c is second
+    ]
+    read = [c for c in later if (c.machine, c.opened) == (reply.machine, reply.opened)]
+    asked = max(
+        c.end for c in [reply, *later] if c.due == reply.due and c is not second
     )
+    newer = [
+        c for c in later if c.status == 200 and c.due > reply.due and c.start > asked
+    ]
+    moved_on = [c for c in newer if c.start > newer[0].end + MOVED_ON_AFTER_S]
+    return min((c.end for c in read + moved_on), default=math.inf)
 
 
 def check_repeat(
-    first: Call, second: Call, calls: list[Call], slaves: list[Call], excuses: Excuses
+    first: Call, second: Call, slaves: list[Call], excuses: Excuses
 ) -> str:
     """Why a slave got a key again. `slaves` are all of that slave's calls."""
     raced = second.start < first.end
     if "possible_repeat" not in second.note + first.note * raced:
         return "delivered-twice"
-    # A reply that the slave gave up on is one more of which there is no evidence.
-    unread = [c for c in calls if c.op != "enc" and c.status == GAVE_UP]
-    pair = excuses.record.pair_at(first.pair, first.start)
-    if any(
-        lacked_evidence(reply, second, slaves) for reply in (first, *unread)
-    ) or excuses.doubt(pair, first.start, second.end):
-        return "allowed: repeat marked as possible"
-    return "repeat-without-doubt"
+    if (finished := finished_by(first, second, slaves)) == math.inf:
+        return Excuse.UNFINISHED
+    doubt = excuses.doubt(first, finished, second)
+    return Excuse.DOUBT if doubt else "repeat-without-doubt"
 
 
 def check_rekey(
@@ -144,15 +146,15 @@ def check_rekey(
     if any(c.keys != issued[0].keys for c in got):
         yield "mismatch"
     if not got and calls[0].style != "abandoned":
-        yield check_loss(issued[0], calls, pair, excuses)
+        with_disks = excuses.both_disks_lost(pair, issued[0], calls[-1].end)
+        yield Excuse.BOTH_DISKS if with_disks else "lost"
     for first, second in pairwise(sorted(got, key=lambda call: call.end)):
         if not (first.token and first.token == second.token):
-            yield check_repeat(first, second, calls, slaves, excuses)
+            yield check_repeat(first, second, slaves, excuses)
     last = calls[-1]
     if got and last.op == "again" and last.token and last.status == 400:
-        prompt = last.end < got[0].start + RETRY_WITHIN_S
-        if prompt and not excuses.both_disks_lost(pair, issued[0], last.end):
-            yield "inexact-retry"
+        with_disks = excuses.both_disks_lost(pair, issued[0], last.end)
+        yield Excuse.BOTH_DISKS if with_disks else "inexact-retry"
 
 
 def distinct_issues(calls: list[Call]) -> list[Call]:

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from audit.excuses import Excuses
+from audit.excuses import Excuse, Excuses
 from audit.plan import node_of
 from audit.record import Call, Record, Stall
 from audit.safety import Finding, rekeys
@@ -13,7 +13,7 @@ DEADLINE_S = 0.2
 # A stream that gets no key for this long has stopped, whatever the machine was doing.
 STOPPED_REKEYS = 10
 # These styles delay the slave on purpose, so only the master's call is timed.
-UNTIMED_SLAVES = {"late", "stolen", "hung-up", "abandoned"}
+UNTIMED_SLAVES = {"late", "stolen", "hung-up", "hung-up-long", "abandoned"}
 
 
 @dataclass
@@ -75,7 +75,7 @@ class Judge:
         ]
         return call.end - call.due - stalled_s(stalls, call.due, call.end) <= DEADLINE_S
 
-    def excuse(self, call: Call) -> str:
+    def excuse(self, call: Call, excuse: Excuse) -> str:
         """A running node must still answer an excused pair promptly."""
         slow = call.status > 0 and call.end - call.start > DEADLINE_S
         if (
@@ -84,18 +84,18 @@ class Judge:
             and not self.prompt_but_for_stalls(call._replace(due=call.start))
         ):
             return "miss: excused, but a running node was slow to answer"
-        return "excused"
+        return excuse
 
     def outcome(self, call: Call) -> str:
         prompt = call.end - call.due <= DEADLINE_S or self.prompt_but_for_stalls(call)
         if prompt and (call.status == 200 or call.op == "skip"):
-            return "late only by a stall of the recorder or a machine"
+            return Excuse.STALL
         cause = "late" if call.status == 200 else call.note or f"status {call.status}"
         shielded = call.style == "shielded" and call.op == "enc"
         lack = self.supply.lack(self.record.pairs[call.pair], call.due, shielded)
         if cause == "shortage" and lack.real:
             if prompt:
-                return f"shed: {lack.text}"
+                return Excuse.SHED
             cause = "slow shortage"
         return f"miss: {cause}; {lack.text}"
 
@@ -134,14 +134,14 @@ def check(record: Record) -> Service:
         if served and wait <= DEADLINE_S:
             outcome = "served in time"
         else:
-            outcome = judge.excuse(call) if excused else judge.outcome(call)
+            outcome = judge.excuse(call, excused) if excused else judge.outcome(call)
         if outcome.startswith("miss"):
             outcome += judge.circumstance(calls, call)
             service.misses.append(Finding(outcome, calls))
         service.outcomes[outcome] += 1
         if served or excused:
             unserved[call.pair].clear()
-        elif not outcome.startswith(("shed", "miss: slow shortage")):
+        elif not outcome.startswith((Excuse.SHED, "miss: slow shortage")):
             unserved[call.pair].append(call)
             if len(unserved[call.pair]) == STOPPED_REKEYS:
                 service.findings.append(Finding("stopped", unserved[call.pair][:]))
