@@ -79,7 +79,17 @@ mod planted {
 
     #[test]
     fn voting_at_once_after_a_restart() {
-        is_caught(Bug::VoteAfterRestart, &[IdOrder, NeverCollected, RepeatedKey]);
+        is_caught(Bug::VoteAfterRestart, &[Driver]);
+    }
+
+    #[test]
+    fn winning_with_half_of_the_votes() {
+        is_caught(Bug::HalfIsMajority, &[Driver]);
+    }
+
+    #[test]
+    fn leaving_the_old_list_of_voters_open() {
+        is_caught(Bug::KeepOldListOpen, &[Driver]);
     }
 
     #[test]

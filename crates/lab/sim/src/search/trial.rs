@@ -179,6 +179,14 @@ impl Run {
                 }
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
+                Some((Notice::BothAlone(node), _)) => {
+                    if !lab.safety.excuse_by_copy(node, 0.0..lab.now_s()) {
+                        lab.fail(
+                            ViolationKind::Driver,
+                            format!("both machines of node {} won a vote", node.0),
+                        );
+                    }
+                }
                 Some((notice, _)) => {
                     recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
                     if let Notice::Started(node) = notice {

@@ -46,6 +46,7 @@ pub(super) struct Host {
 struct Running {
     machine: Machine,
     incarnation: Option<Incarnation>,
+    is_alone: bool,
     started: Micros,
     /// The earliest wake-up on the agenda.
     wake_at: Micros,
@@ -144,13 +145,27 @@ impl World {
                     machine.handle(host.clock(self.now), MachineEvent::Crashed);
                 }
                 let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
-                host.running =
-                    Some(Running { machine, incarnation: None, started, wake_at, unsynced: None, backlog });
+                host.running = Some(Running {
+                    machine,
+                    incarnation: None,
+                    is_alone: false,
+                    started,
+                    wake_at,
+                    unsynced: None,
+                    backlog,
+                });
                 (host.runs, host.is_powerless) = (host.runs + 1, false);
                 self.agenda.add(self.now, Event::Wake(id));
                 self.note_incarnation(id);
             }
             Err(error) => self.misbehaved(self.hosts[id].machine.node, error.to_string()),
+        }
+    }
+
+    fn note_alone(&mut self, id: HostId) {
+        let machine = self.hosts[id].machine;
+        if self.machine(machine.partner()).is_some_and(Machine::is_alone) {
+            self.notices.push_back(Notice::BothAlone(machine.node));
         }
     }
 
@@ -269,6 +284,10 @@ impl World {
         if wake_at < running.wake_at {
             running.wake_at = wake_at;
             self.agenda.add(wake_at, Event::Wake(id));
+        }
+        let is_alone = running.machine.is_alone();
+        if !std::mem::replace(&mut running.is_alone, is_alone) && is_alone {
+            self.note_alone(id);
         }
         self.note_incarnation(id);
         actions.drain(..).for_each(|action| self.act(process, action));

@@ -75,6 +75,8 @@ pub enum Notice {
     },
     /// A new incarnation: after a restart, a takeover or the end of a second copy.
     Started(NodeId),
+    /// Each of its machines has come to serve without the other's confirmation.
+    BothAlone(NodeId),
     /// A node broke its contract with the driver, or could not read its own records.
     Misbehaved(NodeId, String),
 }

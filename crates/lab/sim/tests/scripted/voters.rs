@@ -1,5 +1,6 @@
 //! Voters that have standbys themselves, and changes of the list.
 
+use keybraid_core::wire::{MachineMessage, Motion, Packet};
 use keybraid_core::{Config, MachineId, NodeId, Role, SECOND, Side};
 use keybraid_sim::world::{Crash, Cut, DiskFate, Fault, Which};
 
@@ -80,6 +81,29 @@ fn a_machine_restored_with_the_old_list_cannot_win_there() {
     net.wait(3 * SECOND);
     assert_eq!(role(&mut net, A, Side::Second), Role::Active);
     assert_eq!(role(&mut net, A, Side::First), Role::Waiting, "both machines serve");
+}
+
+/// A restart would take it back to the old list, and leave the new one open to a machine with an empty disk.
+#[test]
+fn a_new_list_is_cleared_only_by_a_machine_whose_disk_names_it() {
+    let (mut net, pair) = on_old_list();
+    let (slow, start) = (net.begin(Fault::SlowDisk { node: A, sync_time: 2 * SECOND }), net.sent.len());
+    net.wait(SECOND / 2);
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.wait(SECOND);
+    let motions = |net: &Net, voters: &[NodeId]| {
+        let sent = net.sent[start..].iter().filter(|sent| sent.from == A && voters.contains(&sent.to));
+        Vec::from_iter(sent.filter_map(|sent| match sent.packet {
+            Packet::Machine(MachineMessage::Motion { motion, .. }) => Some(motion),
+            _ => None,
+        }))
+    };
+    assert!(motions(&net, OLD).iter().any(|motion| matches!(motion, Motion::Close { .. })));
+    assert!(!motions(&net, NEW).iter().any(|motion| matches!(motion, Motion::Release { .. })));
+    net.end(slow);
+    net.within(3 * SECOND, |net| net.status(A).machine.covered);
+    net.wait(SECOND);
+    net.rekey(&pair);
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub(super) struct Canvass {
     closing: Option<Closing>,
     /// The list in force is being closed, so this machine must not clear it.
     is_quiet: bool,
+    /// Nor may it until its disk names that list. A restart would go back to the last one, and leave both open.
+    is_stored: bool,
     stance: Stance,
     /// Each witness's latest answer.
     tallies: BTreeMap<NodeId, (Micros, Tally)>,
@@ -57,6 +59,7 @@ impl Canvass {
             wanted,
             closing: None,
             is_quiet: false,
+            is_stored: false,
             stance: Stance::Watching,
             tallies: BTreeMap::new(),
             next_ask: 0,
@@ -126,8 +129,16 @@ impl Canvass {
     pub fn adopt(&mut self, roll: Roll, is_quiet: bool) {
         if roll != self.roll {
             self.tallies.clear();
+            self.is_stored = false;
         }
         (self.roll, self.is_quiet, self.next_ask) = (roll, is_quiet, 0);
+    }
+
+    /// Whether this machine's disk durably names the list in force.
+    pub fn on_stored(&mut self, is_stored: bool) {
+        if !std::mem::replace(&mut self.is_stored, is_stored) && is_stored {
+            self.next_ask = 0;
+        }
     }
 
     /// `has_voted` is false while the node has never had two machines.
@@ -175,6 +186,7 @@ impl Canvass {
         self.tallies.insert(witness, (port.time(), tally));
         let was_alone = self.is_alone();
         if let Some(motion) = self.stance.hear(side, witness, tally, self.roll.voters.len())
+            && self.is_stored
             && !self.is_quiet
         {
             port.answer(from, self.roll.motion(motion));

@@ -19,6 +19,8 @@ pub(super) struct Disk {
     /// standby has no use for it.
     records: Option<Records>,
     pub position: Position,
+    /// The voters that the position names, as [`Roll::stored`] gives them, and the first write that did.
+    voters: Option<(Option<Vec<NodeId>>, u64)>,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
     queued: Batch,
@@ -44,7 +46,9 @@ impl Disk {
                 Some(witnesses.into()),
             ),
         };
-        Ok((Self { records: Some(records), position, ..Self::default() }, Roll::read(voters, witnesses)))
+        let roll = Roll::read(voters.clone(), witnesses);
+        let voters = records.contains_key(&Record::Position.key()).then_some((voters, 0));
+        Ok((Self { records: Some(records), position, voters, ..Self::default() }, roll))
     }
 
     pub fn records(&self) -> Option<&Records> {
@@ -66,6 +70,12 @@ impl Disk {
         port.has_partner() || self.position.incarnation != Incarnation::default()
     }
 
+    /// The first of the writes that have named these voters since, unless the last named others.
+    pub fn names(&self, roll: &Roll) -> Option<u64> {
+        let (voters, write) = self.voters.as_ref()?;
+        (voters.as_ref() == (!roll.is_fenced).then_some(&roll.voters)).then_some(*write)
+    }
+
     /// Makes `batch` move the position on, and name the voters. A disk that was never shared needs neither.
     pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation, roll: &Roll) {
         if self.is_shared(port) {
@@ -79,7 +89,10 @@ impl Disk {
         if let Some((key, Some(value))) = batch.writes.last()
             && *key == Record::Position.key()
         {
-            self.position = journal::decode(value.expose()).unwrap_or_default();
+            let (position, voters) = journal::decode(value.expose()).unwrap_or_default();
+            self.voters.take_if(|(named, _)| *named != voters);
+            self.voters.get_or_insert((voters, self.written + 1));
+            self.position = position;
         } else if !batch.writes.is_empty() {
             self.position.commits = self.position.commits.max(1);
         }
@@ -105,7 +118,7 @@ impl Disk {
         }
         batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(value))));
         batch.writes.extend(position.map(|position| (key, Some(position))));
-        self.position = Position::default();
+        (self.position, self.voters) = (Position::default(), None);
         self.write(batch)
     }
 

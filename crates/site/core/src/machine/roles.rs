@@ -21,6 +21,11 @@ impl Machine {
         }
     }
 
+    /// Whether it may serve without its partner's confirmation.
+    pub fn is_alone(&self) -> bool {
+        self.parts.canvass.is_alone()
+    }
+
     pub(super) fn is_covered(&self) -> bool {
         match &self.state {
             State::Waiting(_) => false,
@@ -57,7 +62,8 @@ impl Machine {
     /// A second copy of a machine gets no role, or loses it. Waiting alone does not stop a vote, or nodes that
     /// lost a machine together would wait for one another.
     pub(super) fn review_votes(&mut self) {
-        let Parts { port, replaced, votes, .. } = &mut self.parts;
+        let Parts { port, disk, canvass, replaced, votes, .. } = &mut self.parts;
+        canvass.on_stored(disk.names(canvass.roll()).is_some_and(|write| disk.is_durable(write)));
         match &self.state {
             State::Waiting(waiting) if waiting.is_spurned() || replaced.is_copy(port) => *votes = None,
             State::Waiting(_) => {}
