@@ -373,6 +373,7 @@ impl Active {
             if !std::mem::replace(&mut parts.has_all_entries, true) {
                 node.record_doubt();
             }
+            node.use_pages(self.follower.as_ref().is_none_or(|follower| follower.reads_pages));
             node.poll(parts.port.now, &mut outputs);
             if let Some(follower) = self.follower.as_mut().filter(|_| !node.uncommitted_audit().is_empty()) {
                 follower.audit(&mut parts.port, node.uncommitted_audit());

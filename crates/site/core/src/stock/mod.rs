@@ -211,6 +211,10 @@ impl Stocks {
         }
     }
 
+    pub fn use_pages(&mut self, env: &mut Env, is_allowed: bool) {
+        self.common.ledger.use_pages(env, is_allowed);
+    }
+
     pub fn record_doubt(&self, env: &mut Env) {
         self.common.ledger.record_doubt(env);
     }

@@ -111,6 +111,22 @@ impl Ledger {
         }
         Some(())
     }
+
+    /// While an earlier release may have to start from these records, each key has its own.
+    pub fn use_pages(&mut self, env: &mut Env, is_allowed: bool) {
+        if self.pages.are_allowed.replace(is_allowed) == Some(false) || is_allowed {
+            return;
+        }
+        let in_account = |(&stock, account): (&StockId, &super::Account)| {
+            Vec::from_iter(account.entries.keys().map(|untagged| (stock, *untagged)))
+        };
+        for (stock, untagged) in Vec::from_iter(self.accounts.iter().flat_map(in_account)) {
+            self.pages.touch(stock, untagged);
+            self.store_alone(env, stock, untagged);
+        }
+        self.store_pages(env);
+        env.journal.hurry();
+    }
 }
 
 #[cfg(test)]
@@ -141,7 +157,6 @@ mod tests {
     }
 
     fn bind(ledger: &mut Ledger, env: &mut Env, serials: std::ops::Range<u64>) {
-        ledger.pages.are_allowed = Some(true);
         let tag_key = TagKey::random(env);
         let key = |serial: u64| {
             let stored = StoredKey::new(env.random_secret(16), &tag_key, serial.is_multiple_of(3));
@@ -172,11 +187,19 @@ mod tests {
     }
 
     #[test]
-    fn many_keys_share_a_record() {
+    fn many_keys_share_a_record_unless_an_earlier_release_must_read_them() {
         let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
+        ledger.use_pages(&mut env, true);
         bind(&mut ledger, &mut env, 0..640);
         commit(&mut env, &mut disk);
         assert_eq!(disk.len(), 10);
+
+        let mut ledger = reload(&mut env, &disk);
+        ledger.use_pages(&mut env, false);
+        bind(&mut ledger, &mut env, 640..700);
+        commit(&mut env, &mut disk);
+        assert!(disk.keys().all(|name| matches!(journal::decode(name), Some(Record::Key(..)))));
+        assert_eq!(keys(&reload(&mut env, &disk)).len(), 700);
     }
 
     proptest! {
@@ -189,6 +212,7 @@ mod tests {
             for (step, number) in steps {
                 let id = id_at(STOCK, next - 1 - number);
                 let key = ledger.get(STOCK, id).and_then(|held| held.stored.key.clone());
+                ledger.use_pages(&mut env, number > 1);
                 match step {
                     0 | 1 => bind(&mut ledger, &mut env, std::mem::replace(&mut next, id.serial() + 1 + 2 * number)..next),
                     2 | 3 => {
