@@ -40,12 +40,17 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<Machine
 fn holds(world: &World, machine: MachineId, (source, destination): Ends, (id, bytes): &Key) -> bool {
     let (_, grade) = id.origin().expect("a node issued it");
     let (stock, bits) = (StockId { source, destination, grade }, id.0.as_u128());
-    // The serial but for its last six bits, around the UUID's version.
+    // The serial's last six bits are the key's place in its page. The rest lie around the UUID's version.
     let page = ((bits >> 80) << 8 | (bits >> 68) & 0xff) as u64;
-    let names = [
-        postcard::to_stdvec(&(KEY_RECORD, stock, id.untagged())),
-        postcard::to_stdvec(&(PAGE_RECORD, stock, page)),
-    ];
-    let record = names.into_iter().flatten().find_map(|name| world.machine_disk(machine).get(&name));
-    record.is_some_and(|record| record.expose().windows(bytes.len()).any(|run| run == bytes.expose()))
+    let place = ((bits >> 64 & 0xf) << 2 | bits >> 60 & 3) as u8;
+    let has = |name: Vec<u8>, wanted: Vec<u8>| {
+        let record = world.machine_disk(machine).get(&name)?;
+        Some(record.expose().windows(wanted.len()).any(|run| run == wanted))
+    };
+    let in_own_record = has(encode((KEY_RECORD, stock, id.untagged())), encode(bytes));
+    in_own_record.or_else(|| has(encode((PAGE_RECORD, stock, page)), encode((place, bytes)))) == Some(true)
+}
+
+fn encode(value: impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&value).expect("writing to a Vec cannot fail")
 }
