@@ -14,7 +14,7 @@ pub(super) struct Hop {
     pub link: usize,
 }
 
-/// A hop's cost, or `None` if it must not be used.
+/// A hop's cost, or `None` if it must not be used. Its whole part is a penalty and the rest a price.
 pub(super) trait Cost: Fn(Hop) -> Option<f64> {}
 impl<F: Fn(Hop) -> Option<f64>> Cost for F {}
 
@@ -152,9 +152,25 @@ impl State {
     }
 }
 
+/// Penalties are summed apart from prices, or one would round away all the prices after it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Total {
+    penalty: u32,
+    /// Prices are never negative, so their bits sort as they do.
+    price_bits: u64,
+}
+
+impl Total {
+    fn plus(self, cost: f64) -> Self {
+        let penalty = cost as u32;
+        let price = f64::from_bits(self.price_bits) + (cost - f64::from(penalty));
+        Self { penalty: self.penalty.saturating_add(penalty), price_bits: price.to_bits() }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct BestWay {
-    cost: f64,
+    cost: Total,
     previous: State,
 }
 
@@ -166,13 +182,13 @@ fn search(
     step: impl Fn(Hop, Next) -> Option<(f64, Next)>,
 ) -> Option<Vec<NodeId>> {
     let start = State::new(from, Next::Anywhere);
-    let mut best = vec![BestWay { cost: f64::INFINITY, previous: start }; 2 * topology.node_slots()];
-    best.get_mut(start.index())?.cost = 0.0;
-    // Costs are never negative, so their bits sort as they do.
+    let unreached = Total { penalty: u32::MAX, price_bits: u64::MAX };
+    let mut best = vec![BestWay { cost: unreached, previous: start }; 2 * topology.node_slots()];
+    best.get_mut(start.index())?.cost = Total::default();
     let mut frontier = BinaryHeap::with_capacity(64);
-    frontier.push(Reverse((0, start)));
-    while let Some(Reverse((cost_bits, state))) = frontier.pop() {
-        let (cost_so_far, at) = (f64::from_bits(cost_bits), state.node());
+    frontier.push(Reverse((Total::default(), start)));
+    while let Some(Reverse((cost_so_far, state))) = frontier.pop() {
+        let at = state.node();
         if at == to {
             let previous = |&state: &State| (state != start).then(|| best[state.index()].previous);
             let mut path: Vec<_> = std::iter::successors(Some(state), previous).map(State::node).collect();
@@ -186,10 +202,10 @@ fn search(
             let Some((extra, next)) = step(Hop { from: at, to: neighbour, link }, state.next()) else {
                 continue;
             };
-            let (reached, cost) = (State::new(neighbour, next), cost_so_far + extra);
+            let (reached, cost) = (State::new(neighbour, next), cost_so_far.plus(extra));
             if cost < best[reached.index()].cost {
                 best[reached.index()] = BestWay { cost, previous: state };
-                frontier.push(Reverse((cost.to_bits(), reached)));
+                frontier.push(Reverse((cost, reached)));
             }
         }
     }
@@ -205,6 +221,15 @@ mod tests {
 
     fn links_of(path: &[NodeId]) -> BTreeSet<LinkEnds> {
         path.windows(2).map(|hop| LinkEnds::new(hop[0], hop[1])).collect()
+    }
+
+    #[test]
+    fn tiny_prices_still_choose_the_path_after_a_penalty() {
+        let links = [(0, 1, 1.0), (1, 2, 9e-20), (2, 4, 9e-20), (1, 3, 1e-20), (3, 4, 1e-20)];
+        let spec = |(a, b, _)| LinkSpec { ends: LinkEnds::new(NodeId(a), NodeId(b)), bytes_per_s: 1 };
+        let topology = Topology::new(links.map(spec).into(), BTreeSet::new());
+        let path = cheapest(&topology, NodeId(0), NodeId(4), |hop: Hop| Some(links[hop.link].2));
+        assert_eq!(path.unwrap(), [0, 1, 3, 4].map(NodeId));
     }
 
     proptest! {
