@@ -1,7 +1,7 @@
 //! What routing makes of thin supply, a real shortage and a surplus.
 
 use keybraid_check::Report;
-use keybraid_core::Priority;
+use keybraid_core::{Limits, Priority};
 use keybraid_model::Scenario;
 use keybraid_sim::generate::{Pattern, Recipe, Shape};
 use keybraid_sim::scenario::{Run, Settings, simulate};
@@ -67,7 +67,10 @@ fn a_bulk_flood_between_cities_is_shared_fairly() {
 #[test]
 fn keys_are_spread_over_relays_only_while_reserves_are_full() {
     let spread = |head_start_s| {
-        let run = run(&recipe(Shape::Grid, 1.6, head_start_s, 30.0).generate().unwrap());
+        let settings =
+            Settings { limits: Limits { reserve_s: 600, ..Limits::default() }, ..Settings::default() };
+        let scenario = recipe(Shape::Grid, 1.6, head_start_s, 30.0).generate().unwrap();
+        let run = simulate(&scenario, settings, |_| {}).unwrap();
         assert!(run.report.passed(), "{run}");
         run.spread_keys as f64 / run.report.rekeys.served as f64
     };

@@ -56,7 +56,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         let tuning = &Tuning::USUAL;
-        Self { key_lifetime_s: 3600, quota_keys: 10_000, reserve_s: 600, reserve_age_s: 86_400, tuning }
+        Self { key_lifetime_s: 3600, quota_keys: 10_000, reserve_s: 2400, reserve_age_s: 86_400, tuning }
     }
 }
 

@@ -35,6 +35,8 @@ tuning! {
     burst_doubt = 0.1 in 0.0..=1.0;
     /// What a link usually holds is its mean over this long.
     memory_s = 40.0 in 1.0..=3600.0;
+    /// Beyond about this much, a link's price falls more steeply with what it usually holds.
+    rich_s = 300.0 in 1.0..=1e6;
     /// Unless it is widened or holds less now, it counts as at least this.
     least_usual_s = 1.5 in 0.001..=60.0;
     /// A detour may cost this fraction more than the cheapest path.
@@ -70,10 +72,8 @@ tuning! {
     widen_s = 50.0 in 1.0..=3600.0;
     /// And the time that it takes to undo.
     narrow_s = 1.0 in 0.1..=3600.0;
-    /// Keys are split in half over links whose reserves are this full. At 2, they never are.
-    spread_fill = 0.85 in 0.0..=2.0;
-    /// Added to the fraction by which a reserve is fuller than that, to price it.
-    spread_softness = 0.05 in 0.001..=1.0;
+    /// Keys are split in half over links whose reserves lack less than this. At 0, they never are.
+    surplus_s = 90.0 in 0.0..=3600.0;
     /// A shipment ahead of need leaves this much more on a link. Thin supply then stays where any
     /// request can use it.
     headroom_s = 5.0 in 0.0..=10.0;

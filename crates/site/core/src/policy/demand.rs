@@ -5,7 +5,7 @@
 use super::sizes::{DEFAULT_KEY_BYTES, Sizes};
 use crate::decay::Fading;
 use crate::env::UNISSUED_LIFETIME;
-use crate::{Micros, SECOND, Tuning};
+use crate::{Grade, Micros, SECOND, Tuning};
 
 const MEMORY_SECONDS: u64 = 10;
 /// A stock counts as short for this long after a refusal.
@@ -30,6 +30,7 @@ struct Request {
 #[derive(Default)]
 pub(crate) struct Demand {
     pub sizes: Sizes,
+    pub(super) is_shielded: bool,
     bytes: Fading<MEMORY_SECONDS>,
     keys: Fading<MEMORY_SECONDS>,
     /// Shows that a pair which asks only every few minutes does come back.
@@ -46,6 +47,10 @@ pub(crate) struct Demand {
 }
 
 impl Demand {
+    pub fn new(grade: Grade) -> Self {
+        Self { is_shielded: grade.shielded, ..Self::default() }
+    }
+
     pub fn asked(&mut self, now: Micros, count: u32, key_bytes: u32) {
         self.until_steady = match self.last {
             Some(last) if last.key_bytes != key_bytes => STEADY_REQUESTS,

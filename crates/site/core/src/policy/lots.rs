@@ -6,6 +6,8 @@ use crate::{Micros, Tuning};
 
 /// A shipment of this size spends under 1% on its check value.
 const WORTHWHILE_LOT: f64 = 160.0;
+/// A shielded one has sixteen bytes of check value and receipt, and spends 3% on those.
+const WORTHWHILE_SHIELDED_LOT: f64 = 512.0;
 /// A large request is met by several shipments, so that it can use several paths.
 const LARGEST_MINIMUM: u32 = 1024;
 /// Every expected pair gets one key before any gets more. Then each gets a number in this range,
@@ -37,6 +39,8 @@ impl Demand {
             ..self.size(tuning, now, least, most)
         };
         let worthwhile = size(least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
+        // Shielded keys shipped one by one would waste a third of what is scarce, and keep it so.
+        let least = if self.is_shielded { least.max(lot.least / 4) } else { least };
         (worthwhile, (least < lot.least).then(|| size(least, least)))
     }
 
@@ -76,10 +80,11 @@ impl Demand {
     /// The smallest shipment worth making ahead of need, and the largest.
     fn lot(&self, tuning: &Tuning, now: Micros) -> Size {
         let rate = self.per_second(now);
-        let habitual = (self.bytes_ever.total(now) / 2.0).min(WORTHWHILE_LOT);
+        let worthwhile = if self.is_shielded { WORTHWHILE_SHIELDED_LOT } else { WORTHWHILE_LOT };
+        let habitual = (self.bytes_ever.total(now) / 2.0).min(worthwhile);
         let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
         let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());
-        let least = (rate / 16.0).max(WORTHWHILE_LOT).min(most) as u32;
+        let least = (rate / 16.0).max(worthwhile).min(most) as u32;
         Size { least, most: most as u32, guessed_from: Some(rate as f32), ..Size::default() }
     }
 

@@ -1,5 +1,7 @@
 //! How much key a link keeps in memory and on disk, and how eagerly it draws more.
 
+use std::ops::Range;
+
 use crate::{Limits, LinkSpec, MILLISECOND, Micros, SECOND};
 
 /// Each direction aims to hold this many seconds of what it has been sending. A crash loses it.
@@ -32,8 +34,17 @@ pub(crate) fn reserve_limit(link: &LinkSpec, limits: &Limits) -> u64 {
     u64::from(link.bytes_per_s).saturating_mul(limits.reserve_s.max(10)).min(MAX_RESERVE)
 }
 
-/// A thin pool is topped up often, and one with no `room` only enough to turn it over.
-pub(crate) fn appetite(link: &LinkSpec, level: u32, room: u64) -> Appetite {
+/// The top of a reserve, which holds key that would soon be thrown away. Keys are spread on that.
+pub(crate) fn surplus(link: &LinkSpec, limits: &Limits) -> Range<u64> {
+    let limit = reserve_limit(link, limits);
+    limit - ((limits.tuning.surplus_s * link.bytes_per_s as f32) as u64).min(limit / 6)..limit
+}
+
+/// A thin pool is topped up often, and one that is full only enough to turn it over. The working pool takes
+/// `in_hand` bytes beyond the reserve.
+pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, in_hand: u64) -> Appetite {
+    let surplus = surplus(link, limits);
+    let room = (surplus.end + in_hand).saturating_sub(level.into());
     if room < WORTHWHILE_DRAW.into() {
         return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE, is_punctual: false };
     }
@@ -45,9 +56,29 @@ pub(crate) fn appetite(link: &LinkSpec, level: u32, room: u64) -> Appetite {
     let time_to_make = |bytes: u32| u64::from(bytes) * SECOND / u64::from(link.bytes_per_s.max(1));
     // A link that would overfill a draw pauses for half of one, so that a backlog shrinks.
     let keeps_up = time_to_make(MAX_DRAW / 2).max(2 * MILLISECOND);
+    let pause = time_to_make(batch).clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE).min(keeps_up);
+    // The surplus fills no faster than the link makes key. What the device has stored would otherwise keep
+    // it full through a rush, and be spent on spreading.
+    let below_surplus = (surplus.start - (surplus.end - surplus.start) / 4).saturating_sub(level.into());
+    let made = u64::from(link.bytes_per_s) * pause / SECOND;
     Appetite {
-        max_bytes: room.min(MAX_DRAW.into()) as u32,
-        pause: time_to_make(batch).clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE).min(keeps_up),
+        max_bytes: room.min(below_surplus + made).min(MAX_DRAW.into()) as u32,
+        pause,
         is_punctual: keeps_up < 2 * MIN_DRAW_PAUSE,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LinkEnds, NodeId};
+
+    #[test]
+    fn a_devices_backlog_refills_the_reserve_at_once_but_not_its_surplus() {
+        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000 };
+        let limits = Limits::default();
+        let start = surplus(&link, &limits).start as u32;
+        assert_eq!(appetite(&link, &limits, start, 0).max_bytes, 2000);
+        assert!((400_000..500_000).contains(&appetite(&link, &limits, start - 500_000, 0).max_bytes));
     }
 }

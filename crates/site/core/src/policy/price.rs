@@ -15,7 +15,9 @@ impl Quote<'_> {
         let usual_s = self.terms.usual_ms.max(10) as f32 / 1000.0;
         // The powers are 3/4, 5/4 and 1/4.
         let by_level = (spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s);
-        UNIT * f64::from(by_level * self.for_spent_inflow(tuning))
+        // Large reserves are far from noisy, and are best run down together.
+        let by_reserve = (1.0 + usual_s / tuning.rich_s).powi(-4);
+        UNIT * f64::from(by_level * by_reserve * self.for_spent_inflow(tuning))
     }
 
     /// A link whose inflow is all being used is dearer, however large its reserve. Bulk then finds the links

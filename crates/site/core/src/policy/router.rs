@@ -1,5 +1,7 @@
 //! Turns one query into a route.
 
+use std::ops::Range;
+
 use super::paths::{self, Cost, Hop, Pair, SharedRelay};
 use super::{lots::Size, pools};
 use crate::env::Env;
@@ -22,6 +24,10 @@ const SECOND_SHARE_FALLOFF: i32 = 64;
 const SPARE_FRACTION: u32 = 8;
 /// A key is spread only over paths of at most twice the usual hops, and this many more.
 const SPREAD_SLACK_HOPS: usize = 6;
+/// A surplus is priced by the share of it that is filled, and this much more.
+const SPREAD_SOFTNESS: f32 = 0.33;
+/// Keeps that price below a penalty.
+const SPREAD_UNIT: f64 = 0.01;
 /// No floor is higher than this, in widened seconds beyond the bridge and the kept reserve.
 const PLENTY_S: f32 = 30.0;
 
@@ -60,6 +66,10 @@ pub(crate) fn route(env: &Env, levels: &Levels, query: &Query) -> Result<Route, 
 /// The first lane's and the second's.
 type Paths = (Vec<NodeId>, Option<Vec<NodeId>>);
 
+fn each((first, second): &Paths) -> impl Iterator<Item = &Vec<NodeId>> {
+    [first].into_iter().chain(second)
+}
+
 struct Router<'a> {
     limits: &'a Limits,
     tuning: &'a Tuning,
@@ -71,14 +81,16 @@ struct Router<'a> {
 
 impl Router<'_> {
     fn route(&self) -> Result<Route, Refusal> {
-        let (first, mut claim) = (self.first_path()?, self.query.claim);
+        let ((first, shield), mut claim) = (self.full_lanes()?, self.query.claim);
         let spread = self.spread_paths(&first);
         let is_spread = spread.is_some();
-        let (first, second) = spread.unwrap_or_else(|| self.add_second_path(first));
+        let (first, second) = match shield {
+            Some(second) => (first, Some(second)),
+            None => spread.unwrap_or_else(|| self.add_second_path(first)),
+        };
         let mut bytes = self.affordable(&first);
         let mut second_share = 0.0;
         match &second {
-            None if self.query.shielded => return Err(Refusal::Shortage),
             Some(second) if self.query.shielded => bytes = bytes.min(self.affordable(second)),
             Some(_) if is_spread => second_share = 0.5,
             Some(second) if self.spare(second) >= bytes => {
@@ -121,25 +133,38 @@ impl Router<'_> {
         self.query.size.least + self.query.overhead
     }
 
-    /// The cheapest path if the claim is good for it, or else a detour that is worth its price.
-    fn first_path(&self) -> Result<Vec<NodeId>, Refusal> {
+    /// The paths that carry the whole shipment: one, or two if it is shielded. They are the cheapest if the
+    /// claim is good for them, or else a detour that is worth its price.
+    fn full_lanes(&self) -> Result<Paths, Refusal> {
         let admitted = |hop| self.cost_if_admitted(hop, self.query.claim, self.least());
-        let best_price = match self.cheapest(|hop| self.cost_unless_exhausted(hop)) {
-            Some(path) if self.hops(&path).all(|hop| admitted(hop).is_some()) => return Ok(path),
+        let is_admitted = |path: &Vec<_>| self.hops(path).all(|hop| admitted(hop).is_some());
+        let price = |lanes: &Paths| each(lanes).map(|path| self.price(path)).sum::<f64>();
+        let best_price = match self.cheapest_lanes(|hop| self.cost_unless_exhausted(hop)) {
+            Some(lanes) if each(&lanes).all(is_admitted) => return Ok(lanes),
             // Only a waiting request is worth the extra key that a detour burns.
             _ if self.query.awaited.is_none() => return Err(Refusal::Shortage),
-            path => path.map_or(f64::INFINITY, |path| self.price(&path)),
+            lanes => lanes.as_ref().map_or(f64::INFINITY, price),
         };
         // Were detours free, every refused stock would drain the links around it, and then those around them.
-        let is_worthwhile = |path: &Vec<_>| {
-            let extra =
-                self.tuning.detour + self.tuning.detour_per_s * self.seconds_held(path, self.query.claim);
-            !self.yields() || self.price(path) <= best_price * f64::from(1.0 + extra)
+        let is_worthwhile = |lanes: &Paths| {
+            let held =
+                each(lanes).map(|path| self.seconds_held(path, self.query.claim)).fold(f32::MAX, f32::min);
+            let extra = self.tuning.detour + self.tuning.detour_per_s * held;
+            !self.yields() || price(lanes) <= best_price * f64::from(1.0 + extra)
         };
-        match self.cheapest(admitted).filter(is_worthwhile) {
-            Some(path) => Ok(path),
+        match self.cheapest_lanes(admitted).filter(is_worthwhile) {
+            Some(lanes) => Ok(lanes),
             None if best_price.is_finite() || self.is_connected() => Err(Refusal::Shortage),
             None => Err(Refusal::PeerUnreachable),
+        }
+    }
+
+    fn cheapest_lanes(&self, cost: impl Cost) -> Option<Paths> {
+        let first = self.cheapest(&cost)?;
+        if self.query.shielded {
+            self.pair(&first, SharedRelay::Forbidden, cost)
+        } else {
+            Some((first, None))
         }
     }
 
@@ -151,12 +176,12 @@ impl Router<'_> {
         }
         let cost = |hop| {
             let quote = self.quote(hop)?;
-            let limit = pools::reserve_limit(quote.spec, self.limits) as f32;
-            let surplus = (quote.level as f32 + quote.in_device()) / limit - self.tuning.spread_fill;
-            let is_fit = surplus >= 0.0
+            let Range { start, end } = pools::surplus(quote.spec, self.limits);
+            let fill = (quote.level as f32 + quote.in_device() - start as f32) / (end - start) as f32;
+            let is_fit = (0.0..f32::INFINITY).contains(&fill)
                 && self.cost(hop, quote) < SHUNNED
                 && self.admits(quote, self.query.claim, self.query.size.most);
-            is_fit.then(|| f64::from(surplus + self.tuning.spread_softness).powi(-2))
+            is_fit.then(|| SPREAD_UNIT * f64::from(fill + SPREAD_SOFTNESS).powi(-2))
         };
         // Length costs time as well as key.
         let is_short = |path: &Vec<NodeId>| path.len() <= 2 * first.len() + SPREAD_SLACK_HOPS;
@@ -166,16 +191,12 @@ impl Router<'_> {
     }
 
     fn add_second_path(&self, first: Vec<NodeId>) -> Paths {
-        if planted::has(Bug::UnmarkedSinglePath) && !self.query.shielded {
+        if planted::has(Bug::UnmarkedSinglePath) {
             return (first, None);
         }
-        let (claim, bytes, shared_relay) = if self.query.shielded {
-            (self.query.claim, self.least(), SharedRelay::Forbidden)
-        } else {
-            let overlap = f64::from(self.tuning.overlap_cost) * self.price(&first);
-            (Claim::Essential, self.affordable(&first).div_ceil(THIN_LANE), SharedRelay::Costs(overlap))
-        };
-        self.pair(&first, shared_relay, |hop| self.cost_if_admitted(hop, claim, bytes))
+        let overlap = SharedRelay::Costs(f64::from(self.tuning.overlap_cost) * self.price(&first));
+        let bytes = self.affordable(&first).div_ceil(THIN_LANE);
+        self.pair(&first, overlap, |hop| self.cost_if_admitted(hop, Claim::Essential, bytes))
             .unwrap_or((first, None))
     }
 

@@ -71,6 +71,6 @@ impl Strain {
 fn kept_from_bulk(limits: &Limits, link: Quote) -> u32 {
     let window = ((limits.tuning.bulk_window_s * link.second()) as u32).saturating_add(link.burst.bytes);
     // Above this the key would go on spreading, which bulk comes before.
-    let surplus = (limits.tuning.spread_fill * pools::reserve_limit(link.spec, limits) as f32) as u32;
+    let surplus = pools::surplus(link.spec, limits).start as u32;
     link.terms.kept.clamp(link.level.saturating_sub(window), link.level).min(surplus.saturating_sub(window))
 }

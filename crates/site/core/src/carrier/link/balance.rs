@@ -33,9 +33,8 @@ impl Link {
     }
 
     pub(super) fn appetite(&self, env: &Env) -> Appetite {
-        let (level, targets) =
-            (self.level(env), u64::from(self.target(env.now)) + u64::from(self.peer_beat.target));
-        pools::appetite(&self.spec, level, (self.reserve_limit(env) + targets).saturating_sub(level.into()))
+        let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
+        pools::appetite(&self.spec, &env.config.limits, self.level(env), targets)
     }
 
     /// Shares the working pool between the directions, and at the leader keeps it near its target.

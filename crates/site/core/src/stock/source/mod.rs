@@ -55,7 +55,7 @@ pub(super) struct Source {
 impl Source {
     pub fn new(stock: StockId) -> Self {
         Self {
-            supply: Supply::default(),
+            supply: Supply::new(stock.grade),
             ready: ReadyKeys::new(stock),
             loan: Loan::default(),
             shares: Shares::default(),

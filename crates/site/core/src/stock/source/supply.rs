@@ -9,7 +9,7 @@ use crate::stock::payload;
 use crate::stock::shared::Shared;
 use crate::stock::shipping::{Contents, Purpose};
 use crate::wire::Claim;
-use crate::{MILLISECOND, Micros, Path, Refusal, SECOND};
+use crate::{Grade, MILLISECOND, Micros, Path, Refusal, SECOND};
 
 /// Each decline corrects this node's view of a link, so a few tries find a path if there is one.
 const MAX_DECLINES: u32 = 6;
@@ -47,6 +47,10 @@ pub(super) struct Supply {
 }
 
 impl Supply {
+    pub fn new(grade: Grade) -> Self {
+        Self { demand: Demand::new(grade), ..Self::default() }
+    }
+
     /// The bytes that will be in hand once those on their way are here, or 0 if none are.
     pub fn expected(&self, env: &mut Env, shared: &Shared) -> u32 {
         let coming = self.coming(env, shared);
