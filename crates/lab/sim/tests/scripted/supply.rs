@@ -51,6 +51,21 @@ fn no_relay_sees_both_shares_of_a_shielded_key() {
 }
 
 #[test]
+fn with_one_path_to_a_wiped_destination_a_shielded_key_is_refused_at_once() {
+    let mut net = Net::warm();
+    net.rekey_for(5 * SECOND, &shielded());
+    [R1, R2].into_iter().for_each(|relay| _ = net.kill(relay, DiskFate::Kept));
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(5 * SECOND);
+    for _ in 0..20 {
+        let asked_at = net.now();
+        assert_eq!(refusal(&net.ask(&shielded())), Some(Refusal::Shortage));
+        assert!(net.now() - asked_at < 10 * MILLISECOND, "asked at {asked_at}, refused at {}", net.now());
+        net.wait(100 * MILLISECOND);
+    }
+}
+
+#[test]
 fn a_shielded_key_is_refused_rather_than_downgraded() {
     let mut net = Net::warm_with(BOW_TIE, Limits::default());
     assert_eq!(refusal(&net.ask(&shielded())), Some(Refusal::Shortage));

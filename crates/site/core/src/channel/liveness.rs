@@ -1,5 +1,6 @@
 //! Whether the other end of a channel is there. Links and stocks differ only in how long they wait.
 
+use crate::wire::RunId;
 use crate::{Micros, SECOND};
 
 /// A suspicion that nothing renews ends after this long, so that an idle stock stops asking.
@@ -11,6 +12,8 @@ pub(crate) struct Liveness {
     pub heard: Micros,
     /// When a `Hello` last came. Anyone can send one.
     pub greeted: Option<Micros>,
+    /// The incarnation that sent it, and when that one first did.
+    greeter: Option<(RunId, Micros)>,
     /// When the connection broke, if the peer has not been heard since.
     broke: Option<Micros>,
     /// Unless it gives a sign of life, the peer is suspected from then on.
@@ -19,11 +22,17 @@ pub(crate) struct Liveness {
 
 impl Liveness {
     pub fn on_heard(&mut self, now: Micros) {
-        *self = Self { heard: now, greeted: self.greeted, broke: None, answer_due: None };
+        (self.heard, self.broke, self.answer_due) = (now, None, None);
     }
 
-    pub fn on_greeted(&mut self, now: Micros) {
+    pub fn on_greeted(&mut self, now: Micros, run: RunId) {
         (self.greeted, self.answer_due) = (Some(now), None);
+        self.greeter = self.greeter.filter(|(last, _)| *last == run).or(Some((run, now)));
+    }
+
+    /// When the peer's present incarnation first greeted this end.
+    pub fn appeared(&self) -> Option<Micros> {
+        self.greeter.map(|(_, at)| at)
     }
 
     /// Returns whether this is the first break since the peer was heard.

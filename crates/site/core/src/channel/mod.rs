@@ -192,7 +192,7 @@ impl Channel {
     }
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
-        self.liveness.on_greeted(env.now);
+        self.liveness.on_greeted(env.now, hello.run);
         let common = self.keyring.ids().find(|id| hello.secrets.contains(id));
         if common.is_none() && !self.no_common_secret && self.is_open() {
             self.denial_due = env.now + DENIAL_WITHIN;

@@ -45,16 +45,18 @@ impl Source {
         let waiting = std::mem::take(&mut self.waiting);
         for (((order, rank), keys), outcome) in waiting.into_iter().zip(lacking).zip(outcomes) {
             let bytes = keys * order.request.key_bytes;
+            // Keys that were bound under a secret which the destination has lost are no use.
+            let is_unprovided = bytes > expected || shared.lacks_secret(cx.env.now);
             let refusal = match outcome {
                 _ if keys > 0 && only_one_path && order.request.refuse_single_path => Some(Refusal::Shortage),
                 Err(_) if is_settling(cx.env, &shared.channel) => {
                     cx.env.wake_at(cx.env.now + ROUTE_AGAIN_AFTER);
                     None
                 }
-                Err(Refusal::PeerUnreachable) if bytes > expected => {
+                Err(Refusal::PeerUnreachable) if is_unprovided => {
                     explain_no_path(cx.env, &mut shared.channel, order.arrived())
                 }
-                Err(refusal) if bytes > expected => Some(refusal),
+                Err(refusal) if is_unprovided => Some(refusal),
                 _ => None,
             };
             match refusal {
@@ -185,8 +187,8 @@ impl Source {
 
 /// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
 pub(super) fn is_settling(env: &Env, channel: &Channel) -> bool {
-    let greeted = channel.liveness.greeted.filter(|_| channel.is_open());
-    env.now < greeted.unwrap_or(env.started_at) + SETTLING
+    let appeared = channel.liveness.appeared().filter(|_| channel.is_open());
+    env.now < appeared.unwrap_or(env.started_at) + SETTLING
 }
 
 /// Why a request that came at `arrived` must be refused, now that routing has found no path. A
