@@ -240,7 +240,7 @@ impl Carrier {
     pub fn advance(&mut self, env: &mut Env) -> Vec<CarrierEvent> {
         while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.is_active) {
             link.is_active = false;
-            let lapsed = link.settle_bookings(env.now);
+            let lapsed = link.settle_bookings(env);
             let unanswered = link.chase_bookings(env);
             link.advance(env);
             let reading = link.reading(env, &self.levels);
@@ -252,10 +252,9 @@ impl Carrier {
             for (ticket, path) in unanswered {
                 self.report_unanswered(env, ticket, path, peer);
             }
-            for Booking { ticket, path, mut levels, .. } in lapsed {
-                // The key is there but out of reach, so the source should look elsewhere.
+            for (Booking { ticket, path, mut levels, .. }, level) in lapsed {
                 levels.pop();
-                levels.push(0);
+                levels.push(level);
                 self.decline(env, ticket, path, levels);
             }
         }

@@ -61,8 +61,8 @@ impl Quote<'_> {
     /// a moment old, so that requests are refused at their source and not after a round trip.
     pub fn admits(&self, tuning: &Tuning, claim: Claim, left: u32) -> bool {
         let Claim::Share { priority, bytes_per_s, is_doubtful } = claim else { return true };
-        let kept = if priority == Priority::Bulk { self.terms.kept as f32 } else { 0.0 };
-        let rest = self.kept_from(tuning, priority) - kept + self.band(tuning, priority, bytes_per_s);
-        left as f32 >= kept + rest * if is_doubtful { 1.0 } else { tuning.enforced_share }
+        let band =
+            self.band(tuning, priority, bytes_per_s) * if is_doubtful { 1.0 } else { tuning.enforced_share };
+        left as f32 >= self.kept_from(tuning, priority) + band
     }
 }

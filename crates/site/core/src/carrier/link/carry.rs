@@ -15,13 +15,17 @@ pub(crate) struct Encrypted {
 impl Link {
     /// The key that is left for new shipments, in both directions together.
     pub fn level(&self, env: &Env) -> u32 {
+        u32::try_from(self.unpromised(env).max(0)).unwrap_or(u32::MAX)
+    }
+
+    /// Below 0 if the two ends have promised the same key, before either heard of the other's promise.
+    fn unpromised(&self, env: &Env) -> i64 {
         let is_reserve_locked = if self.leads() { !env.may_grant } else { self.peer_beat.reserve_locked };
         let held = match is_reserve_locked {
             true => self.pool.working.bytes(),
             false => self.pool.memory_bytes() + self.pool.reserve_bytes(),
         };
-        let committed = u64::from(self.outbound.committed()) + u64::from(self.peer_beat.committed);
-        u32::try_from(held.saturating_sub(committed)).unwrap_or(u32::MAX)
+        held as i64 - i64::from(self.outbound.committed()) - i64::from(self.peer_beat.committed)
     }
 
     /// `None` if the link is not on the map.
@@ -49,14 +53,23 @@ impl Link {
         self.outbound.park(now, booking);
     }
 
-    /// Passes on the bookings that pad is now held for. Returns those that have waited too long.
-    pub fn settle_bookings(&mut self, now: Micros) -> Vec<Booking> {
+    /// Passes on the bookings that pad is now held for. Returns those that will get none, each with the level
+    /// that its source should be told.
+    pub fn settle_bookings(&mut self, env: &Env) -> Vec<(Booking, u32)> {
         let mut lapsed = Vec::new();
-        while let Some(settled) = self.outbound.next_settled(now) {
+        while let Some(settled) = self.outbound.next_settled(env.now) {
             match settled {
                 Settled::Held(booking) => self.send(RelayMessage::Book(booking)),
-                Settled::Lapsed(booking) => lapsed.push(booking),
+                // The key is there but out of reach, so the source should look elsewhere.
+                Settled::Lapsed(booking) => lapsed.push((booking, 0)),
             }
+        }
+        // Neither end can give the other what both have promised, so waiting would only delay a refusal.
+        while self.peer_beat.committed > 0
+            && self.unpromised(env) < 0
+            && let Some(booking) = self.outbound.unpark_least()
+        {
+            lapsed.push((booking, self.level(env)));
         }
         lapsed
     }

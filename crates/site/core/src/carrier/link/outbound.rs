@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::wire::{Booking, Span, Ticket};
+use crate::wire::{Booking, Claim, Span, Ticket};
 use crate::{MILLISECOND, Micros, Path, SECOND};
 
 /// A booking that no frame has used by then is freed.
@@ -133,6 +133,16 @@ impl Outbound {
         self.holds.insert(booking.ticket, Hold { booking: booking.clone(), since: now, is_reported: false });
         self.held += booking.bytes;
         Some(Settled::Held(booking))
+    }
+
+    /// Gives up the parked booking of the lowest class, and of those the last to come.
+    pub fn unpark_least(&mut self) -> Option<Booking> {
+        let class = |place: &usize| match self.parked[*place].booking.claim {
+            Claim::Essential => None,
+            Claim::Share { priority, .. } => Some(priority),
+        };
+        let place = (0..self.parked.len()).max_by_key(class)?;
+        self.parked.remove(place).map(|parked| parked.booking)
     }
 
     /// Returns whether pad was held.
