@@ -18,6 +18,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 - [routing](routing.md): the first rules for paths, admission and lot sizes.
 - [rationing](rationing.md): prices with a memory, and floors that widen.
+- [long-runs](long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
 - [hard-paths](hard-paths.md): refusals on paths that are hard to find or to cross.
 - [sharing-a-stock](sharing-a-stock.md): fairness between pairs of applications at the same two nodes.
 - [solving-the-bound](solving-the-bound.md): computing the most that any routing could carry.

@@ -1,0 +1,94 @@
+# Collapses, and reserves that last
+
+**Load** is demand over the bound. At `7c3bf81`, Tidewater with bursts 300 s apart collapsed at a load of 80%. On devices of 256-bit keys it
+never recovered from a rush, even with bursts 20 s apart. The simulators hid this, since they handed over a whole burst as one key. A scenario can now
+ask for `devices` of a real size.
+
+## Method
+
+A run of 1,800 s takes ten minutes, so options were tried on a throw-away model: link yields, gossip, floors, lots and second lanes, but no protocol.
+It is about 50 times faster. It showed the same collapses, down to the 8.5% that tags take when shielded keys collapse. Values were chosen on Tidewater
+and seeds 51 to 62 of the generated shapes in the model, and on seeds 61 to 64 in `simulate`.
+
+The model missed one fault that `simulate` found. A link's first draw opens its session, which wiped out the wait before it. So the second
+draw of its first burst made it look smooth for a whole period, and two networks of four refused at 90%.
+
+## Why the network stayed at 60%
+
+A burst that took several draws was the trigger. The cause is that sources paid in extra hops for key that was only passing through a pool.
+To separate the two, the model was made blind to bursts. This is Tidewater with bursts 60 s apart, a rush from 50 s to 250 s, and then 90% until 900 s:
+
+| Model | Link bytes for a byte of key | Refused after 400 s |
+|---|---|---|
+| Blind | 5.1 | 650,557, to the end |
+| Blind, and a dry link is given up on only after its usual gap | 4.8 | 533,494 |
+| That, with prices softened by a third of a burst | 4.1 | 277,455 |
+| That, and a link's momentary level buys no detour | 3.4 | 8,030 |
+| Not blind, with bursts up to 30% early or late (kept) | 3.2 | 0 |
+
+A good routing burns 3.1, and 3.1 / 5.1 is the 60%. Three rules each trusted the momentary level: the price, the allowance for detours, and
+the test for a dead link. Key burnt on the long paths was the key that should have lasted until the next burst, so the levels stayed extreme.
+Curing one rule left the collapse in place.
+
+The old rules did that even when they knew the period, since they counted a fifth of the bridge as spare for prices and three fifths for detours.
+Both fractions had been tuned on runs of 150 s, where borrowing from the next burst is never paid back.
+
+| Model, bursts 300 s apart: seconds from a rush's end to the last refusal | Tidewater | Mesh | Grid |
+|---|---|---|---|
+| Bursts counted properly, with the old fractions | 1,342 or more | 452 | 525 |
+| The whole bridge is kept from prices | 540 | 452 | 328 |
+| And from detours (kept) | 265 | 208 | 198 |
+
+So there is now one meaning of spare, and two tuning values fewer.
+
+| Also tried, in the model | Result |
+|---|---|
+| The last gap as the period, with gaps up to 80% early or late | 97,202 refused after the deadline. The longest recent gap (kept) refuses none on Tidewater, and up to 790 on the mesh. |
+| A first burst lasts 20 s, or as long as the wait for it | 3 seeds of 10 refuse at 91%, up to 7,725. The longest gap in the network (kept) refuses none, and does as well as being told the period. |
+| Softness of a twentieth of a burst, an exponential price below zero, a memory that grows with the period, finer gossip | No clear gain on 52 networks |
+| No periods at all: the bridge as a leaky bucket of what arrived early | Rejected on paper. It needs the true rate, and a nominal rate can be five times off. |
+
+## Shielded keys
+
+They had a collapse of their own, which nobody had looked for: after a rush, 90% of their bound was never served again. The first path obeyed the rule
+for detours, and the second took any path that had key. And a lot of 160 bytes spends 10% on its check value and receipt, or a third if it is a single key.
+Thin pools make lots small, so the overhead grew just when key was short.
+
+| Model, Tidewater, all shielded | Refused at 94% | After a rush, at 90% |
+|---|---|---|
+| The old rules | 276,031 | Never recovers |
+| Lots of 512 bytes | 0 | Never recovers |
+| That, with the two paths judged as one detour (kept) | 0 | 56 to 90 s |
+| That, with the cheapest pair in place of the cheapest path and then another | 0 | 47 to 62 s |
+
+The last needs a search with negative costs, and was not built. In `simulate`, a generated mesh in a rush still spent 9.9% on tags, since single keys
+won each race for the last bytes. With at least 128 bytes (kept) that is 5.2%, and 14% fewer are refused. With 512 it is 3.5%, but a very slow link
+would then refuse requests that it has the key for.
+
+## Reserves
+
+Foresight could meet m times the bound for as long as reserves and devices hold, over m − 1. These are shares of that, in the model, at twice the bound:
+
+| Cap | Rule | Tidewater | Mesh | Hub | Cities | Grid |
+|---|---|---|---|---|---|---|
+| 600 s | The old ones | 71% | 75% | 101% | 87% | 77% |
+| 600 s | A device's backlog does not refill the surplus | 74% | 78% | 100% | 90% | 86% |
+| 600 s | That, with steeper prices for rich links | 78% | 80% | 100% | 90% | 84% |
+| 1,800 s | The same | 89% | 90% | 99% | 96% | 91% |
+| 2,400 s | The same, a little steeper (kept) | 91% | 92% | 98% | 96% | 91% |
+| 2,400 s | Without the steeper prices | 84% | 89% | 98% | 96% | 93% |
+| 2,400 s | With the device's backlog in the price | 92% | 93% | 98% | 96% | 91% |
+
+A reserve stays full while its device has key, so the first 300 s of a rush were spent on spreading, at prices that could not tell links apart. Counting the backlog
+would trust a status that devices get wrong, for one point. Steeper prices burn about 6% more key while links are rich, all of it on links that have more than the scarce ones.
+
+The cap is paid for in memory, since a reserve is held there as well as on disk. This is a node with six links of 20 kbit/s, at `7c3bf81` on a busy machine:
+
+| Cap | Key held | Peak memory | Disk | From start until the reserves are usable, three runs |
+|---|---|---|---|---|
+| 600 s | 9 MB | 40 MB | 13 MB | 108 to 144 ms |
+| 1,800 s | 27 MB | 57 MB | 32 MB | 233 to 238 ms |
+| 3,600 s | 54 MB | 84 MB | 60 MB | 253 to 301 ms |
+
+It is also paid for in spread keys, which begin only once reserves are nearly full. A link that is 78% used gets there in 2.9 hours, not 39 minutes.
+2,400 s is the least that met 90% everywhere but on rings, whose second lanes alone cost more than that allows.
