@@ -16,6 +16,10 @@ type Ends = (NodeId, NodeId);
 
 /// Whether either end has the key on the disk that it runs from, or on one that it may start from.
 pub(super) fn has_survived(world: &World, ends: Ends, key: &Key) -> bool {
+    // Its bytes could be in a page by chance.
+    if key.1.len() < 8 {
+        return false;
+    }
     [ends.0, ends.1].into_iter().any(|node| {
         let active = world.resolve(node, Which::Active);
         let is_running = world.machine(active).is_some_and(|machine| machine.node().is_some());
