@@ -169,7 +169,10 @@ impl Safety {
         // Old disks can hold the keys under the IDs that they had before they were renumbered.
         let was_rolled_back =
             |node| outages.setbacks(node, asked_s, known_by_s).any(|crash| crash.loses_from_s <= known_by_s);
-        let is_early = outages.setbacks(ends.1, at_s, known_by_s).any(|crash| crash.at_s <= known_by_s)
+        // The master's node finishes a key only on the word of the slave's, which these keys are yet to get.
+        let is_early = exchange.is_unconfirmed
+            || exchange.has_token
+            || outages.setbacks(ends.1, at_s, known_by_s).any(|crash| crash.at_s <= known_by_s)
             || outages.is_unsettled(ends.1, at_s..at_s + ANSWER_S);
         self.may_be_undone(exchange) && is_early || was_rolled_back(ends.0) && was_rolled_back(ends.1)
     }
