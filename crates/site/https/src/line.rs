@@ -45,7 +45,6 @@ pub(crate) struct Line {
     waited_us: AtomicU64,
     persistence: AtomicU32,
     has_joiners: Notify,
-    pub pace: OnceLock<Box<Pace>>,
     places: AtomicU64,
 }
 
@@ -65,7 +64,7 @@ struct State {
 
 impl Line {
     /// Calls those who wait. Nobody gets past a first round unless this is running.
-    pub async fn run(self: Arc<Self>) -> Infallible {
+    pub async fn run(self: Arc<Self>, pace: Arc<OnceLock<Box<Pace>>>) -> Infallible {
         let (mut called, mut unfinished) = (Vec::new(), None);
         lock(&self.state).round = REQUESTS_PER_ROUND * Handle::current().metrics().num_workers();
         loop {
@@ -78,7 +77,7 @@ impl Line {
                 called.drain(..).for_each(|place| place.call());
                 tokio::task::yield_now().await;
                 // One round may be unfinished, so that other threads have work meanwhile.
-                let this_round = self.pace.get().map(|pace| pace());
+                let this_round = pace.get().map(|pace| pace());
                 if let Some(last_round) = std::mem::replace(&mut unfinished, this_round) {
                     last_round.await;
                 }

@@ -24,6 +24,7 @@ mod peers;
 mod reconfigure;
 mod refill;
 pub mod skip;
+mod threads;
 
 pub use daemon::{check, run};
 pub use engine::DiskFailure;
