@@ -13,6 +13,8 @@ use crate::{
 
 /// Every request is answered within this long, which keeps the promise of 200 ms.
 pub(crate) const REQUEST_DEADLINE: Micros = 190 * MILLISECOND;
+/// With this much [slack](Env::slack), a missed deadline is put down to the machine.
+pub(crate) const STARVED_SLACK: Micros = 20 * MILLISECOND;
 /// The most requests that wait in any one queue. More are refused as `overloaded`.
 pub(crate) const MAX_WAITING: usize = 8192;
 /// A key that no pair has asked for in this long is discarded.
@@ -23,6 +25,8 @@ pub(crate) struct Env {
     pub now: Micros,
     pub unix_ms: u64,
     pub started_at: Micros,
+    /// Added to short waits for other nodes while this machine is short of CPU. Otherwise 0.
+    pub slack: Micros,
     pub journal: Journal,
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
@@ -45,6 +49,7 @@ impl Env {
             now: now.micros,
             unix_ms: now.unix_ms,
             started_at: now.micros,
+            slack: 0,
             journal: Journal::default(),
             out: Vec::new(),
             alarms: BTreeSet::new(),

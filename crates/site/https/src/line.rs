@@ -14,13 +14,12 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::lock;
 
-/// Each is a millisecond or two of work for one thread.
+/// Each is a millisecond or two of work.
 const REQUESTS_PER_ROUND: usize = 64;
 const HANDSHAKE_STEPS_PER_ROUND: usize = 4;
 /// How far back [`Backlog::persistence`] looks, and the shortest wait that it counts as a line.
@@ -53,8 +52,6 @@ struct State {
     requests: VecDeque<(Instant, Arc<Place>)>,
     /// By the age of the connection, so that a rush finishes some at once and not all at the end.
     handshakes: BTreeMap<u64, Arc<Place>>,
-    /// How many requests a round takes.
-    round: usize,
     /// How many of each have gone ahead in this round.
     requests_passed: usize,
     handshakes_passed: usize,
@@ -66,7 +63,6 @@ impl Line {
     /// Calls those who wait. Nobody gets past a first round unless this is running.
     pub async fn run(self: Arc<Self>, pace: Arc<OnceLock<Box<Pace>>>) -> Infallible {
         let (mut called, mut unfinished) = (Vec::new(), None);
-        lock(&self.state).round = REQUESTS_PER_ROUND * Handle::current().metrics().num_workers();
         loop {
             let Backlog { waited, persistence } = lock(&self.state).begin_round(&mut called);
             self.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
@@ -117,7 +113,7 @@ impl State {
         let in_line = if waited > NOTABLE { waited.min(round) } else { Duration::ZERO };
         self.persistence = self.persistence * kept(round) + 1.0 - kept(in_line);
 
-        self.requests_passed = self.requests.len().min(self.round);
+        self.requests_passed = self.requests.len().min(REQUESTS_PER_ROUND);
         let requests = self.requests.drain(..self.requests_passed);
         called.extend(requests.map(|(_, place)| place));
 
@@ -134,7 +130,7 @@ impl State {
     /// Returns the place if it need not wait.
     fn join(&mut self, place: Arc<Place>) -> Option<Arc<Place>> {
         match place.handshake {
-            None if self.requests_passed < self.round => self.requests_passed += 1,
+            None if self.requests_passed < REQUESTS_PER_ROUND => self.requests_passed += 1,
             Some(_) if self.handshakes_passed < HANDSHAKE_STEPS_PER_ROUND => self.handshakes_passed += 1,
             None => {
                 self.requests.push_back((Instant::now(), place));

@@ -374,6 +374,7 @@ impl Active {
                 node.record_doubt();
             }
             node.use_pages(self.follower.as_ref().is_none_or(|follower| follower.reads_pages));
+            node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
             if let Some(follower) = self.follower.as_mut().filter(|_| !node.uncommitted_audit().is_empty()) {
                 follower.audit(&mut parts.port, node.uncommitted_audit());

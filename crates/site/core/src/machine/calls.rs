@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use super::api::Action;
 use super::messages::Call;
 use super::port::Port;
+use crate::env::STARVED_SLACK;
 use crate::{Denied, MILLISECOND, Micros, Output, Refusal, RequestId, Served};
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
@@ -17,7 +18,7 @@ pub(super) struct Calls {
     /// Oldest first, each with when it came.
     unanswered: BTreeMap<RequestId, (Micros, Call)>,
     /// Those that this machine has refused, and not its node.
-    pub refused: u64,
+    pub refused: BTreeMap<Refusal, u64>,
 }
 
 impl Calls {
@@ -46,8 +47,10 @@ impl Calls {
             && (is_hopeless || port.reached(oldest.get().0 + DEADLINE))
         {
             let (id, _) = oldest.remove_entry();
-            self.refused += 1;
-            port.out.push(Action::Node(Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp)))));
+            let is_busy = !is_hopeless && port.lateness.round_trip() >= STARVED_SLACK;
+            let refusal = if is_busy { Refusal::Overloaded } else { Refusal::CatchingUp };
+            *self.refused.entry(refusal).or_default() += 1;
+            port.out.push(Action::Node(Output::Reply(id, Err(Denied::Refused(refusal)))));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What reaches a machine from applications, devices, its disk and other nodes.
 
-use super::api::Line;
+use super::api::{Action, Line};
 use super::messages::{Call, ToPartner};
 use super::parts::Parts;
 use super::reach::UNHEARD;
@@ -90,6 +90,9 @@ impl Machine {
                 replaced.on_word(port, node, incarnation, by)
             }
             Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
+            Some(Ok(MachineMessage::Busy { waited_ms, percent_of_time })) => {
+                port.out.push(Action::Busy { node, waited_ms, percent_of_time })
+            }
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
             Some(Ok(MachineMessage::Motion { roll, motion, is_unfenced: true })) => {
                 if let Some(tally) = votes.as_mut().map(|votes| votes.decide(port, from, roll, motion)) {

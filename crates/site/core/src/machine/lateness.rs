@@ -17,7 +17,7 @@ const USUAL: f64 = 3.0 * MS;
 /// The longest stalls of a starved process are this many times its common ones.
 const TAIL: f64 = 40.0;
 const MAX_ALLOWANCE: Micros = 5 * SECOND;
-const MAX_SPACING: Micros = 40 * MILLISECOND;
+const MAX_SPACING: Micros = 20 * MILLISECOND;
 /// The quickest message is sought in the last one or two of these, since clocks drift, and may stop in a pause.
 const WINDOW: Micros = SECOND;
 
@@ -44,6 +44,11 @@ impl Lateness {
     /// What to add to a wait for another machine.
     pub fn allowance(&self) -> Micros {
         ((TAIL * (self.estimate - USUAL)) as Micros).min(MAX_ALLOWANCE)
+    }
+
+    /// What a round trip to another node may take on top of the usual, if that one is as late.
+    pub fn round_trip(&self) -> Micros {
+        self.allowance() / 8
     }
 
     /// How long replies may gather for one confirmation.

@@ -44,7 +44,7 @@ use crate::journal::decode;
 use crate::wire::Incarnation;
 use crate::{
     Batch, Config, DamagedRecord, Grade, Input, MachineStatus, Micros, Node, NodeId, NodeStatus, Now,
-    RecordKey, Refusal, Role, Secret, Voters,
+    RecordKey, Role, Secret, Voters,
 };
 
 enum State {
@@ -244,8 +244,8 @@ impl Machine {
         let (in_force, is_changing) = (canvass.roll().voters.clone(), *canvass.roll() != canvass.wanted);
         status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);
-        if calls.refused > 0 {
-            *status.counters.refusals.entry(Refusal::CatchingUp).or_default() += calls.refused;
+        for (refusal, count) in &calls.refused {
+            *status.counters.refusals.entry(*refusal).or_default() += count;
         }
         status.machine = MachineStatus {
             side: port.machines.side,

@@ -208,6 +208,10 @@ impl Node {
         std::mem::take(&mut self.env.probed)
     }
 
+    pub(crate) fn set_slack(&mut self, slack: Micros) {
+        self.env.slack = slack;
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.is_leased()
     }

@@ -302,8 +302,8 @@ impl Shipping {
             let hops = shipment.longest_lane() as u64;
             shipment.stalled = match urgent {
                 true if shipment.lanes.iter().any(|lane| lane.silent.is_some()) => true,
-                true => env.reached(shipment.started + URGENT_STALL + hops * STALL_PER_HOP),
-                false => env.now >= shipment.started + ROUTINE_STALL,
+                true => env.reached(shipment.started + URGENT_STALL + hops * (STALL_PER_HOP + env.slack)),
+                false => env.now >= shipment.started + ROUTINE_STALL + hops * env.slack,
             };
         }
         let now = env.now;

@@ -1,13 +1,17 @@
 //! How the rest of the daemon talks to the engine.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use keybraid_core::wire::MachineMessage;
 use keybraid_core::{
     AppName, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served, Testimony,
 };
+use keybraid_https::Backlog;
 use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
 
+use super::busy::BusyNodes;
 use super::receipt::Receipt;
 use crate::admin_api::StatusReport;
 use crate::config::Loaded;
@@ -34,6 +38,8 @@ pub(super) enum Event {
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
     DiskFailed(DiskFailure),
+    /// For each machine of this node.
+    Tell(NodeId, MachineMessage),
     /// Dropped when it is taken.
     Marker(oneshot::Sender<()>),
     Stop,
@@ -41,12 +47,15 @@ pub(super) enum Event {
 
 /// The queue needs no bound of its own: each connection, device and disk waits for its answer.
 #[derive(Clone)]
-pub struct EngineHandle(pub(super) mpsc::UnboundedSender<Event>);
+pub struct EngineHandle {
+    pub(super) events: mpsc::UnboundedSender<Event>,
+    pub busy_nodes: Arc<BusyNodes>,
+}
 
 impl EngineHandle {
     pub(super) fn send(&self, event: Event) {
         // The engine outlives everything but a shutdown.
-        let _ = self.0.send(event);
+        let _ = self.events.send(event);
     }
 
     /// `None` if the node is stopping.
@@ -72,6 +81,13 @@ impl EngineHandle {
     /// Also warns the core that a request for this stock is likely.
     pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
         self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.unwrap_or(0)
+    }
+
+    /// A slave has met this backlog on its way to a key from `source`.
+    pub fn report_backlog(&self, source: NodeId, backlog: Backlog) {
+        if let Some(word) = self.busy_nodes.word_for(Instant::now(), source, backlog) {
+            self.send(Event::Tell(source, word));
+        }
     }
 
     /// Ends once the engine has taken all that was sent to it before this call.

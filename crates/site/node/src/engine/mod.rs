@@ -1,6 +1,7 @@
 //! The one task that owns the core. Each turn it feeds in everything that has happened, polls once,
 //! and hands out the work, without ever waiting for a socket or the disk.
 
+mod busy;
 mod calls;
 mod devices;
 mod disk;
@@ -17,7 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use keybraid_core::Event as MachineEvent;
-use keybraid_core::wire::Incarnation;
+use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{Action, AlarmKind, Input, MILLISECOND, Machine, Micros, Now, Output, Role, SECOND};
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
@@ -81,7 +82,7 @@ impl Engine {
             machine.handle(now(started), MachineEvent::Crashed);
         }
         let (sender, events) = mpsc::unbounded_channel();
-        let handle = EngineHandle(sender);
+        let handle = EngineHandle { events: sender, busy_nodes: Arc::default() };
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
@@ -208,6 +209,10 @@ impl Engine {
                 self.withdraw_revoked(now);
                 let _ = caller.send(());
             }
+            Event::Tell(node, message) => {
+                let (config, bytes) = (self.config.borrow().clone(), Packet::Machine(message).encode());
+                config.other_machines(node).for_each(|machine| self.peers.send(machine, None, &bytes));
+            }
             Event::Marker(marker) => drop(marker),
             Event::DiskFailed(error) => return Err(error),
             Event::Stop => {
@@ -256,6 +261,9 @@ impl Engine {
             Action::ToPartner { line, bytes } => {
                 let partner = self.config.borrow().me().partner();
                 self.peers.send(partner, line, bytes.expose());
+            }
+            Action::Busy { node, waited_ms, percent_of_time } => {
+                self.handle.busy_nodes.hear(std::time::Instant::now(), node, waited_ms, percent_of_time)
             }
             Action::Load => self.disk.submit(Job::Load),
         }

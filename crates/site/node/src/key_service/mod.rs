@@ -167,7 +167,11 @@ impl KeyService {
                 KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
             }
         };
-        let answer = if !is_slave && shedding::is_shed(backlog, own.priority) {
+        if is_slave && !backlog.waited.is_zero() {
+            self.engine.report_backlog(other.node, backlog);
+        }
+        let at_slave = || self.engine.busy_nodes.backlog_at(other.node, Instant::now);
+        let answer = if !is_slave && shedding::is_shed([backlog, at_slave()], own.priority) {
             self.shed.fetch_add(1, Ordering::Relaxed);
             Err(Denied::Refused(Refusal::Overloaded))
         } else {

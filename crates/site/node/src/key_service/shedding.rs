@@ -15,12 +15,14 @@ const CRITICAL_MS: f32 = 150.0;
 /// After this much more, all of them are. A standing queue then stays under the 50 ms after which clients
 /// ask the other machine too.
 const RAMP_MS: f32 = 25.0;
-/// A call waits for a core to be read, and again to be answered.
-const TURNS_PER_CALL: u32 = 2;
+/// A call waits for a core to be read, at the standby, and to be answered.
+const TURNS_PER_CALL: u32 = 3;
 
-pub(super) fn is_shed(backlog: Backlog, priority: Priority) -> bool {
+/// `backlogs` are this machine's, and that at the slave's node.
+pub(super) fn is_shed(backlogs: [Backlog; 2], priority: Priority) -> bool {
     let for_cores = Backlog { waited: TURNS_PER_CALL * crate::crowding::wait_for_core(), persistence: 1.0 };
-    let share = share_to_refuse(backlog, priority).max(share_to_refuse(for_cores, priority));
+    let share =
+        backlogs.into_iter().chain([for_cores]).map(|it| share_to_refuse(it, priority)).fold(0.0, f32::max);
     share > 0.0 && rand::random::<f32>() < share
 }
 

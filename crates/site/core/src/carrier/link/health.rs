@@ -85,14 +85,18 @@ impl Link {
         let heard = self.channel.liveness.heard;
         let since = self.outbound.held_since().filter(|since| heard <= *since).min();
         self.health.is_chasing = since.is_some();
-        let Some(since) = since.filter(|since| env.reached(since + BOOKING_OVERDUE)) else {
+        let Some(since) = since.filter(|since| env.reached(since + BOOKING_OVERDUE + env.slack)) else {
             return Vec::new();
         };
         if !self.channel.liveness.is_suspect(env.now) {
-            self.channel.liveness.expect_answer(env.now, ANSWER_WITHIN);
+            self.channel.liveness.expect_answer(env.now, ANSWER_WITHIN + 2 * env.slack);
         }
         self.channel.probe_every(env, PROBE_EVERY);
-        if env.reached(since + REPORT_AFTER) { self.outbound.take_unreported(since) } else { Vec::new() }
+        if env.reached(since + REPORT_AFTER + 2 * env.slack) {
+            self.outbound.take_unreported(since)
+        } else {
+            Vec::new()
+        }
     }
 
     pub(super) fn review_alarms(&mut self, env: &mut Env) {

@@ -19,7 +19,7 @@ use super::lots::{Lot, Lots};
 use super::shared::Shared;
 use super::shipping::{Purpose, Shipment};
 use crate::channel::Channel;
-use crate::env::{Env, MAX_WAITING, UNISSUED_LIFETIME};
+use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
 use crate::journal::Pending;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
@@ -242,7 +242,7 @@ impl Source {
                 self.waiting.rotate_left(1);
                 continue;
             };
-            let refusal = if env.journal.is_stalled(env.now) {
+            let refusal = if env.slack >= STARVED_SLACK || env.journal.is_stalled(env.now) {
                 Refusal::Overloaded
             } else if shared.channel.liveness.last_sign() <= order.arrived() {
                 shared.channel.liveness.suspect(env.now);

@@ -1,0 +1,75 @@
+//! Word between nodes that slaves are queueing. Only the masters' node can shorten that queue, by issuing fewer keys.
+
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use keybraid_core::NodeId;
+use keybraid_core::wire::MachineMessage;
+use keybraid_https::Backlog;
+
+/// No call is refused for a shorter wait.
+const WORTH_TELLING: Duration = Duration::from_millis(10);
+const TELL_EVERY: Duration = Duration::from_millis(15);
+const WORD_LASTS: Duration = Duration::from_millis(60);
+
+#[derive(Default)]
+pub struct BusyNodes {
+    told: Mutex<HashMap<NodeId, Instant>>,
+    heard: Mutex<HashMap<NodeId, (Instant, Backlog)>>,
+    /// Keeps a node off the lock while nobody is busy.
+    has_heard: AtomicBool,
+}
+
+impl BusyNodes {
+    /// What to tell `source`, now that one of its keys' slaves has met this backlog.
+    pub(super) fn word_for(&self, now: Instant, source: NodeId, backlog: Backlog) -> Option<MachineMessage> {
+        if backlog.waited < WORTH_TELLING {
+            return None;
+        }
+        let mut told = self.told.lock().expect("never poisoned");
+        if told.get(&source).is_some_and(|at| now < *at + TELL_EVERY) {
+            return None;
+        }
+        told.insert(source, now);
+        let waited_ms = backlog.waited.as_millis().try_into().unwrap_or(u16::MAX);
+        Some(MachineMessage::Busy { waited_ms, percent_of_time: (backlog.persistence * 100.0) as u8 })
+    }
+
+    pub(super) fn hear(&self, now: Instant, node: NodeId, waited_ms: u16, percent_of_time: u8) {
+        let waited = Duration::from_millis(waited_ms.into());
+        let mut heard = self.heard.lock().expect("never poisoned");
+        heard.insert(node, (now, Backlog { waited, persistence: f32::from(percent_of_time) / 100.0 }));
+        self.has_heard.store(true, Ordering::Relaxed);
+    }
+
+    pub fn backlog_at(&self, node: NodeId, now: impl FnOnce() -> Instant) -> Backlog {
+        if !self.has_heard.load(Ordering::Relaxed) {
+            return Backlog::default();
+        }
+        let (now, mut heard) = (now(), self.heard.lock().expect("never poisoned"));
+        heard.retain(|_, (at, _)| now < *at + WORD_LASTS);
+        self.has_heard.store(!heard.is_empty(), Ordering::Relaxed);
+        heard.get(&node).map_or_else(Backlog::default, |(_, backlog)| *backlog)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn word_of_a_queue_is_spaced_out_concerns_only_its_sender_and_lapses() {
+        let ([source, destination], now) = (<[BusyNodes; 2]>::default(), Instant::now());
+        let backlog = Backlog { waited: Duration::from_millis(40), persistence: 1.0 };
+        let word = destination.word_for(now, NodeId(0), backlog);
+        let Some(MachineMessage::Busy { waited_ms, percent_of_time }) = word else { panic!("{word:?}") };
+        assert!(destination.word_for(now, NodeId(0), backlog).is_none());
+
+        source.hear(now, NodeId(1), waited_ms, percent_of_time);
+        assert_eq!(source.backlog_at(NodeId(1), || now), backlog);
+        assert_eq!(source.backlog_at(NodeId(2), || now), Backlog::default());
+        assert_eq!(source.backlog_at(NodeId(1), || now + WORD_LASTS), Backlog::default());
+    }
+}
