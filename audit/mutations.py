@@ -214,6 +214,8 @@ def check(record: Record) -> list[tuple[str, bool]]:
         for enc, dec in clean
         if dec.end < dec.due + service.DEADLINE_S
     ]
+    if len(clean) < 2:
+        return [("anything, as too few rekeys were in time to spoil", False)]
     enc, dec = clean[0]
     # One fat link keeps the sums about supply short.
     pairs = [Pair(n, "a", "b") for n in range(len(record.pairs) + 1)]

@@ -5,6 +5,7 @@ promise does not hold, and the probe must notice.
 """
 
 import asyncio
+import re
 import shutil
 import signal
 import time
@@ -13,6 +14,7 @@ from collections.abc import AsyncIterator, Callable
 from audit.client import Reply
 from audit.record import BROKEN, UNSENT
 from audit.rig import Rig
+from audit.safety import MOVED_ON_AFTER_S
 
 LIFETIME_S, QUOTA = 6, 5
 CONNECTIONS_PER_APPLICATION = 1024
@@ -35,6 +37,40 @@ async def expiry(rig: Rig, sabotaged: bool) -> Broken:
         yield "the trail lacks an expiry"
 
 
+async def finishing(rig: Rig, sabotaged: bool) -> Broken:
+    """A key is finished by what its slave does, and not by time."""
+    await rig.start(limits={"key_lifetime_s": LIFETIME_S} if sabotaged else {})
+    unread, exact, passed = [await rig.key("alice", "bob") for _ in range(3)]
+    await rig.dec("bob", "alice", passed, "passed")
+    await rig.dec("bob", "alice", await rig.key("alice", "bob"))
+    await rig.dec("bob", "alice", exact, "exact")
+    await rig.dec("bob", "alice", unread, hang_up=True)
+    await asyncio.sleep(MOVED_ON_AFTER_S + 1)
+    if (await rig.dec("bob", "alice", unread)).keys != unread.keys:
+        yield "a reply that was not read could not be had a minute later"
+    if (await rig.dec("bob", "alice", unread)).status != 400:
+        yield "a key was given again after its reply was plainly read"
+    if (await rig.dec("bob", "alice", exact)).status != 400:
+        yield "a key that was read was given to a call without its Idempotency-Key"
+    if (await rig.dec("bob", "alice", exact, "exact")).keys != exact.keys:
+        yield "a retry was not exact a minute later"
+    await rig.dec("bob", "alice", await rig.key("alice", "bob"))
+    if (await rig.dec("bob", "alice", passed, "passed")).status != 400:
+        yield "a key was kept after its slave had moved on"
+
+
+async def unfinished_limit(rig: Rig, sabotaged: bool) -> Broken:
+    await rig.start(limits={"quota_keys": QUOTA + sabotaged})
+    handed = []
+    for turn in range(QUOTA + 1):
+        handed.append(await rig.key("alice", "bob"))
+        await rig.dec("bob", "alice", handed[turn], str(turn))
+    for turn, reply in enumerate(handed):
+        kept = (await rig.dec("bob", "alice", reply, str(turn))).keys == reply.keys
+        if kept != (turn > 0):
+            yield f"unfinished key {turn} was {'kept' if kept else 'dropped'}"
+
+
 async def quota(rig: Rig, sabotaged: bool) -> Broken:
     await rig.start(limits={"quota_keys": QUOTA + sabotaged})
     held = [await rig.key("alice", "bob") for _ in range(QUOTA - 1)]
@@ -49,6 +85,11 @@ async def quota(rig: Rig, sabotaged: bool) -> Broken:
     await rig.dec("bob", "alice", held[0])
     if (await rig.enc("alice", "bob")).status != 200:
         yield "a collected key still counts"
+    await rig.dec("bob", "alice", held[-1])
+    if (await rig.enc("alice", "bob", number=QUOTA - 1)).status != 200:
+        yield "keys that the slave has passed still count"
+    if (await rig.dec("bob", "alice", held[1])).keys != held[1].keys:
+        yield "a key that the slave had passed was evicted"
 
 
 async def quota_in_all(rig: Rig, sabotaged: bool) -> Broken:
@@ -123,7 +164,7 @@ async def revocation(rig: Rig, sabotaged: bool) -> Broken:
         await rig.command("admin", "revoke", "bob")
     for when in "on its open connection", "on a new one", "after an old disk":
         if when == "after an old disk":
-            await rig.restart("east", "old")
+            await rig.restart(["east"], "old")
         if (await rig.dec("bob", "alice", waiting)).status not in SHUT_OUT:
             yield f"a revoked application was answered {when}"
     if (await rig.enc("alice", "bob")).status != 400:
@@ -163,7 +204,7 @@ async def master_down(rig: Rig, sabotaged: bool) -> Broken:
     reply = await rig.key("alice", "bob")
     rig.cluster.signal(["west"], signal.SIGKILL)
     if sabotaged:
-        await rig.restart("east", "empty")
+        await rig.restart(["east"], "empty")
     if (await rig.dec("bob", "alice", reply)).keys != reply.keys:
         yield "a key could not be collected while the master's node was down"
 
@@ -204,10 +245,35 @@ async def trail(rig: Rig, sabotaged: bool) -> Broken:
         if turn % 5 and (await rig.dec(slave, master, reply)).status == 200:
             expected.append(("delivered", reply.keys[0][0], master, slave))
     await asyncio.sleep(1)  # Twice the time for which a crash may lose entries.
-    await rig.restart("west", "kept")
-    await rig.restart("east", "empty" if sabotaged else "kept")
+    await rig.restart(["west"], "kept")
+    await rig.restart(["east"], "empty" if sabotaged else "kept")
     if sorted(await rig.trail()) != sorted(expected):
         yield "the trail differs from what the applications got"
+
+
+async def trail_takeover(rig: Rig, sabotaged: bool) -> Broken:
+    """Losing one machine of two, disk and all, loses no entry."""
+    await rig.start(standbys=not sabotaged)
+    await asyncio.sleep(LAG_S)  # For the standbys to be in step.
+    ends = {"nodes": ["west", "east"], "machine": "both" if sabotaged else "active"}
+    active = await asyncio.to_thread(rig.cluster.struck, ends)
+    events = await rig.rekeys(100)
+    await rig.restart(active, "empty")
+    if lacking := events - {entry[:2] for entry in await rig.trail()}:
+        yield f"the trail lacks {len(lacking)} of {len(events)} entries"
+
+
+async def trail_doubt(rig: Rig, sabotaged: bool) -> Broken:
+    """After every node crashes, `verify` lists each ID whose entry was lost."""
+    await rig.start()
+    events = await rig.rekeys(100)
+    await rig.restart(list(rig.cluster.nodes), "empty" if sabotaged else "kept")
+    await asyncio.sleep(LAG_S)
+    _, text = await rig.run("audit", "verify", "--dir", str(rig.cluster.dir))
+    doubts = tuple(re.findall(r"(?m)^in doubt +([-0-9a-f]+)", text))
+    lacking = events - {entry[:2] for entry in await rig.trail()}
+    if unlisted := [key_id for _, key_id in lacking if not key_id.startswith(doubts)]:
+        yield f"{len(unlisted)} entries are neither in the trail nor in doubt"
 
 
 async def export(rig: Rig, sabotaged: bool) -> Broken:
@@ -226,6 +292,8 @@ async def export(rig: Rig, sabotaged: bool) -> Broken:
 
 PROBES: list[Callable[[Rig, bool], Broken]] = [
     expiry,
+    finishing,
+    unfinished_limit,
     quota,
     quota_in_all,
     flood,
@@ -236,5 +304,7 @@ PROBES: list[Callable[[Rig, bool], Broken]] = [
     restriction,
     single_path,
     trail,
+    trail_takeover,
+    trail_doubt,
     export,
 ]

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import signal
 import time
 from functools import cache
 from typing import Any
@@ -31,6 +30,7 @@ class Rig:
         kbps: float = 40,
         limits: dict[str, int] | None = None,
         priorities: dict[str, str] | None = None,
+        standbys: bool = False,
     ) -> None:
         """`priorities` enrols more applications at west."""
         ends, relays = ["west", "east"], ["north", "south"]
@@ -38,6 +38,7 @@ class Rig:
             {
                 "name": node,
                 "at_km": [place, 0],
+                "standby": standbys and node in ends,
                 "apps": [app for app, home in self.homes.items() if home == node],
             }
             for place, node in enumerate(ends + relays)
@@ -76,9 +77,16 @@ class Rig:
     async def enc(self, master: str, slave: str, **request: Any) -> Reply:
         return await self.app(master).post(f"{slave}/enc_keys", request)
 
-    async def dec(self, slave: str, master: str, issued: Reply) -> Reply:
+    async def dec(
+        self,
+        slave: str,
+        master: str,
+        issued: Reply,
+        token: str = "",
+        hang_up: bool = False,
+    ) -> Reply:
         request = {"key_IDs": [{"key_ID": key_id} for key_id, _ in issued.keys]}
-        return await self.app(slave).post(f"{master}/dec_keys", request)
+        return await self.app(slave).post(f"{master}/dec_keys", request, token, hang_up)
 
     async def key(self, master: str, slave: str) -> Reply:
         """A key that must be served, though the network may only just have started."""
@@ -89,14 +97,23 @@ class Rig:
             await asyncio.sleep(0.2)
         return reply
 
-    async def restart(self, node: str, disk: str) -> None:
-        self.cluster.signal([node], signal.SIGKILL)
-        await self.cluster.restart(node, disk)
+    async def restart(self, machines: list[str], disk: str) -> None:
+        await self.cluster.kill(machines, disk, time.time())
         give_up = time.time() + READY_WITHIN_S
-        while not await asyncio.to_thread(self.cluster.ready, node):
+        while not await asyncio.to_thread(all, map(self.cluster.ready, machines)):
             if time.time() > give_up:
-                raise RuntimeError(f"{node} did not come back")
+                raise RuntimeError(f"{machines} did not come back")
             await asyncio.sleep(0.1)
+
+    async def rekeys(self, count: int) -> set[tuple[str, str]]:
+        """Rekeys as fast as it can. Returns the events that the trail should have."""
+        events = set()
+        for _ in range(count):
+            reply = await self.key("alice", "bob")
+            events.add(("issued", reply.keys[0][0]))
+            if (await self.dec("bob", "alice", reply)).status == 200:
+                events.add(("delivered", reply.keys[0][0]))
+        return events
 
     async def trail(self) -> list[tuple[str, str, str, str]]:
         text = await self.command("audit", "query", "--json")
