@@ -1,6 +1,6 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_core::{Limits, MILLISECOND, Priority, SECOND};
+use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault, Partition};
 
@@ -54,4 +54,25 @@ fn a_short_age_limit_does_not_starve_bulk_traffic() {
     net.rekey(
         &Pair::a_to_b().with(|request| (request.grade.priority, request.key_bytes) = (Priority::Bulk, 1024)),
     );
+}
+
+/// A second booking is overdue too soon after the first to be followed by a probe, and then its frame comes.
+#[test]
+fn a_neighbour_is_not_suspected_for_failing_to_answer_a_probe_that_was_never_sent() {
+    let ring = Vec::from_iter((0..9).map(|place| (NodeId(place), NodeId((place + 1) % 9))));
+    for gap in (8..20).map(|ms| ms * MILLISECOND) {
+        let mut net = Net::cold_at(&ring, Limits::default(), |node| [node as f64 % 2.0 * 230.0, 0.0]);
+        net.wait(5 * SECOND);
+        for priority in [Priority::Critical, Priority::Normal] {
+            for far_end in [R2, R3] {
+                net.begin_asking(&Pair::new(0, A, far_end).with(|request| request.grade.priority = priority));
+                net.wait(gap);
+            }
+            for _ in 0..14 {
+                net.wait(50 * MILLISECOND);
+                let is_usable = |&(a, b)| net.link(a, b).usable && net.link(b, a).usable;
+                assert!(ring.iter().all(is_usable), "with {gap} µs between bookings");
+            }
+        }
+    }
 }

@@ -88,10 +88,11 @@ impl Link {
         let Some(since) = since.filter(|since| env.reached(since + BOOKING_OVERDUE + env.slack)) else {
             return Vec::new();
         };
-        if !self.channel.liveness.is_suspect(env.now) {
+        // The frame may end the chase before a probe is due, and then no answer would come.
+        let has_probed = self.channel.probe_every(env, PROBE_EVERY) == env.now + PROBE_EVERY;
+        if has_probed && !self.channel.liveness.is_suspect(env.now) {
             self.channel.liveness.expect_answer(env.now, ANSWER_WITHIN + 2 * env.slack);
         }
-        self.channel.probe_every(env, PROBE_EVERY);
         if env.reached(since + REPORT_AFTER + 2 * env.slack) {
             self.outbound.take_unreported(since)
         } else {
