@@ -69,6 +69,18 @@ fn the_old_voters_stay_in_force_until_both_machines_have_the_new_list() {
 }
 
 #[test]
+fn an_idle_node_is_covered_again_just_after_a_change() {
+    let (mut net, _) = on_old_list();
+    net.begin(Fault::DevicesDown);
+    for list in [NEW, OLD, NEW] {
+        net.wait(3 * SECOND / 2);
+        net.world().reconfigure(A, |config| config.witnesses = list.into());
+        net.wait(SECOND / 5);
+        assert!(net.status(A).machine.covered);
+    }
+}
+
+#[test]
 fn a_machine_restored_with_the_old_list_cannot_win_there() {
     let (mut net, pair) = on_old_list();
     let (old_disk, old_config) = (net.back_up(), net.world().config(A).clone());

@@ -236,6 +236,10 @@ impl Active {
         }
         self.review_partner(parts);
         self.follower.iter_mut().for_each(|follower| self.changeover.poll(parts, follower));
+        // There is no cover until the disks name the voters.
+        if parts.port.has_partner() && parts.disk.names(parts.canvass.roll()).is_none() {
+            self.node.iter_mut().for_each(Node::commit_soon);
+        }
         // A partner of a later release may have stored what this one cannot read.
         if self.start_node(parts).is_err() {
             parts.disk.is_unreadable = true;

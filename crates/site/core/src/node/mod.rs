@@ -19,6 +19,8 @@ use crate::{
 };
 
 const TICK: Micros = 200 * MILLISECOND;
+/// Far more exchanges between the stocks and the carrier than one poll needs.
+const MAX_ROUNDS: u32 = 1000;
 const EXPIRE_EVERY: Micros = SECOND;
 
 /// One run of one node. The [crate's page](crate) shows how to drive it.
@@ -204,6 +206,10 @@ impl Node {
         self.stocks.record_doubt(&mut self.env);
     }
 
+    pub(crate) fn commit_soon(&mut self) {
+        self.env.journal.hurry();
+    }
+
     pub(crate) fn take_probed(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.env.probed)
     }
@@ -250,7 +256,13 @@ impl Node {
     /// Runs the layers in turn, until none has more for another.
     fn move_key(&mut self) {
         let Self { env, carrier, stocks, masters, .. } = self;
-        loop {
+        for round in 0.. {
+            // No time passes in here, so no deadline could end a retry that keeps failing at once.
+            debug_assert!(round < MAX_ROUNDS, "the stocks and the carrier never settle");
+            if round == MAX_ROUNDS {
+                env.wake_at(env.now + MILLISECOND);
+                break;
+            }
             for event in carrier.advance(env) {
                 stocks.on_carrier_event(env, carrier, event);
             }
