@@ -80,7 +80,7 @@ Foresight could meet m times the bound for as long as reserves and devices hold,
 | 2,400 s | With the device's backlog in the price | 92% | 93% | 98% | 96% | 91% |
 
 A reserve stays full while its device has key, so the first 300 s of a rush were spent on spreading, at prices that could not tell links apart. Counting the backlog
-would trust a status that devices get wrong, for one point. Steeper prices burn about 6% more key while links are rich, all of it on links that have more than the scarce ones.
+would trust a status that devices get wrong, for one point. Steeper prices burn about 5% more key while links are rich.
 
 The cap is paid for in memory, since a reserve is held there as well as on disk. This is a node with six links of 20 kbit/s, at `7c3bf81` on a busy machine:
 
@@ -91,4 +91,4 @@ The cap is paid for in memory, since a reserve is held there as well as on disk.
 | 3,600 s | 54 MB | 84 MB | 60 MB | 253 to 301 ms |
 
 It is also paid for in spread keys, which begin only once reserves are nearly full. A link that is 78% used gets there in 2.9 hours, not 39 minutes.
-2,400 s is the least that met 90% everywhere but on rings, whose second lanes alone cost more than that allows.
+Of those tried, 2,400 s is the least that met 90% everywhere but on rings, whose second lanes alone cost more than that allows.
