@@ -35,12 +35,15 @@ struct Release {
     wait: Micros,
     /// The time that its key took to make, at the link's rate.
     made_in: Micros,
+    /// The wait was far longer than the one before.
+    was_late: bool,
 }
 
 impl Release {
-    /// A long wait for little key was an outage, or a full pool's own choice.
+    /// A long wait for little key was an outage, or a full pool's own choice. A link that keeps time
+    /// may just be slower than its nominal rate.
     fn gap(self) -> Micros {
-        self.wait.min(2 * self.made_in)
+        self.wait.min(if self.was_late { self.made_in } else { 2 * self.made_in })
     }
 }
 
@@ -71,12 +74,16 @@ impl Cadence {
     }
 
     fn begin_release(&mut self, now: Micros) -> Release {
-        let wait = (now - self.silent_since).max(self.least_wait);
+        let silence = now - self.silent_since;
+        // After a restart only the size of the first burst shows how long it took, unless that is a backlog.
+        let is_unknown = self.last.is_none() && silence >= LEAST_SILENCE;
+        let wait = if is_unknown { Micros::MAX } else { silence.max(self.least_wait) };
+        let was_late = is_unknown || self.period.and(self.last).is_some_and(|last| wait / 3 * 2 > last.wait);
         let faded = |gap: Micros| gap * 9 / 10;
         // An outage is not the device's habit, so it must not raise the bar for the next alarm.
         self.usual_gap = wait.min(self.longest_likely_gap()).max(faded(self.usual_gap));
         self.period = self.last.map(|_| self.period.map_or(0, faded));
-        Release { at: now, wait, made_in: 0 }
+        Release { at: now, wait, made_in: 0, was_late }
     }
 
     pub fn is_overdue(&self, now: Micros) -> bool {
@@ -86,14 +93,19 @@ impl Cadence {
     /// What a device of this rate releases at a time. Until its own period is known, it is taken to be
     /// as slow as the `slowest` in the network.
     pub fn burst(&self, now: Micros, bytes_per_s: u32, slowest: impl FnOnce() -> Micros) -> Burst {
-        let Some(last) = self.last else { return Burst::default() };
-        let period = self.period.unwrap_or_else(|| slowest().max(last.gap()).max(FIRST_PERIOD));
         let made_in = |time: Micros| {
             u32::try_from(time.saturating_mul(bytes_per_s.into()) / SECOND).unwrap_or(u32::MAX)
         };
-        let until_next = (last.at + period).saturating_sub(now);
+        let (since, period) = match self.last {
+            Some(last) => {
+                (last.at, self.period.unwrap_or_else(|| slowest().max(last.gap()).max(FIRST_PERIOD)))
+            }
+            None => (self.silent_since, slowest()),
+        };
+        // Before its first burst, it is on average half way to it.
+        let until_next = (since + period).saturating_sub(now) / if self.last.is_some() { 1 } else { 2 };
         // A burst that is only late is still expected.
-        let is_expected = now < last.at + 2 * period + LATENESS;
+        let is_expected = now < since + 2 * period + LATENESS;
         Burst { bytes: made_in(period), bridge: made_in(until_next).max(is_expected.into()) }
     }
 
@@ -138,6 +150,18 @@ mod tests {
     fn one_early_burst_does_not_make_a_link_look_smooth() {
         let cadence = after_blocks(&[(1, 1000), (101, 100_000), (131, 30_000)]);
         assert_eq!(burst(&cadence, 131).bridge, 90_000);
+    }
+
+    #[test]
+    fn an_outage_does_not_lengthen_the_period() {
+        let cadence = after_blocks(&[(1, 1000), (61, 60_000), (121, 60_000), (241, 60_000)]);
+        assert_eq!(burst(&cadence, 241).bridge, 60_000);
+    }
+
+    #[test]
+    fn after_a_restart_a_burst_is_told_from_a_backlog_by_the_silence_before_it() {
+        assert_eq!(burst(&after_blocks(&[(30, 300_000)]), 30).bridge, 300_000);
+        assert!(burst(&after_blocks(&[(0, 300_000), (2, 2000)]), 2).bridge <= 2000);
     }
 
     #[test]
