@@ -1,7 +1,6 @@
 //! The one home of secret bytes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use subtle::ConstantTimeEq;
 use zeroize::Zeroize;
 
 /// Bytes that are wiped when dropped and never printed.
@@ -72,8 +71,9 @@ pub fn wipe(bytes: &mut [u8]) {
 }
 
 impl PartialEq for Secret {
+    /// In constant time. `subtle` compares a byte at a time, which is too slow for a whole reserve.
     fn eq(&self, other: &Self) -> bool {
-        self.0.ct_eq(&other.0).into()
+        constant_time_eq::constant_time_eq(&self.0, &other.0)
     }
 }
 
