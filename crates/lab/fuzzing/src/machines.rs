@@ -51,6 +51,7 @@ fn local_request() -> IssueRequest {
         key_bytes: 32,
         refuse_single_path: false,
         max_bits_per_s: None,
+        waited: 0,
         retry: None,
     }
 }

@@ -81,6 +81,7 @@ fn issue(shielded: bool) -> IssueRequest {
         key_bytes: 32,
         refuse_single_path,
         max_bits_per_s: None,
+        waited: 0,
         retry: None,
     }
 }

@@ -183,6 +183,8 @@ pub struct IssueRequest {
     pub retry: Option<RetryToken>,
     /// The most that the master may ask for, over all of its pairs.
     pub max_bits_per_s: Option<NonZeroU32>,
+    /// How much of its time has gone, if its machine has had to keep it or pass it on again.
+    pub waited: Micros,
 }
 
 impl IssueRequest {

@@ -16,7 +16,7 @@
 //! let mut node = Node::new(config, Vec::new(), rng, now)?;
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
-//!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None,
+//!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0,
 //! };
 //! node.handle(now, Input::Issue(RequestId(1), request));
 //!

@@ -114,6 +114,7 @@ impl PairState {
                     key_bytes: key_bits / 8,
                     refuse_single_path: false,
                     max_bits_per_s: None,
+                    waited: 0,
                     retry: None,
                 };
                 *self.last_issue.insert(world.call(from, Request::Issue(request), Delivery::Whole))

@@ -185,6 +185,7 @@ fn draw_pair(
         key_bytes,
         refuse_single_path,
         max_bits_per_s: None,
+        waited: 0,
         retry: None,
     };
     let mut other_request = request.clone();

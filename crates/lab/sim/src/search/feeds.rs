@@ -77,6 +77,7 @@ pub(super) fn light_pair(index: usize, ring: &[NodeId], rng: &mut impl Rng) -> H
         key_bytes: 16,
         refuse_single_path: false,
         max_bits_per_s: None,
+        waited: 0,
         retry: None,
     };
     Habits {

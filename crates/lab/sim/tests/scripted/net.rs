@@ -52,6 +52,7 @@ impl Pair {
             key_bytes: 32,
             refuse_single_path: false,
             max_bits_per_s: None,
+            waited: 0,
             retry: None,
         };
         Self { number, node, request }

@@ -219,7 +219,10 @@ impl Active {
         {
             let mut node = Node::new(parts.port.config.clone(), stored, (parts.entropy)(), parts.port.now)?;
             node.inherit(std::mem::take(&mut parts.unissued));
-            parts.calls.unanswered().for_each(|call| node.handle(parts.port.now, call.into_input()));
+            parts
+                .calls
+                .unanswered(parts.port.time())
+                .for_each(|call| node.handle(parts.port.now, call.into_input()));
             self.node = Some(node);
             self.announcement()
                 .into_iter()
@@ -251,7 +254,11 @@ impl Active {
             self.follower.iter_mut().filter(|_| wants_word).for_each(|follower| _ = follower.mark());
         } else if let Some(first) = self.withheld_from.take() {
             let is_withheld = |call: &Call| matches!(call, Call::Issue(id, _) if *id >= first);
-            parts.calls.unanswered().filter(is_withheld).for_each(|call| self.give(parts, call.into_input()));
+            parts
+                .calls
+                .unanswered(parts.port.time())
+                .filter(is_withheld)
+                .for_each(|call| self.give(parts, call.into_input()));
         }
         self.run_node(parts);
         if let Some(node) = &mut self.node {

@@ -8,7 +8,7 @@ use super::api::Action;
 use super::messages::Call;
 use super::port::Port;
 use crate::env::STARVED_SLACK;
-use crate::{Denied, MILLISECOND, Micros, Output, Refusal, RequestId, Served};
+use crate::{Denied, IssueRequest, MILLISECOND, Micros, Output, Refusal, RequestId, Served};
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
 const DEADLINE: Micros = 192 * MILLISECOND;
@@ -28,8 +28,12 @@ impl Calls {
         }
     }
 
-    pub fn unanswered(&self) -> impl Iterator<Item = Call> {
-        self.unanswered.values().map(|(_, call)| call.clone())
+    /// For a node that has yet to get them. It spends no key on one that this machine has refused by then.
+    pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = Call> {
+        self.unanswered.values().map(move |(came, call)| match call.clone() {
+            Call::Issue(id, request) => Call::Issue(id, IssueRequest { waited: now - came, ..request }),
+            other => other,
+        })
     }
 
     /// Returns what the node must be told if the keys have come too late for the caller.

@@ -71,7 +71,7 @@ impl Following {
             batch: Batch::default(),
             copy: None,
             unsynced: VecDeque::from([(parts.disk.written(), 0)]),
-            calls: parts.calls.unanswered().collect(),
+            calls: parts.calls.unanswered(parts.port.time()).collect(),
         }
     }
 

@@ -17,7 +17,8 @@ pub(crate) struct Masters {
 
 impl Masters {
     pub fn submit(&mut self, now: Micros, id: RequestId, request: IssueRequest) {
-        self.arrived.push(Order { id, request, deadline: now + REQUEST_DEADLINE });
+        let deadline = now + REQUEST_DEADLINE.saturating_sub(request.waited);
+        self.arrived.push(Order { id, request, arrived: now, deadline });
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {

@@ -3,7 +3,7 @@
 use super::forwarding::Seeker;
 use super::ledger::{Ledger, ReadyKey};
 use crate::carrier::Carrier;
-use crate::env::{Env, REQUEST_DEADLINE};
+use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::serials::{Lender, Serials};
@@ -13,13 +13,8 @@ use crate::{IssueRequest, KeyId, Micros, Refusal, RequestId, Served};
 pub(crate) struct Order {
     pub id: RequestId,
     pub request: IssueRequest,
+    pub arrived: Micros,
     pub deadline: Micros,
-}
-
-impl Order {
-    pub(super) fn arrived(&self) -> Micros {
-        self.deadline - REQUEST_DEADLINE
-    }
 }
 
 /// How an order ended. Each gets exactly one.

@@ -25,7 +25,7 @@ impl Stocks {
         if !pairs.exceeds_quota(env, &order.request) {
             Quota::HasRoom
         } else if stock.destination != stock.source
-            && self.table.activate(env, stock).recount(env, order.arrived())
+            && self.table.activate(env, stock).recount(env, order.arrived)
         {
             Quota::Recounting
         } else {

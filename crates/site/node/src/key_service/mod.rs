@@ -156,6 +156,7 @@ impl KeyService {
                 refuse_single_path: own.refuse_single_path || other.refuse_single_path || would_be_misled,
                 retry,
                 max_bits_per_s: config.directory.max_bits_per_s(own),
+                waited: 0,
             }),
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
             Ask::Collect(ids)

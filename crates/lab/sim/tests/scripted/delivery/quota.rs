@@ -108,6 +108,17 @@ fn keys_whose_reply_was_never_written_are_erased_unless_a_retry_may_want_them() 
     }
 }
 
+#[test]
+fn a_call_that_has_waited_at_its_machine_gets_only_the_rest_of_its_time() {
+    let mut net = with_quota(10);
+    let late = to_slave(0, B, 10).with(|request| request.waited = 180 * MILLISECOND);
+    let slow = net.begin(Fault::SlowDisk { node: B, sync_time: 50 * MILLISECOND });
+    assert_eq!(refusal(&net.ask(&late)), Some(Refusal::CatchingUp));
+    net.end(slow);
+    net.wait(SECOND);
+    assert_eq!(net.status(A).counters.keys_issued, 0);
+}
+
 /// The standby passes a call on and stops. The node issues the keys, and no master ever sees them.
 #[test]
 fn calls_through_a_standby_that_stalls_do_not_lock_their_pair_out() {

@@ -54,7 +54,7 @@ impl Source {
                     None
                 }
                 Err(Refusal::PeerUnreachable) if is_unprovided => {
-                    explain_no_path(cx.env, &mut shared.channel, order.arrived())
+                    explain_no_path(cx.env, &mut shared.channel, order.arrived)
                 }
                 Err(refusal) if is_unprovided => Some(refusal),
                 _ => None,

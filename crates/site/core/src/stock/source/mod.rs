@@ -244,7 +244,10 @@ impl Source {
             };
             let refusal = if env.slack >= STARVED_SLACK || env.journal.is_stalled(env.now) {
                 Refusal::Overloaded
-            } else if shared.channel.liveness.last_sign() <= order.arrived() {
+            } else if order.request.waited > 0 {
+                // It has had too little time here to show what is wrong.
+                Refusal::CatchingUp
+            } else if shared.channel.liveness.last_sign() <= order.arrived {
                 shared.channel.liveness.suspect(env.now);
                 Refusal::PeerUnreachable
             } else if !has_serials(common, shared) {
@@ -273,7 +276,7 @@ impl Source {
 
     /// Asks again for whatever a waiting request lacks, and of a suspect whether it is back.
     fn nudge(&self, env: &mut Env, channel: &mut Channel) {
-        match self.waiting.iter().map(|(order, _)| order.arrived()).min() {
+        match self.waiting.iter().map(|(order, _)| order.arrived).min() {
             Some(arrived) if env.reached(arrived + NUDGE) => {
                 let next = channel.probe_every(env, NUDGE);
                 env.wake_at(next);
