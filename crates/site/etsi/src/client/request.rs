@@ -35,6 +35,10 @@ impl Request {
         Self::new(Method::POST, path, body)
     }
 
+    pub(super) fn is_enc_keys(&self) -> bool {
+        self.path.rsplit('/').next().is_some_and(|last| last.starts_with("enc_keys"))
+    }
+
     pub fn status(slave: &str) -> Self {
         Self::call(Method::GET, slave, "status", String::new())
     }

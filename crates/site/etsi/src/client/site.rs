@@ -11,7 +11,7 @@ use keybraid_types::Refusal;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::{ClientError, Connection, DIAL_LIMIT, Endpoint, Reply, Request};
+use super::{ClientError, Connection, Endpoint, Reply, Request};
 
 /// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
 const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
@@ -23,6 +23,8 @@ const SLOWNESS_LASTS: Duration = Duration::from_secs(2);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(500);
 /// For the same reason, `overloaded` is put to the other machine only this often.
 const DOUBT_OVERLOAD_EVERY: Duration = Duration::from_secs(10);
+/// After this, a new connection is the quicker way to a machine that has lost power and come back.
+const FINISH_WITHIN: Duration = Duration::from_secs(1);
 const REDIAL_SPARE_EVERY: Duration = Duration::from_secs(1);
 
 type Outcome = Result<Reply, ClientError>;
@@ -103,7 +105,7 @@ impl Site {
 
     /// Any status is an `Ok`, as in [`Connection::send`].
     pub async fn send(&mut self, request: &Request) -> Outcome {
-        Tidy(self).0.ask_best(request).await
+        Tidy { site: self, request }.site.ask_best(request).await
     }
 
     async fn ask_best(&mut self, request: &Request) -> Outcome {
@@ -143,13 +145,20 @@ impl Site {
     }
 }
 
-/// Closes the connections that a call leaves unusable, also if it is abandoned.
-struct Tidy<'a>(&'a mut Site);
+/// Sees to the connections that a call leaves waiting or unusable, also if it is abandoned.
+struct Tidy<'a> {
+    site: &'a mut Site,
+    request: &'a Request,
+}
 
 impl Drop for Tidy<'_> {
     fn drop(&mut self) {
-        self.0.first.close_if_spoilt();
-        self.0.second.iter_mut().for_each(|second| second.close_if_spoilt());
+        for machine in [&mut self.site.first].into_iter().chain(self.site.second.as_deref_mut()) {
+            if self.request.is_enc_keys() {
+                machine.let_call_finish();
+            }
+            machine.close_if_spoilt();
+        }
     }
 }
 
@@ -226,12 +235,20 @@ impl Machine {
     }
 
     /// Saves a busy machine the handshake that would follow a close. Reusing the connection says that its
-    /// reply was read, so call this only once the other machine has given the key.
+    /// reply was read, which a slave may say only once the other machine has given it the key.
     fn let_call_finish(&mut self) {
-        if let Some(mut connection) = self.open.take_if(|open| open.owes_reply) {
-            self.opening = Some(tokio::spawn(async move {
-                timeout(DIAL_LIMIT, connection.read_reply()).await??;
-                Ok(connection)
+        if let Some(mut connection) = self.open.take_if(|open| open.owes_reply)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let endpoint = self.endpoint.clone();
+            self.opening = Some(runtime.spawn(async move {
+                if matches!(timeout(FINISH_WITHIN, connection.read_reply()).await, Ok(Ok(_)))
+                    && connection.is_reusable()
+                {
+                    return Ok(connection);
+                }
+                drop(connection);
+                endpoint.connect().await
             }));
         }
     }
@@ -256,7 +273,7 @@ impl Machine {
 
     async fn send(&mut self, request: &Request) -> Outcome {
         self.collect_dial();
-        let mut is_kept = self.open.is_some();
+        let mut is_kept = self.open.is_some() || self.opening.is_some();
         loop {
             self.connect().await?;
             match self.open.as_mut().expect("just connected").send(request).await {
