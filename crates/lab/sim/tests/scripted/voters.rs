@@ -72,12 +72,11 @@ fn the_old_voters_stay_in_force_until_both_machines_have_the_new_list() {
 fn an_idle_node_is_covered_again_just_after_a_change() {
     let (mut net, _) = on_old_list();
     net.begin(Fault::DevicesDown);
-    for list in [NEW, OLD, NEW] {
-        net.wait(3 * SECOND / 2);
-        net.world().reconfigure(A, |config| config.witnesses = list.into());
-        net.wait(SECOND / 5);
-        assert!(net.status(A).machine.covered);
-    }
+    net.wait(3 * SECOND / 2);
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.wait(SECOND / 50);
+    net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+    net.within(SECOND, |net| role(net, A, Side::Second) == Role::Active);
 }
 
 #[test]
