@@ -55,14 +55,15 @@ impl Disk {
         self.records.as_ref()
     }
 
-    /// The records for a node to start from, once all of them are durable.
-    pub fn for_node(&mut self, keep: bool) -> Option<Vec<(RecordKey, Secret)>> {
-        if self.durable < self.written {
+    /// The records for a node to start from, once all of them are durable. Those that are kept are
+    /// copied one at a time, since a takeover waits for all the memory that it touches.
+    pub fn for_node(&mut self, keep: bool) -> Option<impl Iterator<Item = (RecordKey, Secret)>> {
+        if self.durable < self.written || self.records.is_none() {
             return None;
         }
-        let mut records = if keep { self.records.clone() } else { self.records.take() }?;
-        records.remove(&Record::Position.key());
-        Some(Vec::from_iter(records))
+        let (taken, position) = (self.records.take_if(|_| !keep), Record::Position.key());
+        let kept = self.records.iter().flatten().map(|(key, value)| (key.clone(), value.clone()));
+        Some(kept.chain(taken.into_iter().flatten()).filter(move |(key, _)| *key != position))
     }
 
     /// Whether its node has, or ever had, two machines.

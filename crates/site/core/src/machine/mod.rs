@@ -101,7 +101,7 @@ impl Machine {
             State::Active(active.into())
         } else {
             // A damaged record must show now, and not in a takeover.
-            let stored = parts.disk.for_node(true).unwrap_or_default();
+            let stored = parts.disk.for_node(true).into_iter().flatten();
             Node::new(parts.port.config.clone(), stored, (parts.entropy)(), now)?;
             State::Waiting(waiting)
         };

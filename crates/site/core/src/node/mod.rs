@@ -42,7 +42,7 @@ impl Node {
     /// Starts from every record in the store. `rng` supplies end-to-end key.
     pub fn new(
         config: Config,
-        stored: Vec<(RecordKey, Secret)>,
+        stored: impl IntoIterator<Item = (RecordKey, Secret)>,
         rng: Box<dyn rand::CryptoRng + Send>,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
