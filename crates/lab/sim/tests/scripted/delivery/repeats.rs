@@ -185,3 +185,41 @@ fn a_key_that_was_sought_elsewhere_leaves_both_disks_once_its_slave_has_it_at_th
     net.collect(&pair, &keys).unwrap();
     net.within(5 * SECOND, |net| is_erased(net, &keys));
 }
+
+/// As when the slave has asked both machines. The world gives no evidence that late, so this drives a node itself.
+#[test]
+fn evidence_counts_although_a_second_reply_is_on_its_way() {
+    use keybraid_core::*;
+    use rand::SeedableRng;
+
+    let (topology, moves, limits) = Default::default();
+    let config = Config { id: A, topology, moves, witnesses: vec![], limits };
+    let (rng, mut now) = (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), Now { micros: 0, unix_ms: 0 });
+    let mut node = Node::new(config, Vec::new(), rng, now).unwrap();
+    let mut give = |input| {
+        let (mut outputs, mut reply) = (Vec::new(), None);
+        node.handle(now, input);
+        for _ in 0..100 {
+            now.micros += MILLISECOND;
+            node.poll(now, &mut outputs);
+            for output in outputs.drain(..) {
+                match output {
+                    Output::Commit(_) => node.handle(now, Input::Synced),
+                    Output::Reply(_, answer) => reply = Some(answer),
+                    _ => {}
+                }
+            }
+        }
+        reply
+    };
+    let request = Pair::new(0, A, A).request;
+    let ids = vec![give(Input::Issue(RequestId(0), request.clone())).unwrap().unwrap().keys[0].0];
+    let collect =
+        CollectRequest { master: request.master, slave: request.slave, ids: ids.clone(), retry: None };
+    for (number, progress) in [(1, Progress::Written), (2, Progress::Read)] {
+        assert!(give(Input::Collect(RequestId(number), collect.clone())).unwrap().is_ok());
+        give(Input::Replied { ids: ids.clone(), progress });
+    }
+    give(Input::Replied { ids, progress: Progress::Unsent });
+    assert_eq!(give(Input::Collect(RequestId(3), collect)).unwrap().unwrap_err(), Denied::NotFound);
+}

@@ -66,6 +66,10 @@ impl Ledger {
                     *state = State::Read(reply)
                 }
                 (Progress::Read, State::Written(_)) => self.finish(env, stock, untagged, Ending::Collected),
+                // As when the slave has asked both machines.
+                (Progress::Read, State::Sending(reply)) if stored.is_handed_over && reply.token.is_none() => {
+                    self.finish(env, stock, untagged, Ending::Collected)
+                }
                 (Progress::Written, State::Sending(_)) if planted::has(Bug::TakeWrittenAsRead) => {
                     self.finish(env, stock, untagged, Ending::Collected)
                 }
