@@ -171,6 +171,13 @@ impl Channel {
         }
     }
 
+    /// Messages now reach another process or connection, which has had no probe, however recent the last was.
+    pub fn on_connected(&mut self, env: &mut Env) {
+        self.next_hello = 0;
+        self.with_stream(|stream| stream.next_probe = 0);
+        self.probe(env);
+    }
+
     /// Probes unless the last probe was within `spacing`. Returns when it would do so again.
     pub fn probe_every(&mut self, env: &mut Env, spacing: Micros) -> Micros {
         if env.now >= self.last_probe + spacing {

@@ -27,7 +27,7 @@ pub(super) struct Stream {
     /// Since when this end has owed an acknowledgement, and has waited for one.
     owing_since: Option<Micros>,
     waiting_since: Option<Micros>,
-    next_probe: Micros,
+    pub next_probe: Micros,
     probe: bool,
     send_now: bool,
 }

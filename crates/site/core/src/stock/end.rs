@@ -115,7 +115,7 @@ impl End {
     /// Returns whether there is anything to send.
     pub fn on_connection(&mut self, env: &mut Env, is_open: bool) -> bool {
         if is_open {
-            self.shared.channel.probe(env);
+            self.shared.channel.on_connected(env);
         } else {
             self.shared.channel.liveness.on_disconnected(env.now);
         }

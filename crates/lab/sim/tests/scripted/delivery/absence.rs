@@ -1,4 +1,4 @@
-//! When a node may say that it has no such key.
+//! A node that lacks a key: when it may say so, and how soon it has it again.
 
 use keybraid_core::{CollectRequest, Denied, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
@@ -34,4 +34,19 @@ fn old_packets_that_are_read_after_a_pause_are_no_word_from_the_source() {
 
     net.end(source_is_down);
     [keys, waiting].iter().for_each(|keys| _ = net.collect_within(5 * SECOND, &pair, keys));
+}
+
+/// Until then it has one copy. Its peer is told of the connection before a node runs there, and again just after.
+#[test]
+fn a_node_whose_two_machines_have_lost_their_disks_has_its_keys_back_at_once() {
+    for node in [A, B] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.world().add_standby(node);
+        net.wait(2 * SECOND);
+        let keys = net.ask(&pair).unwrap();
+        let down = net.kill(node, DiskFate::Empty);
+        net.wait(SECOND / 2);
+        net.end(down);
+        net.within(SECOND / 2, |net| net.disk_holds(node, keys.keys[0].1.expose()));
+    }
 }

@@ -52,8 +52,10 @@ impl Link {
     }
 
     pub fn on_connection(&mut self, env: &mut Env, open: bool) {
-        // Only a first failure probes, or each refused dial would cause the next at once.
-        if open || self.channel.liveness.on_disconnected(env.now) {
+        if open {
+            self.channel.on_connected(env);
+        } else if self.channel.liveness.on_disconnected(env.now) {
+            // Only a first failure probes, or each refused dial would cause the next at once.
             self.channel.probe(env);
         }
     }
