@@ -29,6 +29,14 @@ const FAR_NODES: usize = 16;
 const ENDLESS_NODES: usize = 64;
 const MAX_UNBOOKED_BYTES: u32 = 256;
 const UNBOOKED_RICH_SECONDS: u32 = 4;
+/// A node that has just started has its links back within this long, and is routed to meanwhile.
+const SETTLING: Micros = 150 * MILLISECOND;
+
+/// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
+pub(super) fn is_settling(env: &Env, channel: &Channel) -> bool {
+    let appeared = channel.liveness.appeared().filter(|_| channel.is_open());
+    env.now < appeared.unwrap_or(env.started_at) + SETTLING
+}
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -228,7 +236,7 @@ impl Shipping {
         let is_first = shipment.contents.is_first;
         let is_hurried = is_first && is_rich && shipment.longest_lane() >= FAR_NODES && self.is_empty();
         // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
-        let may_skip = self.recently_stalled(env.now).next().is_none();
+        let may_skip = self.recently_stalled(env.now).next().is_none() && !is_settling(env, channel);
         for (ticket, Lane { path, bytes, claim, booked, .. }) in shipment.tickets().zip(&mut shipment.lanes) {
             carrier.expect_load(path, *bytes, env.now);
             let is_endless = path.len() >= ENDLESS_NODES && (is_first || *claim == Claim::Essential);

@@ -9,6 +9,7 @@ use crate::channel::Channel;
 use crate::env::Env;
 use crate::stock::context::{Context, Order};
 use crate::stock::shared::Shared;
+use crate::stock::shipping::is_settling;
 use crate::{MILLISECOND, Micros, Refusal, SECOND};
 
 /// The most keys that are bound ahead, and the most in one message.
@@ -24,8 +25,6 @@ const MAX_NEED_BYTES: u32 = 1 << 30;
 const JUST_HEARD: Micros = 200 * MILLISECOND;
 /// Otherwise it is asked, and gets this long to answer.
 const ANSWER_WITHIN: Micros = 40 * MILLISECOND;
-/// A node that has just started has its links back within this long, and is routed to meanwhile.
-const SETTLING: Micros = 150 * MILLISECOND;
 const ROUTE_AGAIN_AFTER: Micros = 2 * MILLISECOND;
 
 impl Source {
@@ -183,12 +182,6 @@ impl Source {
         };
         self.waiting.iter().map(provide).collect()
     }
-}
-
-/// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
-pub(super) fn is_settling(env: &Env, channel: &Channel) -> bool {
-    let appeared = channel.liveness.appeared().filter(|_| channel.is_open());
-    env.now < appeared.unwrap_or(env.started_at) + SETTLING
 }
 
 /// Why a request that came at `arrived` must be refused, now that routing has found no path. A

@@ -17,6 +17,7 @@ use super::context::{Common, Context, Order};
 use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};
 use super::shared::Shared;
+use super::shipping::is_settling;
 use super::shipping::{Purpose, Shipment};
 use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
@@ -168,7 +169,7 @@ impl Source {
         self.refuse_overdue(cx.env, cx.common, shared);
         self.is_rescuing = shared.channel.is_open()
             && shared.channel.may_be_forgotten()
-            && binding::is_settling(cx.env, &shared.channel);
+            && is_settling(cx.env, &shared.channel);
         if self.is_rescuing {
             cx.env.wake_at(now + RESCUE_AGAIN_AFTER);
         }
