@@ -224,6 +224,7 @@ impl Active {
                 .unanswered(parts.port.time())
                 .for_each(|call| node.handle(parts.port.now, call.into_input()));
             self.node = Some(node);
+            parts.directory.renew_trust(parts.port.time());
             self.announcement()
                 .into_iter()
                 .for_each(|here| parts.directory.tell_connected(&mut parts.port, here));
@@ -262,7 +263,7 @@ impl Active {
         }
         self.run_node(parts);
         if let Some(node) = &mut self.node {
-            parts.reach.doubt(&mut parts.port, node.take_probed());
+            parts.reach.doubt(&mut parts.port, &parts.directory, node.take_probed());
         }
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
         let is_covered = self.is_covered(parts);

@@ -20,6 +20,7 @@ const TAKEOVER_TIME: Micros = 150 * MILLISECOND;
 const TRUSTED_FOR: Micros = 4 * SECOND;
 /// For this long after two processes were heard, the newest connection may be the wrong one's.
 const CONTEST_LASTS: Micros = 5 * SECOND;
+const SETTLING: Micros = 500 * MILLISECOND;
 const LINES_KEPT: usize = 6;
 
 #[derive(Clone, Copy)]
@@ -33,6 +34,8 @@ struct Peer {
     holder: Option<Process>,
     /// Until then, messages go only to the holder's machine.
     trusted_until: Micros,
+    /// When it took the place of another.
+    held_since: Micros,
     /// Who has spoken on each connection, newest first.
     lines: Vec<Process>,
     /// An earlier incarnation that has spoken, and when the holder must have answered by.
@@ -49,6 +52,8 @@ pub(super) struct Directory {
     connected: BTreeSet<MachineId>,
     /// The peers that have a timer running.
     watched: BTreeSet<NodeId>,
+    /// When this machine last started its node.
+    started_at: Micros,
 }
 
 impl Directory {
@@ -78,6 +83,22 @@ impl Directory {
 
     pub fn tell(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
         self.send(port, to, Packet::Machine(message).encode());
+    }
+
+    /// Call as the node starts. A standby hears little, but a successor would have announced itself on any
+    /// open connection. So the busiest moment need not send everything twice.
+    pub fn renew_trust(&mut self, now: Micros) {
+        for peer in self.peers.values_mut() {
+            if peer.holder.is_some_and(|holder| self.connected.contains(&holder.line.machine.partner())) {
+                peer.trusted_until = now + SETTLING;
+            }
+        }
+        self.started_at = now;
+    }
+
+    /// Whether either node has only just started. It is then slow, which says nothing of the network.
+    pub fn is_settling(&self, now: Micros, node: NodeId) -> bool {
+        now < self.peers.get(&node).map_or(0, |peer| peer.held_since).max(self.started_at) + SETTLING
     }
 
     pub fn holder(&self, node: NodeId) -> MachineId {
@@ -220,6 +241,9 @@ impl Peer {
         let last = self.holder.replace(sender);
         (self.trusted_until, self.unreachable_at) = (port.time() + TRUSTED_FOR, None);
         let displaced = last.filter(|last| last.incarnation != sender.incarnation);
+        if last.is_none() || displaced.is_some() {
+            self.held_since = port.time();
+        }
         let rival = self.rival.take().map(|(rival, _)| rival);
         for loser in displaced.into_iter().chain(rival).filter(|loser| loser.line != sender.line) {
             let by = sender.line.machine.side;

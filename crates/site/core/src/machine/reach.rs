@@ -15,6 +15,7 @@ use crate::{MILLISECOND, Micros, NodeId};
 
 /// Repeats make TCP resend a lost segment at once, so that only a broken path stays silent.
 const PING_EVERY: Micros = 10 * MILLISECOND;
+const DOUBT_AFTER: Micros = 20 * MILLISECOND;
 pub(super) const ANSWER_WITHIN: Micros = 30 * MILLISECOND;
 /// A machine that has missed answers lets a living partner claim first, for this long after it asked.
 const YIELD_FOR: Micros = 110 * MILLISECOND;
@@ -60,11 +61,15 @@ pub(super) struct Reach {
 impl Reach {
     /// Call on every poll. It may be the other node's active machine that is losing its peers, which
     /// it cannot know while it has nothing to ask them. So its standby is pinged too.
-    pub fn doubt(&mut self, port: &mut Port, probed: BTreeSet<NodeId>) {
+    pub fn doubt(&mut self, port: &mut Port, directory: &Directory, probed: BTreeSet<NodeId>) {
         probed.into_iter().for_each(|node| _ = self.doubted.entry(node).or_insert(port.time()));
-        let overdue =
-            self.doubted.extract_if(.., |_, since| port.reached(*since + port.patience(PING_EVERY)));
+        let overdue = self
+            .doubted
+            .extract_if(.., |_, since| port.has_waited_until(*since + port.patience(DOUBT_AFTER)));
         for (node, _) in Vec::from_iter(overdue) {
+            if directory.is_settling(port.time(), node) {
+                continue;
+            }
             self.suspect(port, node);
             let first = MachineId::first(node);
             if port.is_paired(node) {
@@ -108,6 +113,9 @@ impl Reach {
                 return false;
             }
             Purpose::Compare { is_wide, theirs: Some((at, theirs)) } if port.has_waited_until(*at) => {
+                // A peer that has itself handed over no longer matters.
+                let matters = |machine: &MachineId| directory.holder(machine.node) == *machine;
+                [&mut *silent, &mut *theirs].into_iter().for_each(|machines| machines.retain(matters));
                 let is_outdone = theirs.len() < silent.len() && theirs.is_subset(silent);
                 if *is_wide || !is_outdone {
                     (*purpose, self.rest_until) = (Purpose::Done, port.time() + REST);
@@ -134,10 +142,11 @@ impl Reach {
     }
 
     pub fn on_report(&mut self, port: &Port, nonce: u64, missed: BTreeSet<MachineId>) {
-        if let Purpose::Compare { theirs, .. } = &mut self.call.purpose
+        if let Purpose::Compare { is_wide, theirs } = &mut self.call.purpose
             && nonce == self.call.nonce
         {
-            let at = (self.call.began + ANSWER_WITHIN).max(port.time() + port.patience(ANSWER_WITHIN / 2));
+            let earliest = if *is_wide { self.call.began + ANSWER_WITHIN } else { 0 };
+            let at = earliest.max(port.time() + port.patience(ANSWER_WITHIN / 2));
             *theirs = Some((at, missed));
         }
     }

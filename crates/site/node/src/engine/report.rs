@@ -37,7 +37,7 @@ impl Engine {
                 .first_to_expire(&config.credentials.identity)
                 .not_after_unix_s,
             expiring: Vec::new(),
-            unconnected: self.peers.unconnected(status.machine.role),
+            unconnected: self.peers.unconnected(),
             status,
             names: mentioned.into_iter().map(|node| (node, config.name(node).into())).collect(),
             enc_waits: self.calls.enc_waits.clone(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keybraid_core::{MachineId, NodeId, Role, Side};
+use keybraid_core::{MachineId, NodeId, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +22,8 @@ const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
 
 pub async fn connect_ahead(config: Current, mut role: watch::Receiver<Role>, events: PeerEvents) {
     loop {
-        let wanted = wanted(&config.borrow(), *role.borrow_and_update());
+        let wanted = wanted(&config.borrow());
+        role.mark_unchanged();
         for peer in wanted {
             sleep(BETWEEN_NODES).await;
             let _ = events.send(PeerEvent::Wanted(peer)).await;
@@ -34,15 +35,14 @@ pub async fn connect_ahead(config: Current, mut role: watch::Receiver<Role>, eve
     }
 }
 
-/// Those that a takeover needs come first: the node's own, its witnesses' and its neighbours'.
-pub(super) fn wanted(config: &Loaded, role: Role) -> Vec<MachineId> {
+/// Those that a takeover needs most come first: the node's own, its witnesses' and its neighbours'. Distant
+/// standbys are wanted too, or a takeover at every site would begin with a handshake between each two.
+pub(super) fn wanted(config: &Loaded) -> Vec<MachineId> {
     let (core, mut seen) = (&config.core, BTreeSet::new());
     let neighbours = core.topology.neighbours(core.id).iter().map(|(node, _)| *node);
     let near = [core.id].into_iter().chain(core.witnesses.iter().copied()).chain(neighbours);
     let near = near.flat_map(|node| config.other_machines(node));
     let far = others(core.id, core.topology.node_slots()).flat_map(|node| config.other_machines(node));
-    // Two distant standbys have nothing to say to each other. One that becomes active dials the other.
-    let far = far.filter(|machine| role == Role::Active || machine.side == Side::First);
     near.chain(far).filter(|machine| seen.insert(*machine)).collect()
 }
 

@@ -10,7 +10,7 @@ mod names;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use keybraid_core::{Event, Line, MachineId, Role};
+use keybraid_core::{Event, Line, MachineId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -89,10 +89,10 @@ impl Peers {
     }
 
     /// The machines that this one connects to ahead of need, and has no connection to.
-    pub fn unconnected(&self, role: Role) -> Vec<MachineId> {
+    pub fn unconnected(&self) -> Vec<MachineId> {
         let is_unconnected =
             |id: &MachineId| self.peers.get(id).is_none_or(|peer| peer.connections.is_empty());
-        ahead::wanted(&self.config.borrow(), role).into_iter().filter(is_unconnected).collect()
+        ahead::wanted(&self.config.borrow()).into_iter().filter(is_unconnected).collect()
     }
 
     /// On the connection with this serial number, if that is still open.
