@@ -13,7 +13,7 @@
 //! let (topology, moves, limits) = Default::default();
 //! let config = Config { id, topology, moves, witnesses: vec![], limits };
 //! let rng = Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random()));
-//! let mut node = Node::new(config, Vec::new(), rng, now)?;
+//! let mut node = Node::new(config, Vec::<(RecordKey, Secret)>::new(), rng, now)?;
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
 //!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0,

@@ -1,6 +1,7 @@
 //! This machine's disk: one commit at a time, and a copy in memory for whoever starts from it next.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::api::Action;
 use super::messages::Position;
@@ -11,7 +12,8 @@ use crate::journal::{self, Record};
 use crate::wire::Incarnation;
 use crate::{Batch, DamagedRecord, Micros, NodeId, Output, RecordKey, Secret};
 
-pub(super) type Records = BTreeMap<RecordKey, Secret>;
+/// Shared with the node that starts from them, so that a takeover need not copy the reserves.
+pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
 
 #[derive(Default)]
 pub(super) struct Disk {
@@ -38,7 +40,7 @@ impl Disk {
         stored: Vec<(RecordKey, Secret)>,
         witnesses: &[NodeId],
     ) -> Result<(Self, Roll), DamagedRecord> {
-        let (records, key) = (Records::from_iter(stored), Record::Position.key());
+        let (records, key) = (records_of(stored), Record::Position.key());
         let (position, voters) = match records.get(&key) {
             Some(value) => journal::decode(value.expose()).ok_or(DamagedRecord(key))?,
             None => (
@@ -55,9 +57,8 @@ impl Disk {
         self.records.as_ref()
     }
 
-    /// The records for a node to start from, once all of them are durable. Those that are kept are
-    /// copied one at a time, since a takeover waits for all the memory that it touches.
-    pub fn for_node(&mut self, keep: bool) -> Option<impl Iterator<Item = (RecordKey, Secret)>> {
+    /// The records for a node to start from, once all of them are durable.
+    pub fn for_node(&mut self, keep: bool) -> Option<impl Iterator<Item = (RecordKey, Arc<Secret>)>> {
         if self.durable < self.written || self.records.is_none() {
             return None;
         }
@@ -117,8 +118,8 @@ impl Disk {
                 None => batch.writes.push((key.clone(), None)),
             }
         }
-        batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(value))));
-        batch.writes.extend(position.map(|position| (key, Some(position))));
+        batch.writes.extend(copy.into_iter().map(|(key, value)| (key, Some(Arc::unwrap_or_clone(value)))));
+        batch.writes.extend(position.map(|position| (key, Some(Arc::unwrap_or_clone(position)))));
         (self.position, self.voters) = (Position::default(), None);
         self.write(batch)
     }
@@ -140,7 +141,7 @@ impl Disk {
     }
 
     pub fn on_loaded(&mut self, stored: Vec<(RecordKey, Secret)>) {
-        let mut records = Records::from_iter(stored);
+        let mut records = records_of(stored);
         apply(&mut records, self.queued.writes.iter().cloned());
         (self.records, self.loading) = (Some(records), false);
     }
@@ -164,10 +165,14 @@ impl Disk {
     }
 }
 
+fn records_of(stored: Vec<(RecordKey, Secret)>) -> Records {
+    stored.into_iter().map(|(key, value)| (key, Arc::new(value))).collect()
+}
+
 pub(super) fn apply(records: &mut Records, writes: impl IntoIterator<Item = (RecordKey, Option<Secret>)>) {
     for (key, value) in writes {
         match value {
-            Some(value) => records.insert(key, value),
+            Some(value) => records.insert(key, Arc::new(value)),
             None => records.remove(&key),
         };
     }

@@ -167,7 +167,7 @@ impl Follower {
     fn copy_part(&mut self, port: &mut Port, records: &Records, after: Bound<RecordKey>) {
         let mut bytes = 0;
         for (key, value) in records.range((after, Bound::Unbounded)) {
-            self.push(port, Order::Write(key.clone(), Some(value.clone())));
+            self.push(port, Order::Write(key.clone(), Some(Secret::clone(value))));
             bytes += key.len() + value.len();
             if bytes >= COPY_PART_BYTES {
                 self.copying = Some(Copying { after: Bound::Excluded(key.clone()), last_part: self.mark() });

@@ -1,14 +1,16 @@
 //! Gives each stored record to the part of the node that wrote it.
 
+use std::sync::Arc;
+
 use super::Node;
-use crate::NodeId;
 use crate::journal::{self, Record};
 use crate::wire::ChannelId;
+use crate::{NodeId, Secret};
 
 impl Node {
     /// Returns `None` if the record is damaged.
-    pub(super) fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
-        let env = &mut self.env;
+    pub(super) fn load(&mut self, record: Record, stored: Arc<Secret>) -> Option<()> {
+        let (env, value) = (&mut self.env, stored.expose());
         match record {
             Record::OwnNote => self.witnesses.load(self.stocks.serials(), journal::decode(value)?),
             Record::WitnessNote(node) => self.notes_for_others.load(node, journal::decode(value)?),
@@ -19,7 +21,7 @@ impl Node {
             | Record::Reserve(ChannelId::Link(ends), _)
             | Record::Frozen(ChannelId::Link(ends)) => {
                 let peer = if ends.leader == env.me() { ends.follower } else { ends.leader };
-                self.load_into_link(peer, record, value)?;
+                self.load_into_link(peer, record, stored)?;
             }
             Record::Secrets(_)
             | Record::Reserve(..)
@@ -33,7 +35,7 @@ impl Node {
         Some(())
     }
 
-    fn load_into_link(&mut self, peer: NodeId, record: Record, value: &[u8]) -> Option<()> {
+    fn load_into_link(&mut self, peer: NodeId, record: Record, value: Arc<Secret>) -> Option<()> {
         match self.carrier.link(peer) {
             Some(link) => link.load(record, value)?,
             // The link was retired while this node was down.

@@ -4,6 +4,7 @@ mod load;
 mod packets;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use crate::carrier::Carrier;
 use crate::env::Env;
@@ -42,7 +43,7 @@ impl Node {
     /// Starts from every record in the store. `rng` supplies end-to-end key.
     pub fn new(
         config: Config,
-        stored: impl IntoIterator<Item = (RecordKey, Secret)>,
+        stored: impl IntoIterator<Item = (RecordKey, impl Into<Arc<Secret>>)>,
         rng: Box<dyn rand::CryptoRng + Send>,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
@@ -61,7 +62,7 @@ impl Node {
         };
         for (key, value) in stored {
             journal::decode(&key)
-                .and_then(|record| node.load(record, value.expose()))
+                .and_then(|record| node.load(record, value.into()))
                 .ok_or(DamagedRecord(key))?;
         }
         node.stocks.follow_moves(&node.env, &node.env.config.moves);

@@ -10,12 +10,14 @@ mod reserve;
 mod working;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use reserve::{Reserve, Shelved};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use working::WorkingPool;
 
+use crate::Secret;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
@@ -82,10 +84,15 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
         match record {
-            Record::Reserve(_, span) => self.reserve.load(span, journal::decode(value)?),
+            Record::Reserve(_, span) => self.load_piece(span, Arc::new(Secret::copy_of(value))),
             Record::Frozen(_) => journal::decode(value).map(|spans| self.reserve.load_list(spans)),
             _ => None,
         }
+    }
+
+    /// The same for a piece of the reserve, whose key is left in its record.
+    pub fn load_piece(&mut self, span: Span, record: Arc<Secret>) -> Option<()> {
+        self.reserve.load(span, record)
     }
 
     pub fn reserve_bytes(&self) -> u64 {
@@ -176,7 +183,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
         if channel.leads || !channel.is_open() {
             let age_s = env.config.limits.reserve_age_s.max(LEAST_AGE_S);
             let oldest_allowed = env.unix_ms.saturating_sub(age_s.saturating_mul(1000));
-            let expired = self.reserve.pieces().filter(|(_, piece)| piece.shelved_unix_ms < oldest_allowed);
+            let expired = self.reserve.pieces().filter(|(_, piece)| piece.shelved_unix_ms() < oldest_allowed);
             self.discard(env, channel, expired.map(|(span, _)| *span).collect());
         }
     }

@@ -4,26 +4,56 @@
 //! on the word of something that was not rolled back with it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Secret;
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{self, Record};
 use crate::planted::{self, Bug};
 use crate::wire::{BlockId, ChannelId, Span};
 
 /// One piece of the reserve, with what its leader needs to know to use it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Shelved<Label> {
-    pub(super) bytes: Secret,
+pub(crate) struct Shelved<Label, Bytes = Secret> {
+    pub(super) bytes: Bytes,
     pub(super) shelved_unix_ms: u64,
     pub(super) label: Option<Label>,
 }
 
+/// Reads only how many bytes there are.
+struct Length(usize);
+
+impl<'de> Deserialize<'de> for Length {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Self(bytes.len()))
+    }
+}
+
+pub(super) enum Piece<Label> {
+    New(Shelved<Label>),
+    /// Copying all these out of their records would hold up a takeover by a millisecond a megabyte.
+    Loaded {
+        shelved_unix_ms: u64,
+        record: Arc<Secret>,
+    },
+}
+
+impl<Label> Piece<Label> {
+    pub fn shelved_unix_ms(&self) -> u64 {
+        match self {
+            Self::New(Shelved { shelved_unix_ms, .. }) | Self::Loaded { shelved_unix_ms, .. } => {
+                *shelved_unix_ms
+            }
+        }
+    }
+}
+
 /// Pieces, and the sum of their lengths.
 pub(super) struct Shelf<Label> {
-    pieces: BTreeMap<Span, Shelved<Label>>,
+    pieces: BTreeMap<Span, Piece<Label>>,
     pub bytes: u64,
 }
 
@@ -39,7 +69,7 @@ impl<Label> Shelf<Label> {
     /// The oldest pieces that add up to at least `bytes`, or all that there are.
     pub fn oldest(&self, bytes: u64) -> Vec<Span> {
         let mut by_age: Vec<_> =
-            self.pieces.iter().map(|(span, piece)| (piece.shelved_unix_ms, *span)).collect();
+            self.pieces.iter().map(|(span, piece)| (piece.shelved_unix_ms(), *span)).collect();
         by_age.sort_unstable();
         let mut total = 0;
         let still_short = |span: &Span| {
@@ -50,13 +80,13 @@ impl<Label> Shelf<Label> {
         by_age.into_iter().map(|(_, span)| span).take_while(still_short).collect()
     }
 
-    fn insert(&mut self, span: Span, piece: Shelved<Label>) {
+    fn insert(&mut self, span: Span, piece: Piece<Label>) {
         if self.pieces.insert(span, piece).is_none() {
             self.bytes += u64::from(span.len);
         }
     }
 
-    fn remove(&mut self, span: Span) -> Option<Shelved<Label>> {
+    fn remove(&mut self, span: Span) -> Option<Piece<Label>> {
         self.pieces.remove(&span).inspect(|_| self.bytes -= u64::from(span.len))
     }
 }
@@ -71,7 +101,7 @@ pub(super) struct Reserve<Label> {
     is_listed: bool,
 }
 
-impl<Label: Serialize> Reserve<Label> {
+impl<Label: Serialize + DeserializeOwned> Reserve<Label> {
     pub fn new(channel: ChannelId) -> Self {
         Self {
             channel,
@@ -82,17 +112,19 @@ impl<Label: Serialize> Reserve<Label> {
         }
     }
 
-    /// Returns `None` if the piece is not as long as its name says.
-    pub fn load(&mut self, span: Span, piece: Shelved<Label>) -> Option<()> {
-        (piece.bytes.len() == span.len as usize && span.end() < u32::MAX)
-            .then(|| self.frozen.insert(span, piece))
+    /// Returns `None` if the piece is damaged, or not as long as its name says.
+    pub fn load(&mut self, span: Span, record: Arc<Secret>) -> Option<()> {
+        let Shelved::<Label, _> { bytes: Length(len), shelved_unix_ms, .. } =
+            journal::decode(record.expose())?;
+        (len == span.len as usize && span.end() < u32::MAX)
+            .then(|| self.frozen.insert(span, Piece::Loaded { shelved_unix_ms, record }))
     }
 
     pub fn load_list(&mut self, frozen: BTreeSet<Span>) {
         (self.left_frozen, self.is_listed) = (frozen, true);
     }
 
-    pub fn pieces(&self) -> impl Iterator<Item = (&Span, &Shelved<Label>)> {
+    pub fn pieces(&self) -> impl Iterator<Item = (&Span, &Piece<Label>)> {
         self.usable.pieces.iter().chain(&self.frozen.pieces)
     }
 
@@ -103,7 +135,7 @@ impl<Label: Serialize> Reserve<Label> {
 
     pub fn store(&mut self, env: &mut Env, span: Span, piece: Shelved<Label>) {
         env.journal.put(Record::Reserve(self.channel, span), &piece);
-        self.usable.insert(span, piece);
+        self.usable.insert(span, Piece::New(piece));
     }
 
     pub fn erase(&mut self, env: &mut Env, span: Span) -> Option<Shelved<Label>> {
@@ -112,7 +144,12 @@ impl<Label: Serialize> Reserve<Label> {
         if self.is_listed && self.frozen.pieces.is_empty() {
             self.list_frozen(env);
         }
-        Some(piece)
+        Some(match piece {
+            Piece::New(piece) => piece,
+            Piece::Loaded { record, .. } => {
+                journal::decode(record.expose()).expect("it was read when it was loaded")
+            }
+        })
     }
 
     /// The frozen pieces that the last run knew to be unspent.

@@ -195,7 +195,7 @@ fn evidence_counts_although_a_second_reply_is_on_its_way() {
     let (topology, moves, limits) = Default::default();
     let config = Config { id: A, topology, moves, witnesses: vec![], limits };
     let (rng, mut now) = (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), Now { micros: 0, unix_ms: 0 });
-    let mut node = Node::new(config, Vec::new(), rng, now).unwrap();
+    let mut node = Node::new(config, Vec::<(_, keybraid_core::Secret)>::new(), rng, now).unwrap();
     let mut give = |input| {
         let (mut outputs, mut reply) = (Vec::new(), None);
         node.handle(now, input);

@@ -14,6 +14,8 @@ mod intake;
 mod outbound;
 mod spent;
 
+use std::sync::Arc;
+
 use block::{Kind, Pad};
 use briefing::Briefing;
 pub(crate) use carry::Encrypted;
@@ -84,10 +86,11 @@ impl Link {
         }
     }
 
-    pub fn load(&mut self, record: Record, value: &[u8]) -> Option<()> {
+    pub fn load(&mut self, record: Record, value: Arc<Secret>) -> Option<()> {
         match record {
-            Record::Secrets(_) => self.channel.load(journal::decode(value)?),
-            _ => self.pool.load(record, value)?,
+            Record::Secrets(_) => self.channel.load(journal::decode(value.expose())?),
+            Record::Reserve(_, span) => self.pool.load_piece(span, value)?,
+            _ => self.pool.load(record, value.expose())?,
         }
         Some(())
     }
