@@ -48,6 +48,20 @@ So there is now one meaning of spare, and two tuning values fewer.
 | Softness of a twentieth of a burst, an exponential price below zero, a memory that grows with the period, finer gossip | No clear gain on 52 networks |
 | No periods at all: the bridge as a leaky bucket of what arrived early | Rejected on paper. It needs the true rate, and a nominal rate can be five times off. |
 
+## Other collapses
+
+Generated networks were given a fault and then 90% load: a third of the links cut, all of them cut or slowed, six nodes killed, three disks wiped, a
+partition, or every node restarted. All recovered, but bursty ones were slow, for two reasons. A cut ends with a long wait and a whole burst, which doubled the
+expected period for several bursts. And a node that restarts sees only part of the wait for its first burst.
+
+| `simulate`, mesh of seed 65: seconds from the fault's end to the last refusal | Before | After |
+|---|---|---|
+| Every link cut, bursts 60 s apart | 213 | 114 |
+| The same, 300 s apart | 698 | 573 |
+| Every node restarted, 300 s apart | 574 | 294 |
+
+The last cannot be much less, since the reserves of nodes that all restart together are frozen.
+
 ## Shielded keys
 
 They had a collapse of their own, which nobody had looked for: after a rush, 90% of their bound was never served again. The first path obeyed the rule
@@ -92,3 +106,14 @@ The cap is paid for in memory, since a reserve is held there as well as on disk.
 
 It is also paid for in spread keys, which begin only once reserves are nearly full. A link that is 78% used gets there in 2.9 hours, not 39 minutes.
 Of those tried, 2,400 s is the least that met 90% everywhere but on rings, whose second lanes alone cost more than that allows.
+
+The dearest cost was one that nobody had asked about. With full reserves, a takeover copied every piece twice. And a returning standby compared its copy
+a byte at a time, stalled for 170 ms, was dropped, and began again. Fast links could already hold enough for that. These are the longest waits at
+four kills of a node with six links of 30 kbit/s, in `drill` on 8 cores:
+
+| | 600 s held | 2,400 s held |
+|---|---|---|
+| `6ce0a17` | 40 to 47 ms | 82 to 220 ms, and 1,058 refused while the standby was not ready |
+| Secrets compared by the word, and one copy | 33 to 41 ms | 77 to 112 ms |
+| Key stays in its record until it is used (kept) | 18 to 30 ms | 26 to 52 ms |
+| Peak memory of the busier machine | 65 MB | 185 MB |
