@@ -76,3 +76,15 @@ fn a_neighbour_is_not_suspected_for_failing_to_answer_a_probe_that_was_never_sen
         }
     }
 }
+
+/// Each would be reported as held up at once, and sixteen that stall stop a stock for two seconds.
+#[test]
+fn a_request_for_a_silent_destination_does_not_book_again_and_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey(&pair);
+    net.begin(Fault::Pause(B));
+    let before = net.status(A).counters.shipments;
+    assert!(net.ask(&pair.with(|request| request.count = 64)).is_err());
+    let booked = net.status(A).counters.shipments - before;
+    assert!((1..=6).contains(&booked), "{booked} shipments");
+}

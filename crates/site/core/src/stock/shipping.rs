@@ -208,14 +208,18 @@ impl Shipping {
 
     /// If a booking is held up at a relay of this path, since when shipments have been overdue.
     pub fn held_up_since(&self, path: &[NodeId]) -> Option<Micros> {
-        // A destination that is silent on both lanes is away, and no path is to blame.
-        let is_away =
-            |lanes: &[Lane]| lanes.len() > 1 && lanes.iter().all(|lane| lane.awaits_last && !lane.booked);
-        if self.shipments.iter().any(|shipment| is_away(&shipment.lanes)) {
+        if self.is_destination_away() {
             return None;
         }
         let oldest = self.shipments.iter().find(|it| it.lanes.iter().any(|lane| lane.silent.is_some()))?;
         self.silent_relays().any(|relay| path.contains(&relay)).then_some(oldest.started + URGENT_STALL)
+    }
+
+    /// It is silent on both lanes, so no path is to blame and another booking would fare no better.
+    fn is_destination_away(&self) -> bool {
+        let is_away =
+            |lanes: &[Lane]| lanes.len() > 1 && lanes.iter().all(|lane| lane.awaits_last && !lane.booked);
+        self.shipments.iter().any(|shipment| is_away(&shipment.lanes))
     }
 
     fn silent_relays(&self) -> impl Iterator<Item = NodeId> {
@@ -306,10 +310,11 @@ impl Shipping {
 
     /// Marks slow shipments as stalled, and gives up on hopeless ones.
     pub fn check_progress(&mut self, env: &mut Env, carrier: &mut Carrier, urgent: bool) {
+        let is_away = self.is_destination_away();
         for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.stalled) {
             let hops = shipment.longest_lane() as u64;
             shipment.stalled = match urgent {
-                true if shipment.lanes.iter().any(|lane| lane.silent.is_some()) => true,
+                true if !is_away && shipment.lanes.iter().any(|lane| lane.silent.is_some()) => true,
                 true => env.reached(shipment.started + URGENT_STALL + hops * (STALL_PER_HOP + env.slack)),
                 false => env.now >= shipment.started + ROUTINE_STALL + hops * env.slack,
             };
