@@ -99,6 +99,7 @@ impl Stocks {
 
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
+        request.ids.iter().for_each(|id| self.common.seeker.call_off(id.untagged()));
         self.common.ledger.hand_over(env, request)
     }
 

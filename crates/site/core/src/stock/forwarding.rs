@@ -123,11 +123,18 @@ impl Seeker {
         let untagged = claim.id.untagged();
         // One holder may hear later than another that the key is finished, and ship it for nothing.
         if holders.values().any(|holder| holder.said == Some(Sighting::Finished)) {
-            if self.is_promised(&claim) && self.promises[&untagged].stage == Stage::Coming {
-                self.promises.remove(&untagged);
+            if self.is_promised(&claim) {
+                self.call_off(untagged);
             }
         } else if sighting == Sighting::Coming {
             self.promises.entry(untagged).or_insert(Promise { claim, stage: Stage::Coming, since: now });
+        }
+    }
+
+    /// The key is finished, or has come another way. A guest that came now would wait on the disk to expire.
+    pub fn call_off(&mut self, untagged: KeyId) {
+        if self.promises.get(&untagged).is_some_and(|promise| promise.stage == Stage::Coming) {
+            self.promises.remove(&untagged);
         }
     }
 
