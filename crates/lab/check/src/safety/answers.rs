@@ -127,7 +127,10 @@ impl Safety {
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
         let is_marked = possible_repeat || self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s);
-        let has_restarted = |since_s| self.outages.crashed(exchange.ends.1, since_s..f64::INFINITY);
+        let has_restarted = |since_s| {
+            self.outages.crashed(exchange.ends.1, since_s..f64::INFINITY)
+                || self.outages.has_copy(exchange.ends.1, since_s..at_s)
+        };
         let is_undone = self.may_be_undone(exchange)
             || exchange.has_token && exchange.collected_s.is_some_and(has_restarted);
         let may_repeat = exchange.is_unconfirmed || self.excuse_if(is_undone, Excuse::CollectionUndone);
@@ -196,7 +199,9 @@ impl Safety {
         } else if now_s - asked_s >= self.limits.key_lifetime_s as f64 {
             Some(Excuse::Expired)
         } else {
-            unread.is_some_and(|(_, at_s)| self.has_moved_on(pair, id, at_s)).then_some(Excuse::MovedOn)
+            unread
+                .is_some_and(|(node, at_s)| self.has_moved_on(pair, id, node, at_s))
+                .then_some(Excuse::MovedOn)
         }
     }
 
@@ -210,10 +215,15 @@ impl Safety {
     }
 
     /// Whether what the slave has been sent since `at_s`, when it last asked for this key, finishes it.
-    fn has_moved_on(&self, pair: u32, id: KeyId, at_s: f64) -> bool {
+    fn has_moved_on(&self, pair: u32, id: KeyId, node: NodeId, at_s: f64) -> bool {
         let written = self.written.get(&pair).map_or(&[][..], Vec::as_slice);
-        let since = &written[written.partition_point(|key| key.at_s < at_s)..];
+        let (before, since) = written.split_at(written.partition_point(|key| key.at_s < at_s));
         let mut unconfirmed = BTreeSet::new();
+        // After a restart, only their IDs say which keys are the oldest.
+        let has_restarted = self.outages.crashed(node, at_s..f64::INFINITY);
+        for key in before.iter().filter(|key| has_restarted && key.id > id) {
+            _ = if key.is_plainly_read { unconfirmed.remove(&key.id) } else { unconfirmed.insert(key.id) };
+        }
         // Even a reply that is plainly read is unfinished for a moment.
         let was_crowded = since.chunk_by(|a, b| a.at_s == b.at_s).any(|reply| {
             unconfirmed.extend(reply.iter().map(|key| key.id));

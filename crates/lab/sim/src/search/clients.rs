@@ -165,8 +165,9 @@ impl Clients {
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
         let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
-        if step != Step::Issue && delivery != Delivery::Broken && reply.is_ok() {
-            let order = &mut self.orders[index];
+        let order = &mut self.orders[index];
+        // A reply that never left still makes its keys the newest, if an earlier one did.
+        if step != Step::Issue && (delivery != Delivery::Broken || order.unread.is_some()) && reply.is_ok() {
             let has_token = step == Step::Collect && order.token.is_some();
             lab.safety.wrote(
                 lab.now_s(),
@@ -323,7 +324,8 @@ impl Clients {
         let (node, slave_node) = order.ends.expect("it has been asked for");
         let request = &IssueRequest { slave_node, ..order.request(habits).clone() };
         // A reply from a node that the master has left can be passed by one from its new node.
-        let has_moved = self.moving.times_moved(&request.master) > call.master_moves;
+        let has_moved = self.moving.times_moved(&request.master) > call.master_moves
+            || self.moving.home(&request.master, habits.node) != node;
         coverage.add_if(node != habits.node, Reached::ServedAtNewHome);
         let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
         let had = if lab.world.has_standby(node) || has_moved { call.had } else { lab.safety.last_id(pair) };

@@ -20,7 +20,8 @@ pub(super) fn has_survived(world: &World, ends: Ends, key: &Key) -> bool {
     if key.1.len() < 8 {
         return false;
     }
-    [ends.0, ends.1].into_iter().any(|node| {
+    // Peers may be comparing ledgers with a second copy, whose disk is another.
+    [ends.0, ends.1].into_iter().filter(|node| world.second_copy(*node).is_none()).any(|node| {
         let active = world.resolve(node, Which::Active);
         let is_running = world.machine(active).is_some_and(|machine| machine.node().is_some());
         let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
@@ -32,12 +33,10 @@ pub(super) fn has_survived(world: &World, ends: Ends, key: &Key) -> bool {
 pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<MachineId> {
     let active = world.resolve(ends.0, Which::Active);
     let in_role = |id, role| world.machine(id).filter(|machine| machine.role() == role);
-    let serving = in_role(active, Role::Active)?;
+    // A second copy may have taken either machine's place.
+    let serving = in_role(active, Role::Active).filter(|_| world.second_copy(ends.0).is_none())?;
     let lacks = |machine: &MachineId| !keys.iter().all(|key| holds(world, *machine, ends, key));
-    // A second copy may have taken the standby's place.
-    let is_following =
-        |id: &MachineId| in_role(*id, Role::Standby).is_some() && world.second_copy(id.node).is_none();
-    let standby = Some(active.partner()).filter(is_following);
+    let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
     Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))
 }
 

@@ -138,7 +138,7 @@ impl Moving {
     }
 
     /// Where the operator has put it.
-    fn home(&self, application: &str, first_home: NodeId) -> NodeId {
+    pub fn home(&self, application: &str, first_home: NodeId) -> NodeId {
         self.mover.history(application).map_or(first_home, |history| history.home)
     }
 

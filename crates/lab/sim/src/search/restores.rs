@@ -13,7 +13,8 @@ use crate::world::{Crash, DiskFate, Fault};
 /// With every disk old, the order of IDs rests on the clock, and a start can use up this much of it.
 const CLOCK_PER_START: Micros = 2400 * MILLISECOND;
 
-/// Adds to a seed's `faults`, unless they move a clock. `master` is a node that spends key.
+/// Adds to a seed's `faults`, unless they move a clock, or restore a machine that has changed its voters: that is
+/// safe only while its partner keeps its disk. `master` is a node that spends key.
 pub(super) fn draw(
     network: &Network,
     master: NodeId,
@@ -21,8 +22,11 @@ pub(super) fn draw(
     faults: &mut Vec<Planned>,
     rng: &mut ChaCha8Rng,
 ) {
+    let has = |is_it: &dyn Fn(&Fault) -> bool| faults.iter().any(|planned| is_it(&planned.fault));
     if !rng.random_ratio(1, 4)
-        || faults.iter().any(|planned| matches!(planned.fault.kind(), Fault::ClockJump { .. }))
+        || has(&|fault| matches!(fault.kind(), Fault::Witnesses { .. }))
+            && has(&|fault| fault.loses_disk_of(master))
+        || has(&|fault| matches!(fault.kind(), Fault::ClockJump { .. }))
     {
         return;
     }

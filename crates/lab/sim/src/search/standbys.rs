@@ -78,7 +78,9 @@ pub(super) fn draw(
         let at = draw.rng.random_range(window.clone());
         draw.faults.extend(feeds::loss(&paired, at, true, draw.rng));
     }
-    if draw.rng.random_ratio(1, if paired.is_empty() { 10 } else { 2 }) {
+    // New witnesses know nothing yet, so with them a lost disk could leave only the clock to keep IDs in order.
+    let keeps_disks = !draw.faults.iter().any(|planned| planned.fault.loses_disk_of(ends[0]));
+    if keeps_disks && draw.rng.random_ratio(1, if paired.is_empty() { 6 } else { 1 }) {
         let at = draw.rng.random_range(window.clone());
         draw.change_witnesses(ends[0], at);
     }

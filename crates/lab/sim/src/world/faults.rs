@@ -124,6 +124,11 @@ impl Fault {
         self.node() == Some(id) && !matches!(self.kind(), Self::SlowDisk { .. } | Self::Witnesses { .. })
     }
 
+    pub(crate) fn loses_disk_of(&self, id: NodeId) -> bool {
+        matches!(*self.kind(), Self::Kill(node, crash) | Self::KillAtWrite { node, crash, .. }
+            if node == id && crash.disk != DiskFate::Kept)
+    }
+
     pub(crate) fn copies_a_disk(&self) -> bool {
         match self.kind() {
             Self::Kill(_, crash) | Self::KillAtWrite { crash, .. } => {
