@@ -39,7 +39,7 @@ fn last_refusal_s(report: &Report) -> f64 {
 
 #[test]
 fn bursts_five_minutes_apart_serve_nine_tenths_of_the_bound() {
-    let report = run(&at_load(network(Shape::Mesh, 300.0, 400.0), 0.9));
+    let report = run(&at_load(network(Shape::Grid, 300.0, 600.0), 0.9));
     assert_eq!(report.rekeys.refused, 0, "{report}");
 }
 
