@@ -11,15 +11,15 @@ those in one row were taken under like load.
 
 ## Server
 
-hyper, with a thin wrapper around the TLS stream. hyper's own header timeout also runs while a connection
+It was first hyper, with a thin wrapper around the TLS stream. hyper's own header timeout also runs while a connection
 is idle, which would cut off a pair that rekeys every 120 s, and it does not cover bodies or replies. The
-wrapper sets a timer only when a caller stalls mid-request. It also sees the flush that follows a reply,
-which is the receipt that the core needs.
+wrapper set a timer only when a caller stalled mid-request. It also saw the flush that follows a reply,
+which is the receipt that the core needs. [A loop on `httparse`](flat-out.md) has since replaced both.
 
 At a limit the oldest connection goes, not the newest. Refusing new ones would let stalled handshakes keep
 everyone out, and would lock out an application whose dead connections the kernel has not yet noticed.
 
-A request for one key costs the server 8.8 to 10.6 µs, and an idle connection 26 kB.
+With hyper, a request for one key cost the server 8.8 to 10.6 µs, and an idle connection 26 kB.
 
 ## Client
 
