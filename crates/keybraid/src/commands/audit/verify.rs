@@ -227,7 +227,7 @@ impl<Out: Write> Audit<Out> {
 fn describe(Doubt { id: KeyId(id), pair, machine, unix_ms }: &Doubt) -> String {
     let what = match pair {
         Some([master, slave]) => format!("{id}  {master} -> {slave}  may have been delivered"),
-        None => format!("{:*<36}  may have been given out", &id.to_string()[..UNTAGGED_CHARS]),
+        None => format!("{:*<36}  may have been issued and delivered", &id.to_string()[..UNTAGGED_CHARS]),
     };
     format!("in doubt   {what} before {machine:?} came back at {}", time_of(*unix_ms))
 }

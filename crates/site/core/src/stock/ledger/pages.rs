@@ -13,6 +13,8 @@ use crate::wire::{Shares, StockId};
 use crate::{KeyId, Secret};
 
 const PAGE_KEYS: u64 = 64;
+/// A longer key costs more to rewrite with its page than a record of its own does.
+const MAX_PAGED_KEY_BYTES: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 struct Line<'a> {
@@ -49,7 +51,9 @@ impl Pages {
 
     /// A peer may name a key by an ID that its place could not give back.
     pub fn can_hold(&self, stock: StockId, untagged: KeyId, stored: &StoredKey) -> bool {
-        self.are_allowed == Some(true) && stored.key.is_some() && untagged == id_at(stock, untagged.serial())
+        self.are_allowed == Some(true)
+            && stored.key.as_ref().is_some_and(|key| key.len() <= MAX_PAGED_KEY_BYTES)
+            && untagged == id_at(stock, untagged.serial())
     }
 }
 
