@@ -17,6 +17,33 @@ fn refused(report: &Report, class: Priority) -> u64 {
 }
 
 #[test]
+fn critical_pairs_lose_nothing_in_a_deep_overload_and_others_are_refused_at_once() {
+    let recipe = Recipe {
+        nodes: 16,
+        seed: 3,
+        supply: 0.6,
+        head_start_s: 10.0,
+        duration_s: 60.0,
+        ..Recipe::new(Shape::Mesh)
+    };
+    let mut scenario = recipe.generate().unwrap();
+    for (place, traffic) in scenario.traffic.iter_mut().enumerate() {
+        traffic.aligned = place % 2 == 0;
+        if place % 9 == 0 {
+            // Some start only once the links are dry.
+            (traffic.priority, traffic.start_s) =
+                (Priority::Critical, if place % 4 == 0 { 40.0 } else { 0.0 });
+        }
+    }
+    let report = run(&scenario);
+    assert!(report.refusals.over_10_ms <= report.rekeys.refused / 1000, "{report}");
+    assert!(
+        refused(&report, Priority::Normal) > 5000 && refused(&report, Priority::Critical) == 0,
+        "{report}"
+    );
+}
+
+#[test]
 fn bulk_gets_the_inflow_that_others_leave_and_not_the_reserves() {
     let recipe = Recipe {
         nodes: 12,

@@ -1,7 +1,7 @@
 //! Pairs of applications that share one stock, when some ask for far more than the links carry.
 
 use keybraid_check::Report;
-use keybraid_model::{Network, Scenario};
+use keybraid_model::{Network, Scenario, Traffic};
 use keybraid_sim::scenario::{Settings, simulate};
 
 const NETWORK: &str = r#"
@@ -38,4 +38,20 @@ fn modest_pairs_lose_nothing_and_greedy_ones_get_equal_shares() {
             assert!(share.share_bits < share.asked_bits && share.fraction > 0.6, "{greedy:?}: {share:?}");
         }
     }
+}
+
+#[test]
+fn a_greedy_pair_that_starts_on_thin_pools_costs_its_neighbours_nothing() {
+    let mut scenario = Scenario { head_start_s: 20.0, duration_s: 25.0, ..Scenario::load("steady").unwrap() };
+    let busiest = scenario.traffic.iter().max_by_key(|traffic| traffic.pairs).unwrap();
+    let (from, to) = (busiest.from, busiest.to);
+    scenario.traffic.push(Traffic {
+        rekey_hz: 100.0,
+        key_bits: 8192,
+        start_s: 10.0,
+        ..Traffic::new(from, to, 1)
+    });
+    let report = simulate(&scenario, Settings::default(), |_| {}).unwrap().report;
+    assert!(report.violations.is_empty() && report.rekeys.refused > 500, "{report}");
+    assert_eq!(report.refused.len(), 1, "{report}");
 }

@@ -30,47 +30,52 @@ impl Eq for Tuning {}
 
 tuning! {
     /// Added to a link's spare seconds, so that an empty link has a price.
-    softness_s = 1.2 in 0.05..=60.0;
+    softness_s = 2.0 in 0.05..=60.0;
     /// So is this fraction of a burst, since bursts vary and use is uneven between them.
     burst_doubt = 0.1 in 0.0..=1.0;
     /// What a link usually holds is its mean over this long.
     memory_s = 40.0 in 1.0..=3600.0;
     /// Beyond about this much, a link's price falls more steeply with what it usually holds.
     rich_s = 300.0 in 1.0..=1e6;
-    /// Unless it is widened or holds less now, it counts as at least this.
-    least_usual_s = 1.5 in 0.001..=60.0;
     /// A detour may cost this fraction more than the cheapest path.
-    detour = 0.05 in 0.0..=10.0;
+    detour = 0.03 in 0.0..=10.0;
     /// And this much more for each second of key that all its links hold above the floor.
     detour_per_s = 0.15 in 0.0..=10.0;
     /// The floor of a stock that gets nothing. Second lanes use what is below it.
-    bottom_s = 0.05 in 0.0..=5.0;
+    bottom_s = 0.12 in 0.0..=5.0;
     /// What is added for a stock that gets the whole of a typical link.
-    band_s = 1.0 in 0.0..=10.0;
-    /// A floor grows with this power of the stock's rate.
+    band_s = 0.3 in 0.0..=10.0;
+    /// That grows with this power of the stock's rate.
     band_power = 0.7 in 0.1..=2.0;
+    /// A second part grows with this power of the first, times the widening. It stops a stock at the link's ration.
+    ration_power = 2.3 in 0.0..=8.0;
+    /// Its size for that stock, before any widening.
+    ration_s = 0.5 in 0.0..=10.0;
+    /// The most that the two add.
+    most_band_s = 10.0 in 0.0..=10.0;
     /// Critical stocks leave only this fraction of a floor, and it stays while a burst is awaited.
     firm_share = 0.15 in 0.0..=1.0;
     /// Lower classes leave a link this many seconds of what critical stocks take from it.
     critical_s = 4.0 in 0.0..=60.0;
     /// Once it is widened they also leave this much of its own rate, for critical stocks that start then.
-    newcomer_s = 1.0 in 0.0..=60.0;
+    newcomer_s = 0.5 in 0.0..=60.0;
     /// Bulk may draw a link this far below the most that it has held. The rest is kept for others.
     bulk_window_s = 40.0 in 1.0..=3600.0;
-    /// Beside higher classes, bulk leaves this many times their highest floor, so that a fresh block does
-    /// not let it in while they are refused.
-    bulk_gap = 1.75 in 0.0..=4.0;
-    /// It also leaves this many more times its own.
-    bulk_band = 15.0 in 0.0..=16.0;
+    /// Beside higher classes, bulk leaves this much, which is more than a link holds while it rations them.
+    bulk_gap_s = 3.5 in 0.0..=10.0;
+    /// And this much more if it gets the whole of a typical link.
+    bulk_band_s = 15.0 in 0.0..=30.0;
     /// The fraction of a floor that a link enforces on a source whose news is fresh.
     enforced_share = 0.5 in 0.0..=1.0;
-    /// A link's floors widen while it holds less than this, in widened seconds.
-    dry_s = 0.52 in 0.0..=10.0;
-    /// The most that they widen by, as a multiple.
-    most_widening = 6.0 in 0.0..=20.0;
-    /// The time that this takes.
-    widen_s = 50.0 in 1.0..=3600.0;
-    /// And the time that it takes to undo.
+    /// A link starts to widen once its troughs are below this.
+    dry_s = 0.35 in 0.0..=10.0;
+    /// It then widens or narrows so as to hold them at this.
+    rationed_s = 1.6 in 0.01..=60.0;
+    /// A trough is remembered for about this long.
+    trough_s = 2.0 in 0.01..=60.0;
+    /// An empty link widens by a factor of e in this time.
+    widen_s = 5.5 in 1.0..=3600.0;
+    /// And one that has plenty again narrows by as much in this.
     narrow_s = 1.0 in 0.1..=3600.0;
     /// Keys are split in half over links whose reserves lack less than this. At 0, they never are.
     surplus_s = 90.0 in 0.0..=3600.0;

@@ -8,9 +8,7 @@ use crate::levels::Quote;
 use crate::wire::Claim;
 use crate::{Priority, Tuning};
 
-/// Until a link has been nearly dry, the highest class on it has floors this much lower.
-const CALM: f32 = 0.5;
-/// A floor stops rising once a stock gets a little more than the whole link.
+/// The gentle part of a band stops rising once a stock gets a little more than the whole link.
 const TOP: f32 = 1.2;
 
 impl Quote<'_> {
@@ -23,7 +21,7 @@ impl Quote<'_> {
     /// The key that the classes above this one have to themselves.
     pub(super) fn kept_from(&self, tuning: &Tuning, priority: Priority) -> f32 {
         let [critical, normal] = self.terms.taken.map(|taken| f32::from(taken) / 255.0);
-        let is_widened = (f32::from(self.terms.widening_percent) / 100.0).min(1.0);
+        let is_widened = (self.widening() - 1.0).min(1.0);
         let for_critical = critical * self.burst.bridge as f32
             + (critical * tuning.critical_s + is_widened * tuning.newcomer_s) * self.second();
         match priority {
@@ -37,24 +35,25 @@ impl Quote<'_> {
     fn band(&self, tuning: &Tuning, priority: Priority, bytes_per_s: u32) -> f32 {
         // Mostly a common measure, so that a stock has much the same floor on every link but a very slow one.
         let (rate, typical) = (self.spec.bytes_per_s.max(1) as f32, self.typical_bytes_per_s as f32);
-        let measure = (typical * (rate / typical).sqrt().sqrt()).min(3.0 * rate);
-        let own = tuning.band_s * (bytes_per_s as f32 / measure).powf(tuning.band_power).min(TOP);
-        let yields = match priority {
-            Priority::Critical => return tuning.firm_share * own * self.second(),
+        let measure = (typical * (rate / typical).sqrt().sqrt().sqrt()).min(3.0 * rate);
+        let size = (bytes_per_s as f32 / measure).powf(tuning.band_power);
+        let gentle = tuning.band_s * size.min(TOP);
+        let for_others = match priority {
+            Priority::Critical => return tuning.firm_share * gentle * self.second(),
             Priority::Normal => 0.0,
             // Bulk is as normal traffic on a link with no higher class and no reserve to keep for one.
             Priority::Bulk => {
                 let taken = self.terms.taken.map(f32::from).iter().sum::<f32>() / 255.0;
-                (4.0 * taken + self.terms.kept as f32 / self.second() / 10.0).min(1.0)
+                let yields = (4.0 * taken + self.terms.kept as f32 / self.second() / 10.0).min(1.0);
+                // What others leave is noisy, so it takes a wider band to share it fairly.
+                yields * (tuning.bulk_gap_s + tuning.bulk_band_s * size.min(TOP))
             }
         };
-        // What others leave is noisy, so it takes a wider band to share it fairly.
-        let for_others = yields * (tuning.bulk_gap * tuning.band_s * TOP + tuning.bulk_band * own);
-        let calm = if self.terms.widening_percent == 0 && yields == 0.0 { CALM } else { 1.0 };
-        let band = own * self.widened_second() * calm;
+        let steep = tuning.ration_s * (size * self.widening()).powf(tuning.ration_power);
+        let band = (gentle + steep).min(tuning.most_band_s) * self.second();
         // Key that is waiting in the device counts, so a burst's trough is no shortage.
         let band = (band - self.in_device()).max(tuning.firm_share * band);
-        (tuning.bottom_s + for_others) * self.widened_second() + band
+        (tuning.bottom_s + for_others) * self.second() + band
     }
 
     /// Whether the link itself lets a shipment leave it with `left`. It bears with a source whose news was

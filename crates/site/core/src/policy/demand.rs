@@ -35,8 +35,7 @@ pub(crate) struct Demand {
     keys: Fading<MEMORY_SECONDS>,
     /// Shows that a pair which asks only every few minutes does come back.
     pub(super) bytes_ever: Fading<1200>,
-    /// Short, since a stock that is held to a rate swings about it by this much.
-    served: Fading<3>,
+    served: Fading<MEMORY_SECONDS>,
     pub(super) short_until: Micros,
     /// When the current spell of requests began.
     spell_began: Micros,
@@ -102,8 +101,9 @@ impl Demand {
         self.bytes.per_second(now) / filled
     }
 
-    pub fn served_per_second(&self, now: Micros) -> u32 {
-        self.served.per_second(now) as u32
+    /// The bytes a second that the stock will have been getting, once it has these too.
+    pub fn served_per_second(&self, now: Micros, coming: u32) -> u32 {
+        ((self.served.total(now) + f64::from(coming)) / MEMORY_SECONDS as f64) as u32
     }
 
     fn last_key_bytes(&self) -> u32 {

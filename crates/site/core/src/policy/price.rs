@@ -17,7 +17,9 @@ impl Quote<'_> {
         let by_level = (spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s);
         // Large reserves are far from noisy, and are best run down together.
         let by_reserve = (1.0 + usual_s / tuning.rich_s).powi(-4);
-        UNIT * f64::from(by_level * by_reserve * self.for_spent_inflow(tuning))
+        // Traffic leaves the links that ration hardest, until those of a cut agree. The power is 3/4.
+        let by_ration = self.widening() / self.widening().sqrt().sqrt();
+        UNIT * f64::from(by_level * by_reserve * by_ration * self.for_spent_inflow(tuning))
     }
 
     /// A link whose inflow is all being used is dearer, however large its reserve. Bulk then finds the links
@@ -34,7 +36,7 @@ impl Quote<'_> {
     pub(super) fn spare_s(&self, tuning: &Tuning) -> f32 {
         let spare = self.level as f32 - self.kept_from(tuning, Priority::Normal) - self.burst.bridge as f32;
         let soft = tuning.softness_s * self.second() + tuning.burst_doubt * self.burst.bytes as f32;
-        (if spare >= 0.0 { spare + soft } else { soft / (1.0 - spare / soft) }) / self.widened_second()
+        (if spare >= 0.0 { spare + soft } else { soft / (1.0 - spare / soft) }) / self.second()
     }
 
     /// The bytes that count as one second of the link's key. A very slow link needs room for a lot or
@@ -43,9 +45,9 @@ impl Quote<'_> {
         self.spec.bytes_per_s.clamp(640, 128 << 10) as f32
     }
 
-    /// A link that holds key back is none the richer for it.
-    pub(super) fn widened_second(&self) -> f32 {
-        self.second() * (1.0 + f32::from(self.terms.widening_percent) / 100.0)
+    /// How many times steeper a shortage has made its floors.
+    pub(super) fn widening(&self) -> f32 {
+        1.0 + f32::from(self.terms.widening_percent) / 100.0
     }
 
     /// The key that its device has probably made, and not yet released.

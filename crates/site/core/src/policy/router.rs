@@ -28,8 +28,8 @@ const SPREAD_SLACK_HOPS: usize = 6;
 const SPREAD_SOFTNESS: f32 = 0.33;
 /// Keeps that price below a penalty.
 const SPREAD_UNIT: f64 = 0.01;
-/// No floor is higher than this, in widened seconds beyond the bridge and the kept reserve.
-const PLENTY_S: f32 = 30.0;
+/// No floor is higher than this, in seconds beyond the bridge and the kept reserve.
+const PLENTY_S: f32 = 60.0;
 
 /// What a stock asks of the router.
 pub(crate) struct Query<'a> {
@@ -248,7 +248,7 @@ impl Router<'_> {
 
     fn admits(&self, quote: Quote, claim: Claim, bytes: u32) -> bool {
         // The first test saves working out a floor for most links.
-        let plenty = PLENTY_S * quote.widened_second() + quote.burst.bridge as f32 + quote.terms.kept as f32;
+        let plenty = PLENTY_S * quote.second() + quote.burst.bridge as f32 + quote.terms.kept as f32;
         quote
             .level
             .checked_sub(bytes)
@@ -281,10 +281,11 @@ impl Router<'_> {
     }
 
     /// Above the claim's floor, and beyond what must last until the next burst.
+    /// A link that holds key back to ration it is none the richer for that.
     fn seconds_held(&self, path: &[NodeId], claim: Claim) -> f32 {
         let seconds = |quote: Quote| {
             let kept = quote.floor(self.tuning, claim) as f32 + quote.burst.bridge as f32;
-            (quote.level as f32 - kept).max(0.0) / quote.widened_second()
+            (quote.level as f32 - kept).max(0.0) / (quote.second() * quote.widening())
         };
         self.quotes(path).map(seconds).fold(f32::MAX, f32::min)
     }

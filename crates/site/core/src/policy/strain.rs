@@ -4,9 +4,13 @@ use super::pools;
 use crate::decay::Fading;
 use crate::levels::Quote;
 use crate::wire::Terms;
-use crate::{Limits, MILLISECOND, Micros, Priority, SECOND};
+use crate::{Limits, MILLISECOND, Micros, Priority, SECOND, Tuning};
 
 const REVIEW_EVERY: Micros = 100 * MILLISECOND;
+/// That leaves a stock about a two-hundredth of a typical link.
+const MOST_WIDENING: f32 = 60.0;
+/// A link has plenty again once its troughs are this many times what it aims for.
+const PLENTY: f32 = 1.85;
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -16,7 +20,9 @@ pub(crate) struct Strain {
     /// The mean logarithm of the spare seconds, and the time that it covers.
     usual: f32,
     remembered_s: f32,
-    /// From 0 to 1.
+    /// The least that normal traffic has lately had to draw on, in seconds.
+    trough_s: f32,
+    /// Its logarithm.
     widening: f32,
     reviewed_at: Micros,
 }
@@ -30,39 +36,44 @@ impl Strain {
         }
     }
 
-    /// Narrow floors refuse nobody while supply is only thin, and wide ones share fairly. So they widen
-    /// slowly while the link stays nearly dry, and give back what they have kept as soon as it is not.
     pub fn review(&mut self, limits: &Limits, link: Quote, now: Micros) {
-        let tuning = limits.tuning;
+        let (tuning, link) = (limits.tuning, Quote { terms: self.terms, ..link });
+        let open = (link.level as f32 - link.kept_from(tuning, Priority::Normal)).max(0.0);
+        let open_s = (open + link.in_device()) / link.second();
+        // Pairs that ask at one instant meet the trough, whatever the mean is.
+        self.trough_s = self.trough_s.min(open_s);
         if now < self.reviewed_at + REVIEW_EVERY {
             return;
         }
-        let link = Quote { terms: self.terms, ..link };
         let seconds =
             (now - std::mem::replace(&mut self.reviewed_at, now)).min(SECOND) as f32 / SECOND as f32;
         // What came before an outage says nothing of what will follow it.
         if link.is_exhausted(0) {
-            (self.remembered_s, self.widening) = (0.0, 0.0);
+            self.remembered_s = 0.0;
         }
         self.remembered_s = (self.remembered_s + seconds).min(tuning.memory_s);
-        let spare = link.spare_s(tuning).ln();
-        self.usual += (spare - self.usual) * seconds / self.remembered_s;
-        // A link that has stopped holding key back must not stay dear for having done so.
-        if self.widening == 0.0 {
-            self.usual = self.usual.max(spare.min(tuning.least_usual_s.ln()));
-        }
-        let open = link.level as f32 - link.kept_from(tuning, Priority::Normal);
-        let is_dry = open + link.in_device() < tuning.dry_s * link.widened_second();
-        self.widening += if is_dry { seconds / tuning.widen_s } else { -seconds / tuning.narrow_s };
-        self.widening = self.widening.clamp(0.0, 1.0);
+        self.usual += (link.spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
+        self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
+        self.widen(tuning, seconds, link.burst.bridge > 0);
         let share =
             |bytes: Fading<5>| (255.0 * bytes.per_second(now) / f64::from(link.spec.bytes_per_s)) as u8;
         self.terms = Terms {
             usual_ms: (1000.0 * self.usual.exp()) as u32,
-            widening_percent: (100.0 * tuning.most_widening * self.widening) as u16,
+            widening_percent: (100.0 * self.widening.exp_m1()) as u16,
             taken: self.carried.map(share),
             kept: kept_from_bulk(limits, link),
         };
+    }
+
+    /// Steers the ration so that the link keeps a little key in hand, and those under the ration always find
+    /// some. It aims low at first, so that supply which is only thin refuses nobody.
+    fn widen(&mut self, tuning: &Tuning, seconds: f32, expects_key: bool) {
+        let aim_s = (tuning.dry_s * (tuning.ration_power * self.widening).exp()).min(tuning.rationed_s);
+        let fill = self.trough_s / aim_s;
+        // With no key coming there is no flow to ration.
+        let per_second =
+            if expects_key && fill < PLENTY { (1.0 - fill) / tuning.widen_s } else { -1.0 / tuning.narrow_s };
+        self.widening = (self.widening + seconds * per_second).clamp(0.0, MOST_WIDENING.ln());
     }
 }
 

@@ -151,7 +151,7 @@ impl Supply {
         }
         let query = Query {
             to: shared.id.destination,
-            claim: self.claim(cx, shared, modest_rate),
+            claim: self.claim(cx, shared, size, modest_rate),
             shielded: shared.id.grade.shielded,
             size,
             overhead: payload::overhead(shared.id, self.wants_secret(shared, now)),
@@ -193,14 +193,16 @@ impl Supply {
         shared.ship(cx.env, cx.carrier, route, Contents { key, second_bytes, has_secret, is_first, purpose });
     }
 
-    fn claim(&self, cx: &Context, shared: &Shared, modest_rate: Option<u32>) -> Claim {
+    fn claim(&self, cx: &Context, shared: &Shared, size: Size, modest_rate: Option<u32>) -> Claim {
         // Acknowledged keys cannot be restored without a session.
         if shared.channel.needs_seed(cx.env.now) && cx.common.ledger.holds_keys(shared.id) {
             return Claim::Essential;
         }
+        // Pairs that ask at one instant would otherwise all be shipped for before any had been counted.
+        let coming = shared.shipping.bytes_for(&Purpose::Working) + size.least;
         Claim::Share {
             priority: shared.id.grade.priority,
-            bytes_per_s: modest_rate.unwrap_or_else(|| self.demand.served_per_second(cx.env.now)),
+            bytes_per_s: modest_rate.unwrap_or_else(|| self.demand.served_per_second(cx.env.now, coming)),
             is_doubtful: false,
         }
     }
