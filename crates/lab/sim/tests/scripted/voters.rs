@@ -154,3 +154,21 @@ fn a_list_that_does_not_answer_is_not_put_in_force() {
     net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
     net.within(SECOND, |net| role(net, A, Side::Second) == Role::Active);
 }
+
+/// It wakes to offers from before its partner won, and so begins the later incarnation. No voter tells it
+/// that it has lost, as none would if it still had a list that has been closed.
+#[test]
+fn a_machine_that_cannot_win_follows_a_partner_that_has() {
+    let (mut net, _) = on_old_list();
+    let down = net.begin(Fault::Kill(A, Crash { unsynced_survives: true, ..Crash::default() }).at(FIRST));
+    let pause = net.begin(Fault::Pause(A).at(FIRST));
+    net.end(down);
+    net.wait(SECOND);
+    net.begin(Fault::Cut(A, Cut::OtherNodes).at(FIRST));
+    net.end(pause);
+    net.wait(2 * SECOND);
+    assert_eq!(
+        [Side::First, Side::Second].map(|side| role(&mut net, A, side)),
+        [Role::Standby, Role::Active]
+    );
+}

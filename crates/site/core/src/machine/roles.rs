@@ -128,7 +128,12 @@ impl Machine {
                 keeps_role = active.on_candidate(parts, line, candidate)
             }
             (State::Active(active), ToPartner::Active { incarnation, is_alone, .. }) => {
-                keeps_role = incarnation < active.incarnation || (parts.canvass.is_alone() && !is_alone);
+                // The later one need not be the winner, and voters on a closed list would never tell it so.
+                keeps_role = match (parts.canvass.is_alone(), is_alone) {
+                    (true, false) => true,
+                    (false, true) if !active.is_serving(parts) => false,
+                    _ => incarnation < active.incarnation,
+                };
             }
             (State::Following(following), ToPartner::Lead(lead)) if lead.session == following.session => {
                 keeps_role = following.on_lead(parts, lead);
