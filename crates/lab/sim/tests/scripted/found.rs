@@ -2,7 +2,7 @@
 
 use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{DiskFate, Fault, Partition};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
 use crate::net::*;
 
@@ -87,4 +87,24 @@ fn a_request_for_a_silent_destination_does_not_book_again_and_again() {
     assert!(net.ask(&pair.with(|request| request.count = 64)).is_err());
     let booked = net.status(A).counters.shipments - before;
     assert!((1..=6).contains(&booked), "{booked} shipments");
+}
+
+#[test]
+fn after_a_restart_the_oldest_unconfirmed_key_goes_first_whatever_its_stock() {
+    for (older, newer) in [(false, true), (true, false)] {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 2, ..Limits::default() });
+        let miss_reply = |net: &mut Net, shielded| {
+            let pair = Pair::a_to_b().with(|request| request.grade.shielded = shielded);
+            let keys = net.ask(&pair).unwrap();
+            net.collect_with(&pair, &keys, Delivery::Unread);
+            net.wait(2 * SECOND);
+            (pair, keys)
+        };
+        miss_reply(&mut net, older);
+        let (pair, keys) = miss_reply(&mut net, newer);
+        net.restart(&[B], DiskFate::Kept);
+        net.wait(SECOND);
+        miss_reply(&mut net, false);
+        net.collect(&pair, &keys).expect("the newer key was dropped");
+    }
 }

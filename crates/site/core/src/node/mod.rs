@@ -65,7 +65,7 @@ impl Node {
                 .and_then(|record| node.load(record, value.into()))
                 .ok_or(DamagedRecord(key))?;
         }
-        node.stocks.follow_moves(&node.env, &node.env.config.moves);
+        node.stocks.on_loaded(&node.env);
         Ok(node)
     }
 

@@ -117,6 +117,12 @@ impl Stocks {
         }
     }
 
+    /// Every record has been loaded.
+    pub fn on_loaded(&mut self, env: &Env) {
+        self.common.ledger.on_loaded();
+        self.follow_moves(env, &env.config.moves);
+    }
+
     /// Above every key of this source's that has been entered here.
     pub fn ceiling_of(&self, source: NodeId) -> u64 {
         self.common.ledger.highest_serial(source).map_or(0, serials::lease_end)

@@ -248,6 +248,10 @@ impl Ledger {
         self.retries.expire(env);
     }
 
+    pub fn on_loaded(&mut self) {
+        self.unconfirmed.sort_by_id();
+    }
+
     pub fn expire(&mut self, env: &mut Env) {
         let now = env.now;
         self.expire_where(env, |held| now >= held.expires);

@@ -68,6 +68,13 @@ impl Unconfirmed {
         finished
     }
 
+    /// Keys are loaded stock by stock, and only their IDs still say which are the oldest.
+    pub fn sort_by_id(&mut self) {
+        for pair in self.0.values_mut() {
+            std::mem::take(pair).turns.into_keys().for_each(|untagged| pair.add(untagged));
+        }
+    }
+
     pub fn forget_idle_pairs(&mut self) {
         self.0.retain(|_, pair| !pair.turns.is_empty());
     }
