@@ -231,7 +231,7 @@ impl Safety {
             reply.iter().filter(|key| key.is_plainly_read).for_each(|key| _ = unconfirmed.remove(&key.id));
             count > self.limits.quota_keys as usize
         });
-        let mut later = since.iter().filter(|key| key.id > id && key.at_s > at_s);
+        let mut later = since.iter().filter(|key| key.id > id);
         let first = later.next();
         was_crowded
             || first.is_some_and(|first| {

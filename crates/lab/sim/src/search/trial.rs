@@ -13,7 +13,7 @@ use super::record::{self, Recorder};
 use super::standbys;
 use crate::lab::Lab;
 use crate::seconds;
-use crate::world::{Notice, Trace};
+use crate::world::{Fault, Notice, Trace};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
@@ -189,9 +189,14 @@ impl Run {
                 }
                 Some((notice, _)) => {
                     recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
-                    if let Notice::Started(node) = notice {
-                        clients.look_at_disks(node, &lab.world);
-                    }
+                    let started = match &notice {
+                        Notice::Began(fault) if matches!(fault.kind(), Fault::SecondCopy { .. }) => {
+                            fault.node()
+                        }
+                        Notice::Started(node) => Some(*node),
+                        _ => None,
+                    };
+                    started.into_iter().for_each(|node| clients.look_at_disks(node, &lab.world));
                     coverage.notice(lab.world.now(), &notice);
                     coverage.machines(&notice, &lab.world);
                 }
@@ -210,7 +215,7 @@ mod tests {
 
     use super::*;
     use crate::search::mishaps::Planned;
-    use crate::world::{Fault, Noise};
+    use crate::world::Noise;
 
     const QUOTA: u32 = 20;
     const LIFETIME_S: u64 = 100;
