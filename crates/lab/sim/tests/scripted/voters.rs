@@ -172,3 +172,19 @@ fn a_machine_that_cannot_win_follows_a_partner_that_has() {
         [Role::Standby, Role::Active]
     );
 }
+
+/// Each machine's last answers run out at a time of its own, so one may seem for a while to be better off.
+#[test]
+fn voters_that_both_machines_lose_cause_no_handover() {
+    for phase in 0..12 {
+        let (mut net, pair) = on_old_list();
+        let pause = net.begin(Fault::Pause(A).at(Which::Standby));
+        net.wait(phase * SECOND / 4);
+        net.end(pause);
+        net.wait(2 * SECOND + phase * SECOND / 3);
+        let started = net.world().node(A).unwrap().incarnation();
+        net.begin(power_cut(R1, DiskFate::Kept));
+        net.rekey_for(8 * SECOND, &pair);
+        assert_eq!(net.world().node(A).unwrap().incarnation(), started, "phase {phase}");
+    }
+}

@@ -26,8 +26,6 @@ const SILENCE: Micros = 70 * MILLISECOND;
 const PROBATION: Micros = SECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
-/// A machine that has long been cut off from the witnesses gives way to a partner that is not.
-const OUTSHONE_FOR: Micros = SECOND;
 
 /// A commit that the node waits for.
 #[derive(Clone, Copy)]
@@ -57,7 +55,6 @@ pub(super) struct Active {
     unconfirmed_since: Option<Micros>,
     /// The first of the masters' calls that the node has not been given.
     withheld_from: Option<RequestId>,
-    outshone_since: Option<Micros>,
     next_declaration: Micros,
     /// The stocks whose size the follower wants to know.
     asked: Vec<(NodeId, Grade)>,
@@ -85,7 +82,6 @@ impl Active {
             release_at: None,
             unconfirmed_since: None,
             withheld_from: None,
-            outshone_since: None,
             next_declaration: 0,
             outputs: Vec::new(),
         }
@@ -301,22 +297,23 @@ impl Active {
         self.follower.as_ref().is_some_and(|follower| follower.could_win)
     }
 
-    /// Whether the partner would serve better: this disk has stalled, or it reaches more of the network.
+    /// Whether the partner would serve better: this disk has stalled or this certificate is running out, or it
+    /// reaches more of the network.
     fn should_give_way(&mut self, parts: &mut Parts) -> bool {
         let (now, could) = (parts.port.time(), self.is_in_step(parts) && self.partner_could_win());
         let is_stored_there =
             |commit: Commit| self.follower.as_ref().is_some_and(|it| it.synced >= commit.mark);
         let is_behind =
             self.commit.is_some_and(|commit| is_stored_there(commit) && !parts.disk.is_durable(commit.write));
-        let is_outshone = could && !parts.canvass.could_win(&parts.port);
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
-        self.outshone_since = is_outshone.then(|| self.outshone_since.unwrap_or(now));
-        let ends = [
-            self.own_behind_since.map(|at| at + parts.port.patience(DISK_LAG)),
-            self.outshone_since.map(|at| at + parts.port.patience(OUTSHONE_FOR)),
-        ];
+        // The partner may only have asked longer ago, so both ask again.
+        if could && !parts.canvass.could_win(&parts.port) {
+            parts.canvass.silent(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
+        }
+        let has_stalled = |since| parts.port.has_waited_until(since + parts.port.patience(DISK_LAG));
         could
-            && (ends.into_iter().flatten().any(|at| parts.port.has_waited_until(at))
+            && (self.own_behind_since.is_some_and(has_stalled)
+                || parts.port.is_expiring
                 || parts.reach.is_outdone(&mut parts.port, &parts.directory))
     }
 

@@ -97,6 +97,11 @@ impl Canvass {
             && self.tallies.values().filter(is_willing).count() >= majority(self.roll.voters.len())
     }
 
+    /// The voters whose last answer has run out.
+    pub fn silent(&self, now: Micros) -> impl Iterator<Item = NodeId> {
+        self.tallies.iter().filter(move |(_, (at, _))| now >= at + ANSWER_LASTS).map(|(voter, _)| *voter)
+    }
+
     /// Ends any claim. `stance` must not be a new one.
     pub fn take(&mut self, port: &mut Port, directory: &Directory, stance: Stance) {
         self.wanting_since = None;

@@ -109,7 +109,7 @@ impl Reach {
         let RollCall { began, silent, purpose, .. } = &mut self.call;
         let (is_wide, called) = match purpose {
             Purpose::Compare { .. } if silent.is_empty() || port.reached(*began + port.patience(REST)) => {
-                *purpose = Purpose::Done;
+                (*purpose, self.rest_until) = (Purpose::Done, *began + DOUBT_AFTER);
                 return false;
             }
             Purpose::Compare { is_wide, theirs: Some((at, theirs)) } if port.has_waited_until(*at) => {
