@@ -105,7 +105,7 @@ impl Draw<'_> {
     fn takeover(&mut self, node: NodeId, mut at: Micros) {
         for _ in 0..pick(self.rng, &[1, 1, 2, 3, 5]) {
             let (lasts, crash) = (self.length(), self.crash());
-            let fault = match self.rng.random_range(0..17) {
+            let fault = match self.rng.random_range(0..18) {
                 0..=2 => Fault::Kill(node, crash).at(self.which()),
                 3 => Fault::KillAtWrite {
                     node,
@@ -136,6 +136,14 @@ impl Draw<'_> {
                         fault: Fault::Cut(node, Cut::Partner),
                     });
                     self.restart_witnesses(node, at + 2 * TAKEOVER);
+                    continue;
+                }
+                // A machine that was replaced hears its partner again just as that one has restarted.
+                16 => {
+                    let fault = Fault::Kill(node, crash).at(Which::Active);
+                    self.faults.push(Planned { at: at + SECOND - TAKEOVER, lasts: TAKEOVER / 2, fault });
+                    let fault = Fault::Cut(node, Cut::Everyone).at(Which::Active);
+                    self.faults.push(Planned { at, lasts: SECOND, fault });
                     continue;
                 }
                 _ => Fault::Partition(Partition::of(self.some_witnesses(node))),
