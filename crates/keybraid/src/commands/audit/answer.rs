@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 
 use anyhow::Result;
-use keybraid_core::{AuditEntry, KeyId, NodeId};
+use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId};
 use keybraid_dashboard::{printable, word};
 use keybraid_store::AuditPage;
 use keybraid_store::audit::{Event, Gap, GapCause};
@@ -19,11 +19,13 @@ pub struct Answer<Out> {
     gaps: BTreeMap<(GapCause, String), (usize, u64)>,
     /// The entries printed so far, if one may come from both of a node's machines.
     printed: Option<HashSet<(u64, u8, KeyId)>>,
+    /// The machine and untagged ID of the last entry that leaves that machine in no doubt about the key.
+    settled: Option<(String, KeyId)>,
 }
 
 impl<Out: Write> Answer<Out> {
     pub fn new(out: Out, json: bool) -> Self {
-        Self { out, json, gaps: BTreeMap::new(), printed: None }
+        Self { out, json, gaps: BTreeMap::new(), printed: None, settled: None }
     }
 
     /// Whether the entries that follow may repeat one another. Each is printed once.
@@ -34,6 +36,14 @@ impl<Out: Write> Answer<Out> {
     /// `names` has every node's, by number.
     pub fn add(&mut self, node: &str, names: &[String], page: AuditPage) -> Result<()> {
         for (number, entry) in page.entries {
+            let key = Some((node.to_owned(), entry.id.untagged()));
+            match entry.event {
+                AuditEvent::InDoubt if self.settled == key => continue,
+                // A key with no path is delivered by the node that issues it.
+                AuditEvent::Issued if entry.paths.is_empty() => {}
+                AuditEvent::Issued | AuditEvent::Delivered => self.settled = key,
+                _ => {}
+            }
             let identity = (entry.unix_ms, entry.event as u8, entry.id);
             if self.printed.as_mut().is_none_or(|printed| printed.insert(identity)) {
                 self.print_key(node, names, number, entry)?;

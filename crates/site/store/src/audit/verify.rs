@@ -73,7 +73,9 @@ impl fmt::Display for Finding {
                     "the history changes at entry {first}: the disk was rolled back or the trail rewritten"
                 )
             }
-            Self::Restarted { number, lists_doubt: true } => write!(f, "entry {number} records a crash"),
+            Self::Restarted { number, lists_doubt: true } => {
+                write!(f, "entry {number} records a restart after a crash")
+            }
             Self::Restarted { number, lists_doubt: false } => {
                 write!(f, "entry {number} records a restart: the last half second before it may be missing")
             }
