@@ -90,7 +90,8 @@ impl Link {
     fn shelve_surplus(&mut self, env: &mut Env, ours: Wants, both: Wants) {
         // While the reserve is locked, key put there would be out of reach.
         let slack = if env.may_grant { ours.target } else { self.reserve_limit(env) };
-        let high_water = ours.committed + both.target + slack;
+        // The peer holds its own part, so only its next gift is kept here. A change of role loses it all.
+        let high_water = ours.total() + (both.target - ours.target) / 3 + slack;
         if u64::from(self.outbound.bytes()) <= high_water {
             return;
         }
