@@ -84,9 +84,6 @@ These are limits of the design, or were mistakes in the search.
 - **Impossible requests.** Some pairs asked for batches above their quota, filled it with keys whose replies they
   had dropped, or started after the run had ended.
 
-The exemption for two lost disks is generous: it applies however far apart the losses are, so a script covers
-losing them in turn.
-
 ## The quota
 
 For a time the search ran most seeds with no quota, because pairs that drop replies leave keys uncollected until they
@@ -182,3 +179,74 @@ At `51b66c0`, 17 of 75,000 fresh seeds failed. After the fixes, [lost replies](l
 | A key not found | The checker's fault: it misses a second copy that starts from an empty disk |
 
 About one seed in 25,000 waits out an hour's quota, and takes ten minutes. The planted commit to one disk is no longer met in the first 2,000 seeds, and has a script instead.
+
+## Closing the open seeds
+
+| Seed at `7c3bf81` | Cause | What was done |
+|---|---|---|
+| 59012358 | The node never left one poll. For up to 200 ms routing offers a link that has just gone silent, and that link declines with no time passing. Requests of two sizes reset each other's count of declines. | The count stands until time has moved on. A poll now does at most 1,000 rounds, and the search fails a seed that reaches them. Four scripts and 1,000 storms failed to reproduce it, so only the seed shows it. |
+| 59011833 | It waited out an hour's quota, and the checker recounted 10,000 keys for each of 60,000 refusals. | A full count is good for 0.8 s. A seed that runs for five minutes is now a failure that has a name. |
+| 13064782, 23088189's kind | A kill at a write of one machine was not counted as lasting until that machine was back. | Mended in the search. |
+| 13077556 | Both nodes went back to disks that held the key under the ID that it had before it was renumbered. Neither can know that it was collected. | It is a limit of restoring both disks, and the checker now says so. |
+| A slave back at a home whose 3 s had run out | The timer | Gone with [the timer](lost-replies.md). |
+| A second copy that starts from an empty disk | The checker did not look at that disk. | It looks whenever a copy starts. |
+
+## Narrowing the excuses
+
+Every waived check is now counted and printed. A use counts only if the check would have failed without it.
+
+**Two lost disks.** A limit in time hardly bites, since most seeds' faults fall within 8 s. So the search also looks at the modelled disks whenever a node
+starts: a key that was always on one of them has no excuse. The excuse is still needed in one seed of five, because a quarter of all seeds restore both nodes on purpose.
+Looking for the key's bytes misleads in two ways that took 100,000 seeds to show: a second copy's disk may be the one that counts, and a 2-byte key turns up in a page by chance.
+
+**A collection that is undone.** Any later crash of the slave's node used to waive the checks for a repeat and for erasure. Now the crash must come before the collection was stored, or bring an
+older disk. The first version failed 50 of 1,500 seeds, all with an `Idempotency-Key`, whose key stays stored. The second failed 21 of 6,000, where an unconfirmed key was sent again after a lost disk and looked fresh.
+The two now apply to 30% of collections in the first 600 seeds, where the old rule applies to 60%.
+
+**Clock jumps** excuse nothing, and no seed needed them to.
+
+**A check that had gone blind.** Once nodes erased keys whose reply never left, the checker's count for the quota was too high to catch a refusal one key early. Its own test showed that.
+
+## Checking the rule, not its effects
+
+A second winner is usually told that it has been replaced within a millisecond, so a planted bug in the vote seldom reached an application. The search now asks the machines directly whether both are alone,
+and looks on the standby's disk for each key that is acknowledged.
+
+| Planted bug | First seed, before | After, at `5b719fc` |
+|---|---|---|
+| A commit to one disk | None in 2,000 | 102 |
+| Half of the votes is enough | Only the model | 74 |
+| The old list of voters is left open | | 22 |
+
+## A false `take-over`
+
+The threat model was right: no key is issued twice. In 6,000 storms with false words at several nodes, half of them with the first machines cut off from the second ones, no pad, key or ID was used twice.
+With an old disk trusted, the same storms reuse pad at once. In one of 1,500 earlier storms two runs took the same lease, and bound different keys under one serial number. Their tags differ, so their IDs do.
+
+## Changing voters
+
+Reading the first version found one hole, and its model confirmed that and found another.
+
+| Hole | Rule that closes it |
+|---|---|
+| The follower wins just before the old list is closed, and holds it again. | The follower confirms once more after the closing. |
+| The leader clears the new list, restarts, and goes back to the old one with its partner. A machine with an empty disk then wins on the new one. | A machine clears only the list that its own disk names. |
+
+The model restates the steps, since the real ones need a whole machine, so the search is what tests the code. No path that needs the first step, closing the new list, turned up in 6 million states, which was not the whole space.
+With both machines' disks lost in turn, the search made both win in 2 of 96,000 seeds. That is a stated limit, and is no longer drawn.
+
+## Losing a machine at every site
+
+One seed in ten begins with this. Demanding every rekey failed 6% of them, on rings of young links where one takeover follows another, so rekeys within a second of a change are counted but not demanded.
+What was left found bugs that have nothing to do with many sites.
+
+| Bug | Fix |
+|---|---|
+| A booking that was lost in a relay's takeover held up its stock for a second. | Bookings are made again in the link's new session. |
+| A booking fell overdue within 20 ms of a probe, so none was sent, yet an answer was expected. A healthy link was routed around for 400 ms. | An answer is expected only to a probe. |
+| Each booking for a silent destination was reported at once and replaced. Sixteen stalled in 10 ms, and stopped the stock for 2 s. | None is replaced early while the destination is away. |
+| A machine woke to old offers and became active after its partner had won. Its voters were closed, so none said that it had lost. | One that cannot serve gives way to a partner that is alone. |
+| After a restart, unconfirmed keys were ordered by stock, so a pair at its limit lost a new key before old ones. | They are sorted by ID. |
+| A moved slave's key came twice to a source that had lost its disk, and the second copy stayed there. | Serving a key calls off its guest. Two scripts failed to reproduce seed 200004813 at `19ad3ea`. |
+
+Where most of a node's witnesses change roles together with it, its stored key stays frozen. That needs a network with under three nodes that have no standby.
