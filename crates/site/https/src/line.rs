@@ -37,12 +37,18 @@ pub struct Backlog {
 
 pub(crate) type Pace = dyn Fn() -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync;
 
+/// A line's backlog in its current round. It is outside the lock, since every request reads it.
 #[derive(Default)]
-pub(crate) struct Line {
-    state: Mutex<State>,
-    /// The current round's backlog. It is outside the lock, since every request reads it.
+struct Gauge {
     waited_us: AtomicU64,
     persistence: AtomicU32,
+}
+
+pub(crate) struct Line {
+    state: Mutex<State>,
+    /// Those of all the server's lines, and which is this one's.
+    gauges: Arc<[Gauge]>,
+    index: usize,
     has_joiners: Notify,
     places: AtomicU64,
 }
@@ -60,13 +66,22 @@ struct State {
 }
 
 impl Line {
+    pub fn several(count: usize) -> impl Iterator<Item = Arc<Self>> {
+        let gauges: Arc<[Gauge]> = (0..count).map(|_| Gauge::default()).collect();
+        (0..count).map(move |index| {
+            let (state, has_joiners, places) = Default::default();
+            Arc::new(Self { state, gauges: gauges.clone(), index, has_joiners, places })
+        })
+    }
+
     /// Calls those who wait. Nobody gets past a first round unless this is running.
     pub async fn run(self: Arc<Self>, pace: Arc<OnceLock<Box<Pace>>>) -> Infallible {
         let (mut called, mut unfinished) = (Vec::new(), None);
         loop {
             let Backlog { waited, persistence } = lock(&self.state).begin_round(&mut called);
-            self.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
-            self.persistence.store(persistence.to_bits(), Ordering::Relaxed);
+            let gauge = &self.gauges[self.index];
+            gauge.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
+            gauge.persistence.store(persistence.to_bits(), Ordering::Relaxed);
             if called.is_empty() {
                 self.has_joiners.notified().await;
             } else {
@@ -81,9 +96,12 @@ impl Line {
         }
     }
 
+    /// That of the longest line. Threads that share cores must all hold back for it to shrink.
     pub fn backlog(&self) -> Option<Backlog> {
-        let waited = Duration::from_micros(self.waited_us.load(Ordering::Relaxed));
-        let persistence = f32::from_bits(self.persistence.load(Ordering::Relaxed));
+        let gauges = self.gauges.iter().map(|gauge| (gauge.waited_us.load(Ordering::Relaxed), gauge));
+        let (waited_us, worst) = gauges.max_by_key(|(waited_us, _)| *waited_us)?;
+        let waited = Duration::from_micros(waited_us);
+        let persistence = f32::from_bits(worst.persistence.load(Ordering::Relaxed));
         (!waited.is_zero()).then_some(Backlog { waited, persistence })
     }
 

@@ -131,8 +131,7 @@ impl Server {
         H: Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Response> + Send + 'static,
     {
-        let lines = Vec::from_iter(runtimes.into_iter().map(|runtime| {
-            let line = Arc::<Line>::default();
+        let lines = Vec::from_iter(Line::several(runtimes.len()).zip(runtimes).map(|(line, runtime)| {
             // Open connections need it even once no more are accepted.
             runtime.spawn(line.clone().run(self.0.pace.clone()));
             (runtime, line)

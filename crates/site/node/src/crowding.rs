@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Builder;
 
-const REVIEW_EVERY: Duration = Duration::from_millis(200);
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A thread waits less than this for a core, on average, until the machine is nearly full.
 const USUAL_WAIT: Duration = Duration::from_micros(600);
 /// One stall must not look like a shortage, so the estimate rises by at most this in a review.

@@ -106,12 +106,7 @@ mod tests {
         let (engine, mut events) = mpsc::unbounded_channel();
         let mut calls = Calls::default();
         drop(collect(&mut calls, 0));
-        calls.answer(
-            1,
-            RequestId(1),
-            served(),
-            &EngineHandle { events: engine, busy_nodes: Default::default() },
-        );
+        calls.answer(1, RequestId(1), served(), &EngineHandle::new(engine));
         assert!(matches!(
             events.try_recv(),
             Ok(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))
