@@ -1,0 +1,76 @@
+# Past a machine's capacity
+
+## The problem
+
+At `7c3bf81` a busy machine stopped serving. Four nodes on two cores managed 19,500 rekeys/s in a closed loop. Offered twice that by 6,000 pairs, they served 3% of it
+in time, 30% of calls took over 200 ms, and most refusals said `shortage` or `peer_unreachable`. Tidewater with standbys on two cores served nothing, with 175 takeovers.
+
+All figures are from 8-core AMD EPYC virtual machines on shared hosts. One was about 1.6 times as fast as the other, and both drifted. Unless stated, each is one run.
+
+## The loops
+
+| Loop | What breaks it |
+|---|---|
+| Thousands of readable sockets are ahead of the engine in the runtime's queue, so heartbeats are late and no deadline sees the wait | Sockets wait in a line of our own, 64 to a round |
+| Everything is served, late, so pairs fall behind and ask faster | Calls for new keys are refused by the length of that line |
+| The slaves' node falls behind, and may refuse nobody | It tells the sources, which refuse for it |
+| A slow answer is put to the other machine too | The client's patience follows recent answers |
+| The losing or abandoned call's connection is closed, and a handshake costs twenty calls | The client reads the reply and keeps the connection |
+| Handshakes crowd out those who are connected | They get one step a round while requests wait, oldest connection first |
+| A late heartbeat changes roles, which copies a disk and loses key | Waits grow with the machine's own lateness |
+| A late booking is probed, rerouted and shipped again | So do these waits |
+| A starved process has no queue of its own, since it is seldom running | It reads its wait for a core from the kernel |
+
+## Admission
+
+Each row adds to the one above. The load is 39,000 rekeys/s from 6,000 pairs, without standbys, on the faster machine.
+
+| Design | Served in the peak, a second | Calls over 200 ms | What was wrong |
+|---|---|---|---|
+| A line; refuse what waited over 20 ms | 2,100 | 16% | A refused client asked again before its task had gone idle, and skipped the line |
+| Judge each call by the head of the line | 8,800 | 2.2% | It swung between serving all and none: a call's cost comes after its admission |
+| Refuse a share that grows with the wait | 6,200 | 0.6% | Connections had several places in the line, and calls queued unseen at the engine |
+| One place each, and a leaner HTTP path | 8,200 | 2.4% | The engine's queue still reached 2,700 calls |
+| **A round waits for the engine** | 18,200; 9,600 in a longer run | 0 | |
+| Rounds four times as large (slower machine) | The same | 0.1%, from 0 | Dropped. A profile had seemed to show idle cores, but had run past the peak. |
+| A runtime and a line on each thread | 11,700 | 2.4% | One thread got little CPU, and the others admitted everything |
+| **Refuse by the longest line** | See below | | |
+
+One thread alone could not even refuse the load: a refusal costs 25 µs, over half of it the kernel's write, and so about a quarter of a rekey. At twice capacity the refusals take
+half of the machine, so what is served is the difference of two large numbers, and moves a lot with the host's speed.
+
+A burst may wait 90 ms before anything is refused, and a queue that has stood for half a second only 20 ms. The price is that a closed loop of 1,000 pairs on two cores has 4% of its
+calls refused, which used to be served after 50 ms. Refusing more slowly would not lower the load, since a pair that is behind catches up.
+
+## Standbys
+
+Cost follows wake-ups, at about 100 µs each. Tidewater with no load, after a head start of 20 s, on the slower machine, where it takes 0.74 cores without standbys:
+
+| | Cores |
+|---|---|
+| `7c3bf81`: a heartbeat every 20 ms, each answered | 2.04, 1.88 |
+| Every 45 ms, and answered only if a reply waits; one answer to a commit; voters asked every 3 s | 1.27 |
+| Also a timer that moves later, so that a standby does not wake for a deadline that has been put off | 1.07, 1.16 |
+
+The standby now waits 100 ms, not 90, and a heartbeat may be 55 ms late, not 70. Two designs were not built. Answered heartbeats every 40 ms would have kept the old rules, for half as many
+wake-ups again. Suspecting the partner only when a call waits would cost almost nothing, but a source that needs a paused destination makes no call there.
+
+A standby's timers hardly ever fire, so it cannot tell from them that it is late. Each message now carries its sender's clock, and the delay over the quickest of the last second or two is
+the sample. The first version let that least delay drift by 1 ms a second, which a clock that stops in a pause would have fooled for minutes. A machine uses only its own lateness:
+allowing for the partner's would keep a starved machine active beside a healthy one.
+
+## Two cores
+
+Tidewater with standbys and its load, for 20 s after a head start of 35 to 45 s, on the faster machine. On eight cores it uses 3.3.
+
+| | Missed, of 60,000 | Takeovers |
+|---|---|---|
+| The changes above | 58,752 | 13 |
+| Also naps: a sleep of up to 12 ms after each turn while the cores are full | 6,689 | 0 |
+| Also nodes at niceness 10, and refusals by the wait for a core | 13,610 | 0 |
+| The same at niceness 15 | 46,300 | 2 |
+| Niceness 10, abandoned connections kept, and no refusal at 192 ms of a reply that only lacks its confirmation | 1,119 | 0 |
+
+A fair scheduler starves the generator first: it needs a quarter of a core in one thread, and each node needs a sixtieth. Its lag then shows as calls that hang. With 16 threads it only cost more.
+Niceness cured that (1,501 misses on three cores of the slower machine became 0), and moved the queue to the nodes, where the handshake loop was waiting. Naps multiply the latency of a machine that
+is merely shared with other programs, so they need `--crowded`.
