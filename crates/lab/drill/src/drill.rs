@@ -37,7 +37,7 @@ pub struct Settings {
     /// Puts the proxy between the nodes. Partitions, corruption and the checks of pad all need it.
     pub proxy: bool,
     pub conduct: Conduct,
-    /// Machines, by name, that run on these cores only. A restart undoes this.
+    /// Machines, by name, that run on these cores only.
     pub pins: Vec<(String, Vec<usize>)>,
 }
 

@@ -3,21 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
-use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-/// Pins every thread of a running process. Threads that it starts later inherit this.
-pub(crate) fn pin_process(pid: u32, cores: &[usize]) -> Result<()> {
-    let set = set_of(cores)?;
-    for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
-        let thread = Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
-        match sched_setaffinity(thread, &set) {
-            Err(rustix::io::Errno::SRCH) => {}
-            pinned => pinned?,
-        }
-    }
-    Ok(())
-}
 
 /// Pins this thread, and so every process that it starts.
 pub fn pin_thread(cores: &[usize]) -> Result<()> {

@@ -53,15 +53,15 @@ impl Rig {
         let mut cluster = Cluster::prepare(&settings.program, folder.path(), network, options)?;
         let operator = Arc::new(cluster.operator()?);
         let proxy = ports.map(|ports| start_proxy(ports, &cluster, journal)).transpose()?;
+        for (name, cores) in &settings.pins {
+            let machine = operator.map.machine_named(name).ok();
+            cluster
+                .pins
+                .insert(machine.with_context(|| format!("there is no node named {name:?}"))?, cores.clone());
+        }
         cluster.start()?;
         cluster.wait_ready(READY_PATIENCE).await?;
         cluster.publish()?;
-        for (name, cores) in &settings.pins {
-            let pid = operator.map.machine_named(name).ok().and_then(|machine| cluster.pid(machine));
-            let pid = pid.with_context(|| format!("there is no node named {name:?}"))?;
-            crate::pin::pin_process(pid, cores)
-                .with_context(|| format!("cannot pin {name:?} to cores {cores:?}"))?;
-        }
 
         let watch = |machine| watch(operator.clone(), machine, network.nodes.len(), journal.clone());
         let _watchers = machines(network).map(watch).collect();

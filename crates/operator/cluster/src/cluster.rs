@@ -33,6 +33,8 @@ pub struct Cluster {
     machines: BTreeMap<MachineId, Member>,
     simulator: Option<Process>,
     claims: BTreeMap<u16, PortClaim>,
+    /// The cores that these machines start on.
+    pub pins: BTreeMap<MachineId, Vec<usize>>,
     _running: File,
 }
 
@@ -66,7 +68,15 @@ impl Cluster {
         }
         let claims = deployment.claims.drain(..).map(|claim| (claim.port, claim)).collect();
         let (program, machines) = (program.into(), BTreeMap::new());
-        let mut cluster = Self { layout, program, machines, simulator: None, claims, _running: running };
+        let mut cluster = Self {
+            layout,
+            program,
+            machines,
+            simulator: None,
+            claims,
+            pins: BTreeMap::new(),
+            _running: running,
+        };
         cluster.claim_ports(&deployment)?;
         Ok(cluster)
     }
@@ -105,7 +115,8 @@ impl Cluster {
         let is_crowded = is_crowd(wanted.len());
         for (id, replacements) in wanted {
             if let Entry::Vacant(place) = self.machines.entry(id) {
-                let process = Process::start(&self.program, deployment.bundle(id), is_crowded)?;
+                let cores = self.pins.get(&id).cloned().unwrap_or_default();
+                let process = Process::start(&self.program, deployment.bundle(id), is_crowded, cores)?;
                 place.insert(Member { name: deployment.map.machine_name(id), replacements, process });
             }
         }
@@ -229,13 +240,16 @@ impl Cluster {
         let machine = machine.into();
         self.kill(machine)?;
         let bundle = self.process(machine)?.bundle.clone();
-        *self.process(machine)? = Process::start(&self.program, bundle, is_crowd(self.machines.len()))?;
+        let cores = self.pins.get(&machine).cloned().unwrap_or_default();
+        *self.process(machine)? =
+            Process::start(&self.program, bundle, is_crowd(self.machines.len()), cores)?;
         Ok(())
     }
 
     pub fn restart_simulator(&mut self) -> Result<()> {
         self.simulator = None;
-        self.simulator = Some(Process::start(&self.program, self.layout.simulator(LOCALHOST), false)?);
+        self.simulator =
+            Some(Process::start(&self.program, self.layout.simulator(LOCALHOST), false, Vec::new())?);
         Ok(())
     }
 

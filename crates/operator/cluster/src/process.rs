@@ -38,19 +38,35 @@ pub fn take_turns() {
     }
 }
 
-type Spawn = (Command, Sender<std::io::Result<Child>>);
+type Spawn = (Command, Vec<usize>, Sender<std::io::Result<Child>>);
 
 /// The kernel takes a child's parent to be the thread that started it, so that thread must never end.
 static SPAWNER: LazyLock<Sender<Spawn>> = LazyLock::new(|| {
     let (sender, requests) = channel::<Spawn>();
     std::thread::spawn(move || {
         take_turns();
-        for (mut command, reply) in requests {
-            let _ = reply.send(command.spawn());
+        for (mut command, cores, reply) in requests {
+            let _ = reply.send(spawn_on(&mut command, &cores));
         }
     });
     sender
 });
+
+/// A child inherits this thread's cores, and chooses its own threads by them as it starts.
+fn spawn_on(command: &mut Command, cores: &[usize]) -> std::io::Result<Child> {
+    #[cfg(target_os = "linux")]
+    if !cores.is_empty() {
+        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+        let (usual, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
+        cores.iter().filter(|core| **core < CpuSet::MAX_CPU).for_each(|core| chosen.set(*core));
+        let refused = |cause| std::io::Error::other(format!("cannot pin it to cores {cores:?}: {cause}"));
+        sched_setaffinity(None, &chosen).map_err(refused)?;
+        let child = command.spawn();
+        sched_setaffinity(None, &usual)?;
+        return child;
+    }
+    command.spawn()
+}
 
 /// Dropping it kills the process.
 pub(crate) struct Process {
@@ -61,7 +77,8 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn start(program: &Path, bundle: Bundle, is_crowded: bool) -> Result<Self> {
+    /// With no `cores`, it may use the same as this process.
+    pub fn start(program: &Path, bundle: Bundle, is_crowded: bool, cores: Vec<usize>) -> Result<Self> {
         let log = File::options().create(true).append(true).open(bundle.log());
         let log = log.with_context(|| format!("cannot write {}", bundle.log().display()))?;
         let mut command = Command::new(program);
@@ -71,7 +88,7 @@ impl Process {
         command.envs(is_crowded.then_some((keybraid_node::command::CROWDED_VARIABLE, "true")));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let (reply, spawned) = channel();
-        SPAWNER.send((command, reply))?;
+        SPAWNER.send((command, cores, reply))?;
         let child = spawned.recv()?.with_context(|| format!("cannot start {}", program.display()))?;
         Ok(Self { child, bundle, accounted_for: false })
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
@@ -22,17 +22,24 @@ use crate::lock;
 /// Each is a millisecond or two of work.
 const REQUESTS_PER_ROUND: usize = 64;
 const HANDSHAKE_STEPS_PER_ROUND: usize = 4;
-/// How far back [`Backlog::persistence`] looks, and the shortest wait that it counts as a line.
-const MEMORY: Duration = Duration::from_millis(400);
-const NOTABLE: Duration = Duration::from_millis(5);
+/// How fast [`Backlog::pressure`] rises for each second of waiting beyond the steady, and the most that it does.
+const PRESSURE_GAIN: f32 = 40.0;
+const FASTEST_RISE: f32 = 3.0;
+/// It falls at this rate while nobody waits.
+const FASTEST_FALL: f32 = PRESSURE_GAIN * Backlog::STEADY_WAIT.as_secs_f32();
 
-/// In the extensions of a request that was read while there was a line. One that came just as its
-/// connection was being served, and so did not wait, is treated like those that did.
+/// The state of the line when a request was read. One that came just as its connection was being served,
+/// and so did not wait, is treated like those that did.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Backlog {
     pub waited: Duration,
-    /// The share of the last half second or so for which there has been a line. Overload brings it near 1.
-    pub persistence: f32,
+    /// From 0 to 1. It rises while the wait is over [`STEADY_WAIT`](Self::STEADY_WAIT), and falls while it is under.
+    pub pressure: f32,
+}
+
+impl Backlog {
+    /// Well short of the 50 ms after which clients ask a node's other machine too.
+    pub const STEADY_WAIT: Duration = Duration::from_millis(25);
 }
 
 pub(crate) type Pace = dyn Fn() -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync;
@@ -41,7 +48,8 @@ pub(crate) type Pace = dyn Fn() -> Pin<Box<dyn Future<Output = ()> + Send>> + Se
 #[derive(Default)]
 struct Gauge {
     waited_us: AtomicU64,
-    persistence: AtomicU32,
+    /// When the pressure will have gone if nobody waits meanwhile, in microseconds from `Line::epoch`.
+    relieved_at_us: AtomicU64,
 }
 
 pub(crate) struct Line {
@@ -49,6 +57,7 @@ pub(crate) struct Line {
     /// Those of all the server's lines, and which is this one's.
     gauges: Arc<[Gauge]>,
     index: usize,
+    epoch: Instant,
     has_joiners: Notify,
     places: AtomicU64,
 }
@@ -62,15 +71,16 @@ struct State {
     requests_passed: usize,
     handshakes_passed: usize,
     round_began: Option<Instant>,
-    persistence: f32,
+    pressure: f32,
 }
 
 impl Line {
     pub fn several(count: usize) -> impl Iterator<Item = Arc<Self>> {
         let gauges: Arc<[Gauge]> = (0..count).map(|_| Gauge::default()).collect();
+        let epoch = Instant::now();
         (0..count).map(move |index| {
             let (state, has_joiners, places) = Default::default();
-            Arc::new(Self { state, gauges: gauges.clone(), index, has_joiners, places })
+            Arc::new(Self { state, gauges: gauges.clone(), index, epoch, has_joiners, places })
         })
     }
 
@@ -78,10 +88,13 @@ impl Line {
     pub async fn run(self: Arc<Self>, pace: Arc<OnceLock<Box<Pace>>>) -> Infallible {
         let (mut called, mut unfinished) = (Vec::new(), None);
         loop {
-            let Backlog { waited, persistence } = lock(&self.state).begin_round(&mut called);
+            let Backlog { waited, pressure } = lock(&self.state).begin_round(&mut called);
             let gauge = &self.gauges[self.index];
             gauge.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
-            gauge.persistence.store(persistence.to_bits(), Ordering::Relaxed);
+            let relieved_at = self.epoch.elapsed() + Duration::from_secs_f32(pressure / FASTEST_FALL);
+            gauge
+                .relieved_at_us
+                .store(if pressure > 0.0 { relieved_at.as_micros() as u64 } else { 0 }, Ordering::Relaxed);
             if called.is_empty() {
                 self.has_joiners.notified().await;
             } else {
@@ -98,11 +111,17 @@ impl Line {
 
     /// That of the longest line. Threads that share cores must all hold back for it to shrink.
     pub fn backlog(&self) -> Option<Backlog> {
-        let gauges = self.gauges.iter().map(|gauge| (gauge.waited_us.load(Ordering::Relaxed), gauge));
-        let (waited_us, worst) = gauges.max_by_key(|(waited_us, _)| *waited_us)?;
-        let waited = Duration::from_micros(waited_us);
-        let persistence = f32::from_bits(worst.persistence.load(Ordering::Relaxed));
-        (!waited.is_zero()).then_some(Backlog { waited, persistence })
+        let most = |of: fn(&Gauge) -> &AtomicU64| {
+            Duration::from_micros(
+                self.gauges.iter().map(|it| of(it).load(Ordering::Relaxed)).max().unwrap_or(0),
+            )
+        };
+        let (waited, relieved_at) = (most(|it| &it.waited_us), most(|it| &it.relieved_at_us));
+        if waited.is_zero() && relieved_at.is_zero() {
+            return None;
+        }
+        let pressure = relieved_at.saturating_sub(self.epoch.elapsed()).as_secs_f32() * FASTEST_FALL;
+        Some(Backlog { waited, pressure })
     }
 
     pub async fn handshake<F: Future>(self: &Arc<Self>, handshake: F) -> F::Output {
@@ -127,9 +146,10 @@ impl State {
         let now = Instant::now();
         let waited = self.requests.front().map_or(Duration::ZERO, |(at, _)| now - *at);
         let round = now - self.round_began.replace(now).unwrap_or(now);
-        let kept = |time: Duration| (-time.div_duration_f32(MEMORY)).exp();
-        let in_line = if waited > NOTABLE { waited.min(round) } else { Duration::ZERO };
-        self.persistence = self.persistence * kept(round) + 1.0 - kept(in_line);
+        let (in_line, empty) = (waited.min(round), round.saturating_sub(waited));
+        let rise = (PRESSURE_GAIN * waited.as_secs_f32() - FASTEST_FALL).min(FASTEST_RISE);
+        let relieved = (self.pressure - FASTEST_FALL * empty.as_secs_f32()).max(0.0);
+        self.pressure = (relieved + rise * in_line.as_secs_f32()).clamp(0.0, 1.0);
 
         self.requests_passed = self.requests.len().min(REQUESTS_PER_ROUND);
         let requests = self.requests.drain(..self.requests_passed);
@@ -142,7 +162,7 @@ impl State {
             true => called.len() - self.requests_passed,
             false => HANDSHAKE_STEPS_PER_ROUND,
         };
-        Backlog { waited, persistence: self.persistence }
+        Backlog { waited, pressure: self.pressure }
     }
 
     /// Returns the place if it need not wait.

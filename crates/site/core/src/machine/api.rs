@@ -84,5 +84,5 @@ pub enum Action {
     /// Read every stored record. No commit is outstanding, and none follows until they are given.
     Load,
     /// This node has sent [`Busy`](crate::wire::MachineMessage::Busy). Admitting calls is the driver's job.
-    Busy { node: NodeId, waited_ms: u16, percent_of_time: u8 },
+    Busy { node: NodeId, waited_ms: u16, pressure_percent: u8 },
 }

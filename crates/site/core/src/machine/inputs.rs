@@ -90,8 +90,8 @@ impl Machine {
                 replaced.on_word(port, node, incarnation, by)
             }
             Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
-            Some(Ok(MachineMessage::Busy { waited_ms, percent_of_time })) => {
-                port.out.push(Action::Busy { node, waited_ms, percent_of_time })
+            Some(Ok(MachineMessage::Busy { waited_ms, pressure_percent })) => {
+                port.out.push(Action::Busy { node, waited_ms, pressure_percent })
             }
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
             Some(Ok(MachineMessage::Motion { roll, motion, is_unfenced: true })) => {

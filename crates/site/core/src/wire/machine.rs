@@ -50,8 +50,8 @@ pub enum MachineMessage {
     Pong { nonce: u64, partner_lives: bool },
     /// The receiver's partner says that it misses the receiver.
     Missed,
-    /// Slaves of the receiver's keys wait this long to be read, and have been waiting for so much of the time.
-    Busy { waited_ms: u16, percent_of_time: u8 },
+    /// Slaves of the receiver's keys wait this long to be read, and the pressure on the sender is so high.
+    Busy { waited_ms: u16, pressure_percent: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

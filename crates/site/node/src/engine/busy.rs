@@ -9,7 +9,7 @@ use keybraid_core::NodeId;
 use keybraid_core::wire::MachineMessage;
 use keybraid_https::Backlog;
 
-/// No call is refused for a shorter wait.
+/// With no pressure, no call is refused for a shorter wait.
 const WORTH_TELLING: Duration = Duration::from_millis(10);
 const TELL_EVERY: Duration = Duration::from_millis(15);
 const WORD_LASTS: Duration = Duration::from_millis(60);
@@ -25,7 +25,7 @@ pub struct BusyNodes {
 impl BusyNodes {
     /// What to tell `source`, now that one of its keys' slaves has met this backlog.
     pub(super) fn word_for(&self, now: Instant, source: NodeId, backlog: Backlog) -> Option<MachineMessage> {
-        if backlog.waited < WORTH_TELLING {
+        if backlog.waited < WORTH_TELLING && backlog.pressure == 0.0 {
             return None;
         }
         let mut told = self.told.lock().expect("never poisoned");
@@ -34,13 +34,13 @@ impl BusyNodes {
         }
         told.insert(source, now);
         let waited_ms = backlog.waited.as_millis().try_into().unwrap_or(u16::MAX);
-        Some(MachineMessage::Busy { waited_ms, percent_of_time: (backlog.persistence * 100.0) as u8 })
+        Some(MachineMessage::Busy { waited_ms, pressure_percent: (backlog.pressure * 100.0) as u8 })
     }
 
-    pub(super) fn hear(&self, now: Instant, node: NodeId, waited_ms: u16, percent_of_time: u8) {
+    pub(super) fn hear(&self, now: Instant, node: NodeId, waited_ms: u16, pressure_percent: u8) {
         let waited = Duration::from_millis(waited_ms.into());
         let mut heard = self.heard.lock().expect("never poisoned");
-        heard.insert(node, (now, Backlog { waited, persistence: f32::from(percent_of_time) / 100.0 }));
+        heard.insert(node, (now, Backlog { waited, pressure: f32::from(pressure_percent) / 100.0 }));
         self.has_heard.store(true, Ordering::Relaxed);
     }
 
@@ -62,12 +62,12 @@ mod tests {
     #[test]
     fn word_of_a_queue_is_spaced_out_concerns_only_its_sender_and_lapses() {
         let ([source, destination], now) = (<[BusyNodes; 2]>::default(), Instant::now());
-        let backlog = Backlog { waited: Duration::from_millis(40), persistence: 1.0 };
+        let backlog = Backlog { waited: Duration::from_millis(40), pressure: 1.0 };
         let word = destination.word_for(now, NodeId(0), backlog);
-        let Some(MachineMessage::Busy { waited_ms, percent_of_time }) = word else { panic!("{word:?}") };
+        let Some(MachineMessage::Busy { waited_ms, pressure_percent }) = word else { panic!("{word:?}") };
         assert!(destination.word_for(now, NodeId(0), backlog).is_none());
 
-        source.hear(now, NodeId(1), waited_ms, percent_of_time);
+        source.hear(now, NodeId(1), waited_ms, pressure_percent);
         assert_eq!(source.backlog_at(NodeId(1), || now), backlog);
         assert_eq!(source.backlog_at(NodeId(2), || now), Backlog::default());
         assert_eq!(source.backlog_at(NodeId(1), || now + WORD_LASTS), Backlog::default());

@@ -264,8 +264,8 @@ impl Engine {
                 let partner = self.config.borrow().me().partner();
                 self.peers.send(partner, line, bytes.expose());
             }
-            Action::Busy { node, waited_ms, percent_of_time } => {
-                self.handle.busy_nodes.hear(std::time::Instant::now(), node, waited_ms, percent_of_time)
+            Action::Busy { node, waited_ms, pressure_percent } => {
+                self.handle.busy_nodes.hear(std::time::Instant::now(), node, waited_ms, pressure_percent)
             }
             Action::Load => self.disk.submit(Job::Load),
         }

@@ -168,7 +168,7 @@ impl KeyService {
                 KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
             }
         };
-        if is_slave && !backlog.waited.is_zero() {
+        if is_slave && backlog != Default::default() {
             self.engine.report_backlog(other.node, backlog);
         }
         let at_slave = || self.engine.busy_nodes.backlog_at(other.node, Instant::now);
