@@ -44,21 +44,15 @@ impl Backlog {
 
 pub(crate) type Pace = dyn Fn() -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync;
 
-/// A line's backlog in its current round. It is outside the lock, since every request reads it.
-#[derive(Default)]
-struct Gauge {
-    waited_us: AtomicU64,
-    /// When the pressure will have gone if nobody waits meanwhile, in microseconds from `Line::epoch`.
-    relieved_at_us: AtomicU64,
-}
-
 pub(crate) struct Line {
     state: Mutex<State>,
-    /// Those of all the server's lines, and which is this one's.
-    gauges: Arc<[Gauge]>,
-    index: usize,
+    /// The current round's backlog. It is outside the lock, since every request reads it.
+    waited_us: AtomicU64,
+    /// When the pressure will have gone if nobody waits meanwhile, or 0 if there is none.
+    relieved_at_us: AtomicU64,
     epoch: Instant,
     has_joiners: Notify,
+    pub pace: OnceLock<Box<Pace>>,
     places: AtomicU64,
 }
 
@@ -75,25 +69,19 @@ struct State {
 }
 
 impl Line {
-    pub fn several(count: usize) -> impl Iterator<Item = Arc<Self>> {
-        let gauges: Arc<[Gauge]> = (0..count).map(|_| Gauge::default()).collect();
-        let epoch = Instant::now();
-        (0..count).map(move |index| {
-            let (state, has_joiners, places) = Default::default();
-            Arc::new(Self { state, gauges: gauges.clone(), index, epoch, has_joiners, places })
-        })
+    pub fn new() -> Self {
+        let (state, waited_us, relieved_at_us, has_joiners, pace, places) = Default::default();
+        Self { state, waited_us, relieved_at_us, epoch: Instant::now(), has_joiners, pace, places }
     }
 
     /// Calls those who wait. Nobody gets past a first round unless this is running.
-    pub async fn run(self: Arc<Self>, pace: Arc<OnceLock<Box<Pace>>>) -> Infallible {
+    pub async fn run(self: Arc<Self>) -> Infallible {
         let (mut called, mut unfinished) = (Vec::new(), None);
         loop {
             let Backlog { waited, pressure } = lock(&self.state).begin_round(&mut called);
-            let gauge = &self.gauges[self.index];
-            gauge.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
+            self.waited_us.store(waited.as_micros() as u64, Ordering::Relaxed);
             let relieved_at = self.epoch.elapsed() + Duration::from_secs_f32(pressure / FASTEST_FALL);
-            gauge
-                .relieved_at_us
+            self.relieved_at_us
                 .store(if pressure > 0.0 { relieved_at.as_micros() as u64 } else { 0 }, Ordering::Relaxed);
             if called.is_empty() {
                 self.has_joiners.notified().await;
@@ -101,7 +89,7 @@ impl Line {
                 called.drain(..).for_each(|place| place.call());
                 tokio::task::yield_now().await;
                 // One round may be unfinished, so that other threads have work meanwhile.
-                let this_round = pace.get().map(|pace| pace());
+                let this_round = self.pace.get().map(|pace| pace());
                 if let Some(last_round) = std::mem::replace(&mut unfinished, this_round) {
                     last_round.await;
                 }
@@ -109,14 +97,9 @@ impl Line {
         }
     }
 
-    /// That of the longest line. Threads that share cores must all hold back for it to shrink.
     pub fn backlog(&self) -> Option<Backlog> {
-        let most = |of: fn(&Gauge) -> &AtomicU64| {
-            Duration::from_micros(
-                self.gauges.iter().map(|it| of(it).load(Ordering::Relaxed)).max().unwrap_or(0),
-            )
-        };
-        let (waited, relieved_at) = (most(|it| &it.waited_us), most(|it| &it.relieved_at_us));
+        let [waited, relieved_at] = [&self.waited_us, &self.relieved_at_us]
+            .map(|us| Duration::from_micros(us.load(Ordering::Relaxed)));
         if waited.is_zero() && relieved_at.is_zero() {
             return None;
         }

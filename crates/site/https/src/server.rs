@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 use keybraid_tls::{Identity, Role, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::Connection;
-use crate::line::{Line, Pace};
+use crate::line::Line;
 use crate::roster::{Roster, Seat, SeatLimits};
 use crate::{HttpRequest, Response, TlsStream, lock};
 
@@ -55,7 +54,7 @@ struct Shared {
     limits: ServeLimits,
     tls: Mutex<Arc<ServerConfig>>,
     roster: Roster,
-    pace: Arc<OnceLock<Box<Pace>>>,
+    line: Arc<Line>,
     last_warning: Mutex<Option<Instant>>,
     on_refusal: OnceLock<Box<RefusalHandler>>,
     on_caller: OnceLock<Box<CallerHandler>>,
@@ -75,7 +74,7 @@ impl Server {
             limits,
             tls: Mutex::new(tls),
             roster,
-            pace: Arc::default(),
+            line: Line::new().into(),
             last_warning: Mutex::default(),
             on_refusal: OnceLock::new(),
             on_caller: OnceLock::new(),
@@ -98,7 +97,7 @@ impl Server {
         &self,
         taken: impl Fn() -> F + Send + Sync + 'static,
     ) {
-        self.0.pace.get_or_init(|| Box::new(move || Box::pin(taken())));
+        self.0.line.pace.get_or_init(|| Box::new(move || Box::pin(taken())));
     }
 
     /// Applies to new connections. Open ones carry on.
@@ -122,25 +121,10 @@ impl Server {
         H: Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Response> + Send + 'static,
     {
-        self.serve_on(vec![Handle::current()], listener, handler).await
-    }
-
-    /// The same, but each connection stays with whichever of these runtimes had fewest when it opened.
-    pub async fn serve_on<H, F>(self, runtimes: Vec<Handle>, listener: TcpListener, handler: H) -> Infallible
-    where
-        H: Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
-        F: Future<Output = Response> + Send + 'static,
-    {
-        let lines = Vec::from_iter(Line::several(runtimes.len()).zip(runtimes).map(|(line, runtime)| {
-            // Open connections need it even once no more are accepted.
-            runtime.spawn(line.clone().run(self.0.pace.clone()));
-            (runtime, line)
-        }));
+        // Open connections need it even once no more are accepted.
+        tokio::spawn(self.0.line.clone().run());
         loop {
-            let Ok(stream) = self.accept(&listener).await.into_std() else { continue };
-            let (runtime, line) =
-                lines.iter().min_by_key(|(_, line)| Arc::strong_count(line)).expect("there is one");
-            runtime.spawn(self.clone().connection(stream, line.clone(), handler.clone()));
+            tokio::spawn(self.clone().connection(self.accept(&listener).await, handler.clone()));
         }
     }
 
@@ -158,17 +142,13 @@ impl Server {
     }
 
     /// Serves one connection to its end.
-    async fn connection<F>(
-        self,
-        stream: std::net::TcpStream,
-        line: Arc<Line>,
-        handler: impl Fn(Arc<Identity>, HttpRequest) -> F,
-    ) where
+    async fn connection<F>(self, stream: TcpStream, handler: impl Fn(Arc<Identity>, HttpRequest) -> F)
+    where
         F: Future<Output = Response>,
     {
-        let (Ok(address), Ok(stream)) = (stream.peer_addr(), TcpStream::from_std(stream)) else { return };
+        let Ok(address) = stream.peer_addr() else { return };
         // Boxed, so that the handshake's state is not carried for the connection's life.
-        let (stream, caller) = match Box::pin(self.handshake(stream, &line)).await {
+        let (stream, caller) = match Box::pin(self.handshake(stream)).await {
             Ok(accepted) => accepted,
             Err(cause) if has_hung_up(&cause) => return,
             Err(cause) => {
@@ -181,7 +161,7 @@ impl Server {
         let limits = self.0.limits;
         let body_bytes =
             if caller.role == Role::Operator { limits.operator_body_bytes } else { limits.body_bytes };
-        let ticket = line.requests();
+        let ticket = self.0.line.requests();
         let mut connection = Connection::new(stream, &ticket, ServeLimits { body_bytes, ..limits });
         let served = connection.serve(|request| handler(caller.clone(), request));
         tokio::select! {
@@ -191,11 +171,7 @@ impl Server {
         }
     }
 
-    async fn handshake(
-        &self,
-        stream: TcpStream,
-        line: &Arc<Line>,
-    ) -> std::io::Result<(TlsStream, Arc<Identity>)> {
+    async fn handshake(&self, stream: TcpStream) -> std::io::Result<(TlsStream, Arc<Identity>)> {
         let mut seat: Seat = self.0.roster.seat(None);
         stream.set_nodelay(true)?;
         // Idle connections have no time limit, so let the kernel find those whose far end is gone.
@@ -213,7 +189,7 @@ impl Server {
             }
         };
         let stream = tokio::select! {
-            accepted = tokio::time::timeout(self.0.limits.patience, line.handshake(accept)) => accepted??,
+            accepted = tokio::time::timeout(self.0.limits.patience, self.0.line.handshake(accept)) => accepted??,
             () = seat.lost() => return Err(std::io::Error::other("too many handshakes are in progress")),
         };
         let caller = Identity::of_peer(stream.get_ref().1).map_err(std::io::Error::other)?;

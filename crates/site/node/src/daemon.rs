@@ -22,8 +22,12 @@ use crate::engine::Engine;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
 use crate::peers::{accept_peers, connect_ahead};
 use crate::refill::Refill;
-use crate::threads::{self, ForCallers};
 
+/// Links slower than this together cannot supply more keys than one thread can serve, and one
+/// thread is the cheapest way to serve them.
+const ONE_THREAD_BYTES_PER_S: u64 = 256 << 10;
+/// The core runs on one thread at a time, so more than this gain nothing.
+const MAX_THREADS: usize = 4;
 /// Nodes that have called to compare configurations. Any more must call again.
 const WAITING_CALLERS: usize = 32;
 
@@ -63,13 +67,22 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     drop(key);
     let trail = ChangeTrail::open(store.audit(), &data, &config);
 
-    let runtime = match threads::count(&config) {
+    let runtime = match thread_count(&config) {
         0 | 1 => crowding::watch(&mut Builder::new_current_thread(), is_crowded).enable_all().build(),
-        _ => threads::one(),
+        threads => Builder::new_multi_thread().worker_threads(threads).enable_all().build(),
     }?;
     let outcome = runtime.block_on(serve(config, settings_path, &data, store, records, trail, &hung_up));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
+}
+
+fn thread_count(config: &Loaded) -> usize {
+    let topology = &config.core.topology;
+    let rates =
+        topology.neighbours(config.core.id).iter().map(|&(_, link)| topology.links()[link].bytes_per_s);
+    let is_fast = rates.map(u64::from).sum::<u64>() > ONE_THREAD_BYTES_PER_S;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    config.settings.server.threads.unwrap_or(if is_fast { cores.min(MAX_THREADS) } else { 1 })
 }
 
 async fn serve(
@@ -84,7 +97,7 @@ async fn serve(
     let [terminate, interrupt, hangup] =
         [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
     let (mut terminate, mut interrupt, mut hangup) = (terminate?, interrupt?, hangup?);
-    let (settings, threads) = (&config.settings, ForCallers::start(threads::count(&config))?);
+    let settings = &config.settings;
     let (api_listener, peer_listener) = (listen(settings.api_listen)?, listen(settings.peer_listen)?);
     let monitor_listener = settings.monitor_listen.map(listen).transpose()?;
     tracing::info!(
@@ -112,7 +125,7 @@ async fn serve(
         Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail, has_new_disk);
     // Before the first application is served, since it may have been revoked while the node was down.
     CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }.start(catch_up_callers).await;
-    let accepting = tokio::spawn(api.clone().serve(threads.runtimes(), api_listener));
+    let accepting = tokio::spawn(api.clone().serve(api_listener));
     if let Some(listener) = monitor_listener {
         tokio::spawn(api.clone().serve_monitor(listener));
     }

@@ -24,7 +24,6 @@ mod peers;
 mod reconfigure;
 mod refill;
 pub mod skip;
-mod threads;
 
 pub use daemon::{check, run};
 pub use engine::DiskFailure;

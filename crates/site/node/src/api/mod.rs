@@ -14,7 +14,6 @@ use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 
 use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
@@ -77,11 +76,8 @@ impl Api {
         })
     }
 
-    pub async fn serve(self: Arc<Self>, runtimes: Vec<Handle>, listener: TcpListener) {
-        self.server
-            .clone()
-            .serve_on(runtimes, listener, move |caller, request| self.clone().route(caller, request))
-            .await;
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        self.server.clone().serve(listener, move |caller, request| self.clone().route(caller, request)).await;
     }
 
     async fn route(self: Arc<Self>, caller: Arc<Identity>, request: HttpRequest) -> Response {
