@@ -23,7 +23,7 @@ const NAP_PER_WAIT: u32 = 12;
 /// A first key takes a dozen turns, one after another.
 const LONGEST_NAP: Duration = Duration::from_millis(12);
 /// Applications and link devices have far fewer processes to claim their share with.
-const CROWD_NICENESS: i32 = 10;
+const CROWD_NICENESS: i32 = 15;
 
 static WAIT_US: AtomicU64 = AtomicU64::new(0);
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::LoadKit;
 use keybraid_core::NodeId;
-use keybraid_etsi::Site;
+use keybraid_etsi::{SharedNews, Site};
 use keybraid_model::{Network, Pair};
 use keybraid_node::config::MapNode;
 use keybraid_tls::Role;
@@ -112,14 +112,19 @@ impl Generator {
 
         let both =
             |node: &MapNode| Vec::from_iter(node.sides().filter_map(|side| node.url_of(side))).join(",");
-        let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, both(node))).collect();
+        let urls: HashMap<_, _> = kit
+            .map
+            .nodes
+            .iter()
+            .map(|node| (&node.name, (both(node), Arc::<SharedNews>::default())))
+            .collect();
         let application = |name: String, node: NodeId, has_spare: bool| -> Result<Application> {
             let node = &network.node(node).name;
-            let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
+            let (url, news) = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
             let site = Site::new(url, tls)?;
             Ok(Application::new(
-                if has_spare { site } else { site.without_spare() },
+                if has_spare { site } else { site.without_spare(news.clone()) },
                 !conduct.handshake_per_call,
             ))
         };

@@ -5,6 +5,7 @@
 
 mod reply;
 mod request;
+mod shared_news;
 mod site;
 mod words;
 
@@ -23,6 +24,7 @@ use tokio_rustls::client::TlsStream;
 use crate::ApiError;
 pub use reply::Reply;
 pub use request::Request;
+pub use shared_news::SharedNews;
 pub use site::Site;
 
 /// Left alone, the kernel spaces its tries up to a minute apart, and so finds a machine that has come

@@ -9,9 +9,9 @@ use std::time::Duration;
 use keybraid_tls::ClientConfig;
 use keybraid_types::Refusal;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{ClientError, Connection, Endpoint, Reply, Request};
+use super::{ClientError, Connection, Endpoint, Reply, Request, SharedNews};
 
 /// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
 const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
@@ -36,7 +36,8 @@ pub struct Site {
     second: Option<Box<Machine>>,
     /// Whichever answered last is asked first. Twins share this.
     prefers_second: Arc<AtomicBool>,
-    keeps_spare: bool,
+    /// Only if it keeps no spare connection.
+    news: Option<Arc<SharedNews>>,
     /// Until when a slow answer replaces [`ASK_OTHER_AFTER`], and with what.
     patience: Option<(Instant, Duration)>,
     doubted_overload_at: Option<Instant>,
@@ -61,7 +62,7 @@ impl Site {
                 first,
                 second: second.map(Box::new),
                 prefers_second: Arc::default(),
-                keeps_spare: true,
+                news: None,
                 patience: None,
                 doubted_overload_at: None,
             }),
@@ -69,22 +70,29 @@ impl Site {
         }
     }
 
-    /// Holds one connection between calls, so that a switch begins with a handshake.
-    pub fn without_spare(self) -> Self {
-        Self { keeps_spare: false, ..self }
+    /// Holds one connection between calls, so that a switch begins with a handshake. That would swamp a busy
+    /// site, so the other machine is not asked while this one is answering those who share `news`.
+    pub fn without_spare(self, news: Arc<SharedNews>) -> Self {
+        Self { news: Some(news), ..self }
     }
 
     /// The same machines, with no connection yet.
     pub fn twin(&self) -> Self {
         let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
         let second = self.second.as_deref().map(twin).map(Box::new);
-        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone(), ..*self }
+        Self {
+            first: twin(&self.first),
+            second,
+            prefers_second: self.prefers_second.clone(),
+            news: self.news.clone(),
+            ..*self
+        }
     }
 
     /// Connects to each machine ahead of need, and returns when one has answered.
     pub async fn connect(&mut self) -> Result<(), ClientError> {
         let Some(second) = &mut self.second else { return self.first.connect().await };
-        if !self.keeps_spare {
+        if self.news.is_some() {
             // A call dials for itself, and knows when to try the other machine.
             let usual = if self.prefers_second.load(Ordering::Relaxed) { second } else { &mut self.first };
             let _ = timeout(ASK_OTHER_AFTER, usual.connect()).await;
@@ -112,7 +120,7 @@ impl Site {
         let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
         let preferred = self.prefers_second.load(Ordering::Relaxed);
         let (usual, spare) = if preferred { (second, &mut self.first) } else { (&mut self.first, second) };
-        if self.keeps_spare && usual.open.is_some() {
+        if self.news.is_none() && usual.open.is_some() {
             spare.keep_warm();
         }
         let began = Instant::now();
@@ -127,13 +135,24 @@ impl Site {
             self.doubted_overload_at.take_if(|at| began >= *at + DOUBT_OVERLOAD_EVERY);
             may_doubt && *self.doubted_overload_at.get_or_insert(began) == began
         };
-        let (outcome, by_spare) = Box::pin(ask(usual, spare, request, patience, is_worth_asking_other)).await;
+        let silence = async {
+            sleep(patience).await;
+            while began.elapsed() < LONGEST_PATIENCE
+                && self.news.as_ref().is_some_and(|it| it.is_answering(preferred))
+            {
+                sleep(ASK_OTHER_AFTER / 4).await;
+            }
+        };
+        let (outcome, by_spare) = Box::pin(ask(usual, spare, request, silence, is_worth_asking_other)).await;
         let wanted = if is_overloaded { LONGEST_PATIENCE } else { LONGEST_PATIENCE.min(4 * began.elapsed()) };
         if wanted >= patience {
             self.patience = Some((Instant::now() + SLOWNESS_LASTS, wanted));
         }
         let loser = if by_spare { usual } else { spare };
-        if !self.keeps_spare {
+        if let Some(news) = &self.news {
+            if is_overloaded || outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
+                news.note_answer(preferred != by_spare);
+            }
             *loser = Machine::new(loser.endpoint.clone());
         } else if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
             loser.let_call_finish();
@@ -167,13 +186,17 @@ async fn ask(
     usual: &mut Machine,
     spare: &mut Machine,
     request: &Request,
-    patience: Duration,
+    silence: impl Future<Output = ()>,
     is_worth_asking_other: impl FnOnce(&Reply) -> bool,
 ) -> (Outcome, bool) {
     let mut usual = pin!(usual.send(request));
-    let early = match timeout(patience, &mut usual).await {
-        Ok(Ok(reply)) if !is_worth_asking_other(&reply) => return (Ok(reply), false),
-        early => early.ok(),
+    let early = tokio::select! {
+        biased;
+        outcome = &mut usual => match outcome {
+            Ok(reply) if !is_worth_asking_other(&reply) => return (Ok(reply), false),
+            outcome => Some(outcome),
+        },
+        () = silence => None,
     };
     let mut spare = Box::pin(spare.send(request));
     let (earlier, by_spare) = match early {

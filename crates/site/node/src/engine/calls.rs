@@ -106,7 +106,12 @@ mod tests {
         let (engine, mut events) = mpsc::unbounded_channel();
         let mut calls = Calls::default();
         drop(collect(&mut calls, 0));
-        calls.answer(1, RequestId(1), served(), &EngineHandle::new(engine));
+        calls.answer(
+            1,
+            RequestId(1),
+            served(),
+            &EngineHandle { events: engine, busy_nodes: Default::default() },
+        );
         assert!(matches!(
             events.try_recv(),
             Ok(Event::Input(Input::Replied { progress: Progress::Unsent, .. }))

@@ -1,7 +1,6 @@
 //! How the rest of the daemon talks to the engine.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use keybraid_core::wire::MachineMessage;
@@ -16,9 +15,6 @@ use super::busy::BusyNodes;
 use super::receipt::Receipt;
 use crate::admin_api::StatusReport;
 use crate::config::Loaded;
-
-/// A few milliseconds of the engine's work.
-const FEW_CALLS: usize = 256;
 
 /// A running node stopped because it could not make a write durable.
 #[derive(Debug, thiserror::Error)]
@@ -54,15 +50,9 @@ pub(super) enum Event {
 pub struct EngineHandle {
     pub(super) events: mpsc::UnboundedSender<Event>,
     pub busy_nodes: Arc<BusyNodes>,
-    /// Calls that the engine has yet to take.
-    pub(super) untaken: Arc<AtomicUsize>,
 }
 
 impl EngineHandle {
-    pub(super) fn new(events: mpsc::UnboundedSender<Event>) -> Self {
-        Self { events, busy_nodes: Arc::default(), untaken: Arc::default() }
-    }
-
     pub(super) fn send(&self, event: Event) {
         // The engine outlives everything but a shutdown.
         let _ = self.events.send(event);
@@ -84,7 +74,6 @@ impl EngineHandle {
     }
 
     pub async fn call(&self, call: KeyRequest) -> Answer {
-        self.untaken.fetch_add(1, Ordering::Relaxed);
         let answer = self.ask(|sender| Event::Call(call, sender)).await;
         answer.unwrap_or(Err(Denied::Refused(Refusal::Overloaded)))
     }
@@ -101,12 +90,10 @@ impl EngineHandle {
         }
     }
 
-    /// Ends once the engine has taken all that was sent to it before this call, or at once if that is little.
+    /// Ends once the engine has taken all that was sent to it before this call.
     pub fn taken(&self) -> impl Future<Output = ()> + use<> {
         let (marker, dropped) = oneshot::channel();
-        if self.untaken.load(Ordering::Relaxed) > FEW_CALLS {
-            self.send(Event::Marker(marker));
-        }
+        self.send(Event::Marker(marker));
         async { _ = dropped.await }
     }
 

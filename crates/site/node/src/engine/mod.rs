@@ -13,7 +13,6 @@ mod stock;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
@@ -83,7 +82,7 @@ impl Engine {
             machine.handle(now(started), MachineEvent::Crashed);
         }
         let (sender, events) = mpsc::unbounded_channel();
-        let handle = EngineHandle::new(sender);
+        let handle = EngineHandle { events: sender, busy_nodes: Arc::default() };
         let devices = Devices::new(&config, handle.clone());
         let (config, current) = watch::channel(Arc::new(config));
         let (peer_sender, peer_events) = mpsc::channel(TURN_EVENTS);
@@ -182,7 +181,6 @@ impl Engine {
             }
             Event::Machine(event) => self.machine.handle(now, event),
             Event::Call(call, caller) => {
-                self.handle.untaken.fetch_sub(1, Ordering::Relaxed);
                 // One of two passes calls on to the end, so that nobody is refused.
                 let limit = if self.stop_at.is_some() && !self.has_partner() {
                     0
