@@ -59,12 +59,12 @@ tuning! {
     critical_s = 4.0 in 0.0..=60.0;
     /// Once it is widened they also leave this much of its own rate, for critical stocks that start then.
     newcomer_s = 0.5 in 0.0..=60.0;
-    /// Bulk may draw a link this far below the most that it has held. The rest is kept for others.
-    bulk_window_s = 40.0 in 1.0..=3600.0;
     /// Beside higher classes, bulk leaves this much, which is more than a link holds while it rations them.
-    bulk_gap_s = 3.5 in 0.0..=10.0;
-    /// And this much more if it gets the whole of a typical link.
-    bulk_band_s = 15.0 in 0.0..=30.0;
+    bulk_gap_s = 3.0 in 0.0..=10.0;
+    /// And at least this much more if it gets the whole of a typical link.
+    bulk_band_s = 15.0 in 0.0..=20.0;
+    /// Bulk may draw a link down by its band and this much more. The rest is kept for others.
+    bulk_slack_s = 22.0 in 1.0..=3600.0;
     /// The fraction of a floor that a link enforces on a source whose news is fresh.
     enforced_share = 0.5 in 0.0..=1.0;
     /// A link starts to widen once its troughs are below this.

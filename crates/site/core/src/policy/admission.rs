@@ -1,8 +1,8 @@
 //! How far down a shipment may draw a link. This one rule gives priority and fairness.
 //!
-//! A stock that already gets more must leave more. A scarce link's level settles where its draws
-//! match its supply. Every stock whose floor is below that level is served in full, and the rest are
-//! held to one rate. A link that holds them to a lower rate is dearer, so the links of a cut agree.
+//! A floor is what is kept for higher classes, and a band that rises with the rate that the stock gets. A
+//! scarce link's level settles where its draws match its supply. Every stock whose floor is below that level is
+//! served in full, and the rest are held to one rate, the link's ration.
 
 use crate::levels::Quote;
 use crate::wire::Claim;
@@ -45,8 +45,7 @@ impl Quote<'_> {
             Priority::Bulk => {
                 let taken = self.terms.taken.map(f32::from).iter().sum::<f32>() / 255.0;
                 let yields = (4.0 * taken + self.terms.kept as f32 / self.second() / 10.0).min(1.0);
-                // What others leave is noisy, so it takes a wider band to share it fairly.
-                yields * (tuning.bulk_gap_s + tuning.bulk_band_s * size.min(TOP))
+                yields * (tuning.bulk_gap_s + self.bulk_band_s(tuning) * size.min(TOP))
             }
         };
         let steep = tuning.ration_s * (size * self.widening()).powf(tuning.ration_power);
@@ -54,6 +53,16 @@ impl Quote<'_> {
         // Key that is waiting in the device counts, so a burst's trough is no shortage.
         let band = (band - self.in_device()).max(tuning.firm_share * band);
         (tuning.bottom_s + for_others) * self.second() + band
+    }
+
+    /// What others leave is noisy, so it takes a wide band to share it fairly. A large reserve affords a wider one.
+    fn bulk_band_s(&self, tuning: &Tuning) -> f32 {
+        (self.terms.kept as f32 / self.second() / 5.0).clamp(tuning.bulk_band_s, 4.0 * tuning.bulk_band_s)
+    }
+
+    /// The bytes above the kept reserve that bulk may draw on, beside a burst.
+    pub(super) fn bulk_window(&self, tuning: &Tuning) -> f32 {
+        (TOP * self.bulk_band_s(tuning) + tuning.bulk_slack_s) * self.second()
     }
 
     /// Whether the link itself lets a shipment leave it with `left`. It bears with a source whose news was

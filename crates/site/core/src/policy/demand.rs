@@ -5,7 +5,7 @@
 use super::sizes::{DEFAULT_KEY_BYTES, Sizes};
 use crate::decay::Fading;
 use crate::env::UNISSUED_LIFETIME;
-use crate::{Grade, Micros, SECOND, Tuning};
+use crate::{Grade, Micros, Priority, SECOND, Tuning};
 
 const MEMORY_SECONDS: u64 = 10;
 /// A stock counts as short for this long after a refusal.
@@ -36,6 +36,7 @@ pub(crate) struct Demand {
     /// Shows that a pair which asks only every few minutes does come back.
     pub(super) bytes_ever: Fading<1200>,
     served: Fading<MEMORY_SECONDS>,
+    just_served: Fading<3>,
     pub(super) short_until: Micros,
     /// When the current spell of requests began.
     spell_began: Micros,
@@ -83,6 +84,7 @@ impl Demand {
 
     pub fn served(&mut self, now: Micros, bytes: u32) {
         self.served.add(now, bytes);
+        self.just_served.add(now, bytes);
     }
 
     /// A request has been refused for lack of key.
@@ -101,9 +103,13 @@ impl Demand {
         self.bytes.per_second(now) / filled
     }
 
-    /// The bytes a second that the stock will have been getting, once it has these too.
-    pub fn served_per_second(&self, now: Micros, coming: u32) -> u32 {
-        ((self.served.total(now) + f64::from(coming)) / MEMORY_SECONDS as f64) as u32
+    /// The bytes a second that the stock will have been getting, once it has those that are `coming`.
+    pub fn served_per_second(&self, now: Micros, priority: Priority, coming: u32) -> u32 {
+        match priority {
+            // Its band is wide and so slow to act. With a slow measure as well, shares would swing.
+            Priority::Bulk => self.just_served.per_second(now) as u32,
+            _ => ((self.served.total(now) + f64::from(coming)) / MEMORY_SECONDS as f64) as u32,
+        }
     }
 
     fn last_key_bytes(&self) -> u32 {

@@ -19,21 +19,22 @@ impl Quote<'_> {
         let by_reserve = (1.0 + usual_s / tuning.rich_s).powi(-4);
         // Traffic leaves the links that ration hardest, until those of a cut agree. The power is 3/4.
         let by_ration = self.widening() / self.widening().sqrt().sqrt();
-        UNIT * f64::from(by_level * by_reserve * by_ration * self.for_spent_inflow(tuning))
+        UNIT * f64::from(by_level * by_reserve * by_ration)
     }
 
-    /// A link whose inflow is all being used is dearer, however large its reserve. Bulk then finds the links
-    /// that have some left, and other traffic leaves it those that it needs.
-    fn for_spent_inflow(&self, tuning: &Tuning) -> f32 {
-        let window = tuning.bulk_window_s * self.second();
+    /// What the link counts as having to spare in the long run. One whose inflow is all being used counts as
+    /// poor, however large its reserve, so that other traffic leaves bulk the links that it needs.
+    pub(super) fn lasting_spare_s(&self, tuning: &Tuning) -> f32 {
+        let window = self.bulk_window(tuning);
         let spare = self.level as f32 - self.burst.bridge as f32;
-        let within_window = |bytes: f32| bytes.clamp(0.0, window) + window / 10.0;
-        within_window(spare) / within_window(spare - self.terms.kept as f32)
+        let within_window = |bytes: f32| bytes.clamp(0.0, window) + window / 20.0;
+        let left_to_bulk = within_window(spare - self.terms.kept as f32) / within_window(spare);
+        self.spare_s(tuning) * left_to_bulk.powf(1.25)
     }
 
     /// The seconds of key that it has to spare, made smooth so that they never reach 0. What
     /// must last until the next burst is not spare, or the link would look rich and poor by turns.
-    pub(super) fn spare_s(&self, tuning: &Tuning) -> f32 {
+    fn spare_s(&self, tuning: &Tuning) -> f32 {
         let spare = self.level as f32 - self.kept_from(tuning, Priority::Normal) - self.burst.bridge as f32;
         let soft = tuning.softness_s * self.second() + tuning.burst_doubt * self.burst.bytes as f32;
         (if spare >= 0.0 { spare + soft } else { soft / (1.0 - spare / soft) }) / self.second()

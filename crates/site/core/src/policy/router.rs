@@ -28,8 +28,8 @@ const SPREAD_SLACK_HOPS: usize = 6;
 const SPREAD_SOFTNESS: f32 = 0.33;
 /// Keeps that price below a penalty.
 const SPREAD_UNIT: f64 = 0.01;
-/// No floor is higher than this, in seconds beyond the bridge and the kept reserve.
-const PLENTY_S: f32 = 60.0;
+/// Only bulk's floors are higher than this, in seconds beyond the bridge.
+const PLENTY_S: f32 = 30.0;
 
 /// What a stock asks of the router.
 pub(crate) struct Query<'a> {
@@ -127,6 +127,10 @@ impl Router<'_> {
     /// Whether it must give way to a higher class.
     fn yields(&self) -> bool {
         matches!(self.query.claim, Claim::Share { priority, .. } if priority != Priority::Critical)
+    }
+
+    fn is_bulk(&self) -> bool {
+        matches!(self.query.claim, Claim::Share { priority: Priority::Bulk, .. })
     }
 
     fn least(&self) -> u32 {
@@ -248,11 +252,10 @@ impl Router<'_> {
 
     fn admits(&self, quote: Quote, claim: Claim, bytes: u32) -> bool {
         // The first test saves working out a floor for most links.
-        let plenty = PLENTY_S * quote.second() + quote.burst.bridge as f32 + quote.terms.kept as f32;
-        quote
-            .level
-            .checked_sub(bytes)
-            .is_some_and(|left| left as f32 >= plenty || left >= self.floor(quote, claim))
+        let plenty = PLENTY_S * quote.second() + quote.burst.bridge as f32;
+        quote.level.checked_sub(bytes).is_some_and(|left| {
+            (left as f32 >= plenty && !self.is_bulk()) || left >= self.floor(quote, claim)
+        })
     }
 
     /// The link's floor, and what a source leaves beyond that of its own accord.

@@ -52,7 +52,7 @@ impl Strain {
             self.remembered_s = 0.0;
         }
         self.remembered_s = (self.remembered_s + seconds).min(tuning.memory_s);
-        self.usual += (link.spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
+        self.usual += (link.lasting_spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
         self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
         self.widen(tuning, seconds, link.burst.bridge > 0);
         let share =
@@ -80,7 +80,7 @@ impl Strain {
 /// A mark that the level drags behind it as it rises, and pushes down only as higher classes spend the
 /// reserve. So bulk gets the inflow that they leave, however full the link is, and little more.
 fn kept_from_bulk(limits: &Limits, link: Quote) -> u32 {
-    let window = ((limits.tuning.bulk_window_s * link.second()) as u32).saturating_add(link.burst.bytes);
+    let window = (link.bulk_window(limits.tuning) as u32).saturating_add(link.burst.bytes);
     // Above this the key would go on spreading, which bulk comes before.
     let surplus = pools::surplus(link.spec, limits).start as u32;
     link.terms.kept.clamp(link.level.saturating_sub(window), link.level).min(surplus.saturating_sub(window))

@@ -200,9 +200,11 @@ impl Supply {
         }
         // Pairs that ask at one instant would otherwise all be shipped for before any had been counted.
         let coming = shared.shipping.bytes_for(&Purpose::Working) + size.least;
+        let priority = shared.id.grade.priority;
         Claim::Share {
-            priority: shared.id.grade.priority,
-            bytes_per_s: modest_rate.unwrap_or_else(|| self.demand.served_per_second(cx.env.now, coming)),
+            priority,
+            bytes_per_s: modest_rate
+                .unwrap_or_else(|| self.demand.served_per_second(cx.env.now, priority, coming)),
             is_doubtful: false,
         }
     }
