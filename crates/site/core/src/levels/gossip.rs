@@ -86,7 +86,7 @@ impl Gossip {
     pub fn observe(&mut self, me: NodeId, reading: Reading, now: Micros, unix_ms: u64) -> Option<News> {
         let (leads, usable) = (me == self.ends.leader, reading.level.is_some());
         let level = reading.level.unwrap_or(0);
-        let has_filled = u64::from(level) > FILLED_GROWTH * u64::from(self.level);
+        let has_filled = self.has_filled(level);
         // An empty link's first key is worth telling at once: nothing can use it until then.
         let has_moved = (has_filled && now > self.reported_at) || self.is_outdated(level, reading, now);
 
@@ -117,8 +117,9 @@ impl Gossip {
         if is_new_epoch {
             self.filling_until = now + FILLING_TIME;
         }
-        let mut goes_far = is_new_epoch;
+        let (mut goes_far, mut has_filled) = (is_new_epoch, false);
         if report.reporter == self.ends.leader {
+            has_filled = self.has_filled(report.level.unwrap_or(0));
             (self.level, self.reported_at) = (report.level.unwrap_or(0), now);
             (self.burst, self.terms) = (report.burst, report.terms);
             goes_far |= self.has_halved_or_doubled(link);
@@ -127,7 +128,7 @@ impl Gossip {
             }
         }
         let reach = report.reach.saturating_sub(1);
-        let is_urgent = goes_far && now < self.filling_until;
+        let is_urgent = (goes_far || has_filled) && now < self.filling_until;
         (goes_far || reach > 0).then_some(News { report: LinkReport { reach, ..report }, is_urgent })
     }
 
@@ -146,6 +147,10 @@ impl Gossip {
     pub fn reports(&self) -> impl Iterator<Item = LinkReport> {
         let reports = [self.ends.leader, self.ends.follower].map(|end| self.report(end, 0));
         reports.into_iter().filter(|report| report.version > 0)
+    }
+
+    fn has_filled(&self, level: u32) -> bool {
+        u64::from(level) > FILLED_GROWTH * u64::from(self.level)
     }
 
     fn is_outdated(
@@ -206,6 +211,18 @@ fn next_epoch(version: u64, usable: bool) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Found by the fault search: sources took a link for empty until the news had come with heartbeats.
+    #[test]
+    fn the_first_key_of_a_link_that_has_come_up_is_passed_on_at_once_however_little() {
+        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 5000 };
+        let (mut leader, mut relay) = (Gossip::new(link.ends), Gossip::new(link.ends));
+        for (level, now) in [(0, 0), (2000, SECOND / 2)] {
+            let reading = Reading { level: Some(level), ..Reading::default() };
+            let news = leader.observe(link.ends.leader, reading, now, 1000).unwrap();
+            assert!(relay.hear(&link, news.report, now).unwrap().is_urgent);
+        }
+    }
 
     /// Found by the fault search: nodes that had heard one run ignored the other for good.
     #[test]

@@ -24,7 +24,7 @@ pub(crate) struct Strain {
     trough_s: f32,
     /// Its logarithm.
     widening: f32,
-    reviewed_at: Micros,
+    reviewed_at: Option<Micros>,
 }
 
 impl Strain {
@@ -42,11 +42,13 @@ impl Strain {
         let open_s = (open + link.in_device()) / link.second();
         // Pairs that ask at one instant meet the trough, whatever the mean is.
         self.trough_s = self.trough_s.min(open_s);
-        if now < self.reviewed_at + REVIEW_EVERY {
+        // A link comes up empty for a moment, which must not count as a whole second of it.
+        let passed = self.reviewed_at.map_or(REVIEW_EVERY, |at| now - at);
+        if passed < REVIEW_EVERY {
             return;
         }
-        let seconds =
-            (now - std::mem::replace(&mut self.reviewed_at, now)).min(SECOND) as f32 / SECOND as f32;
+        self.reviewed_at = Some(now);
+        let seconds = passed.min(SECOND) as f32 / SECOND as f32;
         // What came before an outage says nothing of what will follow it.
         if link.is_exhausted(0) {
             self.remembered_s = 0.0;
