@@ -185,7 +185,7 @@ About one seed in 25,000 waits out an hour's quota, and takes ten minutes. The p
 | Seed at `7c3bf81` | Cause | What was done |
 |---|---|---|
 | 59012358 | The node never left one poll. For up to 200 ms routing offers a link that has just gone silent, and that link declines with no time passing. Requests of two sizes reset each other's count of declines. | The count stands until time has moved on. A poll now does at most 1,000 rounds, and the search fails a seed that reaches them. Four scripts and 1,000 storms failed to reproduce it, so only the seed shows it. |
-| 59011833 | It waited out an hour's quota, and the checker recounted 10,000 keys for each of 60,000 refusals. | A full count is good for 0.8 s. A seed that runs for five minutes is now a failure that has a name. |
+| 59011833 | It waited out an hour's quota, and the checker recounted 10,000 keys for each of 60,000 refusals. | A full count is good for 0.8 s. A seed that runs for ten minutes is now a failure that has a name. |
 | 13064782, 23088189's kind | A kill at a write of one machine was not counted as lasting until that machine was back. | Mended in the search. |
 | 13077556 | Both nodes went back to disks that held the key under the ID that it had before it was renumbered. Neither can know that it was collected. | It is a limit of restoring both disks, and the checker now says so. |
 | A slave back at a home whose 3 s had run out | The timer | Gone with [the timer](lost-replies.md). |

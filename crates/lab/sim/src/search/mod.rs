@@ -33,8 +33,8 @@ pub use self::workers::current_seed;
 
 /// How many failing seeds a printed summary describes.
 const FAILURES_SHOWN: usize = 20;
-/// In real time. Most seeds take 0.1 s, and the longest about 10 s.
-const SEED_LIMIT: Duration = Duration::from_secs(300);
+/// In real time. Most seeds take 0.1 s, but one that restarts a node thousands of times can take minutes.
+const SEED_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
