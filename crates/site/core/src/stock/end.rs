@@ -105,6 +105,10 @@ impl End {
         self.ledger_sync.is_current(env, since, &mut self.shared)
     }
 
+    pub fn ask_for(&mut self, untagged: KeyId) {
+        self.ledger_sync.restoring.ask_for(&mut self.shared, untagged);
+    }
+
     /// Returns false if a session must open first.
     pub fn tell(&mut self, env: &mut Env, message: StockMessage) -> bool {
         self.connect(env);

@@ -66,7 +66,11 @@ impl Stocks {
             return Finding::Denied(Denied::WrongPair);
         }
         if !is_whole || ledger.may_be_stale(env, place, untagged) {
-            self.table.activate(env, place).connect(env);
+            let end = self.table.activate(env, place);
+            end.connect(env);
+            if !is_whole {
+                end.ask_for(untagged);
+            }
             return Finding::Unsure(Refusal::CatchingUp);
         }
         match held.state {

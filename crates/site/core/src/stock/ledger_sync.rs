@@ -69,7 +69,7 @@ impl LedgerSync {
     ) {
         let Session::Comparing(theirs) = &mut self.session else {
             let is_here = |id: &KeyId| ledger.get(shared.id, *id).is_some();
-            return self.restoring.owed.extend(missing.into_iter().filter(is_here));
+            return missing.into_iter().filter(is_here).for_each(|id| self.restoring.forward(id));
         };
         theirs.add(ledger.account(shared.id), held, missing);
         let Some(complete_to) = complete_to else { return };

@@ -1,4 +1,7 @@
 //! Ships again the bound keys that the other node has lost with its disk, or seeks for a slave that has moved.
+//!
+//! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they go
+//! last and only on link key that bulk could have.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +13,7 @@ use super::shipping::{Contents, Purpose, Resent, Shipment};
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, StockMessage};
-use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Secret};
+use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Priority, Secret};
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const SHIPMENT_BYTES: u32 = 2048;
@@ -20,14 +23,27 @@ const SHIPMENTS_AT_ONCE: usize = 4;
 pub(super) struct Restoring {
     /// The keys that the other node lacks.
     pub owed: BTreeSet<KeyId>,
+    /// The keys that a slave is waiting for, there or here.
+    wanted: BTreeSet<KeyId>,
     next_try: Micros,
 }
 
 impl Restoring {
     /// A slave is waiting for this key.
     pub fn forward(&mut self, untagged: KeyId) {
-        if self.owed.insert(untagged) {
+        if self.owed.insert(untagged) | self.wanted.insert(untagged) {
             self.next_try = 0;
+        }
+    }
+
+    /// A slave is waiting here for a key that this node has lost.
+    pub fn ask_for(&mut self, shared: &mut Shared, untagged: KeyId) {
+        if self.wanted.insert(untagged) {
+            shared.send(StockMessage::Ledger {
+                held: Vec::new(),
+                missing: vec![untagged],
+                complete_to: None,
+            });
         }
     }
 
@@ -41,8 +57,11 @@ impl Restoring {
         self.owed.retain(|id| copy(&cx.common.ledger, shared, *id).is_some());
         while shared.shipping.recently_stalled(now).count() < SHIPMENTS_AT_ONCE
             && shared.shipping.live().count() < SHIPMENTS_AT_ONCE
-            && self.ship_some(cx, shared).is_some()
+            && self.ship_some(cx, shared, true).is_some()
         {}
+        if shared.shipping.live().next().is_none() {
+            self.ship_some(cx, shared, false);
+        }
     }
 
     /// Tells the other node which of the shipped bytes are which key.
@@ -53,6 +72,7 @@ impl Restoring {
         let mut tails = if lot.second.len > 0 { lot.second } else { rest };
         let took_one_path = lot.second.len == 0 && !lot.mixed;
         for key in keys {
+            self.wanted.remove(&key.id);
             let spans = vec![heads.split_front(key.head_bytes), tails.split_front(key.tail_bytes)];
             match copy(ledger, shared, key.id).filter(|_| self.owed.remove(&key.id)) {
                 Some(stored) => {
@@ -98,24 +118,28 @@ impl Restoring {
         }
     }
 
-    /// Ships some of the owed keys that are not on their way, whatever the price. Returns `None` if
-    /// there are none, or there is no route.
-    fn ship_some(&self, cx: &mut Context, shared: &mut Shared) -> Option<()> {
+    /// Ships some of the owed keys that are not on their way: urgent ones whatever the price, or the rest.
+    /// Returns `None` if there are none, or there is no route.
+    fn ship_some(&self, cx: &mut Context, shared: &mut Shared, is_urgent: bool) -> Option<()> {
         let mut on_their_way = BTreeSet::new();
         for shipment in shared.shipping.live() {
             if let Purpose::Restore(keys) = &shipment.contents.purpose {
                 on_their_way.extend(keys.iter().map(|key| key.id));
             }
         }
-        let held = |id: &KeyId| Some((*id, copy(&cx.common.ledger, shared, *id)?.key.as_ref()?));
-        // The newest go first, since a slave has most likely had the rest.
+        let held = |id: &KeyId| {
+            let stored = copy(&cx.common.ledger, shared, *id)?;
+            let is_due = is_urgent == (!stored.is_handed_over || self.wanted.contains(id));
+            Some((*id, stored.key.as_ref().filter(|_| is_due)?))
+        };
+        let bulk = Claim::Share { priority: Priority::Bulk, bytes_per_s: 0, is_doubtful: false };
         let mut unsent =
             self.owed.iter().rev().filter(|id| !on_their_way.contains(id)).filter_map(held).peekable();
         let (_, first_key) = unsent.peek()?;
         let least = first_key.len() as u32 + payload::overhead(shared.id, false);
         let query = Query {
             to: shared.channel.peer,
-            claim: Claim::Essential,
+            claim: if is_urgent { Claim::Essential } else { bulk },
             shielded: shared.id.grade.shielded,
             size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
             overhead: 0,

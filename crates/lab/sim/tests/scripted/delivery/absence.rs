@@ -50,3 +50,23 @@ fn a_node_whose_two_machines_have_lost_their_disks_has_its_keys_back_at_once() {
         net.within(SECOND / 2, |net| net.disk_holds(node, keys.keys[0].1.expose()));
     }
 }
+
+#[test]
+fn keys_that_a_slave_has_been_sent_come_back_last_unless_it_asks_again() {
+    let (mut net, one) = (Net::warm(), Pair::a_to_b());
+    let oldest = net.ask(&one).unwrap();
+    net.collect_with(&one, &oldest, Delivery::Unread);
+    let (uncollected, batch) = (net.ask(&one).unwrap(), one.clone().with(|request| request.count = 16));
+    for _ in 0..150 {
+        let keys = net.ask(&batch).unwrap();
+        net.collect_with(&batch, &keys, Delivery::Unconfirmed);
+        net.wait(SECOND / 2);
+        net.collect_with(&one, &oldest, Delivery::Unread);
+        net.rekey(&Pair::new(1, A, B));
+    }
+    net.wait(2 * SECOND);
+    net.restart(&[B], DiskFate::Empty);
+    net.within(SECOND / 2, |net| net.disk_holds(B, uncollected.keys[0].1.expose()));
+    assert!(net.collect_within(SECOND / 2, &one, &oldest).possible_repeat);
+    net.rekey_for(5 * SECOND, &one);
+}
