@@ -155,6 +155,15 @@ impl Client {
         checked(container, as_asked)
     }
 
+    /// Shows the node that every reply so far has been read, so that other callers get no collected key
+    /// again. A later call does the same. Use it before the program ends, once the keys are safe.
+    pub async fn close(self) {
+        let idle = std::mem::take(&mut *self.idle());
+        for mut site in idle {
+            let _ = tokio::time::timeout(ATTEMPT_TIMEOUT, site.send(&Request::get("/"))).await;
+        }
+    }
+
     async fn call(&self, request: Request) -> Result<Reply, Error> {
         let request = request.with_idempotency_key(&Uuid::new_v4().to_string());
         let (deadline, mut pause) = (Instant::now() + self.deadline, FIRST_PAUSE);

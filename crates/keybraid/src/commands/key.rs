@@ -84,7 +84,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Action::New { slave, count, bits, shielded } => {
                 client.new_keys(&slave, Want { count, bits, shielded }).await.map(print_keys)
             }
-            Action::Collect { master, ids } => client.collect_keys(&master, &ids).await.map(print_keys),
+            Action::Collect { master, ids } => {
+                let printed = print_keys(client.collect_keys(&master, &ids).await?);
+                if printed.is_ok() {
+                    client.close().await;
+                }
+                Ok(printed)
+            }
             Action::Status { slave } => client
                 .status(&slave)
                 .await

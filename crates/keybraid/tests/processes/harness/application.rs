@@ -46,8 +46,15 @@ impl App {
         self.send(&Request::enc_keys(slave, 1, 256)).await?.keys()
     }
 
+    /// A later request shows that the reply was read. A close would only if this machine is not busy.
     pub async fn dec_keys(&self, master: &str, key: &Key) -> Result<KeyContainer, ClientError> {
-        self.send(&Request::dec_keys(master, &[key.id])).await?.keys()
+        let fetch = async {
+            let mut connection = self.endpoint.connect().await?;
+            let keys = connection.send(&Request::dec_keys(master, &[key.id])).await?.keys()?;
+            let _ = connection.send(&Request::get("/")).await;
+            Ok(keys)
+        };
+        tokio::time::timeout(PATIENCE, fetch).await.expect("the node never answered")
     }
 
     /// The status that the node answers `enc_keys` with, or `None` if it will not talk.
