@@ -12,7 +12,6 @@ use crate::{Denied, IssueRequest, MILLISECOND, Micros, Output, Refusal, RequestI
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
 const DEADLINE: Micros = 192 * MILLISECOND;
-const STARVED_DEADLINE: Micros = 600 * MILLISECOND;
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -48,11 +47,9 @@ impl Calls {
 
     /// `is_hopeless` refuses every call, so that its application can try the other machine.
     pub fn refuse_overdue(&mut self, port: &mut Port, is_hopeless: bool) {
-        // On a starved machine the work is done by then, and refusing its reply would only have it done again.
         let is_starved = !is_hopeless && port.lateness.round_trip() >= STARVED_SLACK;
-        let deadline = if is_starved { port.patience(DEADLINE).min(STARVED_DEADLINE) } else { DEADLINE };
         while let Some(oldest) = self.unanswered.first_entry()
-            && (is_hopeless || port.reached(oldest.get().0 + deadline))
+            && (is_hopeless || port.reached(oldest.get().0 + DEADLINE))
         {
             let (id, _) = oldest.remove_entry();
             let refusal = if is_starved { Refusal::Overloaded } else { Refusal::CatchingUp };
