@@ -17,6 +17,12 @@ const SILENT: Conduct = (3_600_000, Some(200), "");
 const DEAD: Conduct = (0, None, "");
 
 async fn site(machines: [Conduct; 2]) -> (Site, [Arc<AtomicUsize>; 2]) {
+    let (site, calls, _) = site_and_servers(machines).await;
+    (site, calls)
+}
+
+async fn site_and_servers(machines: [Conduct; 2]) -> (Site, [Arc<AtomicUsize>; 2], Vec<Server>) {
+    let mut servers = Vec::new();
     let (ca, calls, mut urls) =
         (Authority::create("test").unwrap(), <[Arc<AtomicUsize>; 2]>::default(), vec![]);
     let own = |role| ca.issue(role, "a", &["127.0.0.1"]).unwrap().credentials().unwrap();
@@ -29,6 +35,7 @@ async fn site(machines: [Conduct; 2]) -> (Site, [Arc<AtomicUsize>; 2]) {
         };
         let server =
             Server::new(api_server(&own(Role::Node), &ca.trust().unwrap()).unwrap(), ServeLimits::default());
+        servers.push(server.clone());
         tokio::spawn(server.serve(listener, move |_, _| {
             calls.fetch_add(1, Ordering::Relaxed);
             async move {
@@ -38,7 +45,7 @@ async fn site(machines: [Conduct; 2]) -> (Site, [Arc<AtomicUsize>; 2]) {
         }));
     }
     let tls = api_client(&own(Role::Application), &ca.trust().unwrap(), Role::Node).unwrap();
-    (Site::new(&urls.join(", "), tls).unwrap(), calls)
+    (Site::new(&urls.join(", "), tls).unwrap(), calls, servers)
 }
 
 async fn status(site: &mut Site) -> Option<u16> {
@@ -94,4 +101,22 @@ async fn a_twin_first_asks_the_machine_that_answered() {
     }
     // On a busy machine, a slow answer has the other asked too.
     assert!(first.load(Ordering::Relaxed) < 20);
+}
+
+/// Otherwise a takeover would begin with every application's handshake.
+#[tokio::test]
+async fn a_spare_connection_that_has_closed_is_opened_again_before_it_is_needed() {
+    let (mut site, _, servers) = site_and_servers([SERVES, SERVES]).await;
+    let mut until_warm = async || {
+        while servers[1].connections() == 0 {
+            assert_eq!(status(&mut site).await, Some(200));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    until_warm().await;
+    while servers[1].connections() > 0 {
+        servers[1].close_where(|_| true);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    tokio::time::timeout(Duration::from_secs(30), until_warm()).await.expect("it stayed closed");
 }

@@ -169,6 +169,11 @@ impl Connection {
         Identity::of_peer(self.stream.get_ref().1)
     }
 
+    /// Whether the server has ended it since its last reply, as far as is known without waiting.
+    fn has_closed(&mut self) -> bool {
+        futures_util::FutureExt::now_or_never(self.stream.fill_buf()).is_some()
+    }
+
     pub fn is_reusable(&self) -> bool {
         self.reusable
     }

@@ -25,7 +25,7 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(500);
 const DOUBT_OVERLOAD_EVERY: Duration = Duration::from_secs(10);
 /// After this, a new connection is the quicker way to a machine that has lost power and come back.
 const FINISH_WITHIN: Duration = Duration::from_secs(1);
-const REDIAL_SPARE_EVERY: Duration = Duration::from_secs(1);
+const REDIAL_SPARE_WITHIN: Duration = Duration::from_secs(6);
 
 type Outcome = Result<Reply, ClientError>;
 
@@ -251,8 +251,13 @@ impl Machine {
     /// So that a takeover does not begin with every application's handshake.
     fn keep_warm(&mut self) {
         self.collect_dial();
+        // Callers lose a machine together, and must not all shake hands with it in the second that it returns.
+        let later = || Instant::now() + REDIAL_SPARE_WITHIN.mul_f64(rand::random());
+        if self.open.take_if(|open| open.has_closed()).is_some() {
+            self.redial_at = later();
+        }
         if self.open.is_none() && Instant::now() >= self.redial_at {
-            self.redial_at = Instant::now() + REDIAL_SPARE_EVERY;
+            self.redial_at = later();
             self.dial();
         }
     }
