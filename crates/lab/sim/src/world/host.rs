@@ -305,7 +305,7 @@ impl World {
             Action::ToPartner { line, bytes } => {
                 return self.send_to_partner(process, line, bytes.expose().to_vec());
             }
-            Action::Busy { .. } => return,
+            Action::Busy(..) => return,
             Action::Load => return self.tell(self.sync_time, process, MachineEvent::Loaded(host.stored())),
         };
         match output {

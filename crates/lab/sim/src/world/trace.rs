@@ -38,7 +38,7 @@ impl Trace {
         self.line(now, machine, || match action {
             Action::Send { to, bytes, .. } => format!("-> {} {}", name(*to), describe(bytes)),
             Action::ToPartner { bytes, .. } => format!("-> partner, {} bytes", bytes.len()),
-            Action::Busy { .. } => "Busy".into(),
+            Action::Busy(..) => "Busy".into(),
             Action::Load => "Load".into(),
             Action::Node(Output::Fetch { peer, ids, .. }) => {
                 format!("Fetch {{ peer: {}, ids: {} }}", peer.0, ids.len())

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Busy;
 use crate::{Input, NodeId, Output, RecordKey, Secret, Side};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,6 +72,8 @@ pub enum Event {
     Crashed,
     /// Whether this machine's certificate is about to run out, after which nobody will talk to it.
     Expiring(bool),
+    /// Calls are queueing here, and this node's other machines should send fewer.
+    Busy(NodeId, Busy),
 }
 
 #[derive(Debug)]
@@ -83,6 +86,6 @@ pub enum Action {
     ToPartner { line: Option<u64>, bytes: Secret },
     /// Read every stored record. No commit is outstanding, and none follows until they are given.
     Load,
-    /// This node has sent [`Busy`](crate::wire::MachineMessage::Busy). Admitting calls is the driver's job.
-    Busy { node: NodeId, waited_ms: u16, pressure_percent: u8 },
+    /// Calls are queueing at this node, which may be this machine's own. Admitting calls is the driver's job.
+    Busy(NodeId, Busy),
 }

@@ -1,11 +1,11 @@
 //! What reaches a machine from applications, devices, its disk and other nodes.
 
-use super::api::{Action, Line};
+use super::api::{Action, Line, MachineId};
 use super::messages::{Call, ToPartner};
 use super::parts::Parts;
 use super::reach::UNHEARD;
 use super::{Machine, State};
-use crate::wire::{MachineMessage, Packet};
+use crate::wire::{Busy, MachineMessage, Packet};
 use crate::{Input, NodeId, Side};
 
 impl Machine {
@@ -39,6 +39,17 @@ impl Machine {
                 self.give(Input::Reconfigure(config));
             }
             Err(input) => self.give(input),
+        }
+    }
+
+    /// A standby passes its calls on, so the active machine's queue is its own too.
+    pub(super) fn tell_of_queue(&mut self, node: NodeId, busy: Busy) {
+        let (port, first) = (&mut self.parts.port, MachineId::first(node));
+        if node != port.config.id {
+            let second = port.is_paired(node).then(|| first.partner());
+            [first].into_iter().chain(second).for_each(|to| port.send(to, None, MachineMessage::Busy(busy)));
+        } else if port.has_partner() && matches!(self.state, State::Active(_)) {
+            port.tell_partner(None, &ToPartner::Busy(busy));
         }
     }
 
@@ -90,9 +101,7 @@ impl Machine {
                 replaced.on_word(port, node, incarnation, by)
             }
             Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
-            Some(Ok(MachineMessage::Busy { waited_ms, pressure_percent })) => {
-                port.out.push(Action::Busy { node, waited_ms, pressure_percent })
-            }
+            Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
             Some(Ok(MachineMessage::Motion { roll, motion, is_unfenced: true })) => {
                 if let Some(tally) = votes.as_mut().map(|votes| votes.decide(port, from, roll, motion)) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::api::MachineId;
-use crate::wire::Incarnation;
+use crate::wire::{Busy, Incarnation};
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
 
@@ -42,6 +42,7 @@ pub(crate) enum ToPartner {
         nonce: u64,
         machines: BTreeSet<MachineId>,
     },
+    Busy(Busy),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -143,6 +143,7 @@ impl Machine {
                 }
             }
             Event::Expiring(is_expiring) => self.parts.port.is_expiring = is_expiring,
+            Event::Busy(node, busy) => self.tell_of_queue(node, busy),
             Event::TakeOver => self.take_over_on_word(),
             Event::Crashed => self.parts.has_all_entries = false,
         }

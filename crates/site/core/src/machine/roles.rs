@@ -1,6 +1,7 @@
 //! A machine's changes of role.
 
 use super::active::Active;
+use super::api::Action;
 use super::following::Following;
 use super::messages::ToPartner;
 use super::parts::Parts;
@@ -177,6 +178,7 @@ impl Machine {
                 machines.iter().for_each(|machine| parts.reach.suspect(&mut parts.port, machine.node))
             }
             (_, ToPartner::Silent { nonce, machines }) => parts.reach.on_report(&parts.port, nonce, machines),
+            (_, ToPartner::Busy(busy)) => parts.port.out.push(Action::Busy(parts.port.config.id, busy)),
             (State::Waiting(waiting), ToPartner::Unfit) => waiting.on_partner_unfit(),
             _ => {}
         }

@@ -50,8 +50,15 @@ pub enum MachineMessage {
     Pong { nonce: u64, partner_lives: bool },
     /// The receiver's partner says that it misses the receiver.
     Missed,
-    /// Slaves of the receiver's keys wait this long to be read, and the pressure on the sender is so high.
-    Busy { waited_ms: u16, pressure_percent: u8 },
+    /// Slaves of the receiver's keys are queueing.
+    Busy(Busy),
+}
+
+/// How long calls wait to be read at the sender, and the pressure that this has built up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Busy {
+    pub waited_ms: u16,
+    pub pressure_percent: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Word between nodes that slaves are queueing. Only the masters' node can shorten that queue, by issuing fewer keys.
+//! Word that calls are queueing, for those who add to the queue: the sources of slaves' keys, and the standby.
 
 use std::collections::HashMap;
 use std::sync::Mutex;
@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use keybraid_core::NodeId;
-use keybraid_core::wire::MachineMessage;
+use keybraid_core::wire::Busy;
 use keybraid_https::Backlog;
 
 /// With no pressure, no call is refused for a shorter wait.
@@ -23,8 +23,8 @@ pub struct BusyNodes {
 }
 
 impl BusyNodes {
-    /// What to tell `source`, now that one of its keys' slaves has met this backlog.
-    pub(super) fn word_for(&self, now: Instant, source: NodeId, backlog: Backlog) -> Option<MachineMessage> {
+    /// What to tell `source`, now that a call for one of its keys has met this backlog.
+    pub(super) fn word_for(&self, now: Instant, source: NodeId, backlog: Backlog) -> Option<Busy> {
         if backlog.waited < WORTH_TELLING && backlog.pressure == 0.0 {
             return None;
         }
@@ -34,10 +34,10 @@ impl BusyNodes {
         }
         told.insert(source, now);
         let waited_ms = backlog.waited.as_millis().try_into().unwrap_or(u16::MAX);
-        Some(MachineMessage::Busy { waited_ms, pressure_percent: (backlog.pressure * 100.0) as u8 })
+        Some(Busy { waited_ms, pressure_percent: (backlog.pressure * 100.0) as u8 })
     }
 
-    pub(super) fn hear(&self, now: Instant, node: NodeId, waited_ms: u16, pressure_percent: u8) {
+    pub(super) fn hear(&self, now: Instant, node: NodeId, Busy { waited_ms, pressure_percent }: Busy) {
         let waited = Duration::from_millis(waited_ms.into());
         let mut heard = self.heard.lock().expect("never poisoned");
         heard.insert(node, (now, Backlog { waited, pressure: f32::from(pressure_percent) / 100.0 }));
@@ -63,11 +63,10 @@ mod tests {
     fn word_of_a_queue_is_spaced_out_concerns_only_its_sender_and_lapses() {
         let ([source, destination], now) = (<[BusyNodes; 2]>::default(), Instant::now());
         let backlog = Backlog { waited: Duration::from_millis(40), pressure: 1.0 };
-        let word = destination.word_for(now, NodeId(0), backlog);
-        let Some(MachineMessage::Busy { waited_ms, pressure_percent }) = word else { panic!("{word:?}") };
+        let word = destination.word_for(now, NodeId(0), backlog).unwrap();
         assert!(destination.word_for(now, NodeId(0), backlog).is_none());
 
-        source.hear(now, NodeId(1), waited_ms, pressure_percent);
+        source.hear(now, NodeId(1), word);
         assert_eq!(source.backlog_at(NodeId(1), || now), backlog);
         assert_eq!(source.backlog_at(NodeId(2), || now), Backlog::default());
         assert_eq!(source.backlog_at(NodeId(1), || now + WORD_LASTS), Backlog::default());

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use keybraid_core::wire::MachineMessage;
 use keybraid_core::{
     AppName, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served, Testimony,
 };
@@ -38,8 +37,6 @@ pub(super) enum Event {
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
     DiskFailed(DiskFailure),
-    /// For each machine of this node.
-    Tell(NodeId, MachineMessage),
     /// Dropped when it is taken.
     Marker(oneshot::Sender<()>),
     Stop,
@@ -83,10 +80,10 @@ impl EngineHandle {
         self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.unwrap_or(0)
     }
 
-    /// A slave has met this backlog on its way to a key from `source`.
+    /// A call for a key from `source` has met this backlog.
     pub fn report_backlog(&self, source: NodeId, backlog: Backlog) {
         if let Some(word) = self.busy_nodes.word_for(Instant::now(), source, backlog) {
-            self.send(Event::Tell(source, word));
+            self.tell(keybraid_core::Event::Busy(source, word));
         }
     }
 

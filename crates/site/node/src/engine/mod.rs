@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use keybraid_core::Event as MachineEvent;
-use keybraid_core::wire::{Incarnation, Packet};
+use keybraid_core::wire::Incarnation;
 use keybraid_core::{Action, AlarmKind, Input, MILLISECOND, Machine, Micros, Now, Output, Role, SECOND};
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
@@ -209,10 +209,6 @@ impl Engine {
                 self.withdraw_revoked(now);
                 let _ = caller.send(());
             }
-            Event::Tell(node, message) => {
-                let (config, bytes) = (self.config.borrow().clone(), Packet::Machine(message).encode());
-                config.other_machines(node).for_each(|machine| self.peers.send(machine, None, &bytes));
-            }
             Event::Marker(marker) => drop(marker),
             Event::DiskFailed(error) => return Err(error),
             Event::Stop => {
@@ -262,9 +258,7 @@ impl Engine {
                 let partner = self.config.borrow().me().partner();
                 self.peers.send(partner, line, bytes.expose());
             }
-            Action::Busy { node, waited_ms, pressure_percent } => {
-                self.handle.busy_nodes.hear(std::time::Instant::now(), node, waited_ms, pressure_percent)
-            }
+            Action::Busy(node, busy) => self.handle.busy_nodes.hear(std::time::Instant::now(), node, busy),
             Action::Load => self.disk.submit(Job::Load),
         }
     }

@@ -168,11 +168,14 @@ impl KeyService {
                 KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
             }
         };
-        if is_slave && backlog != Default::default() {
-            self.engine.report_backlog(other.node, backlog);
+        let has_partner = config.has_standby(own.node);
+        if backlog != Default::default() && (is_slave || has_partner) {
+            self.engine.report_backlog(ends[0].node, backlog);
         }
-        let at_slave = || self.engine.busy_nodes.backlog_at(other.node, Instant::now);
-        let answer = if !is_slave && shedding::is_shed([backlog, at_slave()], own.priority) {
+        let at = |node| self.engine.busy_nodes.backlog_at(node, Instant::now);
+        let is_shed =
+            || shedding::is_shed([backlog, at(own.node), at(other.node)], own.priority, has_partner);
+        let answer = if !is_slave && is_shed() {
             self.shed.fetch_add(1, Ordering::Relaxed);
             Err(Denied::Refused(Refusal::Overloaded))
         } else {
@@ -180,7 +183,6 @@ impl KeyService {
         };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
-            let has_partner = config.has_standby(own.node);
             self.refused.note_refusal(Instant::now(), asker, cause, has_partner);
         } else {
             self.refused.note_service(&asker);
