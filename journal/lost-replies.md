@@ -104,8 +104,13 @@ A second `curl` got 400 in 100 of 100 tries, before and after, directly and thro
 | A holder stops counting a key when a new home seeks it | The new home reports only finished keys, which takes later keys, which a full quota would refuse |
 
 What it costs: a pair whose slave sends an `Idempotency-Key` keeps a minute of keys on both disks. A slave's node that loses its disk is sent all of them again, under
-new pad, so the newest go first. It has lost their pairs, and keeps them for their lifetime. A master's retry is still exact for 3 s after the key is finished, since that was promised
+new pad. At first they went at any price, and in seed 1691 13,000 of them starved the links, so that recovery took 60 s. They now go last and as bulk, unless their slave asks, and it takes 11 s.
+The node has lost their pairs, and keeps them for their lifetime. A master's retry is still exact for 3 s after the key is finished, since that was promised
 and can lose nothing.
+
+Single keys cost what they did. Batches of 128 fell from 1,469 calls a second to 1,390, in medians of three runs whose ranges overlap.
+
+The rule of 50 ms made tests flaky on a busy machine, where a client can close later than that. `keybraid key collect` now sends one more request once it has printed the keys.
 
 The search now loses a key to the new rules in 21 of 1,500 seeds, on a model of the rules kept outside the node. Its small quota is 128, with batches of up to that size.
 

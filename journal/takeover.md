@@ -93,3 +93,30 @@ not free the rest, because a new incarnation counts as having granted both machi
 |---|---|---|
 | Every machine of a witness votes for itself, unfenced, and the first weighs more | Losing every second machine | Not every first one. No rule can save both halves of an even split. |
 | An active machine counts unfenced votes from the incarnation that it last released | Losing every standby | Needs an order on a witness's incarnations that holds across the claimant's restarts |
+
+## Keeping unissued keys
+
+A change of role cost 1.05 Mbit of link key, and the aim was 0.4 for a handover and 0.75 for a crash. Each figure is the fall in what pools and devices hold after
+`simulate takeovers --standbys`, against `steady` for as long, over its 48 changes. For handovers, a scratch build made each kill a handover.
+
+| Mbit, on seed 1 | Crash | Handover |
+|---|---|---|
+| Before, at `88c6b23` | 1.08 | 1.05 |
+| A source keeps its keys when the destination restarts, and lists its own at a handover (`fba62ed`) | 0.70 | 0.39 |
+| After changes to routing and reserves (`0e755cf`) | 0.76 | 0.44 |
+| A link's leader keeps only the other direction's next gift, and not its whole share again. It costs 2% more packets. | 0.69 | 0.38 |
+| After more changes to routing (`8110cfa`) | 0.81 | 0.46 |
+| Not kept: an idle direction holds half a second of pad, and not one. It costs 11% more packets. | 0.77 | 0.39 |
+
+So both aims were met, and then missed again. What grew is not key that is thrown away, which is about 0.59 and 0.26. It is the link key that served keys take, which went from 0.09 more than in
+`steady` to 0.2 more. Longer paths after a change would explain that, but we did not trace it. Links' working pools are 0.24 of each figure, and shelving them before a handover is untried.
+
+A source that crashes still loses its own unissued keys. A stored mark of how far it had issued would save them, but an old mark issues a key twice.
+
+Kept keys get new IDs, or the destination would mark each as a possible repeat. An older destination refuses that, and the source would count keys that are gone while its masters wait. So the
+destination says first that it takes them.
+
+## A probe that was swallowed
+
+The audit lost 33 keys when one node's two disks went just over a second after the other's were back. The peer had probed when the connection opened, before a node ran behind it. Its second probe,
+when the node announced itself, fell within the 20 ms spacing, so the keys waited for a keep-alive: 1.1 to 4.5 s in simulation. With no spacing after a new connection it is 0.06 to 0.48 s.
