@@ -57,6 +57,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 ## Measurements
 
 - [baseline](baseline.md): the first commit that passed a full drill.
+- [flat-out](flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
 - [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.
 - [stalls-and-ceiling](stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
 - [peers](peers.md): side by side with `pqkd-relay`.

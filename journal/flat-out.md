@@ -1,0 +1,56 @@
+# More rekeys from a core
+
+The aim was 1.25 times as many rekeys a core as `7c3bf81` flat out, with and without standbys. **It was not reliably reached.** The gain is
+about 1.1 to 1.25, and runs of one program differ by as much.
+
+## The problem
+
+A profile of `keybraid bench four-cores` gave a third of the nodes' time to the kernel's TCP, a seventh to hyper, and an eighth to the store's
+threads. Apart from the kernel's wake-ups, no function had over 4%. Most of the hot instructions were loads and atomic counts, so the time
+seems to go on memory that another core had last. The virtual machines had no counters with which to confirm that.
+
+## What was changed
+
+| Change | Share of the profile, before and after |
+|---|---|
+| A loop on `httparse` in place of hyper, sharing the client's buffer and chunk reader | Hidden at first: the queue for overload and a `TCP_INFO` call for each reply arrived with it, and the three together gained nothing |
+| Keys stored 64 to a page, and audit entries folded without being rebuilt | The folding thread's own code, 5.6% and 1.6% |
+| No wipe of an empty secret. With AVX-512, even a store of no bytes to no address is slow. | `memset`, 1.8% and 0.3% |
+| No `TCP_INFO` for a master's reply, or within 15 ms of the last reply on that connection | `getsockopt` had 1.6% |
+| Pairs found by hash | Too small to see |
+
+A page is named by its keys' serials, so no key needs to remember where it is. Erasures wait for the next tick, or the two-client case with
+an `Idempotency-Key` would rewrite a page in every commit. Pages of 8,192-bit keys raised the p99 wait from 17 to 27 ms, so keys over 1,024 bits
+have records of their own, and it is 18 ms.
+
+The last release cannot start from a page. With pages forced on, its machine took over and served 0 of 18 waiting keys. So a partner says whether
+it reads them, and the node rewrites every key alone while one does not. It then served 18 of 18, in each direction.
+
+The fault search first took any copy of a key's bytes in its page as the key. An old disk can hold them under the ID from before a renumbering,
+and 5 seeds of 600 failed wrongly.
+
+## A runtime for each thread
+
+In tokio's shared runtime a connection changes cores twice a request, and two threads were 6 to 16% cheaper than four. So `a805e84` gave the
+engine one thread and kept each connection on one of three others. It was no clear gain. Under overload one thread's line grew to 250 ms while
+another's was empty, and it was removed in `4a44708`.
+
+## Figures
+
+`keybraid bench four-cores --duration 5`, alternately, on a 32-core AMD EPYC virtual machine that ran nothing else. Each is the nodes' CPU for a
+rekey, in µs. No run had a miss or a violation.
+
+| | `7c3bf81` | Shared runtime | A runtime each |
+|---|---|---|---|
+| At `a805e84` | 94, 88, 83 | 70, 71, 93 | 74, 80, 77 |
+| With standbys | 128, 118, 127 | 87, 133, 105 | 100, 109, 92 |
+| At `d10a012` | 74, 94, 91, 94, 95 | 72, 84, 79, 92, 92 | 71, 78, 79, 83, 95 |
+| With standbys | 107, 110, 141, 107, 143 | 94, 94, 110, 117, 93 | 93, 93, 100, 100, 100 |
+
+The median node fell from 146 to 122 MB, and from 123 to 98 with standbys. With an `Idempotency-Key`, a rekey cost 407 to 537 µs against 459 to 506.
+
+## What is left
+
+The kernel and TLS now have nearly half of the time, the core 14%, and tokio with the server's loop 15%. Nothing else tried or seen was worth
+over 1.5%: `send` in place of `writev`, parsing JSON without a tree, and fewer reference counts for each call. A default of two threads might pass the
+target on four shared cores, but would lower what a node with four of its own can serve.
