@@ -17,7 +17,7 @@ pub struct Case {
 pub(super) enum Workload {
     /// A built-in scenario, with everything sharing this many cores.
     Tidewater { scenario: &'static str, cores: usize },
-    /// `steady`, with every fifth entry of its traffic asking at the same instant.
+    /// `steady`, with every fifth entry of its traffic asking at the same instant. The nodes alone have these cores.
     Aligned { cores: usize },
     /// Two sites joined by two paths of fast links. The sites' machines have four cores each.
     TwoPaths(TwoPaths),

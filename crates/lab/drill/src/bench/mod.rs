@@ -76,15 +76,19 @@ impl Bench {
         let mut drill = Command::new(&self.program);
         drill.arg("drill");
         let together = |scenario: &Scenario, cores| -> Result<_> {
-            let relays = scenario.network.nodes.iter().filter(|node| node.relay_only);
-            let machines = Vec::from_iter(machines(standbys).chain(relays.map(|relay| relay.name.clone())));
+            let nodes = &scenario.network.nodes;
+            let seconds = nodes
+                .iter()
+                .filter(|node| standbys && !node.relay_only)
+                .map(|node| format!("{}.standby", node.name));
+            let machines = Vec::from_iter(nodes.iter().map(|node| node.name.clone()).chain(seconds));
             Ok((save(scenario, scratch)?, self.share_out(machines.chunks(machines.len()), cores)))
         };
         let duration_s = duration_s.unwrap_or(case.duration_s);
         let first = |count: usize| &self.cores[..count.min(self.cores.len())];
         let (scenario, (pins, shared_cores)) = match case.workload {
             Workload::Tidewater { scenario, cores } => (scenario.into(), (vec![], first(cores))),
-            Workload::Aligned { cores } => (save(&aligned()?, scratch)?, (vec![], first(cores))),
+            Workload::Aligned { cores } => together(&aligned()?, cores)?,
             Workload::TwoPaths(load) => {
                 let machines = Vec::from_iter(machines(standbys));
                 let pinned = self.share_out(machines.chunks(1), CORES_PER_GROUP);
