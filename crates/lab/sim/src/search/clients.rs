@@ -36,6 +36,8 @@ pub(super) struct Clients {
     timers: Agenda<Timer>,
     pub moving: Moving,
     calls: HashMap<RequestId, Call>,
+    /// The order of each call that the other machine may still serve, which makes its keys the newest again.
+    ended_collections: HashMap<RequestId, usize>,
     /// By call, the numbers under which the quota counts any other keys that it may have been given.
     echoes: HashMap<RequestId, Vec<usize>>,
     echoes_made: usize,
@@ -93,6 +95,7 @@ impl Clients {
             timers,
             moving: Moving::new(trial.scenario.seed, &trial.moves, trial.healed_at),
             calls: HashMap::default(),
+            ended_collections: HashMap::default(),
             echoes: HashMap::default(),
             echoes_made: 0,
             healed_at: trial.healed_at,
@@ -164,6 +167,11 @@ impl Clients {
 
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
+        if let (Some(order), Ok(_)) =
+            (self.ended_collections.get(&id).map(|index| &self.orders[*index]), reply)
+        {
+            lab.safety.wrote(lab.now_s(), order.pair as u32, &order.ids, false);
+        }
         let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
         let order = &mut self.orders[index];
         // A reply that never left still makes its keys the newest, if an earlier one did.
@@ -197,6 +205,9 @@ impl Clients {
         answer.iter().for_each(|reply| self.replied(id, reply, lab));
         let Some(call) = self.calls.remove(&id) else { return };
         coverage.answer(&answer);
+        if call.step != Step::Issue && lab.world.has_standby(call.node) {
+            self.ended_collections.insert(id, call.order);
+        }
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
         let was_unsettled = lab.safety.outages.is_unsettled(call.node, seconds(call.made_at)..seconds(now));
         for echo in self.echoes.remove(&id).into_iter().flatten().map(|echo| (order.pair as u32, echo)) {

@@ -35,6 +35,10 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<Machine
     let in_role = |id, role| world.machine(id).filter(|machine| machine.role() == role);
     // A second copy may have taken either machine's place.
     let serving = in_role(active, Role::Active).filter(|_| world.second_copy(ends.0).is_none())?;
+    // One that has been replaced may not know it yet.
+    if in_role(active.partner(), Role::Active).is_some() {
+        return None;
+    }
     let lacks = |machine: &MachineId| !keys.iter().all(|key| holds(world, *machine, ends, key));
     let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
     Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))

@@ -176,7 +176,13 @@ impl Draw<'_> {
             at
         });
         let agreed_at = heard_at[0].max(heard_at[1]);
-        if self.rng.random() {
+        // One more lost disk could be too many for a node that has this one as a witness.
+        let candidates = self.network.candidates();
+        let is_needed = self.network.node_ids().any(|other| {
+            self.faults.iter().any(|planned| planned.fault.loses_disk_of(other))
+                && candidates.witnesses(other).contains(&node)
+        });
+        if is_needed || self.rng.random_ratio(1, 4) {
             let within = pick(self.rng, &[MILLISECOND, 25 * MILLISECOND, SECOND]);
             let at = agreed_at + self.rng.random_range(0..within);
             return self.takeover(node, at);
