@@ -34,13 +34,30 @@ Each row adds to the one above. The load is 39,000 rekeys/s from 6,000 pairs, wi
 | **A round waits for the engine** | 18,200; 9,600 in a longer run | 0 | |
 | Rounds four times as large (slower machine) | The same | 0.1%, from 0 | Dropped. A profile had seemed to show idle cores, but had run past the peak. |
 | A runtime and a line on each thread | 11,700 | 2.4% | One thread got little CPU, and the others admitted everything |
-| **Refuse by the longest line** | See below | | |
+| Refuse by the longest of those lines | 10,700 | 3.9% | All swung together. `a805e84` was reverted: in a shared runtime, any thread can take any caller. |
+| **One line; a share with a slow part and a gentle quick one** | 17,300 | 0 | |
+
+With standbys, at twice their capacity of 9,200:
+
+| Design | Served, of capacity | Calls over 200 ms | What was wrong |
+|---|---|---|---|
+| A round waits for the engine | 28% | 31% | The standing queue was over 50 ms, so clients asked both machines and dropped the loser |
+| A shorter queue, and a patient client | 58% | 16% | Both of the masters' machines admitted calls, and the slaves' node fell 460 ms behind |
+| The slaves' node tells the sources | 59% to 131% | 8% to 9% | The generator's slaves have no spare connection, for want of files, and their handshakes took a quarter of the CPU |
+| They do not dial while the machine answers other slaves | 166% | 1.4% | All in the peak's first second, when the standby admitted every second try |
+| **The active machine tells its standby, and begins to refuse at 50 ms** | 186% | 0.014% | |
+
+The fourth row changed the instrument. Real slaves would have a spare, and would send some second tries that these do not. Masters do send them. The drill also used to pin a node only once it had
+started, with four threads for two cores. The old capacity was measured that way, and the last two rows of each table were not.
+
+When 6,000 clients reconnect, the rest miss nothing, and all are back in 1.1 s. With standbys on the same two cores, 1,687 rekeys of the rest were missed: the standbys' handshakes are
+in other processes, where the active machines' lines have no say.
 
 One thread alone could not even refuse the load: a refusal costs 25 µs, over half of it the kernel's write, and so about a quarter of a rekey. At twice capacity the refusals take
 half of the machine, so what is served is the difference of two large numbers, and moves a lot with the host's speed.
 
-A burst may wait 90 ms before anything is refused, and a queue that has stood for half a second only 20 ms. The price is that a closed loop of 1,000 pairs on two cores has 4% of its
-calls refused, which used to be served after 50 ms. Refusing more slowly would not lower the load, since a pair that is behind catches up.
+A burst may wait 90 ms before anything is refused, and a queue that has stood for half a second only 25 ms. The price is that a closed loop of 1,000 pairs on two cores has some
+calls refused (4% with an earlier rule), which used to be served after 50 ms. Refusing more slowly would not lower the load, since a pair that is behind catches up.
 
 ## Standbys
 
@@ -70,6 +87,10 @@ Tidewater with standbys and its load, for 20 s after a head start of 35 to 45 s,
 | Also nodes at niceness 10, and refusals by the wait for a core | 13,610 | 0 |
 | The same at niceness 15 | 46,300 | 2 |
 | Niceness 10, abandoned connections kept, and no refusal at 192 ms of a reply that only lacks its confirmation | 1,119 | 0 |
+| Niceness 15, and cheaper folds | 0 | 0 |
+
+The longer deadline (`6451d46`) broke the promise of 200 ms, as the fault search showed, and was removed. Without it, `bench two-cores --standbys` missed 8,388 of 90,000 on that machine, at a slower moment.
+The slower machine needs 4.4 cores when it has them, misses nothing on three, and on two serves 67% with no hang and no takeover. Other runs there had up to 5,700 calls unanswered for a second, so that edge is close.
 
 A fair scheduler starves the generator first: it needs a quarter of a core in one thread, and each node needs a sixtieth. Its lag then shows as calls that hang. With 16 threads it only cost more.
 Niceness cured that (1,501 misses on three cores of the slower machine became 0), and moved the queue to the nodes, where the handshake loop was waiting. Naps multiply the latency of a machine that
