@@ -19,6 +19,7 @@ pub(super) struct Cadence {
     silent_since: Micros,
     /// While this node could not draw, it may have missed bursts. The wait for the next counts as at least this.
     least_wait: Micros,
+    first_empty_draw: Option<Micros>,
     last: Option<Release>,
     /// The longest recent wait for a burst that was worth it. `None` until the second burst, since this
     /// node saw only part of the wait for the first.
@@ -59,9 +60,14 @@ impl Cadence {
 
     /// Nothing could be drawn until now, so the silence was not the device's.
     pub fn excuse_silence(&mut self, now: Micros) {
-        // A new link cannot come up before its first burst, so that wait does count towards the period.
-        self.least_wait = self.period.unwrap_or(self.least_wait + now - self.silent_since);
-        self.silent_since = now;
+        (self.silent_since, self.least_wait) = (now, self.period.unwrap_or(self.least_wait));
+    }
+
+    /// A new link cannot come up before its first burst, so the wait for that is measured here.
+    pub fn on_empty_draw(&mut self, now: Micros) {
+        if self.last.is_none() {
+            self.least_wait = self.least_wait.max(now - *self.first_empty_draw.get_or_insert(now));
+        }
     }
 
     pub fn on_block(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
@@ -174,9 +180,19 @@ mod tests {
     #[test]
     fn the_burst_that_brings_a_link_up_is_one_burst_too() {
         let mut cadence = Cadence::new(0);
+        [0, 200].into_iter().for_each(|at_s| cadence.on_empty_draw(at_s * SECOND));
         cadence.excuse_silence(200 * SECOND);
         [200, 201, 202].into_iter().for_each(|at_s| cadence.on_block(at_s * SECOND, 70_000, RATE));
         assert!(burst(&cadence, 210).bridge >= 190_000);
+    }
+
+    #[test]
+    fn a_backlog_is_no_burst_at_a_node_that_started_while_it_was_cut_off() {
+        let mut cadence = Cadence::new(0);
+        cadence.excuse_silence(1000 * SECOND);
+        cadence.on_block(1000 * SECOND, 300_000, RATE);
+        cadence.on_block(1002 * SECOND, 2000, RATE);
+        assert!(burst(&cadence, 1002).bridge <= 2000);
     }
 
     #[test]

@@ -195,6 +195,9 @@ impl Intake {
     pub fn on_drawn(&mut self, env: &mut Env, channel: &Channel, device: DeviceState, keys: Vec<DeviceKey>) {
         self.device_busy = false;
         self.last_draw = self.last_draw.filter(|_| !device.has_more);
+        if keys.is_empty() {
+            self.cadence.on_empty_draw(env.now);
+        }
         let gathered = self.devices.on_drawn(env.now, device, keys);
         self.spent.drop_repeats(device.number, gathered);
         let parts: Vec<_> = gathered.iter().map(|key| key.bytes.expose()).collect();
