@@ -134,7 +134,8 @@ impl World {
         }
     }
 
-    fn command(&mut self, machine: MachineId, event: MachineEvent) {
+    /// Gives a running machine an event that its driver would.
+    pub fn command(&mut self, machine: MachineId, event: MachineEvent) {
         if let Some(process) = self.process(self.host_of(machine)) {
             self.tell(0, process, event);
         }

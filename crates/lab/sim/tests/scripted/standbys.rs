@@ -1,7 +1,9 @@
 //! Nodes with two machines. Unless a script says otherwise, every rekey must be served in time.
 
+use keybraid_core::wire::{Busy, MachineMessage, Packet};
 use keybraid_core::{
-    AlarmKind, AlarmSubject, MILLISECOND, MachineId, MachineStatus, Micros, NodeId, Refusal, Role, SECOND,
+    AlarmKind, AlarmSubject, Event, MILLISECOND, MachineId, MachineStatus, Micros, NodeId, Refusal, Role,
+    SECOND,
 };
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Noise, Partition, Request, Which};
 
@@ -362,5 +364,23 @@ fn an_isolation_that_spreads_costs_nothing_if_a_peer_goes_before_the_partner() {
             net.rekey_for(8 * SECOND, &there);
             net.sent.clear();
         }
+    }
+}
+
+/// The calls that piled up while it was paused have long been served by its partner.
+#[test]
+fn a_machine_that_has_just_woken_does_not_slow_the_sources_of_its_keys() {
+    let (mut net, pair) = covered();
+    let woken = net.world().resolve(B, Which::Active);
+    let pause = net.begin(Fault::Pause(B).at(Which::Active));
+    net.rekey_for(3 * SECOND, &pair);
+    net.end(pause);
+    for (after, is_told) in [(400 * MILLISECOND, false), (2 * SECOND, true)] {
+        net.wait(after);
+        net.sent.clear();
+        net.world().command(woken, Event::Busy(A, Busy { waited_ms: 300, pressure_percent: 100 }));
+        net.wait(MILLISECOND);
+        let is_word = |sent: &Sent| matches!(sent.packet, Packet::Machine(MachineMessage::Busy(_)));
+        assert_eq!(net.sent.iter().any(is_word), is_told);
     }
 }

@@ -45,6 +45,9 @@ impl Machine {
     /// A standby passes its calls on, so the active machine's queue is its own too.
     pub(super) fn tell_of_queue(&mut self, node: NodeId, busy: Busy) {
         let (port, first) = (&mut self.parts.port, MachineId::first(node));
+        if port.time() < self.has_stale_calls_until {
+            return;
+        }
         if node != port.config.id {
             let second = port.is_paired(node).then(|| first.partner());
             [first].into_iter().chain(second).for_each(|to| port.send(to, None, MachineMessage::Busy(busy)));

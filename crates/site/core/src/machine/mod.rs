@@ -59,6 +59,8 @@ pub struct Machine {
     /// When it could last serve calls, and when it last had cover.
     served_at: Micros,
     covered_at: Micros,
+    /// Until then, its queue may hold calls that its partner has served meanwhile.
+    has_stale_calls_until: Micros,
     takeovers: u64,
 }
 
@@ -105,7 +107,14 @@ impl Machine {
             Node::new(parts.port.config.clone(), stored, (parts.entropy)(), now)?;
             State::Waiting(waiting)
         };
-        Ok(Self { parts, state, served_at: now.micros, covered_at: now.micros, takeovers: 0 })
+        Ok(Self {
+            parts,
+            state,
+            served_at: now.micros,
+            has_stale_calls_until: 0,
+            covered_at: now.micros,
+            takeovers: 0,
+        })
     }
 
     /// Takes one event. Call [`poll`](Self::poll) after one or several.

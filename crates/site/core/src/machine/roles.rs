@@ -12,6 +12,8 @@ use crate::{AlarmKind, Micros, SECOND};
 
 /// Starts, catch-ups and a witness's restart are all over sooner.
 const ALARM_AFTER: Micros = 5 * SECOND;
+/// A machine that was paused has worked through the calls that piled up within this long.
+const STALE_CALLS_LAST: Micros = 3 * SECOND / 2;
 
 impl Machine {
     pub(super) fn is_serving(&self) -> bool {
@@ -103,6 +105,7 @@ impl Machine {
             }
             State::Active(active) => {
                 active.stop(parts);
+                self.has_stale_calls_until = parts.port.time() + STALE_CALLS_LAST;
                 let mut waiting = Waiting::new(parts, false);
                 waiting.give_way(parts.port.time());
                 waiting
