@@ -14,6 +14,8 @@ const WEIGHT: f64 = 1.0 / 8.0;
 const FIRST_EPISODE: f64 = 20.0 * MS;
 /// Timers and networks are this late at the best of times.
 const USUAL: f64 = 3.0 * MS;
+/// A machine that is two thirds busy is less late than this, and its replies should not wait.
+const STARVED: f64 = 7.0 * MS;
 /// The longest stalls of a starved process are this many times its common ones.
 const TAIL: f64 = 40.0;
 const MAX_ALLOWANCE: Micros = 5 * SECOND;
@@ -53,7 +55,7 @@ impl Lateness {
 
     /// How long replies may gather for one confirmation.
     pub fn spacing(&self) -> Micros {
-        ((8.0 * (self.estimate - USUAL)) as Micros).min(MAX_SPACING)
+        ((8.0 * (self.estimate - STARVED)) as Micros).min(MAX_SPACING)
     }
 }
 
