@@ -108,3 +108,15 @@ fn after_a_restart_the_oldest_unconfirmed_key_goes_first_whatever_its_stock() {
         net.collect(&pair, &keys).expect("the newer key was dropped");
     }
 }
+
+#[test]
+fn bulk_gets_the_key_of_a_link_whose_reserve_is_limited_by_age() {
+    let mut net = Net::warm_with(&[(A, R1)], Limits { reserve_age_s: 15, ..Limits::default() });
+    // The device's backlog comes in at once, and expires at once.
+    let partition = net.begin(Fault::Partition(Partition::of(vec![A])));
+    net.wait(100 * SECOND);
+    net.end(partition);
+    net.wait(30 * SECOND);
+    let bulk = Pair::new(0, A, R1).with(|request| request.grade.priority = Priority::Bulk);
+    assert!(net.try_rekey(&bulk).is_ok());
+}

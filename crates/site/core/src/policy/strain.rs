@@ -83,7 +83,8 @@ impl Strain {
 /// reserve. So bulk gets the inflow that they leave, however full the link is, and little more.
 fn kept_from_bulk(limits: &Limits, link: Quote) -> u32 {
     let window = (link.bulk_window(limits.tuning) as u32).saturating_add(link.burst.bytes);
-    // Above this the key would go on spreading, which bulk comes before.
-    let surplus = pools::surplus(link.spec, limits).start as u32;
+    // Above this the key would go on spreading, or grow too old, and bulk comes before either.
+    let made_in_time = u64::from(link.spec.bytes_per_s).saturating_mul(limits.reserve_age_s);
+    let surplus = pools::surplus(link.spec, limits).start.min(made_in_time) as u32;
     link.terms.kept.clamp(link.level.saturating_sub(window), link.level).min(surplus.saturating_sub(window))
 }
