@@ -87,7 +87,7 @@ when it stops would miss the commit already under way, so a machine that is not 
 
 **Nodes that all lose a machine at once wait for one another,** since a witness's vote is fenced like any reply. The independent audit found it;
 the model has no witness with a standby, and the search asks only for recovery once the machines are back. An operator's word for a few nodes does
-not free the rest, because a new incarnation counts as having granted both machines. It is not fixed. Two designs were sketched and not built:
+not free the rest, because a new incarnation counts as having granted both machines. It has [since been mended](voters.md). Two designs were sketched at the time:
 
 | Design | Would survive | Cost |
 |---|---|---|
