@@ -1,7 +1,7 @@
 # More rekeys from a core
 
-The aim was 1.25 times as many rekeys a core as `7c3bf81` flat out, with and without standbys. **It was not reliably reached.** The gain is
-about 1.1 to 1.25, and runs of one program differ by as much.
+The aim was 1.25 times as many rekeys a core as `7c3bf81` flat out, with and without standbys. **It was not reliably reached.** Over twelve
+runs the median gain is 1.21 either way, and runs of one program differ by as much. The last four gave 1.28, and 1.17 with standbys.
 
 ## The problem
 
@@ -46,6 +46,8 @@ rekey, in µs. No run had a miss or a violation.
 | With standbys | 128, 118, 127 | 87, 133, 105 | 100, 109, 92 |
 | At `d10a012` | 74, 94, 91, 94, 95 | 72, 84, 79, 92, 92 | 71, 78, 79, 83, 95 |
 | With standbys | 107, 110, 141, 107, 143 | 94, 94, 110, 117, 93 | 93, 93, 100, 100, 100 |
+| At `9523deb` | 91, 93, 96, 85 | 70, 79, 67, 73 | |
+| With standbys | 90, 120, 125, 110 | 91, 112, 103, 94 | |
 
 The median node fell from 146 to 122 MB, and from 123 to 98 with standbys. With an `Idempotency-Key`, a rekey cost 407 to 537 µs against 459 to 506.
 
