@@ -8,6 +8,47 @@ This is a model's audit, not a person's. The model did not read `crates/`, and t
 The project's checker shares its types, its client and its authors' assumptions with the nodes. A mistake common to both
 would pass. So a second client and checker were written in Python, from the brief and the documents alone.
 
+## With no timer, and with voters at the relays
+
+### The six lost keys
+
+An earlier run, starved of CPU, [lost six keys](#on-one-busy-machine) that nothing allowed. Its record is gone, so it was staged again: 1,500 pairs, two nodes with standbys and the recorder, all on one core.
+
+| Run | `7c3bf81` | `8fa9eea` |
+|---|---|---|
+| Starved, 90,000 rekeys | 22 lost | 0 |
+| `smoke-standbys`, in which some slaves now retry 1 to 20 s after hanging up | 7 lost | 0 |
+
+The cause was the 3 s timer. In all 22, the slave had hung up or timed out, and got its next answer over 3 s after it first asked. In five, it had asked again within 3 s, and the starved
+node answered later. Both starved runs failed every check of time. On `8fa9eea`, 358 calls met a closed connection. Each had been dialled over 10 s before and never used, so the limit on a handshake is the likely cause.
+
+### Storms on one busy machine
+
+| Storms | Commit | Rekeys | Broken | Misses |
+|---|---|---|---|---|
+| 3 on four nodes, with moves, and both nodes' disks lost in quick succession | `8fa9eea` | 44,550 | 33 `lost`, 1 `repeat-without-doubt` | 12: 11 slow, and 1 of M's kind |
+| 2 on six nodes with arbiters, each fault at up to six sites | `932c4fa` | 14,000 | None | 8, when six active machines stalled together |
+| 1 with no arbiters | `932c4fa` | 7,000 | None | 129, when most first machines were down, which is a stated limit |
+
+| Finding | Evidence |
+|---|---|
+| **O. Keys come back slowly to an empty disk** | The first was collected 0.1 to 0.7 s after the node's start or, in 12 of 27 cases, 1.5 to 1.8 s. The 33 keys were lost when the other node lost its disks 1.05 to 1.5 s after the first was back. The threat model allows that, and the old excuse hid it. |
+| **P. A repeat after a reply was read** | Both of a node's machines stalled for 1.1 s. The slave asked both, read one reply, and asked again on that connection. It got a marked repeat, not 400. |
+
+### Checks that changed
+
+| Check | Before | Now |
+|---|---|---|
+| `lost` | Allowed if a lost reply was not asked for again in 3 s | Never allowed for that |
+| Both disks lost | Up to 10 s apart | Both nodes down at once |
+| Doubt about a repeat | Any fault of either node between the two replies, or a reply that the slave gave up on | A restart of the slave's node, or its move, within 5 s of the key's finishing; or a disk from before then |
+| A half-made move | Excused every application that ever moved | Only its own |
+| `inexact-retry` | Within 3 s | At any time |
+| A repeat with no sign that the first reply was read | Allowed for 3.5 s | Allowed until the slave has moved on, as the API now says. This one is looser. |
+
+Two new checks were wrong at first. Doubt ended 5 s after a reply was read, though that does not finish a key with an `Idempotency-Key`. And `trail_doubt` wanted `verify` to say
+which entry of an ID was lost, when it promises only the ID.
+
 ## Standbys, moves and second copies
 
 These runs had plain clients only, with no `Idempotency-Key`, and a standby at 46 of Tidewater's 48 sites. The 106 processes were on twenty
@@ -34,7 +75,7 @@ wrong path in the audit, and its record was deleted by mistake before it was che
 
 | Finding | Run 1 | Run 2 | Run 3 | Cause |
 |---|---|---|---|---|
-| **G. Half of every site fails** | | 37,597 | 9,216 | Open, and a stated limit. When every site loses one machine at once, the network stops until they return, even if only standbys were lost. Nearly every machine waits and answers `catching_up`. By the documents, a claim needs the witnesses' votes, and a witness's vote waits for its own lost partner. `feeds` shows it on six nodes, where 401 of 960 rekeys were refused. Without standbys, the same first machines would have served. |
+| **G. Half of every site fails** | | 37,597 | 9,216 | Since mended by voting at the relays. When every site loses one machine at once, the network stops until they return, even if only standbys were lost. Nearly every machine waits and answers `catching_up`. By the documents, a claim needs the witnesses' votes, and a witness's vote waits for its own lost partner. `feeds` shows it on six nodes, where 401 of 960 rekeys were refused. Without standbys, the same first machines would have served. |
 | **H. A copy that waits** | 79 | | 0 | Fixed. A second copy of one of two machines never became active, yet healthy nodes refused with `peer_unreachable` while it ran. `282b3a9` stopped peers from sending it the node's packets. |
 | **I. A lone node's copy ends** | 340 | | 269 | The original refuses with `catching_up`, for a second in run 1 and about half that in run 3, and `shortage` follows for 2 s. A few of these misses came as the copy started. |
 | **J. A takeover with no reserve** | 56 | 211 | 165 | After `thaw --discard`, or while reserves are frozen, a busy site's takeover costs up to 100 `shortage` refusals though supply is ample. Working pools die with the machine. Run 3's count has 58 of N's kind in it. |
