@@ -98,6 +98,9 @@ impl Machine {
                 if has_copy {
                     replaced.on_copy_seen(port.time());
                 }
+                if let State::Active(active) = &mut self.state {
+                    active.node.iter_mut().for_each(|own| own.on_identity_doubted(node));
+                }
                 self.announce(from);
             }
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {

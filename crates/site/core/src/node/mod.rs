@@ -207,6 +207,12 @@ impl Node {
         self.stocks.record_doubt(&mut self.env);
     }
 
+    /// A witness that asks which process this is may have noted another's lease, above this one's.
+    pub(crate) fn on_identity_doubted(&mut self, peer: NodeId) {
+        self.witnesses.on_connected(&self.env, peer);
+        self.progress = true;
+    }
+
     pub(crate) fn commit_soon(&mut self) {
         self.env.journal.hurry();
     }
