@@ -33,6 +33,11 @@ pub(crate) fn name_outside(
         let permitted = verdicts(&constraints.permitted_subtrees);
         !(permitted.is_empty() || permitted.contains(&Some(true)))
             || verdicts(&constraints.excluded_subtrees).iter().any(|verdict| *verdict != Some(false))
+            || constraints
+                .excluded_subtrees
+                .iter()
+                .flatten()
+                .any(|subtree| is_wildcard_for(name, &subtree.base))
     };
     names.iter().find(is_outside).map(ToString::to_string)
 }
@@ -90,6 +95,14 @@ fn is_within(name: &GeneralName, base: &GeneralName) -> Option<bool> {
         }
         _ => return None,
     })
+}
+
+/// `*.example.com` is not within `vault.example.com`, yet is taken for it. OpenSSL lets that pass.
+fn is_wildcard_for(name: &GeneralName, host: &GeneralName) -> bool {
+    let (GeneralName::DNSName(name), GeneralName::DNSName(host)) = (name, host) else { return false };
+    name.strip_prefix("*.")
+        .zip(host.split_once('.'))
+        .is_some_and(|(own, (_, parent))| own.eq_ignore_ascii_case(parent))
 }
 
 pub(crate) fn is_same_name(a: &X509Name, b: &X509Name) -> bool {

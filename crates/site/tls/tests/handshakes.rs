@@ -279,3 +279,29 @@ fn a_ca_for_applications_certifies_no_server_even_by_way_of_a_wider_ca() {
         assert!(trust.accepts(&unmarked.credentials().unwrap().identity));
     }
 }
+
+/// webpki sees to this only while all of the CA's constraints are on hosts.
+#[test]
+fn a_wildcard_does_not_reach_a_host_that_its_ca_excludes() {
+    use rcgen::GeneralSubtree::{DnsName, Rfc822Name};
+    let (ours, trust) = network();
+    for permitted_subtrees in [vec![], vec![Rfc822Name("example.com".into())]] {
+        let (ca_key, mut ca) = (KeyPair::generate().unwrap(), CertificateParams::default());
+        ca.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let excluded_subtrees = vec![DnsName("vault.example.com".into())];
+        ca.name_constraints = Some(rcgen::NameConstraints { permitted_subtrees, excluded_subtrees });
+        let theirs = Trust::from_pem(&ca.self_signed(&ca_key).unwrap().pem()).unwrap();
+        let call = |host, named: &str| {
+            let (key, mut params) =
+                (KeyPair::generate().unwrap(), CertificateParams::new([named.into()]).unwrap());
+            params.distinguished_name.push(DnType::CommonName, "kme");
+            let cert = params.signed_by(&key, &Issuer::from_params(&ca, &ca_key)).unwrap().pem();
+            let device = Pem { cert, key: key.serialize_pem().into() }.credentials().unwrap();
+            let client = api_client(&issue(&ours, Role::Node, "a"), &theirs, Role::Device).unwrap();
+            handshake(client, host, api_server(&device, &trust).unwrap()).is_ok()
+        };
+        assert!(call("kme.lab.example.com", "*.lab.example.com"));
+        assert!(!call("vault.example.com", "vault.example.com"));
+        assert!(!call("vault.example.com", "*.example.com"), "{:?}", ca.name_constraints);
+    }
+}
