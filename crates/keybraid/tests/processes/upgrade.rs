@@ -104,6 +104,9 @@ impl Released {
     fn assert_trail_kept(&self, machine: &str) {
         let (dir, node) = (self.path("operator"), machine.trim_end_matches(".standby"));
         let query = keybraid(&["audit", "query", "--json", "--node", node, "--dir", dir.to_str().unwrap()]);
+        // A node's other machine is down here, which the query reports.
+        let has_two = self.machines.contains(&format!("{node}.standby").as_str());
+        assert!(query.code == Some(0) || has_two && query.code == Some(1), "{query:?}");
         let (then, now) = (self.json(&format!("found/{machine}-trail.jsonl")), values(&query.stdout));
         assert!(now.len() >= then.len(), "{machine} has {} of {} entries", now.len(), then.len());
         for (then, now) in then.iter().zip(&now) {

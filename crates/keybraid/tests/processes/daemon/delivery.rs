@@ -29,8 +29,12 @@ async fn a_slave_that_hangs_up_or_gives_up_on_a_paused_node_loses_no_key() {
         net.cluster.pause(east).unwrap();
         tokio::time::sleep(Duration::from_millis(20)).await;
         ask_and_hang_up(connection, &Request::dec_keys("alice", &[key.id])).await;
-        net.cluster.resume(east).unwrap();
+        // Neither a long pause nor a late retry may finish the key.
         if round == 0 {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+        }
+        net.cluster.resume(east).unwrap();
+        if round == 1 {
             tokio::time::sleep(Duration::from_secs(5)).await;
         }
         pair.collect(&key).await;
