@@ -63,3 +63,13 @@ run throughout, are in the same state whether their disks are current or old.
 
 The range is small because a lease must be worth little of the clock. With a million spares for each destination, serials
 would run up to half a minute ahead of it, and it is the only guard left to a network of two or three that loses every disk.
+
+## A copy that outlives a higher lease
+
+Seed 1474 of the search, at `cde936c`, put a pair's IDs out of order with only one process serving. Too few witnesses had called the
+original replaced, so it saw the copy's lease, took a higher one, and issued from it. When it did stop, the copy went on from its own lower lease, since it
+would hear of the other only with its next stamp, up to 4 s later. Now a witness's `Who` makes the node send that witness its note again.
+
+The fix also changes that seed's earlier timing, so its passing proved nothing. With the fix switched on only from 3.5 s, the same history
+has the copy lease above the original 0.4 ms after the `Who`. A script with a paused original passed without the fix, because the copy's closed
+connections have the same effect, and was dropped. Two copies that serve at once can still put IDs out of order.

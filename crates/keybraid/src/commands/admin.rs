@@ -54,7 +54,7 @@ enum Action {
     },
     /// Vouch that a machine's partner has stopped, so that it serves without the witnesses' vote
     ///
-    /// Switch the other machine off first. If it is in fact serving, the two can issue the same key.
+    /// Switch the other machine off first. If it is in fact serving, IDs can fall and keys can be lost.
     TakeOver {
         /// The one that is to serve: NODE, or NODE.standby
         #[arg(required_unless_present = "all")]

@@ -1,6 +1,6 @@
 //! Two processes run as one node.
 
-use keybraid_core::wire::{Message, PoolMessage};
+use keybraid_core::wire::{Message, Packet, PoolMessage, WitnessMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 use rand::seq::IndexedRandom;
@@ -114,6 +114,20 @@ fn a_key_that_was_bound_with_a_copy_is_not_called_unknown_however_long_its_sourc
     }
     net.end(source_is_down);
     net.collect_within(5 * SECOND, &pair, &keys);
+}
+
+/// The earlier one may have leased higher IDs before it stopped, and the next stamp is up to 4 s away.
+#[test]
+fn the_later_copy_asks_each_witness_again_that_has_heard_from_the_earlier() {
+    let mut net = Net::warm();
+    net.begin(copy_of(A, true));
+    net.wait(SECOND);
+    for _ in 0..4 {
+        let first = net.sent.len();
+        net.wait(500 * MILLISECOND);
+        let is_note = |packet: &Packet| matches!(packet, Packet::Witness(WitnessMessage::Record { .. }));
+        assert!(net.sent[first..].iter().any(|sent| sent.from == A && is_note(&sent.packet)));
+    }
 }
 
 /// The new node would give the call a whole deadline of its own.
