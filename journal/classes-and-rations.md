@@ -82,3 +82,30 @@ So that aim contradicts fair shares, and the shares were kept.
   bookings gain from waiting for the link's first block.
 - With one path to a wiped destination, each shielded request drew a greeting, and each greeting counted as a fresh start, for which requests wait. Only a new incarnation's first does now.
 - At 1,000 nodes the slow refusals did not change with the share of a floor that a link enforces, from a half to none. Their cause was not found.
+
+## Results
+
+At `cde936c`, on twelve networks of each kind and the case that first showed the fault. Runs with devices of a real size were alike.
+
+| | Before | After |
+|---|---|---|
+| Deep: critical rekeys refused | 4 to 4,163, in every one | None |
+| Deep: all refusals | 1,020,887 | 1,053,217 |
+| Deep: refusals over 10 ms, at worst | 3.9% | 0.025% |
+| Deep: worst pair | 3% to 36% | 6% in one, 30% to 60% in the rest |
+| Long: worst pair, and how many of 13 reach 75% | 59% to 90%; 6 | 51% to 92%; 8 |
+| Long: refusals of bystanders | 0.1% to 24% | 0.3% to 23% |
+| Long: those of bystanders whose fair share is all that they ask | 0.3% to 17% | 0.2% to 11% |
+| Flood: worst bulk pair, and how many of 13 reach 50% | 43% to 92%; 12 | 47% to 90%; 10 |
+| Drain, seven networks: normal rekeys refused | 85,801 to 136,852 | None |
+| Drain: worst bulk pair | 43% to 98% | 29% to 56% |
+| A greedy pair 40 s after the links start: neighbours' rekeys refused | 74 and 82 | None |
+| `shortage`: worst pair, and recovery | 87%, 4 s | 93%, 3 s |
+| `saturation --load 1.275` | No refusal | No refusal |
+| A flood between cities, 1,000 nodes and 50,766 pairs: refusals over 10 ms | 33 of 36,398 | 54 of 38,019 |
+
+On real processes, on one 8-core machine, the first Deep case had 2,784 critical refusals before and none after. There 12% of refusals took over 10 ms, as hundreds of pairs ask at one
+instant and the load generator alone takes up to 15 ms. With no pair aligned, none of 74,485 did.
+
+Links with rare bursts are not fully cured. Of three Deep networks with bursts 20 s and 60 s apart, one still refused 117 and 475 critical rekeys, against 959 and 7,548 before.
+`--tune critical_s=12` refused none there. What that costs elsewhere was not measured.
