@@ -50,7 +50,16 @@ With standbys, at twice their capacity of 9,200:
 The fourth row changed the instrument. Real slaves would have a spare, and would send some second tries that these do not. Masters do send them. The drill also used to pin a node only once it had
 started, with four threads for two cores. The old capacity was measured that way, and the last two rows of each table were not.
 
-When 6,000 clients reconnect, the rest miss nothing, and all are back in 1.1 s. With standbys on the same two cores, 1,687 rekeys of the rest were missed: the standbys' handshakes are
+The last row of each table is the best run. These are all the runs of `bench overload` with the final rules (`f84aaab` and `f2b5909`):
+
+| | Served, of capacity (the target is 50%) | Calls over 200 ms (the target is 0.1%) |
+|---|---|---|
+| Without standbys | 89%, 73%, 67%, 44%, 43% | None in any run |
+| With standbys | 186%, 167%, 153%, 135%, 130%, 127% | 0, 0.001%, 0.014%, 0.22%, 0.26%, 0.30% |
+
+The two runs under 50% were on the faster machine while it was slower than usual, against a capacity measured earlier. With standbys, up to 26 calls of critical pairs were refused.
+
+When 6,000 clients reconnect, the rest miss nothing, and all are back in 1.1 s. With standbys on the same two cores, 1,687 and 3,516 rekeys of the rest were missed: the standbys' handshakes are
 in other processes, where the active machines' lines have no say.
 
 One thread alone could not even refuse the load: a refusal costs 25 µs, over half of it the kernel's write, and so about a quarter of a rekey. At twice capacity the refusals take
@@ -68,6 +77,9 @@ Cost follows wake-ups, at about 100 µs each. Tidewater with no load, after a he
 | `7c3bf81`: a heartbeat every 20 ms, each answered | 2.04, 1.88 |
 | Every 45 ms, and answered only if a reply waits; one answer to a commit; voters asked every 3 s | 1.27 |
 | Also a timer that moves later, so that a standby does not wake for a deadline that has been put off | 1.07, 1.16 |
+
+Five later pairs of runs, old then new, saved 30% to 48%, which is short of half: 1.05 to 0.74, 1.89 to 0.98 and 1.53 to 1.01 cores on the faster machine, and 1.86 to 1.19 and 1.81 to 1.20 on
+the slower. About two thirds of what is left is a node's own idle work.
 
 The standby now waits 100 ms, not 90, and a heartbeat may be 55 ms late, not 70. Two designs were not built. Answered heartbeats every 40 ms would have kept the old rules, for half as many
 wake-ups again. Suspecting the partner only when a call waits would cost almost nothing, but a source that needs a paused destination makes no call there.
@@ -90,8 +102,49 @@ Tidewater with standbys and its load, for 20 s after a head start of 35 to 45 s,
 | Niceness 15, and cheaper folds | 0 | 0 |
 
 The longer deadline (`6451d46`) broke the promise of 200 ms, as the fault search showed, and was removed. Without it, `bench two-cores --standbys` missed 8,388 of 90,000 on that machine, at a slower moment.
-The slower machine needs 4.4 cores when it has them, misses nothing on three, and on two serves 67% with no hang and no takeover. Other runs there had up to 5,700 calls unanswered for a second, so that edge is close.
+The slower machine needs 4.4 cores when it has them, and misses nothing on three.
+
+**Two cores are not enough.** Only that one run missed nothing. Later ones missed from 8,388 to 87,377 of 90,000, with the host's speed, and most of the slow ones had calls unanswered for a second.
+One loop is left: a call that hangs costs its connection, and the handshakes take the cores. The roles held, with 0 to 6 takeovers among the 48 sites.
 
 A fair scheduler starves the generator first: it needs a quarter of a core in one thread, and each node needs a sixtieth. Its lag then shows as calls that hang. With 16 threads it only cost more.
 Niceness cured that (1,501 misses on three cores of the slower machine became 0), and moved the queue to the nodes, where the handshake loop was waiting. Naps multiply the latency of a machine that
 is merely shared with other programs, so they need `--crowded`.
+
+With ample CPU the median wait is 1.9 ms. `drill takeovers --standbys --no-proxy --head-start 60` missed none of 492,000 rekeys, and the longest of its 48 takeovers took 155 ms.
+
+## 1,000 nodes
+
+`generate cities --nodes 1000` at `f2b5909`: 1,620 processes on 18 machines of 8 cores, each standby on the machine after its partner's, and 12 generators of 3 cores. A script killed
+one active process about every second.
+
+| Run | Missed | |
+|---|---|---|
+| `6451d46`, with `--crowded` and generators of 2 cores | About 9,900 of 6,500,000 | Naps and short generators made the median 25 ms. The script also killed both machines of some sites. |
+| `f84aaab`, 100 s | 136 of 4,994,000 | |
+| `f2b5909`, 70 s | 63 of 3,494,000 | |
+| **`f2b5909`, 600 s, 571 kills** | **10,697 of 29,994,000 (0.036%)** | 5,880 late, 2,880 refused, 1,937 failed |
+
+The earlier attempt in [separate-machines.md](separate-machines.md) missed 14%. No generator saw a violation, but their records were not checked together. The machines used 3.1 to 6.0 cores,
+and the median process 44 MB. There were about 40 more takeovers than kills.
+
+| Misses | When |
+|---|---|
+| 10,232 | Three episodes of 1 to 3 s, on four neighbouring machines, with no kill there and no visible steal time. The cause was not found. |
+| About 400 | At the takeovers of about 60 sites, with waits of 200 to 270 ms. A source's new active machine starts with empty stocks. |
+| 29 | The first calls of distant pairs |
+
+So the nearest limit is a takeover's 200 ms on a machine that is two thirds busy. The next is that every node holds the whole network's applications and records:
+
+| Nodes | One bundle | Memory and CPU to load it | `keybraid bundle` |
+|---|---|---|---|
+| 60 | 0.48 MB | 16 MB, under 0.01 s | 0.4 s, 60 MB |
+| 1,000 | 7.7 MB | 27 MB, 0.06 s | 4.5 s, 0.56 GB |
+| 4,000 | 31 MB | 66 MB, 0.24 s | 22 s, 2.0 GB |
+
+The copies grow with the square of the network: 12.5 GB at 1,000 nodes, and an estimated 200 GB at 4,000.
+
+## Aligned pairs
+
+`bench aligned --head-start 40 --duration 10` on a quiet machine of 32 cores, three runs of each in turn. The 99.9th percentile was 33.3, 31.7 and 26.8 ms at `7c3bf81`, where the generator shared
+the nodes' eight cores. With cores of its own and the new code it is 17.8, 21.4 and 22.2 ms, which still misses the target. The two causes were not measured apart.
