@@ -104,8 +104,11 @@ Tidewater with standbys and its load, for 20 s after a head start of 35 to 45 s,
 The longer deadline (`6451d46`) broke the promise of 200 ms, as the fault search showed, and was removed. Without it, `bench two-cores --standbys` missed 8,388 of 90,000 on that machine, at a slower moment.
 The slower machine needs 4.4 cores when it has them, and misses nothing on three.
 
-**Two cores are not enough.** Only that one run missed nothing. Later ones missed from 8,388 to 87,377 of 90,000, with the host's speed, and most of the slow ones had calls unanswered for a second.
+**Two cores are not enough.** Only that one run missed nothing. Later ones missed from 4% to 99%, and most of the slow ones had calls unanswered for a second.
 One loop is left: a call that hangs costs its connection, and the handshakes take the cores. The roles held, with 0 to 6 takeovers among the 48 sites.
+
+`f2b5909` may have made this case worse. In four pairs of runs side by side, `f84aaab` missed 15,017, 2,539, 58,172 and 29,515 of 60,000, and `f2b5909` missed 9,658, 44,253, 59,474 and 58,993.
+One program's runs differ sixfold, so four pairs do not settle it.
 
 A fair scheduler starves the generator first: it needs a quarter of a core in one thread, and each node needs a sixtieth. Its lag then shows as calls that hang. With 16 threads it only cost more.
 Niceness cured that (1,501 misses on three cores of the slower machine became 0), and moved the queue to the nodes, where the handshake loop was waiting. Naps multiply the latency of a machine that
@@ -125,7 +128,7 @@ one active process about every second.
 | `f2b5909`, 70 s | 63 of 3,494,000 | |
 | **`f2b5909`, 600 s, 571 kills** | **10,697 of 29,994,000 (0.036%)** | 5,880 late, 2,880 refused, 1,937 failed |
 
-The earlier attempt in [separate-machines.md](separate-machines.md) missed 14%. No generator saw a violation, but their records were not checked together. The machines used 3.1 to 6.0 cores,
+The aim was to miss nothing. The attempt that issue 24 reports missed 14%. No generator saw a violation, but their records were not checked together. The machines used 3.1 to 6.0 cores,
 and the median process 44 MB. There were about 40 more takeovers than kills.
 
 | Misses | When |
