@@ -117,3 +117,25 @@ four kills of a node with six links of 30 kbit/s, in `drill` on 8 cores:
 | Secrets compared by the word, and one copy | 33 to 41 ms | 77 to 112 ms |
 | Key stays in its record until it is used (kept) | 18 to 30 ms | 26 to 52 ms |
 | Peak memory of the busier machine | 65 MB | 185 MB |
+
+## Results, on seeds that chose nothing
+
+These are 189 runs of `simulate` at `9ad37e4`, with no violation. Generated networks have 30 nodes and 900 pairs, and seeds 71 to 73. The head start is one
+burst and 30 s. Where second lanes cost over 2% of the bound, the load allows for them. Most runs have devices of a real size, which changed no verdict.
+
+| | Result |
+|---|---|
+| 1,800 s at 97% with bursts up to 60 s apart, or 90% with 300 s: 7 runs of Tidewater, 40 of four shapes | No refusal |
+| `saturation --load 1.275` | No refusal, 97.9% of the bound |
+| The same at 1.2757, which is 98.0% | **13 refused** in the last 4 s. None at `b7d2ffd`. |
+| Twice the bound and then 90%, on six shapes: the last refusal, with bursts 0.1, 20, 60 and 300 s apart | Median 7, 32, 61 and 247 s after the rush. **Two of 42** miss two bursts and 30 s: 36 s, and 114 s with bursts 20 s apart. |
+| The same, all shielded, on four shapes | All recover, but **three** take 32, 32 and 136 s |
+| Six kinds of fault and then 90% | All 72 recover. **Three** take longer than a rush may, by 1 to 19 s, each after every link was cut. |
+| Tidewater shielded, at 93% and 94% of its own bound | No refusal |
+| Full reserves at three times the bound, as a share of foresight | 89.7% to 95.9% on eight networks, and **86.5%** on Tidewater |
+
+Late refusals are not a collapse. The pools are still thin, and the few links of a bottleneck dip below the demand. Holding 3 s back through a shortage, not 1.3 s,
+made all five networks tried slower to recover.
+
+Tidewater's reserves lasted 91.6% at `b7d2ffd`. The likely cause of the loss is `77fad37`, which counts a link whose inflow is all used as poor, and so takes it out of the range
+where prices are steep. That was not confirmed.
