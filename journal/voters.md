@@ -111,6 +111,17 @@ So **the target of no miss is not met there**. Seventeen of the 30 single faults
 - **A takeover at s15 sends and receives about 1,600 packets,** to reopen 80 sessions and ship their keys again. That is 45 ms of CPU on loopback, with no hot spot, and several times as much through the tunnel.
   Reopening idle stocks later was not tried.
 
+A last run, at `cde936c`, put the first machines on four 8-core hosts and the standbys on five. It asked for 510,000 rekeys and broke no promise.
+
+| Fault | Missed | Longest wait, ms |
+|---|---|---|
+| Two pauses of s15's active machine, and its waking | 0 | 164 |
+| Power cut of every standby, and their return | 0 | 136 |
+| Power cut of every first machine, all active | 186 | 424 |
+
+With one core for each of s15's machines, two pauses cost 309 and 242 rekeys at `9ad37e4`, against the 122 above. Most are late just after the paused machine wakes,
+probably because it passes three seconds of stale calls to its partner. Dropping those calls was not tried.
+
 ## Upgrading
 
 Each run sets a network up with `7c3bf81`, restarts its machines one at a time on the new release under load, and then changes the lists.
@@ -120,6 +131,7 @@ No run broke a promise, and every site moved to its new voters. **None was free 
 |---|---|---|---|
 | Tidewater | 108 processes on 8 cores | `bd0e6cc` | 214 of 828,000 |
 | Tidewater | 108 one-core hosts | `513d9ee` | 1,186 of 750,000 |
+| Tidewater | 108 processes on 8 cores | `cde936c` | 7 of 1,041,000, and 274 more when every first machine was then killed |
 | A mesh of 15, standbys first | 27 processes on 2 cores | `ed7e9f0` | 108 of 141,000 |
 | The mesh, first machines first | The same | `ed7e9f0` | 29 of 141,000 |
 | A grid of 15 with no relays, in a random order | 30 processes on 2 cores | `ed7e9f0` | 8 of 153,000 |
@@ -136,3 +148,13 @@ In `simulate` at `1f8c134`, with 6.9 million rekeys in a run:
 | 1.27 | 97.5%, 97.5% | 0, 0 | 1.00, 0.40 |
 | 1.275 | 97.9%, 97.9% | 0, 0 | 3.82, 4.43 |
 | 1.28 | 97.7%, 97.8% | 29,631, 28,682 | |
+
+As processes on 8 cores, in `drill steady`, with nothing missed:
+
+| Run | Cores for the nodes | Median, ms | 99.9th percentile, ms |
+|---|---|---|---|
+| 120 s without standbys, at `cde936c` | 1.36 | 1.41 | 2.88 |
+| 120 s with them | 2.35 | 1.71 | 3.71 |
+| An hour with them, at `83e66ce`: no takeover in 10.8 million rekeys | 2.71 | 1.79 | 6.23 |
+
+`drill takeovers --standbys` at `cde936c` missed none of 492,000, with a longest wait of 83 ms.
