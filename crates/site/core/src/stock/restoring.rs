@@ -1,7 +1,7 @@
 //! Ships again the bound keys that the other node has lost with its disk, or seeks for a slave that has moved.
 //!
 //! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they go
-//! last and only on link key that bulk could have.
+//! last: the newest as normal traffic, and the rest only on link key that bulk could have.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +18,8 @@ use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Priority, Secret
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 const SHIPMENT_BYTES: u32 = 2048;
 const SHIPMENTS_AT_ONCE: usize = 4;
+/// Bulk can wait for long, with one copy of each key. This many bytes of them cannot starve a link for long.
+const NEWEST_BYTES: u32 = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Restoring {
@@ -26,6 +28,8 @@ pub(super) struct Restoring {
     /// The keys that a slave is waiting for, there or here.
     wanted: BTreeSet<KeyId>,
     next_try: Micros,
+    /// How much of [`NEWEST_BYTES`] has been shipped.
+    newest_bytes: u32,
 }
 
 impl Restoring {
@@ -55,12 +59,20 @@ impl Restoring {
         }
         self.next_try = now + RETRY_AFTER;
         self.owed.retain(|id| copy(&cx.common.ledger, shared, *id).is_some());
-        while shared.shipping.recently_stalled(now).count() < SHIPMENTS_AT_ONCE
-            && shared.shipping.live().count() < SHIPMENTS_AT_ONCE
-            && self.ship_some(cx, shared, true).is_some()
-        {}
+        let has_room = |shared: &Shared| {
+            shared.shipping.recently_stalled(now).count().max(shared.shipping.live().count())
+                < SHIPMENTS_AT_ONCE
+        };
+        let share = |priority| Claim::Share { priority, bytes_per_s: 0, is_doubtful: false };
+        while has_room(shared) && self.ship_some(cx, shared, Claim::Essential).is_some() {}
+        while has_room(shared)
+            && self.newest_bytes < NEWEST_BYTES
+            && let Some(bytes) = self.ship_some(cx, shared, share(Priority::Normal))
+        {
+            self.newest_bytes += bytes;
+        }
         if shared.shipping.live().next().is_none() {
-            self.ship_some(cx, shared, false);
+            self.ship_some(cx, shared, share(Priority::Bulk));
         }
     }
 
@@ -118,9 +130,10 @@ impl Restoring {
         }
     }
 
-    /// Ships some of the owed keys that are not on their way: urgent ones whatever the price, or the rest.
-    /// Returns `None` if there are none, or there is no route.
-    fn ship_some(&self, cx: &mut Context, shared: &mut Shared, is_urgent: bool) -> Option<()> {
+    /// Ships some of the owed keys that are not on their way: urgent ones if the claim is essential, or else the rest.
+    /// Returns the bytes that it had a route for, or `None` if there are no keys or no route.
+    fn ship_some(&self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
+        let is_urgent = claim == Claim::Essential;
         let mut on_their_way = BTreeSet::new();
         for shipment in shared.shipping.live() {
             if let Purpose::Restore(keys) = &shipment.contents.purpose {
@@ -132,14 +145,13 @@ impl Restoring {
             let is_due = is_urgent == (!stored.is_handed_over || self.wanted.contains(id));
             Some((*id, stored.key.as_ref().filter(|_| is_due)?))
         };
-        let bulk = Claim::Share { priority: Priority::Bulk, bytes_per_s: 0, is_doubtful: false };
         let mut unsent =
             self.owed.iter().rev().filter(|id| !on_their_way.contains(id)).filter_map(held).peekable();
         let (_, first_key) = unsent.peek()?;
         let least = first_key.len() as u32 + payload::overhead(shared.id, false);
         let query = Query {
             to: shared.channel.peer,
-            claim: if is_urgent { Claim::Essential } else { bulk },
+            claim,
             shielded: shared.id.grade.shielded,
             size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
             overhead: 0,
@@ -150,8 +162,9 @@ impl Restoring {
         let route = policy::route(cx.env, cx.carrier.levels(), &query).ok()?;
         let contents = load(unsent, route.bytes as usize);
         note_paths(cx.env, &contents, &route);
+        let bytes = route.bytes;
         shared.ship(cx.env, cx.carrier, route, contents);
-        Some(())
+        Some(bytes)
     }
 }
 

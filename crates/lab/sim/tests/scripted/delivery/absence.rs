@@ -70,3 +70,19 @@ fn keys_that_a_slave_has_been_sent_come_back_last_unless_it_asks_again() {
     assert!(net.collect_within(SECOND / 2, &one, &oldest).possible_repeat);
     net.rekey_for(5 * SECOND, &one);
 }
+
+/// Links that have just come up hold too little for bulk beside normal traffic.
+#[test]
+fn a_key_whose_reply_was_lost_soon_has_two_copies_again_although_nobody_asks_for_it() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(5 * SECOND, &pair);
+    let unread = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &unread, Delivery::Unread);
+    net.wait(2 * SECOND);
+    net.restart(&[B], DiskFate::Empty);
+    let other = Pair::new(1, A, B);
+    net.within(SECOND, |net| {
+        _ = net.try_rekey(&other);
+        net.disk_holds(B, unread.keys[0].1.expose())
+    });
+}
