@@ -10,6 +10,54 @@ would pass. So a second client and checker were written in Python, from the brie
 
 ## With no timer, and with voters at the relays
 
+### Tidewater on separate machines
+
+Plain clients played all 3,000 pairs from three 7-core machines. The first machines of 46 sites were packed on six 3-core hosts, their standbys on six more, and the relays and two lone sites on seven 2-core hosts.
+So a host's loss is seven or eight takeovers on three cores. All were virtual machines, joined by tunnels. The hosts, faults and seeds were the same in each run. Run 6 began on a new network, so its first four faults struck only standbys.
+
+| Plan | Faults |
+|---|---|
+| `machines-feeds` | At all 46 sites at once: three power cuts of one machine, one of them silent; two pauses; a split of first from second machines |
+| `machines-standbys` | 7 power cuts of one host, 2 of both machines of eight sites, and 2 of all. Disks came back empty on one host, and old on one, on both and on all. 2 pauses, 3 partitions, 11 moves, 4 second copies and both kinds of `thaw`. |
+
+| | Run 4, `174aca3` | Run 5, `4816927` | Run 6, `98dc2bc`, second plan only |
+|---|---|---|---|
+| Rekeys | 1,116,000 | 1,116,000 | 666,000 |
+| In time | 981,731 | 975,155 | 570,377 |
+| Misses | 7,115 | 30,798 | 2,345 |
+| Broken | None | **2,597 `lost`, 438 `stopped`** | None |
+| Excuse: lost with both disks | 1,581 | 1,596 | 1,607 |
+| Repeat of an unfinished key; of a finished one in doubt | 2,891; 89 | 2,614; 98 | 1,562; 22 |
+| During a move; a half-made move; a move closed a connection | 15; 0; 30 | 7; 0; 24 | 12; 0; 31 |
+| No reply: machine down; dead connection; second copy | 32,205; 2,235; 310 | 31,590; 2,405; 587 | 27,546; 1,921; 47 |
+| A node was down or cut off; just afterwards | 42,835; 40,963 | 42,187; 35,853 | 41,617; 30,733 |
+| Shed | 2,762 | 2,792 | 2,521 |
+| Late only by a stall, which proves nothing | 40,594 | 29,215 | 18,407 |
+
+No key was mismatched, reused, out of order or given to a wrong pair. In runs 4 and 5, the trail had an entry for every key that either end got in `machines-feeds`, about 907,000.
+
+| Misses | Run 4 | Run 5 | Run 6 | Cause |
+|---|---|---|---|---|
+| **Q. A saturated host does not recover** | 56 | 24,059 | 0 | Open: nothing was changed for it before run 6. See below. Run 5's count includes whatever the later faults cost. |
+| K. After every node restarts | 2,821 | 3,469 | 1,567 | For 20 to 30 s the hosts stall under 12,000 handshakes, on fresh link key alone. The moves, and one host's power cut, fall in this time. |
+| **R. Every active machine fails at once** | 1,905 | 1,907 | | About 630 each time, in the first 0.4 s or so. Seven or eight takeovers share three cores. Losing or pausing every standby cost none. |
+| One host fails | 517 | 277 | 99 | As R: up to 85 each time. |
+| J. After `thaw --discard` | 536 | In Q | 285 | `shortage` for 4 s, with no reserve |
+| The network is split in half, and heals | 547 | In Q | 150 | Not traced. Most came as it healed. |
+| I. A second copy | 383 | 327 | 243 | Mostly as the lone node's copy ends |
+| **S. First and second machines are parted** | 315 | 759 | | Open. Both reach the voters. One site stayed on its first machine while 45 went to their second, so its pairs got `peer_unreachable` for all 7 s. |
+| Others | 35 | 0 | 1 | 34 as every paused machine woke, which is T |
+
+**Q.** After eight sites restarted on both machines, their active machines were all on one host, and it stayed saturated until the load stopped. `s01` and `s05` refused most calls as `overloaded` for over 45 s.
+The audit's slaves ask for each waiting key every 0.25 s, try the other machine after 50 ms, and close a connection that they give up on. So the backlog fed itself: new connections to those two nodes' active machines rose from
+about 50 to 3,600 a second. The trail shows one node still serving calls 20 s after its follower had refused them. A client that backs off would be kinder, but the promise is that trouble ends with its cause.
+
+The 2,597 `lost` keys were never answered but with 503. Four minutes later, 2,596 were collected and were right. **One got 400**, though none of its slave's 185 tries had got it. The trail has it delivered at least 20 times. Why it was
+finished was not traced: no later key can have done it, so a reply that nobody read was probably taken as read.
+
+**T. A machine that wakes.** On the same hosts, the active process of each of four busy sites was paused twice for 2 s. No takeover cost a miss. But on `f84aaab` other sites refused keys for that site for 140 ms as it woke: 93 misses.
+On `4816927` there were none, though that run had 130 in its first two seconds, before any fault.
+
 ### The six lost keys
 
 An earlier run, starved of CPU, [lost six keys](#on-one-busy-machine) that nothing allowed. Its record is gone, so it was staged again: 1,500 pairs, two nodes with standbys and the recorder, all on one core.
@@ -27,13 +75,15 @@ node answered later. Both starved runs failed every check of time. On `8fa9eea`,
 | Storms | Commit | Rekeys | Broken | Misses |
 |---|---|---|---|---|
 | 3 on four nodes, with moves, and both nodes' disks lost in quick succession | `8fa9eea` | 44,550 | 33 `lost`, 1 `repeat-without-doubt` | 12: 11 slow, and 1 of M's kind |
+| The same three | `f84aaab`; `4816927`; `98dc2bc` | 44,550 each | 9 `lost`; 7 `lost`; 2 `lost` | None; none; 2 slow answers |
 | 2 on six nodes with arbiters, each fault at up to six sites | `932c4fa` | 14,000 | None | 8, when six active machines stalled together |
 | 1 with no arbiters | `932c4fa` | 7,000 | None | 129, when most first machines were down, which is a stated limit |
 
 | Finding | Evidence |
 |---|---|
-| **O. Keys come back slowly to an empty disk** | The first was collected 0.1 to 0.7 s after the node's start or, in 12 of 27 cases, 1.5 to 1.8 s. The 33 keys were lost when the other node lost its disks 1.05 to 1.5 s after the first was back. The threat model allows that, and the old excuse hid it. |
-| **P. A repeat after a reply was read** | Both of a node's machines stalled for 1.1 s. The slave asked both, read one reply, and asked again on that connection. It got a marked repeat, not 400. |
+| **O. Keys come back slowly to an empty disk** | The first was collected 0.1 to 0.7 s after the node's start or, in 12 of 27 cases, 1.5 to 1.8 s. The 33 keys were lost when the other node lost its disks 1.05 to 1.5 s after the first was back. The threat model allows that, and the old excuse hid it. Fixed in `0e755cf`. |
+| **P. A repeat after a reply was read** | Both of a node's machines stalled for 1.1 s. The slave asked both, read one reply, and asked again on that connection. It got a marked repeat, not 400. Fixed in `6759632`. |
+| **U. A key that was handed over is not restored** | `bbe31fd` restored such keys as bulk, which can get nothing for a long time. On `4816927`, `smoke` lost one whose slave had hung up, 11.5 s after its node came back on an old disk. The storms' later losses were all of this kind. `98dc2bc` sends the newest as normal traffic. Two are still lost, in one storm, where the master's node came back empty and the slave's lost its disks 1.1 s later. |
 
 ### Checks that changed
 
