@@ -250,3 +250,33 @@ What was left found bugs that have nothing to do with many sites.
 | A moved slave's key came twice to a source that had lost its disk, and the second copy stayed there. | Serving a key calls off its guest. Two scripts failed to reproduce seed 200004813 at `19ad3ea`. |
 
 Where most of a node's witnesses change roles together with it, its stored key stays frozen. That needs a network with under three nodes that have no standby.
+
+## What still fails
+
+Each batch used fresh seeds, with debug assertions on. The search changed between batches, so a seed needs its commit.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `19ad3ea` | 96,000 | 28 |
+| `513d9ee`, with fixes to the checker | 120,000 | 18 |
+| `5b719fc` | 120,000 | 9 |
+| `aaeb91c`, and `3211a45` for the first few | 120,000 | 6 |
+| `9523deb` | 120,000 | 2 |
+| `4816927`, from 310,000,000 | 300,000 | 9 |
+| `98dc2bc`, the chunks that had finished of a run from 320,000,000 | 116,000 | 1 |
+
+None of these kinds has an excuse, so each fails its seed. None was seen to use key or pad twice.
+
+| Kind | Seed | Cause |
+|---|---|---|
+| A wrong "not found" | 310053865 at `4816927` | The slave's node has gone back to an old disk. The source's winning machine is paused, and the loser wakes. It issues nothing, but answers `Recount` from its old ledger. That answer should wait for the partner, as replies do. |
+| A wrong "not found" | 310229877 at `4816927` | A moved slave's old home comes back on an old disk, says `Lacking`, and is sent the key 40 ms later. The source then loses its disk. The new home trusts the old answer for 2 s. It should ask again once the last holder has answered. |
+| A key not found | 310139024 at `4816927` | Both nodes were on one machine each, and both those disks went back to before the key. That is the stated limit. Why the checker does not apply its excuse was not traced. |
+| IDs out of order | 310057055 and 310176356 at `4816927` | Two copies of one machine, as the threat model states. |
+| A missed rekey while every site has lost a machine | 310208573 at `4816927` | A relay declines with a level of 0. That stands for over a second, and the way round costs too much. |
+| The same | 310133333 and 310147035 at `4816927` | Refused as a shortage, on rings of 18 and 20 nodes. Not traced further. |
+| Bulk keys are late | 240319611 at `4816927` | A critical pair drains links of 14 kbit/s for 15 s. Bulk service is back after 30.7 s, and the limit is 30 s. |
+| A seed runs for over ten minutes | 310044506 at `4816927` | Its virtual time passes 500 s in under 25 s. Whether it is slow or stuck after that was not traced. |
+| A storm of packets | 320254330 at `98dc2bc` | It comes as a node wakes from a pause of 49 minutes, while another's disk had been full for most of that time. Not traced. |
+
+Of the 300,000 seeds, 50% needed `collection-undone`, 21% `lost-with-both-disks` and 1.4% `moved-on`.
