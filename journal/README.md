@@ -42,6 +42,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [signed-editions](signed-editions.md): ordering changes without a controller.
 - [revocation-and-trust](revocation-and-trust.md): what a revocation names, and what a CA file trusts.
 - [standby-machines](standby-machines.md): a standby's identity, clients and costs on real machines.
+- [telling-the-operator](telling-the-operator.md): one answer for `status`, the page and the alerts, and one page for one cause.
 - [dashboard](dashboard.md): showing who is going without.
 
 ## Testing and review
@@ -60,6 +61,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 
 - [baseline](baseline.md): the first commit that passed a full drill.
 - [flat-out](flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
+- [figures-at-7c3bf81](figures-at-7c3bf81.md): that release's figures, with their methods.
 - [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.
 - [stalls-and-ceiling](stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
 - [peers](peers.md): side by side with `pqkd-relay`.

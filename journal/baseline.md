@@ -134,3 +134,19 @@ again until it did. For `tampering` it failed 13 times, so that run was on 8 cor
 
 So Tidewater's waits and CPU are as they were, a node holds 4 MB more, and the most that two nodes can serve has fallen by about 8%.
 At `67ac28d` the longest waits after the faults of `crashes` were 5, 31, 92, 150, 4, 3 and 14 ms. They are now 8, 59, 44, 58, 6, 3 and 58.
+
+## Beside both, after the overload work
+
+`f181e46`, `57f07a3` and `4816927` ran in turn, three times, on one slow 8-core virtual machine.
+
+| | `f181e46` | `57f07a3` | `4816927` |
+|---|---|---|---|
+| `bench flat-out-2-hops --duration 6`, thousands of rekeys/s | 30, 25, 27 | 50, 44, 45 | 45, 46, 40 |
+| `drill steady --duration 25 --head-start 15`, p99.9 in ms | No report, 77, 42 | 13.9, 9.8, 9.8 | 4.8, 9.2, 8.3 |
+| The same, nodes' cores | 3.8, 3.8 | 2.9, 2.6, 2.6 | 2.4, 2.6, 2.9 |
+
+On 32 cores, `57f07a3` served 94,000 to 97,000 rekeys/s flat out on 7.0 cores, and `73e5025` 82,000 to 92,000 on 6.3. So the top rate is still about 5% under
+that of 0.1.0, and each core does a little more. The median node of `steady` holds 27 MB, against 23. `simulate` takes nearly twice as long as at `57f07a3`.
+`simulate shortage --duration 240` refuses 19,530 against 23,436, but the stricter judge calls 34 of them misses, since the run ends 34 s after the key runs out.
+
+`demo` on two cores of that machine missed 3,005 and 3,778 with no violation. Side by side, `7c3bf81` missed 137,942 and 166,514, with over 3,600 violations each.

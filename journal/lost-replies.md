@@ -130,3 +130,10 @@ that the replies had come too late, but in a session that had ended, so the node
 ignores was not built: a repeated message would erase a key that a master has.
 
 The limit on memory is the master's ten quotas, which now count the keys outside the quota too. A new setting would have been one more thing to size.
+
+## Restoring keys that were handed over
+
+Without the timer, a pair that sends an `Idempotency-Key` holds a minute of handed-over keys, and a lost disk owes them all. Shipped at any price, 600 kB of
+them starved seed 1691's links for 50 s. Shipped as bulk, they got nothing while normal traffic used the links: in the audit's `smoke`, a key whose
+reply had been lost still had one copy after 11.5 s, and went with the other node's disk. Now the newest 16 kB of each stock go as normal traffic, and
+the rest as bulk. An equal share for all of them was set aside by argument, since it would refuse pairs for as long as the backlog lasted.
