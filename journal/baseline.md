@@ -146,7 +146,7 @@ At `67ac28d` the longest waits after the faults of `crashes` were 5, 31, 92, 150
 | The same, nodes' cores | 3.8, 3.8 | 2.9, 2.6, 2.6 | 2.4, 2.6, 2.9 |
 
 On 32 cores, `57f07a3` served 94,000 to 97,000 rekeys/s flat out on 7.0 cores, and `73e5025` 82,000 to 92,000 on 6.3. So the top rate is still about 5% under
-that of 0.1.0, and each core does a little more. The median node of `steady` holds 27 MB, against 23. `simulate` takes nearly twice as long as at `57f07a3`.
+that of 0.1.0, and each core does a little more. On another such machine, `f181e46` served 37,000 to 39,000 and the same new code 72,000 to 79,000. The median node of `steady` holds 27 MB, against 23. `simulate` takes nearly twice as long as at `57f07a3`.
 `simulate shortage --duration 240` refuses 19,530 against 23,436, but the stricter judge calls 34 of them misses, since the run ends 34 s after the key runs out.
 
 `demo` on two cores of that machine missed 3,005 and 3,778 with no violation. Side by side, `7c3bf81` missed 137,942 and 166,514, with over 3,600 violations each.
