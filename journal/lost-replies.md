@@ -137,3 +137,19 @@ Without the timer, a pair that sends an `Idempotency-Key` holds a minute of hand
 them starved seed 1691's links for 50 s. Shipped as bulk, they got nothing while normal traffic used the links: in the audit's `smoke`, a key whose
 reply had been lost still had one copy after 11.5 s, and went with the other node's disk. Now the newest 16 kB of each stock go as normal traffic, and
 the rest as bulk. An equal share for all of them was set aside by argument, since it would refuse pairs for as long as the backlog lasted.
+
+## Replies to callers that have gone
+
+In the [audit's](independent-audit.md) run on a saturated host, one key of 2,597 that waited got 400 four minutes later. The record has its 185 tries. It was the oldest of its pair's 21 waiting keys, and none of
+the 21 had reached the slave. The active machine ran seconds behind, and wrote its replies to connections that the slave had closed after 345 ms. The late collection was not recorded, so the cause is inferred. Three ways to finish
+such a key were found, and each lost a key in a test.
+
+| Fault | Fix |
+|---|---|
+| A reply to a closed connection counted as "handed a later key". After a minute, one new key collected out of order finished every earlier one. **This fits the record.** | A reply to a caller that had closed leaves the quota, and shows nothing about other keys |
+| A call that was refused, or failed for another key of its batch, did not count as asking | Any rightful call that finds the key does |
+| The runtime hears of a socket late. A `close_notify` that it had missed was taken for the time of the request, so a timeout looked like a prompt close. | The socket itself is asked. That costs one system call, and none when requests follow each other closely. |
+
+The third was the first guess. It does not fit, since the audit's client closes with no `close_notify`, but Python's asyncio and HAProxy send one.
+
+Two simpler fixes were set aside. Not answering a closed caller breaks clients that half-close and then read, which the release serves. Treating the reply as unsent would keep their keys in the quota, and lock them out after 10,000.

@@ -86,7 +86,7 @@ pub enum Input {
     Issue(RequestId, IssueRequest),
     /// `dec_keys`.
     Collect(RequestId, CollectRequest),
-    /// Follows each reply with keys to a slave, once or twice: how far it has got. Of one to a master, only
+    /// Follows each reply with keys to a slave, to say how far it has got. Of one to a master, only
     /// [`Progress::Unsent`] matters. It erases the keys, so it must be certain.
     Replied { ids: Vec<KeyId>, progress: Progress },
     /// This application is no longer enrolled, so its pairs' keys will never be collected. See
@@ -110,6 +110,8 @@ pub enum Progress {
     Read,
     /// The other machine had it when the two lost touch.
     Unknown,
+    /// It was written to a caller that had closed already, and so has probably given up. `Written` follows.
+    Abandoned,
 }
 
 #[derive(Debug)]

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use http::Method;
 use keybraid_types::Secret;
-use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::evidence::{Receipt, closes_in_order, last_asked};
+use crate::evidence::{Caller, Receipt, closes_in_order, is_line_ends, observe};
 use crate::input::Input;
 use crate::line::Ticket;
 use crate::request::{Afterwards, Unreadable};
@@ -94,15 +94,14 @@ impl<'a> Connection<'a> {
             (&mut *self, response.receipt.take());
         response.write_head(head, afterwards);
         let is_followed = receipt.as_ref().is_some_and(|receipt| receipt.awaits_reading());
-        let asked_at = is_followed.then(|| last_asked(stream, *replied_at)).flatten();
-        *replied_at = is_followed.then(Instant::now);
+        let since = std::mem::replace(replied_at, is_followed.then(Instant::now));
+        let (mut asked_at, mut caller) = (None, Caller::Waits);
         let mut parts = [IoSlice::new(head), IoSlice::new(if has_body { response.body() } else { &[] })];
         let mut unwritten = &mut parts[..];
         let write = poll_fn(|cx| {
             // Anything that is here already was sent before the caller could have seen the whole reply.
-            // Looking costs a system call only if something has come.
-            if is_followed && let Poll::Ready(sent) = Pin::new(&mut *stream).poll_fill_buf(cx) {
-                *runs_ahead |= !sent.is_ok_and(|bytes| !bytes.is_empty() && is_line_ends(bytes));
+            if is_followed && caller == Caller::Waits {
+                (asked_at, caller) = observe(stream, cx, since);
             }
             while !unwritten.is_empty() {
                 match ready!(Pin::new(&mut *stream).poll_write_vectored(cx, unwritten))? {
@@ -113,7 +112,11 @@ impl<'a> Connection<'a> {
             Pin::new(&mut *stream).poll_flush(cx)
         });
         patiently(limits.patience, pin!(write)).await.ok_or(io::ErrorKind::TimedOut)??;
+        *runs_ahead |= caller != Caller::Waits;
         if let Some(mut receipt) = receipt {
+            if caller == Caller::HasClosed {
+                receipt.abandoned();
+            }
             receipt.written();
             self.unconfirmed = (is_followed && !self.runs_ahead).then_some((receipt, asked_at));
         }
@@ -136,11 +139,6 @@ impl<'a> Connection<'a> {
         }
         let _ = timeout(patience, stream.shutdown()).await;
     }
-}
-
-/// Some callers send a stray one after a request. It begins nothing.
-fn is_line_ends(bytes: &[u8]) -> bool {
-    bytes.iter().all(|byte| matches!(byte, b'\r' | b'\n'))
 }
 
 /// As [`timeout`], but work that never has to wait costs no timer.

@@ -12,9 +12,14 @@
 //!
 //! The times are the kernel's, so they hold however late this process runs.
 
+use std::io::ErrorKind::WouldBlock;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use socket2::SockRef;
+use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +31,8 @@ pub trait Receipt: Send {
     fn awaits_reading(&self) -> bool {
         true
     }
+    /// Precedes [`written`](Self::written), for a reply that awaits reading, if the caller had closed first.
+    fn abandoned(&mut self);
     /// All of the reply has gone to the kernel.
     fn written(&mut self);
     /// Follows [`written`](Self::written), on evidence that the caller has read the reply.
@@ -45,10 +52,44 @@ struct Heard {
     packet: Instant,
 }
 
-/// When the caller's last bytes reached this machine, or a little earlier. It is known to have sent them
-/// after `since`, and if that was only just now it saves asking the kernel.
-pub(crate) fn last_asked(stream: &TlsStream, since: Option<Instant>) -> Option<Instant> {
-    since.filter(|since| since.elapsed() < JUST_NOW).or_else(|| Some(kernel::heard(stream.get_ref().0)?.data))
+/// What the caller has done since its request.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Caller {
+    Waits,
+    SendsMore,
+    HasClosed,
+}
+
+/// When the caller's last bytes reached this machine, or a little earlier, and what it has done since the
+/// request. It is known to have sent that after `since`, and if that was only just now it saves asking the kernel.
+pub(crate) fn observe(
+    stream: &mut TlsStream,
+    cx: &mut Context<'_>,
+    since: Option<Instant>,
+) -> (Option<Instant>, Caller) {
+    let just_now = since.filter(|since| since.elapsed() < JUST_NOW);
+    let asked_at = just_now.or_else(|| Some(kernel::heard(stream.get_ref().0)?.data));
+    let known = Pin::new(&mut *stream).poll_fill_buf(cx).map(|sent| match sent {
+        Ok([]) | Err(_) => Caller::HasClosed,
+        Ok(bytes) if is_line_ends(bytes) => Caller::Waits,
+        Ok(_) => Caller::SendsMore,
+    });
+    let caller = match known {
+        Poll::Ready(caller) => caller,
+        // A busy runtime hears of a socket late. What it has missed may be a goodbye, so assume the worst.
+        Poll::Pending if just_now.is_none() && !is_silent(stream.get_ref().0) => Caller::HasClosed,
+        Poll::Pending => Caller::Waits,
+    };
+    (asked_at, caller)
+}
+
+fn is_silent(tcp: &TcpStream) -> bool {
+    SockRef::from(tcp).peek(&mut [MaybeUninit::uninit()]).is_err_and(|error| error.kind() == WouldBlock)
+}
+
+/// Some callers send a stray one after a request. It begins nothing.
+pub(crate) fn is_line_ends(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| matches!(byte, b'\r' | b'\n'))
 }
 
 /// Whether the caller closes in order and promptly, having taken all that was sent. It may not return at all.

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fate {
     Unsent,
+    Abandoned,
     Written,
     Read,
 }
@@ -21,8 +22,14 @@ enum Fate {
 struct Reporter(Fate, mpsc::UnboundedSender<Fate>);
 
 impl Receipt for Reporter {
+    fn abandoned(&mut self) {
+        self.0 = Fate::Abandoned;
+    }
+
     fn written(&mut self) {
-        self.0 = Fate::Written;
+        if self.0 == Fate::Unsent {
+            self.0 = Fate::Written;
+        }
     }
 
     fn read(mut self: Box<Self>) {
@@ -56,6 +63,10 @@ async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fa
             if path == "/slow" {
                 finished.notified().await;
                 tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            // The reply follows the caller's last step before the runtime has looked at the sockets.
+            if path == "/at-once" {
+                finished.notified().await;
             }
             let bytes = if path == "/more-than-sockets-hold" { 64 << 20 } else { 100 };
             let mut response = response::bytes(StatusCode::OK, "text/plain", vec![0; bytes]);
@@ -183,7 +194,20 @@ async fn closing_with_the_reply_unread_is_none() {
 async fn closing_before_the_reply_is_none() {
     assert_ne!(fate(ASK_SLOW, async |stream| closing(stream)).await, Fate::Read);
     assert_ne!(fate(ASK_SLOW, async |stream| closing(then_shutting_down(stream).await)).await, Fate::Read);
-    assert_eq!(fate(ASK_SLOW, then_shutting_down).await, Fate::Written);
+    assert_eq!(fate(ASK_SLOW, then_shutting_down).await, Fate::Abandoned);
+}
+
+/// As Python's asyncio does on a timeout: it says goodbye, and discards all that comes until ours.
+#[tokio::test]
+async fn a_goodbye_that_a_stalled_server_has_yet_to_hear_of_is_not_taken_for_the_request() {
+    let gives_up = async |mut stream: Raw| {
+        tokio::time::sleep(TOO_LATE).await;
+        stream.get_mut().1.send_close_notify();
+        stream.flush().await.unwrap();
+        tokio::spawn(async move { stream.read_to_end(&mut Vec::new()).await });
+        None
+    };
+    assert_eq!(fate("GET /at-once HTTP/1.1\r\n\r\n", gives_up).await, Fate::Abandoned);
 }
 
 #[tokio::test]

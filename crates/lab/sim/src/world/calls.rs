@@ -36,6 +36,8 @@ pub enum Delivery {
     Broken,
     /// The node writes it all, but the application never reads it.
     Unread,
+    /// The application has closed its connection before the node writes.
+    Abandoned,
 }
 
 struct Call {
@@ -131,6 +133,7 @@ impl World {
             let steps: &[_] = match delivery {
                 Delivery::Whole => &[Progress::Written, Progress::Read],
                 Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
+                Delivery::Abandoned => &[Progress::Abandoned, Progress::Written],
                 Delivery::Broken => &[Progress::Unsent],
             };
             for &progress in steps {
@@ -138,7 +141,7 @@ impl World {
                 self.give(LOCAL_DELAY, process, Input::Replied { ids, progress });
             }
         }
-        if matches!(delivery, Delivery::Broken | Delivery::Unread) {
+        if matches!(delivery, Delivery::Broken | Delivery::Unread | Delivery::Abandoned) {
             self.notices.push_back(Notice::ReplyLost(attempt.call, reply));
             return self.end_call(attempt.call, None);
         }

@@ -65,7 +65,9 @@ impl Stocks {
         if !is_for_slaves_home && !place.is_for_guests() || is_whole && !is_theirs() {
             return Finding::Denied(Denied::WrongPair);
         }
-        if !is_whole || ledger.may_be_stale(env, place, untagged) {
+        let (state, may_be_stale) = (held.state, ledger.may_be_stale(env, place, untagged));
+        self.common.ledger.on_asked(place, untagged);
+        if !is_whole || may_be_stale {
             let end = self.table.activate(env, place);
             end.connect(env);
             if !is_whole {
@@ -73,7 +75,7 @@ impl Stocks {
             }
             return Finding::Unsure(Refusal::CatchingUp);
         }
-        match held.state {
+        match state {
             State::Sending(_) => Finding::Unsure(Refusal::Overloaded),
             state if state.retried_by(request).is_some() => Finding::Ready,
             State::Read(_) => Finding::Denied(Denied::NotFound),

@@ -87,6 +87,32 @@ fn only_new_and_later_keys_of_the_pair_since_it_last_asked_show_that_a_slave_has
 }
 
 #[test]
+fn a_reply_to_a_slave_that_had_given_up_does_not_show_that_it_has_moved_on() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let [first, second, third] = [(); 3].map(|()| net.ask(&pair).unwrap());
+    for keys in [&first, &second] {
+        assert!(net.collect_with(&pair, keys, Delivery::Abandoned).is_none());
+    }
+    net.wait(240 * SECOND);
+    assert_eq!(net.status(A).uncollected_keys, 1);
+    for keys in [third, second, first] {
+        assert_eq!(net.collect(&pair, &keys).unwrap().keys, keys.keys);
+    }
+}
+
+#[test]
+fn a_call_that_fails_for_another_keys_sake_still_counts_as_asking() {
+    let (mut net, pair, keys) = unread();
+    let mut batch = net.ask(&pair).unwrap();
+    net.collect(&pair, &batch).unwrap();
+    net.wait(70 * SECOND);
+    batch.keys.extend(keys.keys.clone());
+    assert_eq!(net.collect(&pair, &batch).unwrap_err(), Denied::NotFound);
+    net.rekey(&pair);
+    assert!(is_kept(&mut net, &keys));
+}
+
+#[test]
 fn past_a_quota_of_such_keys_the_oldest_goes_and_is_counted() {
     let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 3, ..Limits::default() });
     let pair = Pair::a_to_b();

@@ -32,18 +32,19 @@ impl Ledger {
                 Reply { token: request.retry, is_repeat: has_travelled || *state != State::Fresh }
             });
             // This may be only a stray copy of the call that was read.
-            let was_read = matches!(state, State::Read(_));
-            *state = if was_read { *state } else { State::Sending(reply) };
-            stored.issued.get_or_insert_with(|| taker.clone());
+            *state = if matches!(state, State::Read(_)) { *state } else { State::Sending(reply) };
+            stored.issued.get_or_insert(taker);
             served.single_path |= stored.single_path;
             served.possible_repeat |= reply.is_repeat;
             served.keys.push((id, key));
-            self.unconfirmed.remove(&taker);
-            if was_read {
-                self.unconfirmed.add(&taker);
-            }
         }
         served
+    }
+
+    /// Its slave still wants this key, whatever the answer will be.
+    pub fn on_asked(&mut self, stock: StockId, untagged: KeyId) {
+        let held = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged));
+        held.and_then(|held| held.stored.issued.as_ref()).inspect(|issued| self.unconfirmed.renew(issued));
     }
 
     /// How far one reply has got.
@@ -76,11 +77,11 @@ impl Ledger {
                 (Progress::Unsent | Progress::Unknown, State::Sending(_)) if !stored.is_handed_over => {
                     *state = State::InDoubt
                 }
-                (Progress::Written | Progress::Unsent | Progress::Unknown, State::Sending(reply)) => {
+                (_, State::Sending(reply)) if progress != Progress::Read => {
                     *state = State::Written(reply);
                     written.extend(stored.issued.clone());
                     if !stored.is_handed_over {
-                        newest = newest.max(Some(untagged));
+                        newest = newest.max((progress == Progress::Written).then_some(untagged));
                         env.counters.keys_delivered += 1;
                         self.on_collected(stock, untagged);
                         self.account(stock).collected.extend(stock.peer_of(env.me()).map(|_| untagged));

@@ -18,7 +18,7 @@ struct Waiting {
     followed_at: Option<Micros>,
 }
 
-/// Each key takes the next turn when a reply with it is written.
+/// Each key takes the next turn when it is asked for, and when a reply with it is written.
 #[derive(Default)]
 struct Pair {
     by_turn: BTreeMap<u64, Waiting>,
@@ -35,13 +35,19 @@ impl Unconfirmed {
         self.0.entry(key.pair()).or_default().add(key.id.untagged());
     }
 
+    pub fn renew(&mut self, key: &Issued) {
+        let pair = self.0.get_mut(&key.pair()).filter(|pair| pair.turns.contains_key(&key.id.untagged()));
+        pair.into_iter().for_each(|pair| pair.add(key.id.untagged()));
+    }
+
     pub fn remove(&mut self, key: &Issued) {
         if let Some(pair) = self.0.get_mut(&key.pair()) {
             pair.turns.remove(&key.id.untagged()).map(|turn| pair.by_turn.remove(&turn));
         }
     }
 
-    /// Takes one reply's keys, of which `newest` is the highest that is no repeat. Returns those that it finishes.
+    /// Takes one reply's keys, of which `newest` is the highest that is news to a caller that waited for it.
+    /// Returns those that it finishes.
     pub fn on_written(&mut self, env: &Env, keys: &[Issued], newest: Option<KeyId>) -> Vec<(KeyId, Ending)> {
         let Some(first) = keys.first() else { return Vec::new() };
         let pair = self.0.entry(first.pair()).or_default();
@@ -82,7 +88,7 @@ impl Unconfirmed {
 
 impl Pair {
     fn add(&mut self, untagged: KeyId) {
-        self.turns.insert(untagged, self.next_turn);
+        self.turns.insert(untagged, self.next_turn).map(|turn| self.by_turn.remove(&turn));
         self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None });
         self.next_turn += 1;
     }
