@@ -70,6 +70,19 @@ async fn a_client_with_both_addresses_keeps_its_keys_through_a_kill_and_a_pause_
 }
 
 #[tokio::test]
+async fn the_log_tells_a_lost_standby_from_a_takeover() {
+    let mut net = paired().await;
+    let operator = net.cluster.operator().unwrap();
+    let active = covered(&operator, "west").await;
+    let path = net.layout().node(&operator.map.machine_name(active)).log();
+    let before = std::fs::read_to_string(&path).unwrap().len();
+    let log = || std::fs::read_to_string(&path).unwrap().split_off(before);
+    net.cluster.kill(active.partner()).unwrap();
+    until("it has won the vote", async || log().contains("carries on without its standby")).await;
+    assert!(log().contains("has lost its standby") && !log().contains("is now"), "{}", log());
+}
+
+#[tokio::test]
 async fn a_machine_whose_disk_is_full_leaves_the_node_to_its_partner() {
     let mut net = paired().await;
     let (operator, alice, bob) =

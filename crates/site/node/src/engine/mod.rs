@@ -231,10 +231,10 @@ impl Engine {
     /// Returns whether the node has just started on this machine.
     fn follow_role(&mut self, now: Now) -> bool {
         let (role, incarnation) = (self.machine.role(), self.machine.incarnation());
-        if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
-            self.note_role(role);
-        }
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
+            self.note_role(role, incarnation.is_some() && !has_started);
+        }
         if has_started {
             self.withdraw_revoked(now);
         }

@@ -51,8 +51,18 @@ impl Engine {
         }
     }
 
-    pub(super) fn note_role(&self, role: Role) {
-        tracing::info!("this machine is now {}", word(role));
+    /// A node that `runs_on` here has not changed machines: it has only had to wait for a vote.
+    pub(super) fn note_role(&self, role: Role, runs_on: bool) {
+        match role {
+            Role::Waiting if runs_on => {
+                tracing::info!("this machine has lost its standby, and asks the voters to let it serve alone")
+            }
+            Role::Active if runs_on && self.machine.is_alone() => {
+                tracing::info!("this machine carries on without its standby")
+            }
+            Role::Active if runs_on => tracing::info!("this machine has its standby back, and carries on"),
+            _ => tracing::info!("this machine is now {}", word(role)),
+        }
         self.disk.submit(Job::Note(Event::new("role", "the node").with("role", word(role))));
     }
 
