@@ -5,9 +5,8 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Survey, changes_beyond, pull};
 use keybraid_dashboard::printable;
+use keybraid_model::first_lines;
 use keybraid_node::config::Change;
-
-const LINES_SHOWN: usize = 20;
 
 pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<Survey> {
     // With an outside CA, nothing is signed and nothing runs until the operator has a certificate.
@@ -48,10 +47,7 @@ fn list(changes: &[Change]) -> String {
     let mut text = String::new();
     for Change { number, by, what, .. } in changes {
         text += &format!("  edition {number}, by {}\n", printable(by));
-        text.extend(what.iter().take(LINES_SHOWN).map(|line| format!("    {}\n", printable(line))));
-        if what.len() > LINES_SHOWN {
-            text += &format!("    and {} more\n", what.len() - LINES_SHOWN);
-        }
+        text += &first_lines(&Vec::from_iter(what.iter().map(|line| printable(line))), "    ");
     }
     text
 }

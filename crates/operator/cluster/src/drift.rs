@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use keybraid_model::Network;
+use keybraid_model::{Network, first_few};
 use keybraid_node::config::{Edition, Editions, Revision, SharedFile, sha256_hex};
 use keybraid_tls::Identity;
 
@@ -32,10 +32,7 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
             causes.entry(cause).or_default().push(format!("{name:?}"));
         }
     }
-    let line = |(cause, names): (&str, Vec<String>)| match names.split_at_checked(NAMES_SHOWN) {
-        Some((shown, rest @ [_, ..])) => format!("{} and {} more: {cause}", shown.join(", "), rest.len()),
-        _ => format!("{}: {cause}", names.join(", ")),
-    };
+    let line = |(cause, names): (&str, Vec<String>)| format!("{}: {cause}", first_few(&names, NAMES_SHOWN));
     let mut lines: Vec<String> = causes.into_iter().map(line).collect();
 
     let applied = files::read_json(&layout.applied_from()).ok().filter(|file: &PathBuf| file.exists());

@@ -100,12 +100,8 @@ fn choices(list: &[NodeId], count: usize) -> Vec<Vec<NodeId>> {
         .collect()
 }
 
-/// Such as `a, b and 7 more`.
 pub fn listed(names: &[String]) -> String {
-    match names.split_at(names.len().min(MOST_NAMED)) {
-        (shown, []) => shown.join(", "),
-        (shown, more) => format!("{} and {} more", shown.join(", "), more.len()),
-    }
+    crate::first_few(names, MOST_NAMED)
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keybraid_model::{Network, Traffic};
+use keybraid_model::{Network, Traffic, first_few};
 
 use crate::flow::{Flow, Solution};
 use crate::phase::{Phase, need};
@@ -100,8 +100,6 @@ pub(crate) fn link_label([a, b]: [&str; 2]) -> String {
 }
 
 /// The first few items, and how many more there are.
-pub(crate) fn list(items: impl ExactSizeIterator<Item = String>) -> String {
-    let more = items.len().saturating_sub(MOST_LISTED);
-    let shown = items.take(MOST_LISTED).collect::<Vec<_>>().join(", ");
-    if more == 0 { shown } else { format!("{shown} and {more} more") }
+pub(crate) fn list(items: impl Iterator<Item = String>) -> String {
+    first_few(&Vec::from_iter(items), MOST_LISTED)
 }

@@ -100,17 +100,21 @@ impl Trust {
     /// Fails if one of the CAs could certify nobody in this role.
     pub fn check_can_certify(&self, role: Role) -> Result<(), Error> {
         let check = |line: &[Certificate]| {
-            if let Some(pair) =
-                line.windows(2).find(|pair| self.lists().any(|list| list.revokes(&pair[0], &pair[1])))
-            {
-                return Err(Error::invalid(format!("{} is revoked by the CRL of {}", pair[0], pair[1])));
-            }
+            self.check_lists(&Vec::from_iter(line))?;
             role.purposes().iter().try_for_each(|purpose| path::check_authority(line, *purpose))
         };
         self.authorities().iter().try_for_each(|ca| {
             let lines = self.lines().iter().filter(|line| line[0] == *ca);
             lines.map(|line| check(line)).reduce(Result::or).unwrap_or(Ok(()))
         })
+    }
+
+    /// Fails if a CRL revokes any certificate of this path, which runs upward.
+    pub(crate) fn check_lists(&self, path: &[&Certificate]) -> Result<(), Error> {
+        match path.windows(2).find(|pair| self.lists().any(|list| list.revokes(pair[0], pair[1]))) {
+            Some(pair) => Err(Error::invalid(format!("{} is revoked by the CRL of {}", pair[0], pair[1]))),
+            None => Ok(()),
+        }
     }
 
     fn new(mut contents: Contents) -> Result<Self, Error> {

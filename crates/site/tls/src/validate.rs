@@ -131,10 +131,7 @@ impl Trust {
                 "{ca} may not certify the {role} role; to let it, use `keybraid admin trust-ca --role {role}`"
             )));
         }
-        let is_listed = |pair: &&[&Certificate]| self.lists().any(|list| list.revokes(pair[0], pair[1]));
-        if let Some(pair) = path.windows(2).find(is_listed) {
-            return Err(Error::invalid(format!("{} is revoked by the CRL of {}", pair[0], pair[1])));
-        }
+        self.check_lists(&path)?;
         path::check(&path, purpose, unix_s)
     }
 }

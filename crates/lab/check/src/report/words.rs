@@ -11,10 +11,7 @@ pub(super) fn plain_name(variant: impl Serialize) -> String {
 }
 
 pub(super) fn some_of(names: Vec<String>) -> String {
-    match names.split_at_checked(MOST_NAMES) {
-        Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
-        _ => names.join(", "),
-    }
+    keybraid_model::first_few(&names, MOST_NAMES)
 }
 
 pub(super) fn counted(count: u64, noun: &str) -> String {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use keybraid_core::MachineId;
+use keybraid_model::first_lines;
 use keybraid_node::admin_api::{CallerRecord, CertificatesReport};
 use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
 
@@ -12,13 +13,11 @@ use super::holder::Holder;
 use crate::files::Durability;
 use crate::{Operator, Survey};
 
-const LINES_SHOWN: usize = 20;
-
 impl Deployment {
     /// Takes in each certificate that was renewed on its node, so that no later change puts the older
     /// one back, and `replace` revokes it. Returns a line for each.
     pub async fn take_renewals(&mut self, survey: &Survey) -> Result<Vec<String>> {
-        let mut lines = Vec::new();
+        let (mut lines, mut opened) = (Vec::new(), None);
         for (&machine, fingerprint) in &survey.certificates {
             let holder = Holder::Node(machine);
             let Some(ours) = self.certificate_of(&holder)? else { continue };
@@ -31,9 +30,11 @@ impl Deployment {
                 }
                 continue;
             }
-            let Ok(shown) = Operator::open(self.layout.root())?.certificate_of(machine).await else {
-                continue;
+            let operator = match &opened {
+                Some(operator) => operator,
+                None => opened.insert(Operator::open(self.layout.root())?),
             };
+            let Ok(shown) = operator.certificate_of(machine).await else { continue };
             if record.was_renewed_in_place(&shown, &ours) {
                 let files = self.files_of(&holder);
                 self.note(&holder, &shown.to_pem())?;
@@ -60,8 +61,7 @@ impl Deployment {
         if all.is_empty() {
             return Ok(());
         }
-        let mut list: String = all.iter().take(LINES_SHOWN).map(|line| format!("  {line}\n")).collect();
-        list.extend((all.len() > LINES_SHOWN).then(|| format!("  and {} more\n", all.len() - LINES_SHOWN)));
+        let list = first_lines(all, "  ");
         bail!("nothing was changed, since this may cut off:\n{list}See to them first, or add --yes")
     }
 
