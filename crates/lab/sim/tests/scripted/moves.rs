@@ -215,6 +215,41 @@ fn keys_wait_for_a_silent_holder_and_are_gone_once_it_is_retired() {
     assert_eq!(net.collect(&moved, &second).unwrap_err(), Denied::NotFound);
 }
 
+/// Each holder lacks the key when it is asked, but never both at once.
+#[test]
+fn a_key_that_passes_from_one_holder_to_the_other_while_it_is_sought_is_not_called_unknown() {
+    let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
+    let [resident, neighbour] = [A, B].map(|node| Pair::new(1 + node.0 as u32, node, R1));
+    [Pair::new(9, A, B), resident, neighbour].iter().for_each(|pair| _ = net.rekey(pair));
+    net.wait(SECOND);
+    let old_disk = net.back_up();
+    // No key of this size has been bound ahead.
+    let waiting = net.ask(&Pair::a_to_b().with(|request| request.key_bytes = 48)).unwrap();
+    relocate(&mut net, &mut mover, "slave-0", B, R1);
+    let source_is_down = net.kill(A, DiskFate::Kept);
+    net.restart(&[B], old_disk);
+    net.wait(SECOND);
+    assert_eq!(refusal(&net.collect(&moved, &waiting)), Some(Refusal::PeerUnreachable));
+    net.end(source_is_down);
+    net.within(SECOND, |net| net.disk_holds(B, waiting.keys[0].1.expose()));
+    let old_home_is_paused = net.begin(Fault::Pause(B));
+    net.restart(&[A], old_disk);
+    net.wait(200 * MILLISECOND);
+    assert_eq!(refusal(&net.collect(&moved, &waiting)), Some(Refusal::PeerUnreachable));
+    net.end(old_home_is_paused);
+    net.within(5 * SECOND, |net| net.collect(&moved, &waiting).is_ok());
+}
+
+#[test]
+fn a_moved_slave_is_soon_told_of_a_key_that_went_with_both_disks() {
+    let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
+    let waiting = net.ask(&Pair::a_to_b()).unwrap();
+    relocate(&mut net, &mut mover, "slave-0", B, R1);
+    net.restart(&[A, B], DiskFate::Empty);
+    net.wait(3 * SECOND);
+    net.within(2 * SECOND, |net| net.collect(&moved, &waiting).err() == Some(Denied::NotFound));
+}
+
 #[test]
 fn only_the_slaves_own_signed_home_is_sent_its_key() {
     let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::a_to_b());

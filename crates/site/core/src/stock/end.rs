@@ -206,11 +206,11 @@ impl End {
                     source.ready.discard_where(env, &mut common.ledger, is_lost);
                 }
             }
-            (StockMessage::Recount, _) => self.ledger_sync.on_recount(env.now, &mut common.ledger, shared),
+            (StockMessage::Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (StockMessage::Collected(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id))
             }
-            (StockMessage::Recounted, _) => self.ledger_sync.on_recounted(),
+            (StockMessage::Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
             (StockMessage::Bind(keys), Role::Destination(end)) => end.on_bind(env, common, shared, keys),
             (StockMessage::Renumber(moves), Role::Destination(end)) => {
                 end.on_renumber(env, common, shared, moves)
@@ -222,14 +222,14 @@ impl End {
             }
             (StockMessage::KnownMoves(count), Role::Destination(end)) => end.known_moves = count,
             (StockMessage::Seek(claim, stays), Role::Source(_)) => {
-                let Some(sighting) = forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays)
-                else {
-                    return;
-                };
-                if sighting == Sighting::Coming {
-                    self.ledger_sync.restoring.forward(claim.id.untagged());
+                match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays) {
+                    Some(Sighting::Coming) => {
+                        self.ledger_sync.restoring.forward(claim.id.untagged());
+                        shared.send(StockMessage::Sighted(claim, Sighting::Coming));
+                    }
+                    Some(sighting) => self.ledger_sync.deny(env, StockMessage::Sighted(claim, sighting)),
+                    None => {}
                 }
-                shared.send(StockMessage::Sighted(claim, sighting));
             }
             (StockMessage::Sighted(claim, sighting), Role::Destination(_)) => {
                 common.seeker.on_sighting(env.now, shared.id.source, claim, sighting)
@@ -301,6 +301,7 @@ impl End {
     /// Whether it must run again after the next sync, witness's answer or timer.
     pub fn is_waiting(&self) -> bool {
         self.shared.pool.is_waiting()
+            || self.ledger_sync.is_waiting()
             || match &self.role {
                 Role::Source(source) => source.is_waiting(),
                 Role::Destination(destination) => destination.is_waiting(),
@@ -374,7 +375,7 @@ impl End {
         if let Role::Destination(destination) = &mut self.role {
             destination.confirm_durable(cx.env, shared);
         }
-        self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
+        self.ledger_sync.report(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
         shared.channel.flush(cx.env, None);
     }

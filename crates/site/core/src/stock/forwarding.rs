@@ -68,7 +68,7 @@ impl Seeker {
         &mut self,
         env: &mut Env,
         mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
-        ledger: &Ledger,
+        ledger: &mut Ledger,
         claim: KeyClaim,
     ) -> Denied {
         let moves = env.config.moves.clone();
@@ -90,7 +90,7 @@ impl Seeker {
         for node in nodes {
             let holder = search.holders.entry(node).or_default();
             if node == env.me() {
-                holder.said = Some(absence(env, ledger, history, claim.id));
+                holder.said = absence(env, ledger, history, claim.id);
             } else if matches!(holder.said, None | Some(Sighting::Coming)) && env.now >= holder.next_ask {
                 let stock = StockId { source: node, destination: env.me(), grade };
                 let message = StockMessage::Seek(claim.clone(), history.earlier.len() as u32);
@@ -216,7 +216,7 @@ pub(super) fn sight(
     let history = residence(env, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
     let untagged = claim.id.untagged();
     let Some(stock) = copy_for(env, ledger, history, claim.id) else {
-        return Some(absence(env, ledger, history, claim.id));
+        return absence(env, ledger, history, claim.id);
     };
     let held = ledger.get(stock, untagged).filter(|held| held.stored.key.is_some())?;
     if !ledger.is_claimed_rightly(env, stock, claim) {
@@ -254,10 +254,18 @@ fn copy_for(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Option<
         .find(|stock| ledger.get(*stock, id.untagged()).is_some())
 }
 
-/// Only the source shares every stock that the key could be in, and it may have lost its disk.
-fn absence(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Sighting {
-    let is_sure = |stock: StockId| stock.source == env.me() && ledger.would_hold(stock, id.untagged());
-    if former_stocks(history, id).all(is_sure) { Sighting::Finished } else { Sighting::Lacking }
+/// Holders send one another lost keys, so each could lack one in turn. Only the source shares every stock that the key
+/// could be in, and it says nothing until it knows what the other ends hold.
+fn absence(env: &Env, ledger: &mut Ledger, history: &History, id: KeyId) -> Option<Sighting> {
+    let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());
+    let unsure = Vec::from_iter(former_stocks(history, id).filter(|stock| !is_sure(stock)));
+    match unsure.iter().find(|stock| stock.source == env.me() && !env.is_retired(stock.destination)) {
+        Some(&stock) => {
+            ledger.to_compare.insert(stock);
+            None
+        }
+        None => Some(if unsure.is_empty() { Sighting::Finished } else { Sighting::Lacking }),
+    }
 }
 
 /// Without that of the present home, which the two nodes keep in step by themselves.

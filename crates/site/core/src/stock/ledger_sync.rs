@@ -1,12 +1,14 @@
 //! Keeps the two nodes' ledgers in step, for one session: compares them, and reports finished keys.
 
-use std::mem::take;
+use std::collections::VecDeque;
+use std::mem::{replace, take};
 
 use super::context::Common;
-use super::ledger::{Ledger, Listing};
+use super::ledger::{Ending, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::wire::StockMessage;
 use crate::{KeyId, MILLISECOND, Micros};
 
@@ -40,6 +42,10 @@ pub(super) struct LedgerSync {
     /// When this node asked for the recount that it awaits, and for the last one that it got.
     recounting_since: Option<Micros>,
     recounted_as_of: Option<Micros>,
+    /// Keys that both nodes have lost, if the other's answer to a recount shows that its ledger was the current one.
+    lost_by_both: Vec<KeyId>,
+    has_recounted: bool,
+    denials: VecDeque<Pending<StockMessage>>,
 }
 
 impl LedgerSync {
@@ -59,11 +65,20 @@ impl LedgerSync {
         !self.restoring.owed.is_empty() || self.report_at.is_some()
     }
 
+    pub fn is_waiting(&self) -> bool {
+        !self.denials.is_empty()
+    }
+
+    /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.
+    pub fn deny(&mut self, env: &mut Env, message: StockMessage) {
+        self.denials.push_back(env.journal.once_durable(message));
+    }
+
     pub fn on_ledger(
         &mut self,
         env: &mut Env,
         Common { ledger, serials, .. }: &mut Common,
-        shared: &Shared,
+        shared: &mut Shared,
         (held, missing): (Vec<KeyId>, Vec<KeyId>),
         complete_to: Option<KeyId>,
     ) {
@@ -73,8 +88,12 @@ impl LedgerSync {
         };
         theirs.add(ledger.account(shared.id), held, missing);
         let Some(complete_to) = complete_to else { return };
-        self.restoring.owed = ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
+        (self.restoring.owed, self.lost_by_both) =
+            ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
         self.session = Session::InStep;
+        if !self.lost_by_both.is_empty() {
+            self.is_current(env, env.now, shared);
+        }
         if shared.channel.leads {
             serials.pass(shared.id.destination, ledger.account(shared.id).complete_to.serial());
         }
@@ -99,18 +118,24 @@ impl LedgerSync {
         now < self.recounting_since.map_or(since, |asked_at| asked_at.min(since)) + RECOUNT_WITHIN
     }
 
-    pub fn on_recount(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        self.report_at = Some(now);
-        self.report(now, ledger, shared);
-        shared.send(StockMessage::Recounted);
+    pub fn on_recount(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        self.report_at = Some(env.now);
+        self.report(env, ledger, shared);
+        // A destination's later answers are only for a quota, which must not cost a sync for each refusal.
+        match shared.channel.leads || !replace(&mut self.has_recounted, true) {
+            true => self.deny(env, StockMessage::Recounted),
+            false => shared.send(StockMessage::Recounted),
+        }
     }
 
-    pub fn on_recounted(&mut self) {
+    pub fn on_recounted(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &Shared) {
         self.recounted_as_of = self.recounting_since.take();
+        self.lost_by_both.drain(..).for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
 
-    pub fn report(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
-        let account = ledger.account(shared.id);
+    pub fn report(&mut self, env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
+        std::iter::from_fn(|| env.journal.release_next(&mut self.denials)).for_each(|word| shared.send(word));
+        let (now, account) = (env.now, ledger.account(shared.id));
         if !account.has_news() {
             self.report_at = None;
             return;

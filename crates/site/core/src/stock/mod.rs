@@ -235,6 +235,9 @@ impl Stocks {
     pub fn tick(&mut self, env: &mut Env) {
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;
+        std::mem::take(&mut ledger.to_compare)
+            .into_iter()
+            .for_each(|stock| self.table.activate(env, stock).connect(env));
         seeker.tick(env, |env, to, news| self.table.activate(env, to).tell(env, news), ledger);
         self.table.each(|end| end.tick(env, &self.common.ledger));
     }

@@ -1,7 +1,7 @@
 //! A node that lacks a key: when it may say so, and how soon it has it again.
 
-use keybraid_core::{CollectRequest, Denied, Refusal, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};
+use keybraid_core::{CollectRequest, Denied, Refusal, SECOND, Side};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -85,4 +85,41 @@ fn a_key_whose_reply_was_lost_soon_has_two_copies_again_although_nobody_asks_for
         _ = net.try_rekey(&other);
         net.disk_holds(B, unread.keys[0].1.expose())
     });
+}
+
+/// One node goes back to an old disk, and may learn the key's ID. The other's machine that holds the key is paused, and
+/// the one that it replaced wakes.
+#[test]
+fn a_machine_that_has_been_replaced_gives_no_word_that_a_key_is_unknown() {
+    for (paired, restored, learns_id) in [(A, B, false), (A, B, true), (B, A, true)] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let pause = |side| Fault::Pause(paired).at(Which::Side(side));
+        net.world().add_standby(paired);
+        net.wait(2 * SECOND);
+        net.rekey(&pair);
+        let (old_disk, loser_is_paused) = (net.back_up(), net.begin(pause(Side::First)));
+        // So that no news of the takeover is waiting for it.
+        let loser_is_cut_off = net.begin(Fault::Cut(paired, Cut::Everyone).at(Which::Side(Side::First)));
+        net.wait(SECOND);
+        // No key of this size has been bound ahead.
+        let pair = pair.with(|request| request.key_bytes = 48);
+        let keys = net.ask(&pair).unwrap();
+        let no_relays = net.begin(Fault::Partition(Partition::of(vec![A, B])));
+        if learns_id {
+            net.restart(&[restored], old_disk);
+            net.wait(SECOND);
+        }
+        let winner_is_paused = net.begin(pause(Side::Second));
+        net.restart(&[restored], if learns_id { DiskFate::Kept } else { old_disk });
+        net.wait(SECOND);
+
+        [loser_is_cut_off, loser_is_paused].into_iter().for_each(|fault| net.end(fault));
+        if restored == B {
+            assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        }
+        net.wait(SECOND);
+        [no_relays, winner_is_paused].into_iter().for_each(|fault| net.end(fault));
+        net.wait(3 * SECOND);
+        net.collect_within(5 * SECOND, &pair, &keys);
+    }
 }

@@ -14,7 +14,7 @@ mod retries;
 mod tag;
 mod unconfirmed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::Account;
 pub(crate) use key::{HeldKey, Issued, ReadyKey, State, StoredKey};
@@ -55,6 +55,8 @@ pub(crate) struct Ledger {
     pages: Pages,
     pub pairs: Pairs,
     pub retries: Retries,
+    /// The stocks that need a session, since a key is sought that only their other ends may know of.
+    pub to_compare: BTreeSet<StockId>,
     unconfirmed: Unconfirmed,
     /// Handed over since the last tick. Most are read so soon that they need no record of that.
     unstored: Vec<(StockId, KeyId)>,

@@ -62,19 +62,23 @@ impl Ledger {
         entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]).collect()
     }
 
-    /// Returns the keys that this node must send again.
-    pub fn reconcile(&mut self, env: &mut Env, stock: StockId, theirs: Listing) -> BTreeSet<KeyId> {
+    /// Returns the keys that this node must send again, and those that both lack.
+    pub fn reconcile(
+        &mut self,
+        env: &mut Env,
+        stock: StockId,
+        theirs: Listing,
+    ) -> (BTreeSet<KeyId>, Vec<KeyId>) {
         let account = self.account(stock);
         let ours_complete_to = account.complete_to;
-        let (mut owed, mut finished) = (BTreeSet::new(), Vec::new());
+        let (mut owed, mut lost, mut finished) = (BTreeSet::new(), Vec::new(), Vec::new());
         for (&untagged, entry) in
             account.entries.iter().filter(|(untagged, _)| !theirs.held.contains(untagged))
         {
-            let they_lack_it = untagged > theirs.complete_to || theirs.missing.contains(&untagged);
-            if they_lack_it && entry.stored.key.is_some() {
-                owed.insert(untagged);
-            } else {
-                finished.push(untagged);
+            match untagged > theirs.complete_to || theirs.missing.contains(&untagged) {
+                true if entry.stored.key.is_some() => _ = owed.insert(untagged),
+                true => lost.push(untagged),
+                false => finished.push(untagged),
             }
         }
         for untagged in finished {
@@ -91,7 +95,7 @@ impl Ledger {
         let account = self.account(stock);
         account.store_watermark(env, stock, theirs.complete_to);
         account.is_caught_up = true;
-        owed
+        (owed, lost)
     }
 }
 
