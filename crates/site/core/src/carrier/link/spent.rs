@@ -30,8 +30,9 @@ struct Page {
 
 #[derive(Default)]
 struct Generation {
-    /// Sorted.
     fingerprints: Vec<u64>,
+    /// They are sorted when one is next looked for. To do so for each page would make a start slow.
+    is_sorted: bool,
     key_bytes: u64,
     pages: u32,
 }
@@ -87,7 +88,7 @@ impl SpentKeys {
     }
 
     /// Drops each key that has been taken before, or that comes twice.
-    pub(super) fn drop_repeats(&self, device: u8, keys: &mut Vec<DeviceKey>) {
+    pub(super) fn drop_repeats(&mut self, device: u8, keys: &mut Vec<DeviceKey>) {
         let mut seen = BTreeSet::new();
         keys.retain(|key| self.if_fresh(device, &key.id).is_some_and(|id| seen.insert(id)));
     }
@@ -120,11 +121,11 @@ impl SpentKeys {
     }
 
     /// The ID's fingerprint, unless it has been taken. Two that collide cost a key, never safety.
-    fn if_fresh(&self, device: u8, id: &str) -> Option<u64> {
+    fn if_fresh(&mut self, device: u8, id: &str) -> Option<u64> {
         let digest = Sha256::digest(canonical_id(id));
         let fingerprint = u64::from_le_bytes(std::array::from_fn(|index| digest[index]));
-        let mut generations = self.windows.get(&device).into_iter().flat_map(|all| all.generations.values());
-        let is_taken = generations.any(|one| one.fingerprints.binary_search(&fingerprint).is_ok());
+        let window = self.windows.get_mut(&device);
+        let is_taken = window.is_some_and(|all| all.generations.values_mut().any(|one| one.has(fingerprint)));
         let was_taken =
             |(high, low): (u64, u64)| self.old_folded_uuids.contains(&(high.rotate_left(32) ^ low));
         let is_old = device == 0 && Uuid::try_parse(id).is_ok_and(|uuid| was_taken(uuid.as_u64_pair()));
@@ -166,15 +167,21 @@ impl Generation {
         self.fingerprints.len() >= GENERATION_IDS
     }
 
+    fn has(&mut self, fingerprint: u64) -> bool {
+        if !std::mem::replace(&mut self.is_sorted, true) {
+            // This sort finds the part that is in order already, and merges the rest into it.
+            self.fingerprints.sort();
+        }
+        self.fingerprints.binary_search(&fingerprint).is_ok()
+    }
+
     fn add(&mut self, fingerprints: &[u64], key_bytes: u64) {
         self.key_bytes = self.key_bytes.saturating_add(key_bytes);
-        match fingerprints {
-            [one] => self.fingerprints.insert(self.fingerprints.partition_point(|other| other < one), *one),
-            many => {
-                self.fingerprints.extend(many);
-                // This sort finds the part that is in order already, and merges the rest into it.
-                self.fingerprints.sort();
-            }
+        if let [one] = fingerprints {
+            self.fingerprints.insert(self.fingerprints.partition_point(|other| other < one), *one);
+        } else {
+            self.fingerprints.extend(fingerprints);
+            self.is_sorted = false;
         }
         if self.is_full() {
             self.fingerprints.shrink_to_fit();

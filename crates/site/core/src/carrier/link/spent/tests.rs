@@ -41,7 +41,7 @@ impl End {
         assert!(ids.clone().step_by(block).all(|first| self.takes(first..(first + block).min(ids.end))));
     }
 
-    fn remembers(&self, mut ids: Range<usize>) -> bool {
+    fn remembers(&mut self, mut ids: Range<usize>) -> bool {
         ids.all(|id| self.spent.if_fresh(self.device.number, &name(id)).is_none())
     }
 
