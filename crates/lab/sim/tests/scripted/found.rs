@@ -120,3 +120,18 @@ fn bulk_gets_the_key_of_a_link_whose_reserve_is_limited_by_age() {
     let bulk = Pair::new(0, A, R1).with(|request| request.grade.priority = Priority::Bulk);
     assert!(net.try_rekey(&bulk).is_ok());
 }
+
+#[test]
+fn a_critical_pair_that_has_stopped_asking_does_not_go_on_draining_its_links() {
+    let mut net = Net::warm_with(&[(A, R1), (R1, R2), (A, R2)], Limits::default());
+    let greedy = Pair::new(0, A, R1).with(|it| (it.grade.priority, it.count) = (Priority::Critical, 128));
+    for _ in 0..400 {
+        _ = net.ask(&greedy);
+        net.wait(20 * MILLISECOND);
+    }
+    net.wait(3 * SECOND);
+    let quiet_from = net.sent.len();
+    net.wait(10 * SECOND);
+    // It may still stock one request, of 4 kB over two links.
+    assert!(net.pad_used_since(quiet_from) < 10_000);
+}

@@ -10,6 +10,8 @@ use crate::{Grade, Micros, Priority, SECOND, Tuning};
 const MEMORY_SECONDS: u64 = 10;
 /// A stock counts as short for this long after a refusal.
 const SHORT_FOR: Micros = 5 * SECOND;
+/// After this long with no request, a stock is topped up for only one. Others may be waiting for that link key.
+const QUIET_AFTER: Micros = 2 * SECOND;
 pub(crate) const MAX_LOT: u32 = 128 << 10;
 /// So many keys in under a second are a stream, not one burst.
 const FLOOD_KEYS: f64 = 512.0;
@@ -130,7 +132,9 @@ impl Demand {
 
     /// Nothing is kept ahead for a destination until it has been asked for more than once.
     pub fn low_water(&self, tuning: &Tuning, now: Micros) -> u32 {
-        let bytes = (f64::from(tuning.low_stock_s) * self.per_second(now)).clamp(self.last_bytes(), MAX_LOW);
+        let is_quiet = self.last.is_none_or(|last| now >= last.at + QUIET_AFTER);
+        let seconds = if is_quiet { 0.0 } else { f64::from(tuning.low_stock_s) };
+        let bytes = (seconds * self.per_second(now)).clamp(self.last_bytes(), MAX_LOW);
         if self.is_repeated(now) { bytes as u32 } else { 0 }
     }
 
