@@ -1,6 +1,6 @@
 //! A machine: its process, clock and disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use foldhash::HashMap;
@@ -117,6 +117,27 @@ impl Host {
             };
         }
     }
+}
+
+/// A paused process finishes no handshake, so it really gets nothing on the connections that are made meanwhile. Here
+/// it gets all that came on each machine's newest few, which leaves out only most of a loop of restarts.
+fn without_stale_connections(mut backlog: Vec<MachineEvent>) -> Vec<MachineEvent> {
+    const KEPT: usize = 256;
+    let (mut counts, mut stale) = (BTreeMap::<MachineId, usize>::new(), BTreeSet::new());
+    for event in backlog.iter().rev() {
+        if let MachineEvent::Connected(line) = event {
+            let count = counts.entry(line.machine).or_default();
+            *count += 1;
+            stale.extend((*count > KEPT).then_some(line.serial));
+        }
+    }
+    backlog.retain(|event| match event {
+        MachineEvent::Connected(line) | MachineEvent::Message { from: line, .. } => {
+            !stale.contains(&line.serial)
+        }
+        _ => true,
+    });
+    backlog
 }
 
 impl World {
@@ -241,7 +262,7 @@ impl World {
     pub(super) fn resume(&mut self, id: HostId) {
         self.hosts[id].resumed_at = self.now;
         let Some(running) = &mut self.hosts[id].running else { return };
-        let backlog = take(&mut running.backlog);
+        let backlog = without_stale_connections(take(&mut running.backlog));
         // A real process may well see its timers before its sockets.
         self.poll(id);
         backlog.into_iter().for_each(|event| self.handle(id, event));
