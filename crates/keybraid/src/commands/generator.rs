@@ -30,6 +30,11 @@ pub struct ConductArgs {
     /// At this time, have every other pair close its connections and dial again
     #[arg(long, value_name = "SECONDS", value_parser = super::scenario::within(0.0, 1e7))]
     reconnect_at: Option<f64>,
+    /// Behave as a hasty client does: give up a call after this long, ask the other machine after 50 ms, close
+    /// each connection that is given up, and ask for each missing key four times a second
+    #[arg(long, value_name = "SECONDS", value_parser = super::scenario::within(0.01, 60.0))]
+    #[arg(conflicts_with_all = ["handshake_per_call", "reconnect_at"])]
+    hasty: Option<f64>,
     /// The generator's threads [default: enough for the scheduled load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
@@ -46,6 +51,7 @@ impl From<ConductArgs> for Conduct {
             idempotent,
             odd_size,
             reconnect_at,
+            hasty,
         }: ConductArgs,
     ) -> Self {
         Self {
@@ -56,6 +62,7 @@ impl From<ConductArgs> for Conduct {
             idempotent,
             odd_bits: odd_size,
             reconnect_at_s: reconnect_at,
+            hasty_s: hasty,
             threads: threads.map(usize::from),
         }
     }

@@ -1,8 +1,12 @@
 //! One application's connections to its node.
 
+use std::sync::Arc;
+
 use keybraid_check::Digest;
 use keybraid_core::KeyId;
 use keybraid_etsi::{ClientError, Reply, Request, Site};
+
+use super::hasty::Hasty;
 
 /// What a history records of a key. A batch counts as one long key.
 pub(super) struct Fetched {
@@ -12,26 +16,25 @@ pub(super) struct Fetched {
     pub single_path: bool,
 }
 
-pub(super) struct Application {
-    site: Site,
-    keep_alive: bool,
+pub(super) enum Application {
+    Library { site: Site, keep_alive: bool },
+    Hasty(Arc<Hasty>),
 }
 
 impl Application {
-    pub fn new(site: Site, keep_alive: bool) -> Self {
-        Self { site, keep_alive }
-    }
-
-    /// The same identity, with no connection yet.
+    /// The same identity. Only a hasty one shares its connections.
     pub fn twin(&self) -> Self {
-        Self::new(self.site.twin(), self.keep_alive)
+        match self {
+            &Self::Library { ref site, keep_alive } => Self::Library { site: site.twin(), keep_alive },
+            Self::Hasty(hasty) => Self::Hasty(hasty.clone()),
+        }
     }
 
     pub async fn connect(&mut self) -> Result<(), ClientError> {
-        if self.keep_alive && !self.site.is_connected() {
-            Box::pin(self.site.connect()).await
-        } else {
-            Ok(())
+        match self {
+            Self::Library { site, keep_alive: true } if !site.is_connected() => Box::pin(site.connect()).await,
+            Self::Library { .. } => Ok(()),
+            Self::Hasty(hasty) => Box::pin(hasty.connect()).await,
         }
     }
 
@@ -42,9 +45,10 @@ impl Application {
     }
 
     pub async fn call(&mut self, request: &Request) -> Result<Reply, ClientError> {
-        match self.keep_alive {
-            true => self.site.send(request).await,
-            false => Box::pin(async { self.site.twin().send(request).await }).await,
+        match self {
+            Self::Library { site, keep_alive: true } => site.send(request).await,
+            Self::Library { site, .. } => Box::pin(async { site.twin().send(request).await }).await,
+            Self::Hasty(hasty) => Box::pin(hasty.send(request)).await,
         }
     }
 

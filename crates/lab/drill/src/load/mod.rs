@@ -2,6 +2,7 @@
 
 mod application;
 mod calls;
+mod hasty;
 mod pair;
 mod tally;
 
@@ -25,6 +26,7 @@ use crate::workers::{Workers, cores};
 use application::Application;
 pub use calls::CallReport;
 use calls::CallTimes;
+use hasty::Hasty;
 use pair::PairTask;
 pub(crate) use tally::Tally;
 pub use tally::{Cause, GeneratorReport};
@@ -59,6 +61,8 @@ pub struct Conduct {
     pub odd_bits: Option<u32>,
     /// At this time, both applications of every other pair close their connections and dial again.
     pub reconnect_at_s: Option<f64>,
+    /// Applications do without the client library, and give a call only this long. See [`Hasty`].
+    pub hasty_s: Option<f64>,
     /// By default, enough for the scheduled load.
     pub threads: Option<usize>,
 }
@@ -122,11 +126,12 @@ impl Generator {
             let node = &network.node(node).name;
             let (url, news) = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
+            if let Some(patience) = conduct.hasty_s.map(Duration::from_secs_f64) {
+                return Ok(Application::Hasty(Hasty::new(url, &tls, patience)?.into()));
+            }
             let site = Site::new(url, tls)?;
-            Ok(Application::new(
-                if has_spare { site } else { site.without_spare(news.clone()) },
-                !conduct.handshake_per_call,
-            ))
+            let site = if has_spare { site } else { site.without_spare(news.clone()) };
+            Ok(Application::Library { site, keep_alive: !conduct.handshake_per_call })
         };
         let (shared, wrong_slaves) =
             (Arc::new(Shared { journal, calls: CallTimes::default() }), wrong_slaves(pairs));

@@ -13,7 +13,7 @@ use keybraid_core::KeyId;
 use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_model::Pair;
 use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::application::{Application, Fetched};
 use super::{Conduct, Shared};
@@ -24,6 +24,8 @@ use crate::journal::Event;
 const PROBE_PERIOD_S: f64 = 15.0;
 /// The rekey waits for its probe, so the probe cannot have long.
 const PROBE_PATIENCE: Duration = Duration::from_millis(20);
+/// A hasty slave asks this often for each key that it lacks, however many those are.
+const INSIST_EVERY: Duration = Duration::from_millis(250);
 
 pub(super) struct PairTask {
     pair: Pair,
@@ -160,8 +162,17 @@ impl PairTask {
     }
 }
 
-/// Only connecting can be given up. A call that has been sent goes on for as long as it takes.
+/// With the library, only connecting can be given up. A call that has been sent goes on for as long as it takes.
 async fn collect(slave: &mut Application, request: &Request, batch: u32) -> Answer {
+    while let Application::Hasty(_) = slave {
+        match slave.fetch(request).await {
+            Err(ClientError::Api(api)) if api.status != StatusCode::SERVICE_UNAVAILABLE => {
+                return answer(&Err(api.into()), batch);
+            }
+            Err(_) => sleep(INSIST_EVERY).await,
+            fetched => return answer(&fetched, batch),
+        }
+    }
     match timeout(Duration::from_micros(CALL_PATIENCE), slave.connect()).await {
         Ok(Ok(())) => answer(&slave.fetch(request).await, batch),
         Ok(Err(error)) => answer(&Err(error), batch),
