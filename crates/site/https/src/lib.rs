@@ -4,6 +4,7 @@
 //! [`Response`]. A reply that must not be lost carries a [`Receipt`], which is told what became of it.
 
 mod connection;
+mod door;
 mod evidence;
 pub mod input;
 mod line;

@@ -4,10 +4,10 @@
 //! nobody would know how long a request had waited. So a socket's wake-up joins this line instead, and a
 //! few leave it each time that the runtime has done its other work.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
@@ -19,9 +19,8 @@ use tokio::time::Instant;
 
 use crate::lock;
 
-/// Each is a millisecond or two of work.
+/// A millisecond or two of work.
 const REQUESTS_PER_ROUND: usize = 64;
-const HANDSHAKE_STEPS_PER_ROUND: usize = 4;
 /// How fast [`Backlog::pressure`] rises for each second of waiting beyond the steady, and the most that it does.
 const PRESSURE_GAIN: f32 = 40.0;
 const FASTEST_RISE: f32 = 3.0;
@@ -53,25 +52,21 @@ pub(crate) struct Line {
     epoch: Instant,
     has_joiners: Notify,
     pub pace: OnceLock<Box<Pace>>,
-    places: AtomicU64,
 }
 
 #[derive(Default)]
 struct State {
     requests: VecDeque<(Instant, Arc<Place>)>,
-    /// By the age of the connection, so that a rush finishes some at once and not all at the end.
-    handshakes: BTreeMap<u64, Arc<Place>>,
-    /// How many of each have gone ahead in this round.
+    /// How many have gone ahead in this round.
     requests_passed: usize,
-    handshakes_passed: usize,
     round_began: Option<Instant>,
     pressure: f32,
 }
 
 impl Line {
     pub fn new() -> Self {
-        let (state, waited_us, relieved_at_us, has_joiners, pace, places) = Default::default();
-        Self { state, waited_us, relieved_at_us, epoch: Instant::now(), has_joiners, pace, places }
+        let (state, waited_us, relieved_at_us, has_joiners, pace) = Default::default();
+        Self { state, waited_us, relieved_at_us, epoch: Instant::now(), has_joiners, pace }
     }
 
     /// Calls those who wait. Nobody gets past a first round unless this is running.
@@ -107,19 +102,9 @@ impl Line {
         Some(Backlog { waited, pressure })
     }
 
-    pub async fn handshake<F: Future>(self: &Arc<Self>, handshake: F) -> F::Output {
-        let ticket = self.ticket(Some(self.places.fetch_add(1, Ordering::Relaxed)));
-        let mut handshake = pin!(handshake);
-        std::future::poll_fn(|cx| handshake.as_mut().poll(&mut ticket.context(cx))).await
-    }
-
     pub fn requests(self: &Arc<Self>) -> Ticket {
-        self.ticket(None)
-    }
-
-    fn ticket(self: &Arc<Self>, handshake: Option<u64>) -> Ticket {
         let task = Mutex::new(Waker::noop().clone());
-        let place = Arc::new(Place { line: self.clone(), handshake, task, is_waiting: false.into() });
+        let place = Arc::new(Place { line: self.clone(), task, is_waiting: false.into() });
         Ticket { joins_line: place.clone().into(), place }
     }
 }
@@ -137,38 +122,22 @@ impl State {
         self.requests_passed = self.requests.len().min(REQUESTS_PER_ROUND);
         let requests = self.requests.drain(..self.requests_passed);
         called.extend(requests.map(|(_, place)| place));
-
-        // Callers who are connected come first, but a handshake must still get somewhere.
-        let steps = if self.requests.is_empty() { HANDSHAKE_STEPS_PER_ROUND } else { 1 };
-        called.extend(std::iter::from_fn(|| self.handshakes.pop_first()).take(steps).map(|(_, place)| place));
-        self.handshakes_passed = match self.handshakes.is_empty() {
-            true => called.len() - self.requests_passed,
-            false => HANDSHAKE_STEPS_PER_ROUND,
-        };
         Backlog { waited, pressure: self.pressure }
     }
 
     /// Returns the place if it need not wait.
     fn join(&mut self, place: Arc<Place>) -> Option<Arc<Place>> {
-        match place.handshake {
-            None if self.requests_passed < REQUESTS_PER_ROUND => self.requests_passed += 1,
-            Some(_) if self.handshakes_passed < HANDSHAKE_STEPS_PER_ROUND => self.handshakes_passed += 1,
-            None => {
-                self.requests.push_back((Instant::now(), place));
-                return None;
-            }
-            Some(age) => {
-                self.handshakes.insert(age, place);
-                return None;
-            }
+        if self.requests_passed >= REQUESTS_PER_ROUND {
+            self.requests.push_back((Instant::now(), place));
+            return None;
         }
+        self.requests_passed += 1;
         Some(place)
     }
 }
 
 struct Place {
     line: Arc<Line>,
-    handshake: Option<u64>,
     task: Mutex<Waker>,
     is_waiting: AtomicBool,
 }

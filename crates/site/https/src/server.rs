@@ -1,6 +1,7 @@
 //! Accepts connections and serves their requests, within fixed limits.
 
 use std::convert::Infallible;
+use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -8,11 +9,12 @@ use std::time::{Duration, Instant};
 use keybraid_tls::{Identity, Role, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use tokio::runtime::Handle;
 
 use crate::connection::Connection;
+use crate::door::{self, Door, Turns};
 use crate::line::Line;
-use crate::roster::{Roster, Seat, SeatLimits};
+use crate::roster::{Roster, SeatLimits};
 use crate::{HttpRequest, Response, TlsStream, lock};
 
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +66,7 @@ struct Shared {
 pub(crate) const LINGER: Duration = Duration::from_secs(1);
 
 type CallerHandler = dyn Fn(&Identity) + Send + Sync;
-type RefusalHandler = dyn Fn(IpAddr, &std::io::Error) + Send + Sync;
+type RefusalHandler = dyn Fn(IpAddr, &io::Error) + Send + Sync;
 
 impl Server {
     pub fn new(tls: Arc<ServerConfig>, limits: ServeLimits) -> Self {
@@ -82,7 +84,7 @@ impl Server {
     }
 
     /// Has `handler` told of each caller whose handshake fails. There can be only one.
-    pub fn on_refusal(&self, handler: impl Fn(IpAddr, &std::io::Error) + Send + Sync + 'static) {
+    pub fn on_refusal(&self, handler: impl Fn(IpAddr, &io::Error) + Send + Sync + 'static) {
         self.0.on_refusal.get_or_init(|| Box::new(handler));
     }
 
@@ -123,13 +125,26 @@ impl Server {
     {
         // Open connections need it even once no more are accepted.
         tokio::spawn(self.0.line.clone().run());
-        loop {
-            tokio::spawn(self.clone().connection(self.accept(&listener).await, handler.clone()));
-        }
+        let (door, listener) =
+            Door::open(listener).expect("the system has a thread and a few files to spare");
+        let (turns, inside) = (door.turns.clone(), Handle::current());
+        let accepting = door.handle().spawn(async move {
+            loop {
+                let stream = self.accept(&listener).await;
+                let (server, turns, inside, handler) =
+                    (self.clone(), turns.clone(), inside.clone(), handler.clone());
+                tokio::spawn(async move {
+                    if let Some(admitted) = server.admit(stream, &turns, &inside).await {
+                        inside.spawn(server.connection(admitted, handler));
+                    }
+                });
+            }
+        });
+        accepting.await.expect("the door stays open")
     }
 
     /// The next connection. Failures, such as running out of files, are logged and waited out.
-    pub async fn accept(&self, listener: &TcpListener) -> TcpStream {
+    async fn accept(&self, listener: &TcpListener) -> TcpStream {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => return stream,
@@ -141,21 +156,44 @@ impl Server {
         }
     }
 
-    /// Serves one connection to its end.
-    async fn connection<F>(self, stream: TcpStream, handler: impl Fn(Arc<Identity>, HttpRequest) -> F)
-    where
-        F: Future<Output = Response>,
-    {
-        let Ok(address) = stream.peer_addr() else { return };
-        // Boxed, so that the handshake's state is not carried for the connection's life.
-        let (stream, caller) = match Box::pin(self.handshake(stream)).await {
-            Ok(accepted) => accepted,
-            Err(cause) if has_hung_up(&cause) => return,
-            Err(cause) => {
-                self.0.on_refusal.get().inspect(|handler| handler(address.ip(), &cause));
-                return self.warn(format_args!("no TLS session with {address}: {cause}"));
-            }
+    async fn admit(
+        &self,
+        stream: TcpStream,
+        turns: &Turns,
+        inside: &Handle,
+    ) -> Option<Box<(TlsStream, Identity)>> {
+        let (address, mut seat) = (stream.peer_addr().ok()?, self.0.roster.seat(None));
+        let handshake = async {
+            stream.set_nodelay(true)?;
+            // Idle connections have no time limit, so let the kernel find those whose far end is gone.
+            let probes = socket2::TcpKeepalive::new().with_time(Duration::from_secs(120));
+            socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
+            let mut stream = turns.handshake(stream, || lock(&self.0.tls).clone()).await?;
+            door::move_to(inside, &mut stream)?;
+            let caller = Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
+            Ok(Box::new((stream, caller)))
         };
+        let admitted = tokio::select! {
+            ended = tokio::time::timeout(self.0.limits.patience, handshake) => ended.unwrap_or_else(|late| Err(late.into())),
+            () = seat.lost() => Err(io::Error::other(door::CROWDED)),
+        };
+        if let Some(cause) = admitted.as_ref().err().filter(|cause| !has_hung_up(cause)) {
+            self.0.on_refusal.get().inspect(|handler| handler(address.ip(), cause));
+            self.warn(format_args!("no TLS session with {address}: {cause}"));
+        }
+        admitted.ok()
+    }
+
+    /// Serves one connection to its end.
+    async fn connection<F: Future<Output = Response>>(
+        self,
+        // Boxed, or the task would keep room for a second copy.
+        admitted: Box<(TlsStream, Identity)>,
+        handler: impl Fn(Arc<Identity>, HttpRequest) -> F,
+    ) {
+        let (stream, caller) = *admitted;
+        self.0.on_caller.get().inspect(|handler| handler(&caller));
+        let caller = Arc::new(caller);
         let mut seat = self.0.roster.seat(Some(caller.clone()));
 
         let limits = self.0.limits;
@@ -171,32 +209,6 @@ impl Server {
         }
     }
 
-    async fn handshake(&self, stream: TcpStream) -> std::io::Result<(TlsStream, Arc<Identity>)> {
-        let mut seat: Seat = self.0.roster.seat(None);
-        stream.set_nodelay(true)?;
-        // Idle connections have no time limit, so let the kernel find those whose far end is gone.
-        let probes = socket2::TcpKeepalive::new().with_time(Duration::from_secs(120));
-        socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
-
-        let acceptor = TlsAcceptor::from(lock(&self.0.tls).clone());
-        let accept = async {
-            match acceptor.accept(stream).into_fallible().await {
-                Ok(stream) => Ok(stream),
-                Err((cause, stream)) => {
-                    let _ = tokio::time::timeout(LINGER, drain(stream)).await;
-                    Err(cause)
-                }
-            }
-        };
-        let stream = tokio::select! {
-            accepted = tokio::time::timeout(self.0.limits.patience, self.0.line.handshake(accept)) => accepted??,
-            () = seat.lost() => return Err(std::io::Error::other("too many handshakes are in progress")),
-        };
-        let caller = Identity::of_peer(stream.get_ref().1).map_err(std::io::Error::other)?;
-        self.0.on_caller.get().inspect(|handler| handler(&caller));
-        Ok((stream, Arc::new(caller)))
-    }
-
     /// At most one a second, so that strangers cannot fill the log.
     fn warn(&self, message: std::fmt::Arguments<'_>) {
         let mut last = lock(&self.0.last_warning);
@@ -209,13 +221,13 @@ impl Server {
 
 /// A caller goes on sending until it hears that it is refused. Closing with that unread would reset the
 /// connection, and the caller would not get the alert or reply that says why.
-pub(crate) async fn drain(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> std::io::Result<u64> {
+pub(crate) async fn drain(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u64> {
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
 /// Whether a handshake ended because the caller left, as a health probe does, and not because it was refused.
-pub fn has_hung_up(cause: &std::io::Error) -> bool {
-    use std::io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, UnexpectedEof};
+pub fn has_hung_up(cause: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, UnexpectedEof};
     matches!(cause.kind(), UnexpectedEof | ConnectionReset | BrokenPipe | NotConnected)
 }

@@ -90,7 +90,7 @@ pub(super) const CAPACITY: Case = Case {
 };
 pub(super) const OVERLOAD_CORES: usize = 2;
 
-pub const CASES: [Case; 24] = [
+pub const CASES: [Case; 25] = [
     tidewater("steady", "steady", 8),
     Case { duration_s: 10.0, options: &["--cold"], ..tidewater("cold", "steady", 8) },
     Case { duration_s: 30.0, options: &["--handshake-per-call"], ..tidewater("handshakes", "steady", 16) },
@@ -122,4 +122,5 @@ pub const CASES: [Case; 24] = [
     overload("overload", Pressure::Peak { kills: false }),
     overload("overload-kill", Pressure::Peak { kills: true }),
     overload("reconnect", Pressure::Reconnect),
+    overload("storm", Pressure::Storm),
 ];

@@ -19,6 +19,9 @@ const CRITICAL_PAIRS: u32 = 200;
 const CALM_S: f64 = 5.0;
 const NORMAL_WITHIN_S: f64 = 2.0;
 const RECONNECTED_WITHIN_S: f64 = 5.0;
+/// Each application holds several connections in a storm, and open files are limited.
+const STORM_PAIRS: u32 = PAIRS / 2;
+const STORM_PAUSE_S: f64 = 2.0;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Pressure {
@@ -28,6 +31,8 @@ pub(super) enum Pressure {
     Peak { kills: bool },
     /// Each pair rekeys once a second. Both applications of half of them reconnect at one instant.
     Reconnect,
+    /// A third of capacity, from hasty clients. Both sites pause, so every call comes to need a handshake.
+    Storm,
 }
 
 #[derive(Default, Serialize)]
@@ -48,6 +53,7 @@ impl Pressure {
             Self::NearCapacity => 0.0..duration_s,
             Self::Peak { .. } => calm_s..duration_s - calm_s,
             Self::Reconnect => calm_s..calm_s,
+            Self::Storm => calm_s..calm_s + STORM_PAUSE_S,
         }
     }
 
@@ -58,6 +64,7 @@ impl Pressure {
             Self::NearCapacity => 0.8 * capacity / f64::from(PAIRS),
             Self::Peak { .. } => 2.0 * capacity / f64::from(PAIRS),
             Self::Reconnect => 1.0,
+            Self::Storm => capacity / 3.0 / f64::from(STORM_PAIRS),
         };
         let usual = Traffic { rekey_hz, ..scenario.traffic[0] };
         let mut rest = Traffic { pairs: PAIRS - STEADY_PAIRS, ..usual };
@@ -65,6 +72,12 @@ impl Pressure {
             (rest.start_s, rest.stop_s) = (start, Some(end));
             let kind = FaultKind::NodeKill { node: usual.from, disk: Disk::Kept, machine: Target::Active };
             scenario.faults.extend(kills.then(|| Fault { at_s: start.midpoint(end), for_s: None, kind }));
+        }
+        if self == Self::Storm {
+            rest.pairs = STORM_PAIRS - STEADY_PAIRS;
+            let pause = |node| FaultKind::NodePause { node, machine: Target::Both };
+            let pause = |node| Fault { at_s: start, for_s: Some(end - start), kind: pause(node) };
+            scenario.faults.extend([usual.from, usual.to].map(pause));
         }
         scenario.traffic = vec![
             Traffic { pairs: CRITICAL_PAIRS, priority: Priority::Critical, ..usual },
@@ -74,7 +87,11 @@ impl Pressure {
     }
 
     pub fn drill_options(self, duration_s: f64) -> Option<String> {
-        (self == Self::Reconnect).then(|| format!("--reconnect-at={}", self.span(duration_s).start))
+        match self {
+            Self::Reconnect => Some(format!("--reconnect-at={}", self.span(duration_s).start)),
+            Self::Storm => Some("--hasty=0.25".into()),
+            _ => None,
+        }
     }
 
     pub fn judge(self, capacity: f64, report: &Value, history: &Path) -> Result<Verdict> {
@@ -134,6 +151,7 @@ impl Pressure {
                 verdict
                     .require(normal_after_s <= RECONNECTED_WITHIN_S, "pairs were slow to reconnect".into());
             }
+            Self::Storm => verdict.require(normal_after_s <= RECONNECTED_WITHIN_S, "the storm lasted".into()),
         }
         verdict
     }
@@ -170,5 +188,7 @@ mod tests {
             unmet(Pressure::Reconnect, 100.0, 6.0..6.005),
             ["1 rekeys of connected pairs were missed"]
         );
+        assert!(unmet(Pressure::Storm, 100.0, 5.0..11.0).is_empty());
+        assert_eq!(unmet(Pressure::Storm, 100.0, 5.0..13.0), ["the storm lasted"]);
     }
 }

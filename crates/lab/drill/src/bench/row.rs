@@ -21,9 +21,7 @@ impl Row {
             Some(unmet) => unmet.is_empty(),
             None => self.number("/rekeys/missed") == 0.0,
         };
-        // In a rush of connections, the generator gives up on calls that still wait for their handshakes.
-        let is_expected = |violation: &Value| self.case == "reconnect" && violation["kind"] == "hang";
-        has_served && self.list("violations").iter().all(is_expected)
+        has_served && self.list("violations").is_empty()
     }
 
     pub(super) fn rekeys_per_s(&self) -> f64 {

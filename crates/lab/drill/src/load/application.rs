@@ -16,6 +16,7 @@ pub(super) struct Fetched {
     pub single_path: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub(super) enum Application {
     Library { site: Site, keep_alive: bool },
     Hasty(Arc<Hasty>),
@@ -32,7 +33,9 @@ impl Application {
 
     pub async fn connect(&mut self) -> Result<(), ClientError> {
         match self {
-            Self::Library { site, keep_alive: true } if !site.is_connected() => Box::pin(site.connect()).await,
+            Self::Library { site, keep_alive: true } if !site.is_connected() => {
+                Box::pin(site.connect()).await
+            }
             Self::Library { .. } => Ok(()),
             Self::Hasty(hasty) => Box::pin(hasty.connect()).await,
         }

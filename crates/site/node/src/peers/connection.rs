@@ -185,8 +185,12 @@ async fn read_messages(
     loop {
         let bytes = read_frame(&mut reader).await?;
         used.store(true, Ordering::Relaxed);
-        let room = UNREAD_BYTES.acquire_many(bytes.len() as u32).await.map_err(io::Error::other)?;
-        events.send(PeerEvent::Message { from, bytes, _room: room }).await.map_err(io::Error::other)?;
+        let pass_on = async {
+            let room = UNREAD_BYTES.acquire_many(bytes.len() as u32).await.map_err(io::Error::other)?;
+            events.send(PeerEvent::Message { from, bytes, _room: room }).await.map_err(io::Error::other)
+        };
+        // The runtime would stop this after 60 messages, and a standby can send more while callers have a round.
+        tokio::task::unconstrained(pass_on).await?;
     }
 }
 
