@@ -21,9 +21,18 @@ fn run_with(
     keys: impl Fn(u32) -> u64,
     rekey: impl Fn(u32, f64) -> Rekey,
 ) -> Report {
+    run_on(traffic, faults, |second| [(0, 1, 400), (1, 2, 400), (0, 2, 400), (1, 3, keys(second))], rekey)
+}
+
+fn run_on(
+    traffic: &str,
+    faults: &str,
+    links: impl Fn(u32) -> [(u16, u16, u64); 4],
+    rekey: impl Fn(u32, f64) -> Rekey,
+) -> Report {
     let mut checker = checker(traffic, faults);
     for second in 0..100 {
-        for (a, b, keys) in [(0, 1, 400), (1, 2, 400), (0, 2, 400), (1, 3, keys(second))] {
+        for (a, b, keys) in links(second) {
             checker.link_generated(f64::from(second) + 0.5, LinkEnds::new(NodeId(a), NodeId(b)), 32 * keys);
         }
     }
@@ -114,6 +123,59 @@ fn no_more_is_shed_than_the_shortage_lacks_and_a_tenth_of_what_it_leaves() {
     let run = |pairs: &[u32]| shed_and_missed(run_with(TRAFFIC, "", slowed, refusing(pairs, 20.0..50.0)));
     assert_eq!(run(&[2, 3, 5]), (90, 0));
     assert_eq!(run(&[2, 3, 4, 5, 6, 7]), (90 + 23, 67));
+}
+
+#[test]
+fn refusals_linger_no_faster_than_the_shortage_allowed_them() {
+    let blackout_after = |pair, due_s| {
+        refusing(if due_s < 50.0 { &[2, 3, 5] } else { &[2, 3, 4, 5, 6, 7] }, 20.0..55.0)(pair, due_s)
+    };
+    // It allowed 113 in 30 s, which is 19 in 5 s.
+    assert_eq!(shed_and_missed(run_with(TRAFFIC, "", slowed, blackout_after)), (90 + 19, 11));
+}
+
+#[test]
+fn a_pair_of_sites_is_owed_half_of_its_fair_share() {
+    // From 21 s its share is 1.5 keys a second, and the first 10 s are for settling. Its last 3 keys are spared.
+    assert_eq!(
+        shed_and_missed(run_with(TRAFFIC, "", slowed, refusing(&[2, 3, 4], 20.0..50.0))),
+        (90 - 11, 11)
+    );
+}
+
+#[test]
+fn no_share_is_owed_from_key_that_came_after_a_repair() {
+    let traffic = r#"{ from = "a", to = "b", pairs = 8 }, { from = "b", to = "far", pairs = 8 }"#;
+    let slow = r#"{ at_s = 0, kind = "link-slow", link = ["b", "far"], factor = 0.01, for_s = 80 }"#;
+    let links = |second| [(0, 1, 2), (1, 2, 400), (0, 2, 2), (1, 3, if second < 80 { 1 } else { 100 })];
+    let rekey = |pair, due_s| {
+        if pair < 4 || (pair > 8 && due_s < 80.0) { refused(pair, due_s) } else { served(pair, due_s) }
+    };
+    assert_eq!(shed_and_missed(run_on(traffic, slow, links, rekey)), (400 + 560, 0));
+}
+
+#[test]
+fn exactly_fair_shares_are_no_miss_where_they_fill_a_second_link() {
+    // `far` gets 6 keys, of which 2 are due to `a`. That leaves 3 of the 5 that `a` has for its traffic to `b`.
+    let traffic = r#"{ from = "a", to = "far", pairs = 2 }, { from = "b", to = "far", pairs = 10 },
+        { from = "a", to = "b", pairs = 4 }"#;
+    let run = |keys_of_a: u64| {
+        let links = |_| [(0, 1, keys_of_a - 1), (1, 2, 400), (0, 2, 1), (1, 3, 6)];
+        shed_and_missed(run_on(traffic, "", links, refusing(&[2, 3, 4, 5, 6, 7, 12], 0.0..100.0)))
+    };
+    assert_eq!([run(5), run(6)], [(700, 0), (600, 100)]);
+}
+
+#[test]
+fn a_lull_does_not_take_back_the_tenth_that_a_router_may_lose() {
+    // Against a demand of 80, each of two shortages lacks 2 keys a second. The router refuses 6.
+    let traffic = r#"{ from = "a", to = "far", pairs = 80 }"#;
+    let is_lull = |second| (60..70).contains(&second);
+    let keys = |second| if is_lull(second) { 81 } else { 78 };
+    let rekey = |pair, due_s| {
+        refusing(if is_lull(due_s as u32) { &[] } else { &[0, 1, 2, 3, 4, 5] }, 0.0..100.0)(pair, due_s)
+    };
+    assert_eq!(shed_and_missed(run_with(traffic, "", keys, rekey)), (540, 0));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use keybraid_model::{FaultKind, LinkFault, Scenario};
+use keybraid_plan::Prices;
 
 use crate::Outages;
 use crate::series::Series;
@@ -184,6 +185,15 @@ impl Takeover<'_> {
     /// The key that each pair of sites asked for by this moment, beyond its stock.
     pub fn demand(&self, by: usize) -> Vec<f64> {
         minus(&self.wanted(by), &self.covered)
+    }
+
+    /// The least multiple of demand that supply reached at these prices, and the moment up to `end` when it did.
+    pub fn tightest(&self, prices: &Prices, end: usize) -> Option<(f64, usize)> {
+        let multiples = (self.at + 1..=end).filter_map(|by| {
+            let cost = prices.cost(&self.demand(by));
+            (cost > 0.0).then(|| (prices.worth(&self.supply(by)) / cost, by))
+        });
+        multiples.min_by(|a, b| a.0.total_cmp(&b.0))
     }
 
     /// All that was asked for by this moment. Of the outranked, only what they got.

@@ -1,4 +1,4 @@
-//! How well each shortage was handled. None of this decides a verdict.
+//! How well each shortage was handled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use keybraid_plan::{Solver, water_level};
 
 use super::books::Books;
 use super::shortage::Shortage;
-use super::{CLASSES, Finding, Keyless, PairTally, Service};
+use super::{Finding, Keyless, PairTally, Service};
 use crate::report::{FairShare, ShortageReport};
 
 /// Shortages that overlap in time, which are reported as one.
@@ -73,8 +73,7 @@ impl Spell<'_> {
         let (available, asked, got) =
             (books.available(&measured), books.asked(&measured), books.got(&measured));
         let sites = &self.service.sites;
-        let members = |class| (0..sites.len()).filter(|&at| sites[at].grade.priority == class).collect();
-        let shares = solver.max_min(&available, &asked, &CLASSES.map(members));
+        let shares = self.service.fair_shares(books, solver, &measured);
         let site_shares = worst_first(
             (0..sites.len()).map(|at| self.share(at, None, [asked[at], shares.bits[at], got[at]])),
         );

@@ -3,13 +3,16 @@
 mod books;
 mod measures;
 mod shortage;
+mod starving;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hdrhistogram::Histogram;
 use keybraid_core::{LinkEnds, Priority, Refusal};
 use keybraid_model::{Network, Pair, Scenario};
+use keybraid_plan::{Shares, Solver};
 
 use crate::report::{Margin, Refused, RekeyCounts, ShortageReport, Waits};
 use crate::series::{self, Series};
@@ -179,7 +182,9 @@ impl Service {
             let mut solver = self.sites.solver(&scenario.network);
             let mut judge = Judge::new(&books, &mut solver, scenario.burst_s, &self.pairs, &mut self.keyless);
             let (margin, shortages) = (judge.margin(), judge.shed(&self.sites));
-            (margin, measures::reports(self, &scenario.network, &books, &mut solver, &shortages))
+            let reports = measures::reports(self, &scenario.network, &books, &mut solver, &shortages);
+            reports.iter().for_each(|report| starving::unshed(self, scenario, &books, &mut solver, report));
+            (margin, reports)
         });
         for Keyless { due_s, finding, .. } in &mut self.keyless {
             let second = &mut self.seconds.at(*due_s)[0];
@@ -193,6 +198,11 @@ impl Service {
             }
         }
         findings.unwrap_or_default()
+    }
+
+    /// Max-min shares of the key that links had in these steps, class by class.
+    fn fair_shares(&self, books: &Books, solver: &mut Solver, steps: &Range<usize>) -> Shares {
+        solver.max_min(&books.available(steps), &books.asked(steps), &by_class(&self.sites))
     }
 
     /// Once settled.
@@ -241,6 +251,11 @@ impl Service {
         // Where the bound is approximate, its upper end gives the lower share.
         1.0 / keybraid_plan::bound(generated, &served.collect::<Vec<_>>()).upper
     }
+}
+
+/// The places of each class's pairs of sites, the highest class first.
+fn by_class(sites: &SitePairs) -> [Vec<usize>; 3] {
+    CLASSES.map(|class| (0..sites.len()).filter(|&at| sites[at].grade.priority == class).collect())
 }
 
 /// Waits in microseconds, to three digits, and the longest exactly.

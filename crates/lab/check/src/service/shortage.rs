@@ -10,7 +10,7 @@ use keybraid_core::Priority;
 use keybraid_plan::{Prices, Solver};
 
 use super::books::{Books, Takeover};
-use super::{CLASSES, Finding, Keyless, PairTally};
+use super::{CLASSES, Finding, Keyless, PairTally, by_class};
 use crate::report::Margin;
 use crate::site_pairs::SitePairs;
 
@@ -20,8 +20,8 @@ const AFTERMATH_S: f64 = 5.0;
 const SLACK: f64 = 0.1;
 /// How closely the tightest moment is looked for.
 const GAP: f64 = 1e-3;
-/// Traffic that needs scarce links is cut to this much of what they can carry, which takes it out of
-/// the way of the next shortage.
+/// Traffic that scarce links hold back is cut to this much of its share, which takes it out of the way of the
+/// next shortage.
 const RELIEF: f64 = 0.98;
 /// Bounds the work on a network that is short almost everywhere.
 const MOST_SHORTAGES_AT_ONCE: usize = 200;
@@ -50,6 +50,7 @@ pub(super) struct Judge<'a> {
     /// Whose refusals are being judged, and for each pair of sites whether its class is lower.
     class: Priority,
     outranked: Vec<bool>,
+    classes: [Vec<usize>; 3],
 }
 
 impl<'a> Judge<'a> {
@@ -60,7 +61,16 @@ impl<'a> Judge<'a> {
         pairs: &'a [PairTally],
         rekeys: &'a mut [Keyless],
     ) -> Self {
-        Self { books, solver, burst_s, pairs, rekeys, class: Priority::Bulk, outranked: Vec::new() }
+        Self {
+            books,
+            solver,
+            burst_s,
+            pairs,
+            rekeys,
+            class: Priority::Bulk,
+            outranked: Vec::new(),
+            classes: Default::default(),
+        }
     }
 
     pub fn margin(&mut self) -> Option<Margin> {
@@ -74,6 +84,7 @@ impl<'a> Judge<'a> {
     ///
     /// Each class is judged apart: that a lower one went without proves no shortage for it.
     pub fn shed(&mut self, sites: &SitePairs) -> Vec<Shortage> {
+        self.classes = by_class(sites);
         let shortages = CLASSES.into_iter().flat_map(|class| {
             self.class = class;
             self.outranked = sites.iter().map(|stock| stock.grade.priority > class).collect();
@@ -130,29 +141,50 @@ impl<'a> Judge<'a> {
         open.find(|rekey| pairs[rekey.pair as usize].pair.grade.priority == class).map(|rekey| rekey.due_s)
     }
 
-    /// Finds the worst shortage, then the worst that remains once the traffic in that one is cut to fit,
-    /// and so on while any refusal is open. Each comes with whether it justified one.
+    /// Finds the worst shortage, then the worst that remains once the traffic in that one is cut to its fair
+    /// shares, and so on while any refusal is open. Each comes with whether it justified one.
+    ///
+    /// Cutting that traffic evenly would hide shortages: higher classes and small flows are rightly served
+    /// in full, and go on loading the other links of their paths.
     fn search(&mut self, steps: Range<usize>) -> Vec<(Shortage, bool)> {
         let outranked = self.outranked.clone();
         let takeover = self.takeover(steps.start, &outranked);
         let near_s = self.books.time_s(steps.start)..self.books.time_s(steps.end) + AFTERMATH_S;
         let (mut kept, mut found) = (vec![1.0; takeover.demand(steps.start).len()], Vec::new());
+        let mut fair = None;
         for _ in 0..MOST_SHORTAGES_AT_ONCE {
             if self.first_open(near_s.clone()).is_none() {
                 break;
             }
-            let Some((supply, _, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
+            let Some((_, by, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
             let mut start = steps.start;
-            while let Some(shortage) = self.next_shortage(&prices, start..steps.end) {
+            while let Some(shortage) = self.next_shortage(&takeover, &prices, start..steps.end) {
                 start = shortage.to;
                 let is_needed =
                     self.justify(&shortage, &takeover, Finding::Shed(self.class, steps.start as u32));
                 found.push((shortage, is_needed));
             }
-            let needy = kept.iter_mut().zip(&prices.demands).filter(|(_, cost)| **cost > 0.0);
-            needy.for_each(|(kept, _)| *kept *= RELIEF * supply);
+            let fair = fair.get_or_insert_with(|| self.fair_fractions(&takeover, by));
+            let needy: Vec<_> = (0..kept.len()).filter(|&at| prices.demands[at] > 0.0).collect();
+            let mut rest = prices;
+            for &at in needy.iter().filter(|&&at| fair[at] < 1.0 - GAP) {
+                let cut = (RELIEF * fair[at] / kept[at]).min(1.0);
+                (kept[at], rest.demands[at]) = (kept[at] * cut, rest.demands[at] * cut);
+            }
+            // The shares are for one moment, and may not fit another.
+            if let Some((supply, _)) = takeover.tightest(&rest, steps.end).filter(|(supply, _)| *supply < 1.0)
+            {
+                needy.iter().for_each(|&at| kept[at] *= RELIEF * supply);
+            }
         }
         found
+    }
+
+    /// The fraction of each demand up to this moment that is its fair share.
+    fn fair_fractions(&mut self, takeover: &Takeover, by: usize) -> Vec<f64> {
+        let demand = takeover.demand(by);
+        let shares = self.solver.max_min(&takeover.supply(by), &demand, &self.classes).bits;
+        shares.iter().zip(demand).map(|(share, bits)| if bits > 0.0 { share / bits } else { 1.0 }).collect()
     }
 
     /// The least multiple of demand that supply had reached at any moment up to `end`, if it is under
@@ -164,21 +196,14 @@ impl<'a> Judge<'a> {
         kept: &[f64],
         ceiling: f64,
     ) -> Option<(f64, usize, Prices)> {
-        let moments = takeover.at + 1..=end;
-        let of_kept = |amounts: &[f64]| {
-            amounts.iter().zip(kept).map(|(amount, kept)| amount * kept).collect::<Vec<_>>()
-        };
+        let of_kept = |amounts: &[f64]| times(amounts, kept);
         let weigh = |(_, prices): (_, Prices)| {
             let prices = Prices { demands: of_kept(&prices.demands), ..prices };
-            let multiples = moments.clone().filter_map(|by| {
-                let cost = prices.cost(&takeover.demand(by));
-                (cost > 0.0).then(|| (prices.worth(&takeover.supply(by)) / cost, by))
-            });
-            multiples.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(multiple, by)| (multiple, by, prices))
+            takeover.tightest(&prices, end).map(|(multiple, by)| (multiple, by, prices))
         };
         // The routes for one moment usually do for the next, so most moments take no solving.
         let mut best: Option<(f64, usize, Prices)> = None;
-        for by in moments.clone().rev() {
+        for by in (takeover.at + 1..=end).rev() {
             let least = best.as_ref().map_or(ceiling, |best| best.0);
             let found = self.solver.estimate(
                 &takeover.supply(by),
@@ -194,11 +219,12 @@ impl<'a> Judge<'a> {
         exact.and_then(weigh).filter(|found| found.0 < ceiling.min(least * (1.0 + GAP))).or(best)
     }
 
-    /// The first shortage that these prices prove, for a router that takes over as `steps` begin.
-    fn next_shortage(&self, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
-        let takeover = self.takeover(steps.start, &self.outranked);
-        let deficit =
+    /// The first shortage in `steps` that these prices prove, for a router that has refused no more than it had to.
+    fn next_shortage(&self, takeover: &Takeover, prices: &Prices, steps: Range<usize>) -> Option<Shortage> {
+        let lacked =
             |by: usize| prices.cost(&takeover.demand(by)) - (1.0 + 1e-9) * prices.worth(&takeover.supply(by));
+        let refused = lacked(steps.start).max(0.0);
+        let deficit = |by: usize| lacked(by) - refused;
         let (mut from, mut dry) = ((steps.start, deficit(steps.start)), steps.start);
         while let next = (dry < steps.end).then(|| deficit(dry + 1))?
             && next <= 0.0
@@ -227,6 +253,8 @@ impl<'a> Judge<'a> {
         // The step before holds the moment itself of a fault.
         let time_s = books.time_s(from) - books.step_s..books.time_s(to) + AFTERMATH_S;
         let mut lacking = deficit + SLACK * servable.max(0.0);
+        // Afterwards refusals may linger, but no faster than the shortage allowed them.
+        let mut lingering = lacking * (AFTERMATH_S / books.time_s(to - dry)).min(1.0);
         // A node may refuse before the key has run out, but gains nothing by saving more than will be lacking.
         let mut worth_saving = deficit;
         // Key that went to a lower class in this step, and could have served those refused in it.
@@ -247,7 +275,7 @@ impl<'a> Judge<'a> {
             }
             let is_open = rekey.finding == Finding::Open && pair.grade.priority == class;
             let is_explained = (step >= dry || draw(&mut worth_saving, cost))
-                && (!(from..to).contains(&step) || draw(&mut lacking, cost));
+                && (step < from || draw(if step < to { &mut lacking } else { &mut lingering }, cost));
             if is_open && !draw(&mut misgiven, cost) && is_explained {
                 (rekey.finding, is_needed) = (shed, true);
             }
@@ -259,6 +287,10 @@ impl<'a> Judge<'a> {
         let found = Keyless::due_within(self.rekeys, time_s);
         &mut self.rekeys[found]
     }
+}
+
+fn times(amounts: &[f64], factors: &[f64]) -> Vec<f64> {
+    amounts.iter().zip(factors).map(|(amount, factor)| amount * factor).collect()
 }
 
 /// Takes `cost` from an allowance, if any of it is left.
