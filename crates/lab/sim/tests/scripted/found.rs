@@ -1,6 +1,6 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, SECOND};
+use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
@@ -134,4 +134,25 @@ fn a_critical_pair_that_has_stopped_asking_does_not_go_on_draining_its_links() {
     net.wait(10 * SECOND);
     // It may still stock one request, of 4 kB over two links.
     assert!(net.pad_used_since(quiet_from) < 10_000);
+}
+
+/// With the first path held up at a silent relay, a shipment takes the second. That link has key only for thin lanes,
+/// and declines with no time passing. Requests of two modest sizes must not reset each other's count of declines.
+#[test]
+fn a_node_does_not_spin_on_its_own_links_declines() {
+    let mut net = Net::cold(&[(A, R1), (R1, R2), (A, R2)], Limits::default());
+    net.within(SECOND, |net| net.pool_bytes(A, R2) > 400);
+    net.break_link(A, R2, LinkFault::Cut);
+    net.wait(30 * SECOND);
+    let pair = |number, count| Pair::new(number, A, R2).with(|it| (it.count, it.key_bytes) = (count, 128));
+    net.rekey(&pair(0, 128));
+    net.wait(SECOND);
+    net.begin(Fault::Pause(R1));
+    let before = net.status(A).counters.shipments;
+    let modest = [pair(1, 8), pair(2, 24)];
+    for (pair, call) in modest.each_ref().map(|pair| (pair, net.begin_asking(pair))) {
+        assert_eq!(refusal(&net.finish_asking(pair, call).unwrap()), Some(Refusal::Shortage));
+    }
+    let shipments = net.status(A).counters.shipments - before;
+    assert!((6..200).contains(&shipments), "{shipments}");
 }

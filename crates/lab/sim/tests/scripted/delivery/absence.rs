@@ -1,6 +1,6 @@
 //! A node that lacks a key: when it may say so, and how soon it has it again.
 
-use keybraid_core::{CollectRequest, Denied, Refusal, SECOND, Side};
+use keybraid_core::{CollectRequest, Denied, Limits, MILLISECOND, Refusal, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
@@ -71,19 +71,21 @@ fn keys_that_a_slave_has_been_sent_come_back_last_unless_it_asks_again() {
     net.rekey_for(5 * SECOND, &one);
 }
 
-/// Links that have just come up hold too little for bulk beside normal traffic.
+/// Normal traffic takes all that the first link makes, so bulk gets nothing there.
 #[test]
 fn a_key_whose_reply_was_lost_soon_has_two_copies_again_although_nobody_asks_for_it() {
-    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    net.rekey_for(5 * SECOND, &pair);
+    let (mut net, pair) = (Net::warm_with(&[(A, R1), (R1, R2)], Limits::default()), Pair::new(0, A, R2));
+    let busy = Pair::new(1, A, R1).with(|request| request.count = 4);
     let unread = net.ask(&pair).unwrap();
     net.collect_with(&pair, &unread, Delivery::Unread);
-    net.wait(2 * SECOND);
-    net.restart(&[B], DiskFate::Empty);
-    let other = Pair::new(1, A, B);
+    for _ in 0..1000 {
+        _ = net.try_rekey(&busy);
+        net.wait(20 * MILLISECOND);
+    }
+    net.restart(&[R2], DiskFate::Empty);
     net.within(SECOND, |net| {
-        _ = net.try_rekey(&other);
-        net.disk_holds(B, unread.keys[0].1.expose())
+        _ = net.try_rekey(&busy);
+        net.disk_holds(R2, unread.keys[0].1.expose())
     });
 }
 
