@@ -30,6 +30,8 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
     yield "mismatch", [enc, with_key(dec, key[:-1] + bytes([key[-1] ^ 1]))]
     yield "lost", [enc, gone]
     yield "lost", [enc]
+    yield "withheld", [enc, gone, dec._replace(op="sweep")]
+    yield "mismatch", [enc, with_key(dec, key[::-1])._replace(op="sweep")]
     yield "stolen", [enc, dec._replace(op="steal"), dec]
     yield "delivered-twice", [enc, dec, again]
     yield "repeat-without-doubt", [enc, dec, marked]
@@ -152,6 +154,9 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
         "lost",
         replace(both, calls=[enc, gone._replace(end=now + 4)], faults=[restored]),
     )
+    swept = gone._replace(op="sweep", start=now + 4, end=now + 4)
+    later = restored._replace(copied=now - 1)
+    yield "lost", replace(both, calls=[enc, gone, swept], faults=[later])
     the_others = Fault("node-kill", ["a.standby", "b.standby"], now, now + 1)
     yield "lost", replace(paired, calls=[enc, gone], faults=[one_each, the_others])
     reset = enc._replace(status=BROKEN, machine="a.standby", superseded=True)

@@ -22,7 +22,8 @@ class Call(NamedTuple):
     """One request and its reply.
 
     `op` is `enc`, `dec`, `again` (the slave already has the key), `steal` (the wrong
-    pair asks) or `skip` (the pair was still busy a second after the rekey was due).
+    pair asks), `skip` (the pair was still busy a second after the rekey was due) or
+    `sweep` (the run is over, and the slave has given up).
     """
 
     pair: int

@@ -42,6 +42,7 @@ REQUESTS: dict[str, Any] = {
 }
 LONGEST_DELAY_S = 20.0
 COLLECT_AFTER_END_S = 30.0
+SWEEP_S = 120.0
 # Few enough that a process remakes all its connections well within the 2 s of grace.
 PAIRS_PER_PROCESS = 125
 STALL_S = 0.02
@@ -116,6 +117,7 @@ class Player:
             lambda app, machine: Application(self.identity(app), job.urls[machine])
         )
         self.answered_last: dict[str, str] = {}
+        self.lacking: dict[tuple[float, int], Rekey] = {}  # By due time and pair.
 
     def write(self, r: Rekey, op: str, token: str, one: Try, superseded: bool) -> Call:
         reply = one.reply
@@ -173,7 +175,10 @@ class Player:
     ) -> Call:
         caller, master = who or (r.pair.slave, r.pair.master)
         request = {"key_IDs": [{"key_ID": i} for i in r.ids]}
-        return await self.call(r, op, token, caller, f"{master}/dec_keys", request)
+        call = await self.call(r, op, token, caller, f"{master}/dec_keys", request)
+        if call.status == 200:
+            self.lacking.pop((r.due, r.pair.number), None)
+        return call
 
     async def insist(self, r: Rekey, op: str, token: str) -> None:
         """Asks until the node gives the key or a final answer."""
@@ -208,6 +213,7 @@ class Player:
             await self.enc(r)
         r.ids = [key_id for key_id, _ in reply.keys]
         if r.style != "abandoned":
+            self.lacking[r.due, r.pair.number] = r
             self.tasks.create_task(self.collect(r))
 
     async def collect(self, r: Rekey) -> None:
@@ -228,6 +234,20 @@ class Player:
             await self.later(r, "again", "")
         elif r.style == "retried":
             await self.dec(r, "again", r.token)
+
+    async def sweep(self) -> None:
+        """Asks gently for what slaves still lack, to tell a lost key from a withheld one.
+
+        The newest goes first, so that collecting it has every chance to harm the rest.
+        """
+        give_up = time.time() + SWEEP_S
+        while self.lacking and time.time() < give_up:
+            for key, r in sorted(self.lacking.items(), reverse=True):
+                if time.time() > give_up:
+                    return
+                if (await self.dec(r, "sweep", r.token)).status == 400:
+                    del self.lacking[key]
+            await asyncio.sleep(bool(self.lacking))
 
     async def play(self, pair: Pair) -> None:
         chance = random.Random(f"{self.job.seed} {pair.number}")
@@ -284,6 +304,8 @@ async def play_all(job: Job) -> None:
                 player.identity(pair.master), player.identity(pair.slave)
                 tasks.create_task(player.play(pair))
             tasks.create_task(note_stalls(job, name, lambda: None))
+        async with asyncio.TaskGroup() as player.tasks:
+            await player.sweep()
 
 
 async def watch_disk(job: Job) -> None:

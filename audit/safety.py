@@ -23,6 +23,7 @@ FINAL_REFUSALS = {
     "again": [400],
     "steal": [400, 401],
     "skip": [],
+    "sweep": [400],
 }
 MOVED_ON_AFTER_S = 60.0
 CHUNK = 8
@@ -142,10 +143,14 @@ def check_rekey(
         yield "issued-for-absent-node"
     if issued[-1].keys != issued[0].keys:
         yield "inexact-retry"
+    swept = [c for c in calls if c.op == "sweep" and c.status == 200]
+    calls = [c for c in calls if c.op != "sweep"]
     got = [c for c in calls if c.op in ("dec", "again") and c.status == 200]
-    if any(c.keys != issued[0].keys for c in got):
+    if any(c.keys != issued[0].keys for c in got + swept):
         yield "mismatch"
-    if not got and calls[0].style != "abandoned":
+    if swept:
+        yield "withheld"
+    elif not got and calls[0].style != "abandoned":
         with_disks = excuses.both_disks_lost(pair, issued[0], calls[-1].end)
         yield Excuse.BOTH_DISKS if with_disks else "lost"
     for first, second in pairwise(sorted(got, key=lambda call: call.end)):
