@@ -100,6 +100,7 @@ def arguments() -> argparse.Namespace:
         "run", help="start a cluster, break it, record and check"
     )
     probe = commands.add_parser("probe", help="try expiry, quotas, revocation and more")
+    probe.add_argument("--only", nargs="+", choices=probing.NAMES, default=[])
     network = commands.add_parser("network", help="print a network file for `bundle`")
     remote = commands.add_parser("record", help="record against a deployed cluster")
     check = commands.add_parser("check", help="check a record")
@@ -145,7 +146,7 @@ def read_plan(name: str) -> dict[str, Any]:
 def on_this_machine(args: argparse.Namespace, folder: Path) -> bool:
     if args.command == "probe":
         print(f"Networks in {folder}")
-        return asyncio.run(probing.run(args.keybraid, folder))
+        return asyncio.run(probing.run(args.keybraid, folder, args.only))
     cluster = Cluster(args.keybraid, folder)
     asyncio.run(run(read_plan(args.plan), cluster))
     files = {

@@ -59,6 +59,25 @@ async def finishing(rig: Rig, sabotaged: bool) -> Broken:
         yield "a key was kept after its slave had moved on"
 
 
+async def unread_replies(rig: Rig, sabotaged: bool) -> Broken:
+    """A slave that gave up on a slow node has not moved on, whatever was written to it."""
+    await rig.start()
+    issued = [await rig.key("alice", "bob") for _ in range(3)]
+    for rest, reply in zip((0, 1, MOVED_ON_AFTER_S + 1), issued, strict=True):
+        await asyncio.sleep(rest)
+        if sabotaged and rest:
+            await rig.dec("bob", "alice", reply)
+            continue
+        await rig.app("bob").warm()
+        rig.cluster.signal(["east"], signal.SIGSTOP)
+        await rig.dec("bob", "alice", reply, hang_up=True)
+        await asyncio.sleep(0.2)
+        rig.cluster.signal(["east"], signal.SIGCONT)
+    await asyncio.sleep(LAG_S)
+    if (await rig.dec("bob", "alice", issued[0])).keys != issued[0].keys:
+        yield "replies to closed connections finished a key that was never read"
+
+
 async def unfinished_limit(rig: Rig, sabotaged: bool) -> Broken:
     await rig.start(limits={"quota_keys": QUOTA + sabotaged})
     handed = []
@@ -153,6 +172,76 @@ async def priorities(rig: Rig, sabotaged: bool) -> Broken:
         yield f"normal keys did not come before bulk: {shares}"
     if other := set().union(*reasons) - {"shortage"}:
         yield f"a shortage was refused as {other}"
+
+
+async def overload(rig: Rig, sabotaged: bool) -> Broken:
+    """900 of the largest calls at once, for a slave at the same node. They use no link."""
+    classes, each = ["critical", "normal", "bulk"], 300
+    given = classes[::-1] if sabotaged else classes
+    await rig.start(
+        limits={"quota_keys": 128 * each},
+        priorities=dict(zip(classes, given, strict=True)),
+    )
+    waiting = [await rig.key("alice", "carol") for _ in range(20)]
+    for app in classes * each + ["carol"] * len(waiting):
+        await rig.app(app).warm()
+    issues = [rig.enc(app, "carol", number=128, size=8192) for app in classes * each]
+    collections = [rig.dec("carol", "alice", reply) for reply in waiting]
+    replies = await asyncio.gather(*issues, *collections)
+    issued, collected = replies[: len(issues)], replies[len(issues) :]
+    if other := {reply[:2] for reply in issued} - {(200, ""), (503, "overloaded")}:
+        yield f"a call past capacity got {other}"
+    critical, normal, bulk = (
+        sum(reply.status == 503 for reply in issued[n::3]) for n in range(3)
+    )
+    if not critical <= normal <= bulk > critical:
+        yield f"refusals were not by class: {critical}, {normal} and {bulk}"
+    if [reply.keys for reply in collected] != [reply.keys for reply in waiting]:
+        yield "a slave was refused its key"
+    await asyncio.sleep(LAG_S)
+    if (await rig.enc("bulk", "carol")).status != 200:
+        yield "refusals outlasted the load"
+
+
+async def rate_cap(rig: Rig, sabotaged: bool) -> Broken:
+    await rig.start()
+    await rig.key("alice", "bob")
+    await rig.command("admin", "cap", "alice", str(2560 * (1000 if sabotaged else 1)))
+    start = time.time()
+    replies = [await rig.enc("alice", "carol") for _ in range(100)]
+    served = sum(reply.status == 200 for reply in replies)
+    if not 10 <= served <= 11 + 10 * (time.time() - start):
+        yield f"a cap of ten keys a second let {served} through"
+    if other := {reply.note for reply in replies} - {"", "rate_limit"}:
+        yield f"a capped master was refused as {other}"
+    if (await rig.enc("carol", "alice")).status != 200:
+        yield "one master's cap stopped another"
+
+
+async def bulk_reserves(rig: Rig, sabotaged: bool) -> Broken:
+    """Of some 600 s of stored link key, bulk may take 94 s."""
+    await rig.start(kbps=4, priorities={"bulk": "normal" if sabotaged else "bulk"})
+    await rig.bank(600)
+    bulk, normal = await rig.drain("bulk", "bob"), await rig.drain("alice", "bob")
+    if not normal > 4 * bulk:
+        yield f"bulk took {bulk} bits of the reserves, and left {normal}"
+
+
+async def spent_link_key(rig: Rig, sabotaged: bool) -> Broken:
+    """Dry links carry nothing, even if the disks go back to when they were full."""
+    await rig.start(kbps=4)
+    await rig.bank(200)
+    machines = list(rig.cluster.nodes)
+    await asyncio.gather(*map(rig.cluster.copy_disk, machines))
+    first = await rig.drain("alice", "bob")
+    for disk in "kept", "old":
+        await rig.restart(machines, disk)
+        await asyncio.sleep(LAG_S)
+        if sabotaged or disk == "kept":
+            await rig.command("admin", "thaw")
+        again = await rig.drain("alice", "bob")
+        if not again < first / 10:
+            yield f"link key that carried {first} bits carried {again} more ({disk} disks)"
 
 
 async def revocation(rig: Rig, sabotaged: bool) -> Broken:
@@ -293,11 +382,16 @@ async def export(rig: Rig, sabotaged: bool) -> Broken:
 PROBES: list[Callable[[Rig, bool], Broken]] = [
     expiry,
     finishing,
+    unread_replies,
     unfinished_limit,
     quota,
     quota_in_all,
     flood,
     priorities,
+    overload,
+    rate_cap,
+    bulk_reserves,
+    spent_link_key,
     revocation,
     leaked_certificate,
     master_down,

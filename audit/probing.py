@@ -9,6 +9,7 @@ from audit.probes import PROBES, Broken
 from audit.rig import Rig
 
 Probe = Callable[[Rig, bool], Broken]
+NAMES = [probe.__name__ for probe in PROBES]
 
 
 async def findings(
@@ -23,10 +24,10 @@ async def findings(
         await asyncio.to_thread(cluster.stop)
 
 
-async def run(keybraid: Path, folder: Path) -> bool:
+async def run(keybraid: Path, folder: Path, names: list[str]) -> bool:
     """Returns whether every promise held, and every sabotage was noticed."""
     held = True
-    for probe in PROBES:
+    for probe in [p for p in PROBES if p.__name__ in names or not names]:
         broken, noticed = await asyncio.gather(
             *(
                 findings(probe, sabotaged, keybraid, folder)

@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 from functools import cache
+from itertools import product
 from typing import Any
 
 from audit import plan
@@ -11,6 +12,9 @@ from audit.client import Application, Reply, identity
 from audit.cluster import Cluster, urls
 
 READY_WITHIN_S = 15.0
+BANKING_S, DRY_S, DRAIN_S = 10.0, 4.0, 40.0
+TRICKLE = 0.1  # Of a link's nominal rate.
+ENDS, RELAYS = ["west", "east"], ["north", "south"]
 
 
 class Rig:
@@ -33,18 +37,17 @@ class Rig:
         standbys: bool = False,
     ) -> None:
         """`priorities` enrols more applications at west."""
-        ends, relays = ["west", "east"], ["north", "south"]
         nodes = [
             {
                 "name": node,
                 "at_km": [place, 0],
-                "standby": standbys and node in ends,
+                "standby": standbys and node in ENDS,
                 "apps": [app for app, home in self.homes.items() if home == node],
             }
-            for place, node in enumerate(ends + relays)
+            for place, node in enumerate(ENDS + RELAYS)
         ]
         links = [
-            {"ends": [a, b], "kbps": kbps, "swing": 0} for a in ends for b in relays
+            {"ends": [a, b], "kbps": kbps, "swing": 0} for a in ENDS for b in RELAYS
         ]
         (self.cluster.folder / "network.toml").write_text(plan.toml(nodes, links))
         await self.cluster.up()
@@ -114,6 +117,25 @@ class Rig:
             if (await self.dec("bob", "alice", reply)).status == 200:
                 events.add(("delivered", reply.keys[0][0]))
         return events
+
+    async def bank(self, seconds: float) -> None:
+        """Gives each link about so many seconds of key, and then next to none."""
+        # The two faults' factors multiply while both are in force.
+        rush = str(seconds / BANKING_S / TRICKLE), "--for", str(BANKING_S)
+        for link in product(ENDS, RELAYS):
+            for factor in [str(TRICKLE)], rush:
+                await self.command("fault", "link-slow", *link, "--factor", *factor)
+        await asyncio.sleep(BANKING_S + 2)
+
+    async def drain(self, master: str, slave: str) -> int:
+        """Takes keys until it has been refused for a while, or time is up. Returns their bits."""
+        bits, served, give_up = 0, time.time(), time.time() + DRAIN_S
+        while time.time() < min(served + DRY_S, give_up):
+            if (await self.enc(master, slave, number=4, size=2048)).status == 200:
+                bits, served = bits + 4 * 2048, time.time()
+            else:
+                await asyncio.sleep(0.1)
+        return bits
 
     async def trail(self) -> list[tuple[str, str, str, str]]:
         text = await self.command("audit", "query", "--json")
