@@ -47,6 +47,36 @@ fn nodes_that_all_have_standbys_survive_losing_every_second_machine() {
 }
 
 #[test]
+fn no_key_is_frozen_when_a_node_and_all_its_witnesses_change_machines_together() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    EVERY_NODE.into_iter().for_each(|node| net.world().add_standby(node));
+    net.rekey_for(3 * SECOND, &pair);
+    let is_frozen = |net: &Net| EVERY_NODE.into_iter().any(|node| net.status(node).frozen_bytes > 0);
+    EVERY_NODE.into_iter().for_each(|node| net.world().hand_over(node));
+    net.rekey_for(3 * SECOND, &pair);
+    assert!(!is_frozen(&net));
+    EVERY_NODE.into_iter().for_each(|node| _ = net.begin(power_cut(node, DiskFate::Kept).at(Which::Active)));
+    net.rekey_for(SECOND, &pair);
+    assert!(!is_frozen(&net));
+}
+
+#[test]
+fn a_standby_that_slept_through_a_restore_does_not_take_its_records_for_current() {
+    let (mut net, pair) = on_old_list();
+    let old_disk = net.back_up();
+    net.rekey_for(SECOND, &pair);
+    let asleep = net.begin(Fault::Pause(A).at(Which::Side(Side::Second)));
+    net.rekey_for(5 * SECOND, &pair);
+    let restored = EVERY_NODE.map(|node| net.begin(power_cut(node, old_disk).at(FIRST)));
+    net.end(asleep);
+    net.wait(SECOND);
+    restored.into_iter().for_each(|fault| net.end(fault));
+    net.wait(3 * SECOND);
+    assert_eq!(role(&mut net, A, Side::Second), Role::Active);
+    assert!(net.status(A).frozen_bytes > 0);
+}
+
+#[test]
 fn after_a_change_a_takeover_needs_only_the_new_voters() {
     let (mut net, pair) = on_old_list();
     net.world().reconfigure(A, |config| config.witnesses = NEW.into());

@@ -38,6 +38,8 @@ pub(super) struct Active {
     pub incarnation: Incarnation,
     /// It starts once both disks hold its records, or this machine is alone.
     pub node: Option<Node>,
+    /// See [`Waiting::is_heir`](super::waiting::Waiting::is_heir).
+    is_heir: bool,
     follower: Option<Follower>,
     /// The partner's life in the last session.
     partner_life: Option<u64>,
@@ -62,13 +64,14 @@ pub(super) struct Active {
 }
 
 impl Active {
-    pub fn new(parts: &mut Parts) -> Self {
+    pub fn new(parts: &mut Parts, is_heir: bool) -> Self {
         let incarnation = parts.new_incarnation();
         parts.life = parts.port.random();
         parts.replaced.begin(incarnation);
         Self {
             incarnation,
             node: None,
+            is_heir,
             follower: None,
             asked: Vec::new(),
             partner_life: None,
@@ -214,7 +217,7 @@ impl Active {
             && let Some(stored) = parts.disk.for_node(parts.port.has_partner())
         {
             let mut node = Node::new(parts.port.config.clone(), stored, (parts.entropy)(), parts.port.now)?;
-            node.inherit(std::mem::take(&mut parts.unissued));
+            node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
             parts
                 .calls
                 .unanswered(parts.port.time())

@@ -98,7 +98,7 @@ impl Machine {
         let mut waiting = Waiting::new(&mut parts, false);
         let state = if !parts.port.has_partner() && waiting.poll(&mut parts) {
             parts.take_stance(Stance::Alone);
-            let mut active = Active::new(&mut parts);
+            let mut active = Active::new(&mut parts, false);
             active.start_node(&mut parts)?;
             State::Active(active.into())
         } else {

@@ -44,9 +44,9 @@ impl Machine {
             State::Following(following) => following.poll(&mut self.parts),
             State::Active(active) => active.poll(&mut self.parts),
         };
-        match self.state {
+        match &self.state {
             _ if keeps_role => {}
-            State::Waiting(_) => self.go_alone(),
+            State::Waiting(waiting) => self.go_alone(waiting.is_heir && self.is_alone()),
             _ => self.step_down(),
         }
         keeps_role
@@ -74,20 +74,20 @@ impl Machine {
         }
     }
 
-    fn go_alone(&mut self) {
+    fn go_alone(&mut self, is_heir: bool) {
         self.parts.take_stance(Stance::Alone);
         self.takeovers += 1;
-        self.state = State::Active(Active::new(&mut self.parts).into());
+        self.state = State::Active(Active::new(&mut self.parts, is_heir).into());
     }
 
     pub(super) fn take_over_on_word(&mut self) {
         let parts = &mut self.parts;
         match &self.state {
-            State::Waiting(waiting) if !waiting.hears_partner(parts.port.time()) => self.go_alone(),
+            State::Waiting(waiting) if !waiting.hears_partner(parts.port.time()) => self.go_alone(false),
             // Its node's memory may be older than what the partner has done since.
             State::Active(active) if !active.is_serving(parts) => {
                 self.step_down();
-                self.go_alone();
+                self.go_alone(false);
             }
             _ => return,
         }
@@ -101,7 +101,9 @@ impl Machine {
             State::Waiting(_) => return,
             State::Following(following) => {
                 following.stop(parts);
-                Waiting::new(parts, following.has_caught_up())
+                let mut waiting = Waiting::new(parts, following.has_caught_up());
+                waiting.is_heir = following.has_caught_up() && following.is_ready;
+                waiting
             }
             State::Active(active) => {
                 active.stop(parts);
@@ -162,7 +164,8 @@ impl Machine {
                 if waiting.outranks(parts, &candidate) {
                     self.takeovers += u64::from(candidate.gives_way);
                     parts.has_all_entries &= candidate.has_all_entries || candidate.gives_way;
-                    self.state = State::Active(Active::new(parts).into());
+                    let hands_over = candidate.gives_way && candidate.position == parts.disk.position;
+                    self.state = State::Active(Active::new(parts, waiting.is_heir && hands_over).into());
                     self.on_partner_message(line, ToPartner::Waiting(candidate));
                 }
             }

@@ -17,6 +17,9 @@ pub(super) struct Waiting {
     claim_at: Micros,
     /// Its disk was in step when its partner was last active.
     was_in_step: bool,
+    /// It holds in memory the records of a run that had judged its disk. They are that run's last if the
+    /// voters agree that the partner has not been alone since, or the partner hands over from them.
+    pub is_heir: bool,
     gives_way_until: Micros,
     next_offer: Micros,
     partner_heard: Option<Micros>,
@@ -31,6 +34,7 @@ impl Waiting {
             session: parts.port.random(),
             claim_at: parts.port.time() + if was_in_step { 0 } else { parts.port.patience(PATIENCE) },
             was_in_step,
+            is_heir: false,
             gives_way_until: 0,
             next_offer: 0,
             partner_heard: None,

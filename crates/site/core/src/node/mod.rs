@@ -140,7 +140,8 @@ impl Node {
         (self.env.journal.into_batch(), unissued)
     }
 
-    pub(crate) fn inherit(&mut self, unissued: Unissued) {
+    pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {
+        self.witnesses.is_heir = is_heir;
         self.stocks.inherit(&mut self.env, unissued);
     }
 

@@ -30,6 +30,8 @@ const ROLLBACK_ALARM: Micros = 60 * SECOND;
 
 pub(crate) struct Witnesses {
     pub run: RunId,
+    /// Its records are the last run's, straight from memory, so witnesses need only not contradict them.
+    pub is_heir: bool,
     started: Micros,
     /// The note that this run started with.
     start_note: Note,
@@ -53,6 +55,7 @@ impl Witnesses {
     pub fn new(env: &mut Env) -> Self {
         Self {
             run: env.random(),
+            is_heir: false,
             started: env.now,
             start_note: Note::default(),
             judges: Some(env.config.witnesses.clone()),
@@ -149,8 +152,10 @@ impl Witnesses {
     pub fn judge(&mut self, env: &mut Env) -> Option<Ruling> {
         let witnesses = &env.config.witnesses;
         let have_answered = self.answers.all_answered(witnesses);
+        let half_answered = self.answers.half_answered(witnesses);
         let is_vouched = |judges: &mut Vec<NodeId>| {
-            self.answers.vouch_for(judges, list_hash(self.start_note.lineage, judges))
+            (self.is_heir && half_answered)
+                || self.answers.vouch_for(judges, list_hash(self.start_note.lineage, judges))
         };
         if let Some(count) = self.conflict.take() {
             (env.disk_may_be_old, self.judges) = (true, None);
@@ -167,7 +172,6 @@ impl Witnesses {
         if self.has_begun {
             return None;
         }
-        let half_answered = self.answers.half_answered(witnesses);
         let is_late = !self.answers.first.is_empty() && env.reached(self.started + GRACE);
         let begins = have_answered || (half_answered && is_late);
         if self.judges.is_some() && (begins || (is_late && self.answers.any_stamp())) {
