@@ -45,6 +45,24 @@ fn tidewater_loses_a_machine_at_every_site() {
 }
 
 #[test]
+fn takeovers_do_not_lengthen_paths() {
+    let mut scenario = small(Shape::Mesh);
+    scenario.network.add_standbys();
+    scenario.duration_s = 30.0;
+    let burnt = |scenario: &Scenario| {
+        let report = simulate(scenario, Settings::default(), |_| {}).unwrap().report;
+        report.link_bits.payload_in_keys.unwrap() as f64
+    };
+    let quiet = burnt(&scenario);
+    for node in scenario.network.node_ids().filter(|id| scenario.network.node(*id).standby) {
+        let kind = FaultKind::NodeKill { node, disk: Disk::Kept, machine: Target::Active };
+        scenario.faults.push(Fault { at_s: f64::from(node.0) / 2.0 + 1.0, for_s: Some(2.0), kind });
+    }
+    let ratio = burnt(&scenario) / quiet;
+    assert!(ratio < 1.01, "{ratio}");
+}
+
+#[test]
 fn every_shape_does_with_relays_or_else_arbiters() {
     for mut scenario in Shape::value_variants().iter().copied().map(small) {
         let nodes = &mut scenario.network.nodes;

@@ -171,6 +171,11 @@ pub enum LinkMessage {
     Gossip(Vec<LinkReport>, Vec<u32>),
     /// Asks for every report that the other end has.
     AskGossip,
+    /// What the follower has seen of the link, for a leader that has just started. Zeros if it knows no more.
+    Recall {
+        period_ms: u32,
+        usual_ms: u32,
+    },
 }
 
 /// Names a block: the device's keys, joined in this order. Its first [`DIGEST_BYTES`] hide the

@@ -36,6 +36,20 @@ impl Strain {
         }
     }
 
+    /// A change of role at either end is over too soon to make what came before it out of date.
+    pub fn on_unusable(&mut self, now: Micros) {
+        if self.reviewed_at.is_some_and(|at| now >= at + SECOND) {
+            *self = Self::default();
+        }
+    }
+
+    /// Starts from the other end's word. A link priced by one moment would draw or repel traffic for long.
+    pub fn recall(&mut self, tuning: &Tuning, usual_ms: u32) {
+        if self.reviewed_at.is_none() && usual_ms > 0 {
+            (self.usual, self.remembered_s) = ((usual_ms as f32 / 1000.0).ln(), tuning.memory_s);
+        }
+    }
+
     pub fn review(&mut self, limits: &Limits, link: Quote, now: Micros) {
         let (tuning, link) = (limits.tuning, Quote { terms: self.terms, ..link });
         let open = (link.level as f32 - link.kept_from(tuning, Priority::Normal)).max(0.0);

@@ -24,6 +24,8 @@ pub(super) struct Cadence {
     /// The longest recent wait for a burst that was worth it. `None` until the second burst, since this
     /// node saw only part of the wait for the first.
     period: Option<Micros>,
+    /// The other end's, which stands in until then.
+    pub recalled_period: Option<Micros>,
     /// The longest recent wait, whatever it brought.
     usual_gap: Micros,
 }
@@ -102,17 +104,21 @@ impl Cadence {
         let made_in = |time: Micros| {
             u32::try_from(time.saturating_mul(bytes_per_s.into()) / SECOND).unwrap_or(u32::MAX)
         };
-        let (since, period) = match self.last {
-            Some(last) => {
-                (last.at, self.period.unwrap_or_else(|| slowest().max(last.gap()).max(FIRST_PERIOD)))
+        let (since, period) = match (self.last, self.period()) {
+            (Some(last), known) => {
+                (last.at, known.unwrap_or_else(|| slowest().max(last.gap()).max(FIRST_PERIOD)))
             }
-            None => (self.silent_since, slowest()),
+            (None, known) => (self.silent_since, known.unwrap_or_else(slowest)),
         };
         // Before its first burst, it is on average half way to it.
         let until_next = (since + period).saturating_sub(now) / if self.last.is_some() { 1 } else { 2 };
         // A burst that is only late is still expected.
         let is_expected = now < since + 2 * period + LATENESS;
         Burst { bytes: made_in(period), bridge: made_in(until_next).max(is_expected.into()) }
+    }
+
+    pub fn period(&self) -> Option<Micros> {
+        self.period.or(self.recalled_period)
     }
 
     fn longest_likely_gap(&self) -> Micros {

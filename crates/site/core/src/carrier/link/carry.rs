@@ -35,7 +35,7 @@ impl Link {
         let burst = self.intake.cadence.burst(env.now, self.spec.bytes_per_s, || levels.longest_period());
         match level {
             Some(level) => self.strain.review(&env.config.limits, Quote { level, burst, ..last }, env.now),
-            None => self.strain = Default::default(),
+            None => self.strain.on_unusable(env.now),
         }
         Some(Reading { level, burst, terms: self.strain.terms })
     }

@@ -31,7 +31,7 @@ use crate::journal::{self, Record};
 use crate::policy::Strain;
 use crate::pool::{Pool, Ruling};
 use crate::wire::{Beat, ChannelId, Envelope, Hello, LinkMessage, LinkReport, Message, Offer, RelayMessage};
-use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, Micros, Secret};
+use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, MILLISECOND, Micros, Secret};
 
 /// A direction's working pool follows what it has sent over about this long.
 const SENDING_MEMORY_SECONDS: u64 = 5;
@@ -213,6 +213,11 @@ impl Link {
     }
 
     fn open_session(&mut self, now: Micros) {
+        if !self.leads() {
+            let period_ms = (self.intake.cadence.period().unwrap_or(0) / MILLISECOND) as u32;
+            let usual_ms = self.strain.terms.usual_ms;
+            self.channel.send(Message::Link(LinkMessage::Recall { period_ms, usual_ms }));
+        }
         self.pool.open_session(&mut self.channel);
         self.intake.open_session(now);
         self.outbound.restart(now);
@@ -228,6 +233,11 @@ impl Link {
                 return Some(Incoming::Gossip(reports));
             }
             Message::Link(LinkMessage::AskGossip) => self.briefing.is_complete = false,
+            Message::Link(LinkMessage::Recall { period_ms, usual_ms }) => {
+                self.intake.cadence.recalled_period =
+                    (period_ms > 0).then(|| Micros::from(period_ms) * MILLISECOND);
+                self.strain.recall(env.config.limits.tuning, usual_ms);
+            }
             Message::Link(LinkMessage::Offer(offer)) if !self.leads() => {
                 self.intake.on_offer(offer, Kind::Pad)
             }
