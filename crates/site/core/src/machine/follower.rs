@@ -16,6 +16,8 @@ const BEAT_EVERY: Micros = 45 * MILLISECOND;
 const ASK_AFTER: Micros = 200 * MILLISECOND;
 /// So many replies are worth a confirmation, however busy the machine is.
 const FULL_BATCH: usize = 16;
+/// While one confirmation is on its way, later replies gather for the next, for up to this long.
+const GATHER_FOR: Micros = MILLISECOND;
 /// A copy goes in parts of this size, one at a time, so that replies do not wait behind it.
 const COPY_PART_BYTES: usize = 128 << 10;
 const MESSAGE_BYTES: usize = MAX_MESSAGE_BYTES / 4;
@@ -156,6 +158,7 @@ impl Follower {
             _ if self.is_urgent => 0,
             0 => BEAT_EVERY,
             FULL_BATCH.. => 0,
+            _ if self.confirmed < self.answer_owed => port.lateness.spacing().max(GATHER_FOR),
             _ => port.lateness.spacing(),
         };
         if port.reached(self.sent_at + pause) {
