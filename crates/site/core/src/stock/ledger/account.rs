@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use super::HeldKey;
-use crate::KeyId;
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
+use crate::{KeyId, Micros};
 
 #[derive(Default)]
 pub(crate) struct Account {
-    /// The unfinished keys, by their [untagged](KeyId::untagged) IDs.
-    pub(super) entries: BTreeMap<KeyId, HeldKey>,
+    /// The unfinished keys, by their [untagged](KeyId::untagged) IDs. They come in order, which leaves the tree half
+    /// empty, and go from the front, which shifts the rest. Boxed, neither costs much.
+    pub(super) entries: BTreeMap<KeyId, Box<HeldKey>>,
     /// Every key up to this one has been entered, so one that is not here now is finished.
     pub complete_to: KeyId,
     stored_complete_to: KeyId,
@@ -19,6 +20,10 @@ pub(crate) struct Account {
     pub(super) before_return: KeyId,
     /// How many of the keys this node has issued, or may have.
     pub issued: usize,
+    /// How many of those have not been handed over.
+    pub(super) uncollected: usize,
+    /// No key expires before this.
+    pub(super) first_expiry: Micros,
     /// How many of the keys this node has lost.
     pub missing: usize,
     /// Both nodes' ledgers have been compared since this one started.
@@ -39,16 +44,19 @@ impl Account {
 
     pub(super) fn insert(&mut self, untagged: KeyId, entry: HeldKey, is_source: bool) {
         self.complete_to = self.complete_to.max(untagged);
+        self.first_expiry = self.first_expiry.min(entry.expires);
         self.issued += usize::from(is_source && entry.may_be_issued());
+        self.uncollected += usize::from(is_source && entry.is_uncollected());
         self.missing += usize::from(entry.stored.key.is_none());
-        self.entries.insert(untagged, entry);
+        self.entries.insert(untagged, entry.into());
     }
 
     pub(super) fn remove(&mut self, untagged: KeyId, is_source: bool) -> Option<HeldKey> {
         let entry = self.entries.remove(&untagged)?;
         self.issued -= usize::from(is_source && entry.may_be_issued());
+        self.uncollected -= usize::from(is_source && entry.is_uncollected());
         self.missing -= usize::from(entry.stored.key.is_none());
-        Some(entry)
+        Some(*entry)
     }
 
     pub fn load_watermark(&mut self, untagged: KeyId) {

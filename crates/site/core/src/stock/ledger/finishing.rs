@@ -102,7 +102,11 @@ impl Ledger {
 
     /// The slave has been sent this key, by either node.
     pub fn on_collected(&mut self, stock: StockId, untagged: KeyId) {
-        self.get_mut(stock, untagged).into_iter().for_each(|held| held.stored.is_handed_over = true);
+        let Some(account) = self.accounts.get_mut(&stock) else { return };
+        let Some(held) = account.entries.get_mut(&untagged) else { return };
+        // Only a source counts keys as issued.
+        account.uncollected -= usize::from(account.issued > 0 && held.is_uncollected());
+        held.stored.is_handed_over = true;
         self.leave_quota(stock, untagged);
     }
 

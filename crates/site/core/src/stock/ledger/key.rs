@@ -127,4 +127,8 @@ impl HeldKey {
     pub(super) fn may_be_issued(&self) -> bool {
         self.state != State::Fresh || self.stored.issued.is_some()
     }
+
+    pub(super) fn is_uncollected(&self) -> bool {
+        self.may_be_issued() && !self.stored.is_handed_over
+    }
 }

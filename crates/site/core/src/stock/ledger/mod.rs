@@ -34,7 +34,7 @@ use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
 /// operator chooses names.
-type ByName<Name, Value> = std::collections::HashMap<Name, Value, foldhash::fast::FixedState>;
+pub(super) type ByName<Name, Value> = std::collections::HashMap<Name, Value, foldhash::fast::FixedState>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
@@ -64,11 +64,11 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn get(&self, stock: StockId, untagged: KeyId) -> Option<&HeldKey> {
-        self.accounts.get(&stock)?.entries.get(&untagged)
+        self.accounts.get(&stock)?.entries.get(&untagged).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, stock: StockId, untagged: KeyId) -> Option<&mut HeldKey> {
-        self.accounts.get_mut(&stock)?.entries.get_mut(&untagged)
+        self.accounts.get_mut(&stock)?.entries.get_mut(&untagged).map(Box::as_mut)
     }
 
     /// Whether a peer may enter this key in `stock`.
@@ -89,9 +89,7 @@ impl Ledger {
     }
 
     pub fn uncollected(&self) -> u64 {
-        let issuing = self.accounts.values().filter(|account| account.issued > 0);
-        let keys = issuing.flat_map(|account| account.entries.values());
-        keys.filter(|held| held.may_be_issued() && !held.stored.is_handed_over).count() as u64
+        self.accounts.values().map(|account| account.uncollected as u64).sum()
     }
 
     /// Whether this node knows of every key of the stock that its source does.
@@ -118,9 +116,15 @@ impl Ledger {
     /// Names every key that an earlier run could have given out and lost the entry for. A key is durable
     /// before it is given out, and is erased no sooner than its entry is durable, so it is still here.
     pub fn record_doubt(&self, env: &mut Env) {
-        for (&id, HeldKey { stored, .. }) in self.accounts.values().flat_map(|account| &account.entries) {
-            let nobody = Issued { id, master: "".into(), slave: "".into(), retry: None };
-            nobody.audit(env, AuditEvent::InDoubt, &stored.key.clone().unwrap_or_default(), &stored.paths);
+        for (&id, held) in self.accounts.values().flat_map(|account| &account.entries) {
+            let (nobody, stored) =
+                (Issued { id, master: "".into(), slave: "".into(), retry: None }, &held.stored);
+            nobody.audit(
+                env,
+                AuditEvent::InDoubt,
+                stored.key.as_ref().unwrap_or(&Secret::default()),
+                &stored.paths,
+            );
         }
         env.journal.hurry();
     }
@@ -208,6 +212,8 @@ impl Ledger {
         account.issued += 1;
         entry.stored.issued = Some(issued);
         entry.expires = expiry(env);
+        account.uncollected += usize::from(entry.is_uncollected());
+        account.first_expiry = account.first_expiry.min(entry.expires);
         if retry.is_some() {
             self.store_alone(env, stock, untagged);
         }
@@ -242,7 +248,13 @@ impl Ledger {
     /// Erases the keys that this node has issued to an application, or for it.
     pub fn withdraw(&mut self, env: &mut Env, application: &str) {
         let is_theirs = |issued: &Issued| *issued.master == *application || *issued.slave == *application;
-        self.expire_where(env, |held| held.stored.issued.as_ref().is_some_and(is_theirs));
+        for account in self.accounts.values_mut() {
+            let keys = account.entries.values_mut();
+            for held in keys.filter(|held| held.stored.issued.as_ref().is_some_and(is_theirs)) {
+                (held.expires, account.first_expiry) = (0, 0);
+            }
+        }
+        self.expire(env);
     }
 
     pub fn tick(&mut self, env: &mut Env) {
@@ -255,21 +267,23 @@ impl Ledger {
     }
 
     pub fn expire(&mut self, env: &mut Env) {
-        let now = env.now;
-        self.expire_where(env, |held| now >= held.expires);
-        self.unconfirmed.forget_idle_pairs();
-        self.pairs.expire(env);
-    }
-
-    fn expire_where(&mut self, env: &mut Env, is_due: impl Fn(&HeldKey) -> bool) {
         let mut expired = Vec::new();
-        for (stock, account) in &self.accounts {
-            let due = account.entries.iter().filter(|(_, held)| is_due(held));
-            expired.extend(due.map(|(untagged, _)| (*stock, *untagged)));
+        for (stock, account) in
+            self.accounts.iter_mut().filter(|(_, account)| env.now >= account.first_expiry)
+        {
+            account.first_expiry = Micros::MAX;
+            for (untagged, held) in &account.entries {
+                match env.now >= held.expires {
+                    true => expired.push((*stock, *untagged)),
+                    false => account.first_expiry = account.first_expiry.min(held.expires),
+                }
+            }
         }
         for (stock, untagged) in expired {
             self.finish(env, stock, untagged, Ending::Expired);
         }
+        self.unconfirmed.forget_idle_pairs();
+        self.pairs.expire(env);
     }
 
     fn insert(&mut self, env: &Env, stock: StockId, untagged: KeyId, entry: HeldKey) {

@@ -82,9 +82,8 @@ impl Ledger {
         for (stock, page) in self.pages.changed.drain(..) {
             let [first, last] = [0, PAGE_KEYS - 1].map(|place| id_at(stock, page * PAGE_KEYS + place));
             let (mut lines, mut origin) = (Vec::new(), None);
-            for (id, HeldKey { stored, has_own_record, .. }) in
-                self.accounts[&stock].entries.range(first..=last)
-            {
+            for (id, held) in self.accounts[&stock].entries.range(first..=last) {
+                let HeldKey { stored, has_own_record, .. } = &**held;
                 let Some(key) = stored.key.as_ref().filter(|_| !has_own_record) else { continue };
                 let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
                 lines.push(Line {

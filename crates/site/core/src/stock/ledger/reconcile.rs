@@ -49,7 +49,7 @@ impl Ledger {
         // A source that has restarted counts these against their quotas again.
         let collected = account.entries.iter().filter(|(_, held)| held.stored.is_handed_over);
         account.collected = collected.map(|(untagged, _)| *untagged).collect();
-        let entries: Vec<_> = account.entries.iter().collect();
+        let entries: Vec<_> = account.entries.iter().map(|(untagged, held)| (untagged, &**held)).collect();
         let part = |entries: &[(&KeyId, &HeldKey)]| {
             let (mut held, mut missing) = (Vec::new(), Vec::new());
             for (untagged, entry) in entries {

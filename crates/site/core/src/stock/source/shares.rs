@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use crate::decay::Fading;
+use crate::stock::ledger::ByName;
 use crate::{AppName, IssueRequest, MILLISECOND, Micros};
 
 type Bytes = Fading<10>;
@@ -31,7 +32,7 @@ struct Pair {
 
 #[derive(Default)]
 pub(super) struct Shares {
-    pairs: BTreeMap<(AppName, AppName), Pair>,
+    pairs: ByName<(AppName, AppName), Pair>,
     /// Idle pairs are forgotten whenever there are more pairs than this.
     room: usize,
     served_by_tier: BTreeMap<u32, Bytes>,
