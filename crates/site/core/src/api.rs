@@ -25,8 +25,8 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
-/// An application's SAE ID.
-pub type AppName = Arc<str>;
+/// An application's SAE ID. Most are short enough to be held in place, so that threads share no count for them.
+pub type AppName = smol_str::SmolStr;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -5,7 +5,8 @@
 //! above it. Keys stay where they are, until the slave asks its new home for them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+
+use smol_str::SmolStr;
 
 use crate::NodeId;
 use crate::planted::{self, Bug};
@@ -41,12 +42,12 @@ impl History {
 /// Only the applications that have ever changed node.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Moves {
-    histories: BTreeMap<Arc<str>, History>,
+    histories: BTreeMap<SmolStr, History>,
     count: u64,
 }
 
-impl FromIterator<(Arc<str>, History)> for Moves {
-    fn from_iter<Histories: IntoIterator<Item = (Arc<str>, History)>>(histories: Histories) -> Self {
+impl FromIterator<(SmolStr, History)> for Moves {
+    fn from_iter<Histories: IntoIterator<Item = (SmolStr, History)>>(histories: Histories) -> Self {
         let histories: BTreeMap<_, _> =
             histories.into_iter().filter(|(_, history)| !history.earlier.is_empty()).collect();
         Self { count: histories.values().map(|history| history.earlier.len() as u64).sum(), histories }
@@ -93,7 +94,7 @@ impl Moves {
         })
     }
 
-    fn at(&self, node: NodeId) -> impl Iterator<Item = (&Arc<str>, &History)> {
+    fn at(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, &History)> {
         self.histories.iter().filter(move |(_, history)| history.home == node)
     }
 }

@@ -1,8 +1,9 @@
 //! Which CA each caller last came by, so that an operator can see whom a change of CAs would cut off.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
+use keybraid_core::AppName;
 use keybraid_https::Server;
 use keybraid_tls::{Identity, Role};
 
@@ -11,7 +12,7 @@ use crate::config::Loaded;
 
 /// Since the node started. It holds only those that were let in, so the directory bounds it.
 #[derive(Default)]
-pub struct Callers(Mutex<HashMap<(Role, Arc<str>), CallerRecord>>);
+pub struct Callers(Mutex<HashMap<(Role, AppName), CallerRecord>>);
 
 impl Callers {
     /// For each new connection.
@@ -38,7 +39,7 @@ impl Callers {
 fn record(caller: &Identity, config: &Loaded, is_connected: bool) -> Option<CallerRecord> {
     let name = match caller.role {
         Role::Application => config.admit_application(caller).ok()?,
-        _ => config.admit_reader(caller).ok().map(|()| caller.name.clone())?,
+        _ => config.admit_reader(caller).ok().map(|()| AppName::new(&caller.name))?,
     };
     Some(CallerRecord {
         role: caller.role,

@@ -38,14 +38,13 @@ impl Api {
         if let shed @ 1.. = self.keys.shed() {
             *report.status.counters.refusals.entry(Refusal::Overloaded).or_default() += shed;
         }
-        let (issued_bytes, refused) = (self.keys.issued_bytes(), self.keys.refused_pairs());
+        let refused = self.keys.refused_pairs();
         let config = self.config();
         let mentioned = refused.groups.iter().flat_map(|group| group.nodes);
         report.names.extend(mentioned.map(|node| (node, config.name(node).into())));
         Ok(StatusReport {
             api_connections: self.server.connections(),
             expiring,
-            issued_bytes,
             refused,
             has_new_disk: self.has_new_disk,
             ..report

@@ -326,7 +326,7 @@ impl Loaded {
     /// the one alternative name that is.
     pub fn admit_application(&self, identity: &Identity) -> Result<AppName> {
         self.admit(identity, Role::Application)?;
-        let enrolled = |name: &AppName| Some((name.clone(), self.directory.find(name)?));
+        let enrolled = |name: &Arc<str>| Some((AppName::new(name), self.directory.find(name)?));
         let mut alternatives = identity.alternative_names.iter().filter_map(enrolled);
         let found = enrolled(&identity.name).or_else(|| {
             alternatives.next().filter(|(first, _)| alternatives.all(|(other, _)| other == *first))

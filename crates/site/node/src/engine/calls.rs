@@ -1,11 +1,10 @@
 //! The requests for keys that the core has yet to answer. It answers each by its deadline, whatever the disk does.
 
-use std::collections::BTreeMap;
-
+use hashbrown::HashMap;
 use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, Served};
 use tokio::sync::oneshot;
 
-use super::handle::{Answer, EngineHandle, KeyRequest};
+use super::handle::{Answer, EngineHandle, Event, KeyRequest};
 use super::receipt::Receipt;
 use crate::admin_api::WaitHistogram;
 
@@ -19,10 +18,11 @@ struct Waiting {
 
 #[derive(Default)]
 pub struct Calls {
-    waiting: BTreeMap<RequestId, Waiting>,
+    waiting: HashMap<RequestId, Waiting>,
     started: u64,
     /// Refusals that the core does not know of.
     pub overloaded: u64,
+    pub issued_bytes: u64,
     pub enc_waits: WaitHistogram,
     pub dec_waits: WaitHistogram,
 }
@@ -62,8 +62,11 @@ impl Calls {
         let answer = reply.map(|served| {
             let waits = if collects { &mut self.dec_waits } else { &mut self.enc_waits };
             waits.record((now - since) as f64 / 1000.0);
-            let engine = engine.clone();
-            let receipt = Receipt::new(&served, collects, move |input| engine.input(input));
+            if !collects {
+                self.issued_bytes += served.keys.iter().map(|(_, key)| key.len() as u64).sum::<u64>();
+            }
+            let events = engine.events.clone();
+            let receipt = Receipt::new(&served, collects, move |input| _ = events.send(Event::Input(input)));
             (served, Some(receipt))
         });
         // If the caller has gone, dropping the receipt says so.
@@ -80,7 +83,6 @@ mod tests {
     use keybraid_core::{CollectRequest, Progress};
     use tokio::sync::mpsc;
 
-    use super::super::handle::Event;
     use super::*;
 
     fn collect(calls: &mut Calls, now: Micros) -> (Option<Input>, oneshot::Receiver<Answer>) {

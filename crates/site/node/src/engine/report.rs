@@ -43,7 +43,7 @@ impl Engine {
             enc_waits: self.calls.enc_waits.clone(),
             dec_waits: self.calls.dec_waits.clone(),
             api_connections: 0,
-            issued_bytes: 0,
+            issued_bytes: self.calls.issued_bytes,
             refused: Default::default(),
             has_applications: config.directory.has_applications_here,
             has_new_disk: false,

@@ -32,7 +32,6 @@ pub struct KeyService {
     audit: AuditReader,
     refused: Refused,
     shut_out: ShutOutCallers,
-    issued_bytes: AtomicU64,
     shed: AtomicU64,
 }
 
@@ -44,13 +43,8 @@ impl KeyService {
             audit,
             refused: Refused::default(),
             shut_out: ShutOutCallers::default(),
-            issued_bytes: 0.into(),
             shed: 0.into(),
         }
-    }
-
-    pub fn issued_bytes(&self) -> u64 {
-        self.issued_bytes.load(Ordering::Relaxed)
     }
 
     /// How many calls were refused as `overloaded` before the engine saw them.
@@ -72,7 +66,7 @@ impl KeyService {
             self.audit.refused(Caller::Known(identity.to_string()), &cause);
             let mut names = [&identity.name].into_iter().chain(&identity.alternative_names);
             if let Some(name) = names.find(|name| config.directory.find(name).is_some()) {
-                self.shut_out.note(Instant::now(), name.clone(), cause.to_string());
+                self.shut_out.note(Instant::now(), AppName::new(name), cause.to_string());
             }
             Rejection::Forbidden(cause.to_string())
         })
@@ -192,10 +186,6 @@ impl KeyService {
             return Err(Rejection::Forbidden(
                 "the key took one path, which this reply cannot say: enrol the caller with accept_single_path, or with refuse_single_path so that it is issued no such key".into(),
             ));
-        }
-        if !is_slave {
-            let bytes = served.keys.iter().map(|(_, key)| key.len() as u64).sum();
-            self.issued_bytes.fetch_add(bytes, Ordering::Relaxed);
         }
         Ok((Answer::Keys(served), receipt))
     }
