@@ -16,7 +16,7 @@ const AT_10_S: Exchange = Exchange {
     is_unconfirmed: false,
     has_token: false,
     collected_s: None,
-    was_always_stored: false,
+    went_with_disks: true,
 };
 
 fn crash(node: NodeId, at_s: f64, loses_from_s: f64) -> Crash {
@@ -48,7 +48,7 @@ fn two_lost_disks_excuse_nothing_across_a_calm_or_for_a_key_that_stayed_on_a_dis
     safety.outages.crashes = vec![unbounded(MASTER, 11.0), unbounded(SLAVE, 25.0)];
     safety.turned_away(30.0, &AT_10_S, Denied::NotFound);
     assert_eq!(safety.excuses, [(Excuse::LostWithBothDisks, 1)].into());
-    assert_eq!(safety.excuse(30.0, &Exchange { was_always_stored: true, ..AT_10_S }), None);
+    assert_eq!(safety.excuse(30.0, &Exchange { went_with_disks: false, ..AT_10_S }), None);
     safety.outages.calms = vec![22.0];
     assert_eq!(safety.excuse(30.0, &AT_10_S), None);
 }

@@ -34,8 +34,8 @@ pub struct Exchange {
     pub is_unconfirmed: bool,
     /// Its call had an `Idempotency-Key`, so the keys stay stored, and only memory says that they were read.
     pub has_token: bool,
-    /// The driver has seen the keys on a disk of one of these nodes, each time that either started.
-    pub was_always_stored: bool,
+    /// For all that the driver has seen, one of the keys went with lost disks, and no node erased it.
+    pub went_with_disks: bool,
 }
 
 /// One key in a reply to a slave.
@@ -194,7 +194,7 @@ impl Safety {
     /// Why these acknowledged keys may never be collected.
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
         let &Exchange { pair, id, ends, asked_s, acknowledged_s, unread, .. } = exchange;
-        if !exchange.was_always_stored && self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
+        if exchange.went_with_disks && self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
         } else if now_s - asked_s >= self.limits.key_lifetime_s as f64 {
             Some(Excuse::Expired)
@@ -255,7 +255,7 @@ impl Safety {
             collected_s: None,
             is_unconfirmed: false,
             has_token: false,
-            was_always_stored: false,
+            went_with_disks: true,
         };
         let held_up = self.outages.holds_up_key(ends, at_s, end_s).then_some(Excuse::HeldUp);
         self.excuse(end_s, &exchange).or(held_up)

@@ -19,8 +19,10 @@ pub enum Excuse {
     MachinesParted,
     /// A retry got new keys, since the master's node has restarted.
     RetryAfterRestart,
-    /// A key was served again or left on a disk, since its node lost the record of its collection.
+    /// A key was served again, as a marked repeat, since its node lost the record of its collection.
     CollectionUndone,
+    /// A collected key is left with both of its nodes, since neither has that record.
+    ForgottenByBoth,
     /// A key was left on a disk, since the one message that told of its collection at a new home may be lost.
     Stranded,
     /// A wrong "not found", new keys for a retry or an unmarked repeat, while two copies of a machine ran.

@@ -30,6 +30,8 @@ const MAX_ISSUE_ATTEMPTS: u32 = 4;
 
 pub(super) struct Clients {
     pub orders: Vec<Order>,
+    /// The orders that have keys, until they are closed.
+    watched: Vec<usize>,
     pub keys: u64,
     pub pairs: Vec<Habits>,
     pub progress: Vec<Progress>,
@@ -90,6 +92,7 @@ impl Clients {
         Self {
             progress: vec![Progress::default(); trial.pairs.len()],
             orders: Vec::new(),
+            watched: Vec::new(),
             keys: 0,
             pairs: trial.pairs.clone(),
             timers,
@@ -159,10 +162,10 @@ impl Clients {
         })
     }
 
-    /// `node` has started, perhaps from a disk that lacks some keys.
-    pub fn look_at_disks(&mut self, node: NodeId, world: &World) {
-        let is_there = |order: &&mut Order| order.ends.is_some_and(|ends| [ends.0, ends.1].contains(&node));
-        self.orders.iter_mut().filter(is_there).for_each(|order| order.look_at_disks(world));
+    /// `struck` has stopped or started, perhaps with a disk that lacks some keys.
+    pub fn look_at_disks(&mut self, world: &World, struck: Option<NodeId>) {
+        self.watched.retain(|index| !self.orders[*index].closed);
+        self.watched.iter().for_each(|index| self.orders[*index].look_at_disks(world, struck));
     }
 
     /// A reply as the node wrote it, whether or not the application reads it.
@@ -237,7 +240,7 @@ impl Clients {
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
                 lab.safety.turned_away(seconds(now), &order.exchange(), denied);
                 lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
-                self.orders[call.order].close();
+                self.orders[call.order].closed = true;
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
             (Step::Collect, None) if call.delivery == Delivery::Unread => {
@@ -343,14 +346,14 @@ impl Clients {
         lab.safety.overtaken(pair, had, |safety| {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });
-        if !is_retry && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys) {
+        let mut ids: Vec<_> = served.keys.iter().map(|(id, _)| *id).collect();
+        if !is_retry && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &ids) {
             let detail =
                 format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
             lab.fail(ViolationKind::NotDurable, detail);
         }
         coverage.add_if(request.grade.shielded, Reached::ServedShielded);
         coverage.add_if(request.slave_node == node, Reached::ServedWithinOneNode);
-        let mut ids: Vec<_> = served.keys.iter().map(|(id, _)| *id).collect();
         if let Some(first) = order.ids.first() {
             if ids.contains(first) {
                 return coverage.add(Reached::RetryGotSameKeys);
@@ -365,17 +368,16 @@ impl Clients {
             index = self.orders.len() - 1;
         }
         self.keys += ids.len() as u64;
-        let order = &mut self.orders[index];
-        (order.acknowledged_at, order.ids, order.keys) = (now, ids.clone(), served.keys.clone().into());
-        order.look_at_disks(&lab.world);
+        self.orders[index].acknowledged_at = now;
 
         let dawdle = if now < self.healed_at { dawdle } else { 0 };
         if ids.len() > 1 && self.rng.random_ratio(1, 4) {
             let rest = ids.split_off(self.rng.random_range(1..ids.len()));
-            self.orders.push(Order { ids: rest, ..self.orders[index].clone() });
+            self.orders.push(self.orders[index].clone());
+            self.watch(self.orders.len() - 1, rest, &lab.world);
             self.later(now, dawdle, Step::Collect, self.orders.len() - 1);
         }
-        self.orders[index].ids = ids;
+        self.watch(index, ids, &lab.world);
         self.later(now, dawdle, Step::Collect, index);
         if self.rng.random_ratio(1, 8) {
             self.later(now, dawdle / 2, Step::Pry, index);
@@ -383,6 +385,12 @@ impl Clients {
         if self.orders[index].token.is_some() && self.rng.random_ratio(1, 4) {
             self.later(now, SECOND, Step::Issue, index);
         }
+    }
+
+    fn watch(&mut self, index: usize, ids: Vec<KeyId>, world: &World) {
+        self.orders[index].ids = ids;
+        self.orders[index].look_at_disks(world, None);
+        self.watched.push(index);
     }
 
     fn collected(&mut self, call: Call, served: &Served, lab: &mut Lab, coverage: &mut Coverage) {
@@ -415,7 +423,7 @@ impl Clients {
         progress.rekeys_since_healed += u32::from(order.asked_at >= self.healed_at.max(progress.since));
         (order.collected_at, order.collected_from) = (Some(call.made_at), Some(call.node));
         order.received_at = Some(now);
-        order.close();
+        order.closed = true;
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());
         if self.rng.random_ratio(1, 4) {
             let within = pick(&mut self.rng, &[0, 100 * MILLISECOND, 2 * SECOND]);

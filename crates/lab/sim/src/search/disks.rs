@@ -1,7 +1,7 @@
 //! Looks for keys on the modelled disks, so that a verdict rests on what was really stored.
 
-use keybraid_core::wire::StockId;
-use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
+use keybraid_core::wire::{Shares, StockId};
+use keybraid_core::{KeyId, MachineId, NodeId, Role};
 
 use crate::world::{Which, World};
 
@@ -9,28 +9,43 @@ use crate::world::{Which, World};
 const KEY_RECORD: u8 = 5;
 pub(super) const PAGE_RECORD: u8 = 11;
 
-/// A key's ID and bytes.
-pub(super) type Key = (KeyId, Secret);
 /// The master's node and the slave's.
 type Ends = (NodeId, NodeId);
 
-/// Whether either end has the key on the disk that it runs from, or on one that it may start from.
-pub(super) fn has_survived(world: &World, ends: Ends, key: &Key) -> bool {
-    // Its bytes could be in a page by chance.
-    if key.1.len() < 8 {
-        return false;
+/// What has been seen of one key that its slave has yet to get.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Watch {
+    /// Whether each end's disk had it at the last look.
+    held: [bool; 2],
+    /// At some moment it was on neither, although no node had erased it.
+    pub went_with_disks: bool,
+    /// A node removed it from a disk that nothing had replaced.
+    was_erased: bool,
+}
+
+impl Watch {
+    /// `struck` has just stopped or started, and may have another disk.
+    pub fn look(&mut self, world: &World, ends: Ends, id: KeyId, struck: Option<NodeId>) {
+        for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {
+            // Peers may be comparing ledgers with a second copy, whose disk is another.
+            let is_alone = world.second_copy(node).is_none();
+            let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
+            let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
+            let holds = is_alone && disks.any(|machine| holds(world, machine, ends, id));
+            self.was_erased |= *held && !holds && is_alone && is_running && struck != Some(node);
+            *held = holds;
+        }
+        self.went_with_disks |= self.held == [false; 2] && !self.was_erased;
     }
-    // Peers may be comparing ledgers with a second copy, whose disk is another.
-    [ends.0, ends.1].into_iter().filter(|node| world.second_copy(*node).is_none()).any(|node| {
-        let active = world.resolve(node, Which::Active);
-        let is_running = world.machine(active).is_some_and(|machine| machine.node().is_some());
-        let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
-        disks.any(|machine| holds(world, machine, ends, key))
-    })
+}
+
+/// Whether this end is waiting to be sent the key again.
+pub(super) fn awaits(world: &World, node: NodeId, ends: Ends, id: KeyId) -> bool {
+    entry(world, world.resolve(node, Which::Active), ends, id) == Some(false)
 }
 
 /// A machine of the master's node whose disk must have these keys by the time they are acknowledged, and does not.
-pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<MachineId> {
+pub(super) fn lacking(world: &World, ends: Ends, ids: &[KeyId]) -> Option<MachineId> {
     let active = world.resolve(ends.0, Which::Active);
     let in_role = |id, role| world.machine(id).filter(|machine| machine.role() == role);
     // A second copy may have taken either machine's place.
@@ -39,23 +54,36 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[Key]) -> Option<Machine
     if in_role(active.partner(), Role::Active).is_some() {
         return None;
     }
-    let lacks = |machine: &MachineId| !keys.iter().all(|key| holds(world, *machine, ends, key));
+    let lacks = |machine: &MachineId| !ids.iter().all(|id| holds(world, *machine, ends, *id));
     let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
     Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))
 }
 
-fn holds(world: &World, machine: MachineId, (source, destination): Ends, (id, bytes): &Key) -> bool {
+fn is_running(world: &World, node: NodeId) -> bool {
+    world.machine(world.resolve(node, Which::Active)).is_some_and(|machine| machine.node().is_some())
+}
+
+fn holds(world: &World, machine: MachineId, ends: Ends, id: KeyId) -> bool {
+    entry(world, machine, ends, id) == Some(true)
+}
+
+/// If the disk has an entry for the key, whether that has its bytes.
+fn entry(world: &World, machine: MachineId, (source, destination): Ends, id: KeyId) -> Option<bool> {
+    type Line<'a> = (u8, &'a [u8], bool, Option<([u8; 16], Shares)>);
     let (_, grade) = id.origin().expect("a node issued it");
     let (stock, bits) = (StockId { source, destination, grade }, id.0.as_u128());
     // The serial's last six bits are the key's place in its page. The rest lie around the UUID's version.
     let page = ((bits >> 80) << 8 | (bits >> 68) & 0xff) as u64;
     let place = ((bits >> 64 & 0xf) << 2 | bits >> 60 & 3) as u8;
-    let has = |name: Vec<u8>, wanted: Vec<u8>| {
-        let record = world.machine_disk(machine).get(&name)?;
-        Some(record.expose().windows(wanted.len()).any(|run| run == wanted))
-    };
-    let in_own_record = has(encode((KEY_RECORD, stock, id.untagged())), encode(bytes));
-    in_own_record.or_else(|| has(encode((PAGE_RECORD, stock, page)), encode((place, bytes)))) == Some(true)
+    let disk = world.machine_disk(machine);
+    if let Some(own) = disk.get(&encode((KEY_RECORD, stock, id.untagged()))) {
+        return Some(
+            postcard::from_bytes::<Option<&[u8]>>(own.expose()).expect("it starts with the key").is_some(),
+        );
+    }
+    let lines: Vec<Line> =
+        postcard::from_bytes(disk.get(&encode((PAGE_RECORD, stock, page)))?.expose()).expect("it is a page");
+    lines.iter().any(|line| line.0 == place).then_some(true)
 }
 
 fn encode(value: impl serde::Serialize) -> Vec<u8> {

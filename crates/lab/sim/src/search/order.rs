@@ -1,11 +1,9 @@
 //! One `enc_keys` and all that follows from it, as its pair saw it.
 
-use std::rc::Rc;
-
 use keybraid_check::Exchange;
 use keybraid_core::{IssueRequest, KeyId, Micros, NodeId, RetryToken};
 
-use super::disks::{Key, has_survived};
+use super::disks::Watch;
 use super::draw::Habits;
 use crate::seconds;
 use crate::world::World;
@@ -24,10 +22,8 @@ pub(super) struct Order {
     pub asked_at: Micros,
     pub acknowledged_at: Micros,
     pub ids: Vec<KeyId>,
-    /// Those of the master's reply, until the order is closed.
-    pub keys: Rc<[Key]>,
-    /// At some moment, one of them was on no disk of either end.
-    pub was_on_no_disk: bool,
+    /// One for each ID.
+    pub watches: Vec<Watch>,
     /// Which node last wrote a reply with the keys that the slave failed to read, and when.
     pub unread: Option<(NodeId, Micros)>,
     /// When the slave made the call that got it the keys.
@@ -48,14 +44,10 @@ impl Order {
         if self.is_unusual { &habits.other_request } else { &habits.request }
     }
 
-    pub fn look_at_disks(&mut self, world: &World) {
-        let Some(ends) = self.ends.filter(|_| !self.was_on_no_disk) else { return };
-        let mut own = self.keys.iter().filter(|(id, _)| self.ids.contains(id));
-        self.was_on_no_disk = !own.all(|key| has_survived(world, ends, key));
-    }
-
-    pub fn close(&mut self) {
-        (self.closed, self.keys) = (true, Rc::default());
+    pub fn look_at_disks(&mut self, world: &World, struck: Option<NodeId>) {
+        let Some(ends) = self.ends else { return };
+        self.watches.resize(self.ids.len(), Watch::default());
+        self.watches.iter_mut().zip(&self.ids).for_each(|(watch, id)| watch.look(world, ends, *id, struck));
     }
 
     /// What the checker needs to know of an order that has keys.
@@ -70,7 +62,7 @@ impl Order {
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
             has_token: self.token.is_some(),
-            was_always_stored: !self.was_on_no_disk,
+            went_with_disks: self.watches.iter().any(|watch| watch.went_with_disks),
         }
     }
 }

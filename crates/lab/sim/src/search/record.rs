@@ -82,6 +82,7 @@ fn unsettling(planned: &Planned, standbys: &[NodeId]) -> Option<(NodeId, Range<f
 
 /// Crashes are noted as they happen, since some strike at a chosen write.
 pub(super) struct Recorder {
+    standbys: Vec<NodeId>,
     /// The nodes that can start again without having been killed.
     changeable: Vec<NodeId>,
     /// Disks that a node may start from, between some time and the next calm, each with what it lacks.
@@ -120,6 +121,7 @@ impl Recorder {
             }
         };
         Self {
+            standbys: standbys.into(),
             changeable: standbys.iter().copied().chain(unsettled().map(|(_, (node, _))| node)).collect(),
             stale_disks: unsettled().filter_map(stale_disk).collect(),
         }
@@ -130,18 +132,24 @@ impl Recorder {
         // Faults here can leave no link key to restore with, so only a calm shows that a key must be back.
         let (unnoticed_until_s, restorable_s) = (at_s + UNNOTICED_FAILURE_S, f64::INFINITY);
         let crash = |node, loses_from_s| Crash { node, at_s, loses_from_s, unnoticed_until_s, restorable_s };
+        let from_stale_disk = |node, outages: &Outages| {
+            let is_recent = |from_s| (from_s..outages.calm_after(from_s)).contains(&at_s);
+            let disks = self.stale_disks.iter().filter(|(at, from_s, _)| *at == node && is_recent(*from_s));
+            crash(node, disks.map(|(.., from_s)| *from_s).fold(f64::INFINITY, f64::min))
+        };
         match *notice {
+            Notice::Began(ref fault)
+                if let Fault::SecondCopy { node, .. } = *fault.kind()
+                    && self.standbys.contains(&node) =>
+            {
+                outages.crashes.push(from_stale_disk(node, outages))
+            }
             Notice::Began(Fault::Kill(node, how)) => {
                 outages.crashes.push(crash(node, loses_from_s(how.disk)))
             }
             Notice::Started(node) => {
                 if self.changeable.contains(&node) {
-                    let is_recent = |from_s| (from_s..outages.calm_after(from_s)).contains(&at_s);
-                    let disks =
-                        self.stale_disks.iter().filter(|(at, from_s, _)| *at == node && is_recent(*from_s));
-                    outages
-                        .crashes
-                        .push(crash(node, disks.map(|(.., from_s)| *from_s).fold(f64::INFINITY, f64::min)));
+                    outages.crashes.push(from_stale_disk(node, outages));
                 }
                 outages.starts.push((node, at_s));
             }

@@ -7,7 +7,7 @@ use keybraid_check::Excuse;
 use keybraid_core::{Micros, NodeId};
 
 use super::clients::Clients;
-use super::disks::PAGE_RECORD;
+use super::disks::{PAGE_RECORD, awaits};
 use super::order::Order;
 use crate::lab::Lab;
 use crate::{micros, seconds};
@@ -52,18 +52,23 @@ impl Clients {
         owed.map(|order| format!("pair {} cannot collect {}", order.pair, order.ids[0]))
             .or_else(|| starved.map(|pair| format!("pair {pair} gets no keys")))
             .or_else(|| {
-                let (node, order) = self
+                let (holders, order) = self
                     .unerased(lab)
                     .into_iter()
-                    .find(|(_, order)| self.why_unerased(order, lab).is_none())?;
-                Some(format!("node {} still stores {}, which was collected", node.0, order.ids[0]))
+                    .find(|(holders, order)| self.why_unerased(order, holders, lab).is_none())?;
+                Some(format!(
+                    "node {} still stores {}, which was collected",
+                    holders.first()?.0,
+                    order.ids[0]
+                ))
             })
     }
 
     /// Counts what the run's last check has let pass.
     pub fn use_excuses(&self, lab: &mut Lab) {
         let uncollected = self.waiting().map(|order| lab.safety.excuse(lab.now_s(), &order.exchange()));
-        let unerased = self.unerased(lab).into_iter().map(|(_, order)| self.why_unerased(order, lab));
+        let unerased =
+            self.unerased(lab).into_iter().map(|(holders, order)| self.why_unerased(order, &holders, lab));
         let excuses = Vec::from_iter(uncollected.chain(unerased).flatten());
         excuses.into_iter().for_each(|excuse| lab.safety.use_excuse(excuse));
     }
@@ -85,9 +90,15 @@ impl Clients {
     }
 
     /// Why a collected key may wait on a disk until it expires.
-    fn why_unerased(&self, order: &Order, lab: &Lab) -> Option<Excuse> {
+    fn why_unerased(&self, order: &Order, holders: &BTreeSet<NodeId>, lab: &Lab) -> Option<Excuse> {
         let stranded = self.may_be_stranded(order, lab).then_some(Excuse::Stranded);
-        lab.safety.may_be_forgotten(&order.exchange()).then_some(Excuse::CollectionUndone).or(stranded)
+        let exchange = order.exchange();
+        // An end that has no entry for it could tell the other that it is finished.
+        let has_entry = |end| holders.contains(&end) || awaits(&lab.world, end, exchange.ends, exchange.id);
+        let is_forgotten = lab.safety.may_be_forgotten(&exchange)
+            && has_entry(exchange.ends.0)
+            && has_entry(exchange.ends.1);
+        is_forgotten.then_some(Excuse::ForgottenByBoth).or(stranded)
     }
 
     /// Whether its slave has given a sign that finishes its keys.
@@ -99,21 +110,23 @@ impl Clients {
         has_moved_on || !order.is_unconfirmed && order.token.is_none()
     }
 
-    /// The finished orders whose keys are still on a disk, each with one node that has them.
-    fn unerased(&self, lab: &Lab) -> Vec<(NodeId, &Order)> {
+    /// The finished orders whose keys are still on a disk, each with the nodes that have them.
+    fn unerased(&self, lab: &Lab) -> Vec<(BTreeSet<NodeId>, &Order)> {
         let orders = self.orders.iter().enumerate().filter(|(_, order)| self.is_finished(order));
         let samples: HashMap<_, _> =
             orders.filter_map(|(index, order)| Some((order.sample?, index))).collect();
         let ends: BTreeSet<_> =
             self.orders.iter().filter_map(|order| order.ends).flat_map(<[_; 2]>::from).collect();
-        let mut found = BTreeMap::new();
+        let mut found = BTreeMap::<usize, BTreeSet<NodeId>>::new();
         for machine in ends.into_iter().flat_map(|node| lab.world.machines_of(node)) {
             let records = lab.world.machine_disk(machine).iter();
             let of_keys = records
                 .filter(|(name, record)| name[0] == PAGE_RECORD || record.len() <= MAX_KEY_RECORD_BYTES);
             let runs = of_keys.flat_map(|(_, record)| record.expose().array_windows());
-            found.extend(runs.filter_map(|run| Some((*samples.get(run)?, machine.node))));
+            for index in runs.filter_map(|run| samples.get(run)) {
+                found.entry(*index).or_default().insert(machine.node);
+            }
         }
-        found.into_iter().map(|(index, node)| (node, &self.orders[index])).collect()
+        found.into_iter().map(|(index, holders)| (holders, &self.orders[index])).collect()
     }
 }

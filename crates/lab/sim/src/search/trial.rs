@@ -189,19 +189,24 @@ impl Run {
                 }
                 Some((notice, _)) => {
                     recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
-                    let started = match &notice {
-                        Notice::Began(fault) if matches!(fault.kind(), Fault::SecondCopy { .. }) => {
+                    let struck = match &notice {
+                        Notice::Began(fault)
+                            if matches!(fault.kind(), Fault::SecondCopy { .. } | Fault::Kill(..)) =>
+                        {
                             fault.node()
                         }
                         Notice::Started(node) => Some(*node),
                         _ => None,
                     };
-                    started.into_iter().for_each(|node| clients.look_at_disks(node, &lab.world));
+                    struck.into_iter().for_each(|node| clients.look_at_disks(&lab.world, Some(node)));
                     coverage.notice(lab.world.now(), &notice);
                     coverage.machines(&notice, &lab.world);
                 }
                 None if clients.next_at() <= until => clients.act(lab, coverage),
-                None => return until,
+                None => {
+                    clients.look_at_disks(&lab.world, None);
+                    return until;
+                }
             }
         }
         lab.fail(ViolationKind::Hang, "the nodes are caught in a storm of packets".into());
