@@ -1,6 +1,6 @@
 //! Bugs that the fault search found, each cut down to its cause.
 
-use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND};
+use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
@@ -155,4 +155,17 @@ fn a_node_does_not_spin_on_its_own_links_declines() {
     }
     let shipments = net.status(A).counters.shipments - before;
     assert!((6..200).contains(&shipments), "{shipments}");
+}
+
+#[test]
+fn a_refused_repeat_does_not_make_a_key_that_was_read_outlast_one_that_was_not() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 2, ..Limits::default() });
+    let keyed = |token| Pair::a_to_b().with(|request| request.retry = Some([token; 16]));
+    let read = net.rekey(&keyed(1));
+    let unread = net.ask(&keyed(2)).unwrap();
+    net.collect_with(&keyed(2), &unread, Delivery::Unread);
+    assert_eq!(net.collect(&Pair::a_to_b(), &read).unwrap_err(), Denied::NotFound);
+    net.rekey(&keyed(3));
+    net.wait(MILLISECOND);
+    net.collect(&keyed(2), &unread).expect("the key that was read should have gone");
 }

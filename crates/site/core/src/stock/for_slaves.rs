@@ -66,6 +66,10 @@ impl Stocks {
             return Finding::Denied(Denied::WrongPair);
         }
         let (state, may_be_stale) = (held.state, ledger.may_be_stale(env, place, untagged));
+        let is_retry = state.retried_by(request).is_some();
+        if matches!(state, State::Read(_)) && !is_retry {
+            return Finding::Denied(Denied::NotFound);
+        }
         self.common.ledger.on_asked(place, untagged);
         if !is_whole || may_be_stale {
             let end = self.table.activate(env, place);
@@ -77,10 +81,8 @@ impl Stocks {
         }
         match state {
             State::Sending(_) => Finding::Unsure(Refusal::Overloaded),
-            state if state.retried_by(request).is_some() => Finding::Ready,
-            State::Read(_) => Finding::Denied(Denied::NotFound),
-            State::Written(_) => Finding::Unconfirmed,
-            State::Fresh | State::Loaded | State::InDoubt => Finding::Ready,
+            State::Written(_) if !is_retry => Finding::Unconfirmed,
+            _ => Finding::Ready,
         }
     }
 
