@@ -49,6 +49,15 @@ fn refusals_end_within_two_bursts_and_half_a_minute_of_a_rush() {
     assert!(last_refusal_s(&report) < 120.0 + 2.0 * 60.0 + 30.0, "{report}");
 }
 
+/// Without savings, the pools are still so thin after half a minute that a dip in one link empties it.
+#[test]
+fn a_shortage_does_not_come_back_with_the_next_dip() {
+    let mut scenario = network(Shape::Hub, 1.0, 280.0);
+    scenario.traffic.iter_mut().for_each(|flow| flow.shielded = true);
+    let report = run(&with_rush(scenario, 160.0));
+    assert!(last_refusal_s(&report) < 160.0 + 30.0, "{report}");
+}
+
 #[test]
 fn shielded_keys_recover_from_a_rush_and_spend_little_on_check_values() {
     let mut scenario = network(Shape::Halves, 20.0, 240.0);

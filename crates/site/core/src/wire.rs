@@ -167,8 +167,8 @@ pub enum LinkMessage {
     },
     /// The sender gives up its right to send under this pad.
     Give(Vec<Span>),
-    /// The reports, and then each one's [`Terms::kept`], since the items of a list cannot grow.
-    Gossip(Vec<LinkReport>, Vec<u32>),
+    /// The reports, and then each one's [`Terms::kept`] and [`Terms::saved`], since the items of a list cannot grow.
+    Gossip(Vec<LinkReport>, Vec<u32>, Vec<u32>),
     /// Asks for every report that the other end has.
     AskGossip,
     /// What the follower has seen of the link, for a leader that has just started. Zeros if it knows no more.
@@ -224,6 +224,9 @@ pub struct Terms {
     /// The bytes of its reserve that bulk must leave. [`LinkMessage::Gossip`] carries this apart.
     #[serde(skip)]
     pub kept: u32,
+    /// The bytes that it has put by for the end of a shortage, likewise.
+    #[serde(skip)]
+    pub saved: u32,
 }
 
 /// How a link's device releases key. For one that trickles, both numbers are small.
@@ -271,6 +274,8 @@ pub struct Booking {
     pub claim: Claim,
     /// The key left on each link passed so far.
     pub levels: Vec<u32>,
+    /// How much of what its stock was asked for has lately been refused.
+    pub refused_percent: u8,
 }
 
 /// What decides how far down a shipment may draw a link.

@@ -120,7 +120,10 @@ impl Carrier {
     fn on_message(&mut self, env: &mut Env, from: NodeId, message: RelayMessage) {
         match message {
             RelayMessage::Book(booking) => {
-                if before(env.me(), &booking.path) == Some(from) {
+                if before(env.me(), &booking.path) == Some(from)
+                    && let Some(link) = self.link(from)
+                {
+                    link.strain.on_booking(env.now, &booking);
                     self.book(env, booking);
                 }
             }

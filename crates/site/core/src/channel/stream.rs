@@ -129,7 +129,7 @@ fn size_bound(message: &Message) -> usize {
     1024 + match message {
         Message::Relay(RelayMessage::Frame(frame)) => frame.ciphertext.len() + PER_ITEM * frame.pad.len(),
         Message::Link(LinkMessage::Offer(offer)) => offer.device_ids.iter().map(|id| 2 + id.len()).sum(),
-        Message::Link(LinkMessage::Gossip(reports, _)) => 2 * PER_ITEM * reports.len(),
+        Message::Link(LinkMessage::Gossip(reports, ..)) => 2 * PER_ITEM * reports.len(),
         Message::Link(LinkMessage::Give(spans))
         | Message::Pool(
             PoolMessage::Holdings(spans)

@@ -58,7 +58,7 @@ pub(super) struct Gossip {
     leader: Word,
     follower: Word,
     /// The last level that was passed on whatever its reach.
-    level_sent_far: [u32; 2],
+    level_sent_far: [u32; 3],
     filling_until: Micros,
 }
 
@@ -73,7 +73,7 @@ impl Gossip {
             reported_at: 0,
             leader,
             follower,
-            level_sent_far: [0; 2],
+            level_sent_far: [0; 3],
             filling_until: 0,
         }
     }
@@ -196,9 +196,9 @@ impl Gossip {
     }
 }
 
-/// A level as it matters to the higher classes, and to bulk.
-fn views(level: u32, terms: Terms) -> [u32; 2] {
-    [level, level.saturating_sub(terms.kept)]
+/// A level as it matters to each class.
+fn views(level: u32, terms: Terms) -> [u32; 3] {
+    [0, terms.saved, terms.kept].map(|kept| level.saturating_sub(kept))
 }
 
 /// An epoch is odd if the link is usable. Two runs of a node may pick the same one, and must then agree.

@@ -26,8 +26,12 @@ impl Quote<'_> {
             + (critical * tuning.critical_s + is_widened * tuning.newcomer_s) * self.second();
         match priority {
             Priority::Critical => 0.0,
-            Priority::Normal => for_critical,
-            Priority::Bulk => for_critical + normal * self.burst.bridge as f32 + self.terms.kept as f32,
+            Priority::Normal => for_critical + self.terms.saved as f32,
+            Priority::Bulk => {
+                for_critical
+                    + normal * self.burst.bridge as f32
+                    + self.terms.kept.max(self.terms.saved) as f32
+            }
         }
     }
 

@@ -39,6 +39,7 @@ pub(crate) struct Demand {
     pub(super) bytes_ever: Fading<1200>,
     served: Fading<MEMORY_SECONDS>,
     just_served: Fading<3>,
+    just_refused: Fading<3>,
     pub(super) short_until: Micros,
     /// When the current spell of requests began.
     spell_began: Micros,
@@ -90,8 +91,14 @@ impl Demand {
     }
 
     /// A request has been refused for lack of key.
-    pub fn refused(&mut self, now: Micros) {
+    pub fn refused(&mut self, now: Micros, bytes: u32) {
         self.short_until = now + SHORT_FOR;
+        self.just_refused.add(now, bytes);
+    }
+
+    pub fn refused_percent(&self, now: Micros) -> u8 {
+        let refused = self.just_refused.total(now);
+        (100.0 * refused / (refused + self.just_served.total(now) + 1.0)) as u8
     }
 
     pub fn per_second(&self, now: Micros) -> f64 {

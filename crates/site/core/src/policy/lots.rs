@@ -8,6 +8,9 @@ use crate::{Micros, Tuning};
 const WORTHWHILE_LOT: f64 = 160.0;
 /// A shielded one has sixteen bytes of check value and receipt, and spends 3% on those.
 const WORTHWHILE_SHIELDED_LOT: f64 = 512.0;
+/// A slow stock would hoard that for minutes. Over this many seconds, its check values should cost as much
+/// key as lies idle in it, which makes their sum least.
+const HOARDING_S: f64 = 200.0;
 /// A large request is met by several shipments, so that it can use several paths.
 const LARGEST_MINIMUM: u32 = 1024;
 /// Every expected pair gets one key before any gets more. Then each gets a number in this range,
@@ -40,7 +43,7 @@ impl Demand {
         };
         let worthwhile = size(least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
         // Shielded keys shipped one by one would waste a third of what is scarce, and keep it so.
-        let least = if self.is_shielded { least.max(lot.least / 4) } else { least };
+        let least = if self.is_shielded { least.max(lot.least / 2) } else { least };
         (worthwhile, (least < lot.least).then(|| size(least, least)))
     }
 
@@ -80,7 +83,10 @@ impl Demand {
     /// The smallest shipment worth making ahead of need, and the largest.
     fn lot(&self, tuning: &Tuning, now: Micros) -> Size {
         let rate = self.per_second(now);
-        let worthwhile = if self.is_shielded { WORTHWHILE_SHIELDED_LOT } else { WORTHWHILE_LOT };
+        let worthwhile = match self.is_shielded {
+            true => (2.0 * 16.0 * HOARDING_S * rate).sqrt().min(WORTHWHILE_SHIELDED_LOT),
+            false => WORTHWHILE_LOT,
+        };
         let habitual = (self.bytes_ever.total(now) / 2.0).min(worthwhile);
         let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
         let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());

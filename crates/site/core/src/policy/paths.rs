@@ -18,13 +18,6 @@ pub(super) struct Hop {
 pub(super) trait Cost: Fn(Hop) -> Option<f64> {}
 impl<F: Fn(Hop) -> Option<f64>> Cost for F {}
 
-/// Whether two paths may have a relay in common.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum SharedRelay {
-    Forbidden,
-    Costs(f64),
-}
-
 pub(super) fn cheapest(
     topology: &Topology,
     from: NodeId,
@@ -34,31 +27,11 @@ pub(super) fn cheapest(
     search(topology, from, to, |hop, _| Some((cost(hop)?, Next::Anywhere)))
 }
 
-/// The cheapest path that shares no link with `first`. If `first` itself blocks every other path,
-/// two that use parts of it.
-pub(super) fn disjoint_pair(
+/// The cheapest path that shares no link with `first`, where each relay in common costs `shared_relay` more.
+pub(super) fn beside(
     topology: &Topology,
     first: &[NodeId],
-    shared_relay: SharedRelay,
-    cost: impl Cost,
-) -> Option<Pair> {
-    match beside(topology, first, shared_relay, &cost) {
-        Some(second) => Some(Pair::Beside(second)),
-        None => untangle(topology, first, shared_relay, &cost).map(Pair::Instead),
-    }
-}
-
-pub(super) enum Pair {
-    /// A second path, to go with the first.
-    Beside(Vec<NodeId>),
-    /// Two paths that replace the first.
-    Instead([Vec<NodeId>; 2]),
-}
-
-fn beside(
-    topology: &Topology,
-    first: &[NodeId],
-    shared_relay: SharedRelay,
+    shared_relay: f64,
     cost: impl Cost,
 ) -> Option<Vec<NodeId>> {
     let (from, to) = (first[0], first[first.len() - 1]);
@@ -69,19 +42,16 @@ fn beside(
         if hop.to == from || has_hop(first, hop.from, hop.to) || has_hop(first, hop.to, hop.from) {
             return None;
         }
-        match shared_relay {
-            _ if hop.to == to => cost(hop),
-            SharedRelay::Costs(extra) => Some(cost(hop)? + extra),
-            SharedRelay::Forbidden => None,
-        }
+        Some(cost(hop)? + if hop.to == to { 0.0 } else { shared_relay })
     })
 }
 
-/// As in a maximum flow, the search may undo hops of `first` by walking them backwards.
-fn untangle(
+/// Two paths with no link in common, to replace `first`, which may block any other or make it dear. As in a
+/// maximum flow, the search may undo hops of `first` by walking them backwards.
+pub(super) fn disjoint_pair(
     topology: &Topology,
     first: &[NodeId],
-    shared_relay: SharedRelay,
+    may_share_relays: bool,
     cost: impl Cost,
 ) -> Option<[Vec<NodeId>; 2]> {
     let (from, to) = (first[0], first[first.len() - 1]);
@@ -92,7 +62,7 @@ fn untangle(
         if allowed == Next::OnlyBack || has_hop(first, hop.from, hop.to) {
             return None;
         }
-        let must_undo = shared_relay == SharedRelay::Forbidden && hop.to != to && first.contains(&hop.to);
+        let must_undo = !may_share_relays && hop.to != to && first.contains(&hop.to);
         Some((cost(hop)?, if must_undo { Next::OnlyBack } else { Next::Anywhere }))
     })?;
     let mut hops: Vec<_> = not_undone(first, &second).chain(not_undone(&second, first)).collect();
@@ -251,13 +221,10 @@ mod tests {
             let survives_link = |cut| cheapest(&topology, from, to, |hop: Hop| (hop.link != cut).then_some(1.0)).is_some();
             let survives_relay = |cut| cheapest(&topology, from, to, |hop: Hop| (hop.to != NodeId(cut)).then_some(1.0)).is_some();
             let exist = (0..costs.len()).all(survives_link) && (share_relays || (1..8).all(survives_relay));
-            let shared_relay = if share_relays { SharedRelay::Costs(1.0) } else { SharedRelay::Forbidden };
-            let found = disjoint_pair(&topology, &first, shared_relay, cost).map(|pair| match pair {
-                Pair::Beside(second) => [first, second],
-                Pair::Instead(both) => both,
-            });
+            let found = disjoint_pair(&topology, &first, share_relays, cost);
             prop_assert_eq!(found.is_some(), exist);
-            if let Some([a, b]) = found {
+            let second = beside(&topology, &first, 1.0, cost).filter(|_| share_relays);
+            for [a, b] in found.into_iter().chain(second.map(|second| [first, second])) {
                 prop_assert!(links_of(&a).is_disjoint(&links_of(&b)));
                 prop_assert!(share_relays || a[1..a.len() - 1].iter().all(|relay| !b.contains(relay)));
                 for path in [a, b] {

@@ -41,17 +41,17 @@ pub(crate) fn surplus(link: &LinkSpec, limits: &Limits) -> Range<u64> {
 }
 
 /// A thin pool is topped up often, and one that is full only enough to turn it over. The working pool takes
-/// `in_hand` bytes beyond the reserve.
-pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, in_hand: u64) -> Appetite {
+/// `in_hand` bytes beyond the reserve, and what is `saved` makes it no less thin.
+pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, saved: u32, in_hand: u64) -> Appetite {
     let surplus = surplus(link, limits);
     let room = (surplus.end + in_hand).saturating_sub(level.into());
     if room < WORTHWHILE_DRAW.into() {
         return Appetite { max_bytes: WORTHWHILE_DRAW, pause: MAX_DRAW_PAUSE, is_punctual: false };
     }
     // A link that is nearly dry cannot wait for a worthwhile block.
-    let batch = match level < WORTHWHILE_DRAW / 2 {
-        true => WORTHWHILE_DRAW / 8,
-        false => (level / 4).clamp(WORTHWHILE_DRAW, MAX_DRAW),
+    let batch = match level.saturating_sub(saved) {
+        open if open < WORTHWHILE_DRAW / 2 => WORTHWHILE_DRAW / 8,
+        open => (open / 4).clamp(WORTHWHILE_DRAW, MAX_DRAW),
     };
     let time_to_make = |bytes: u32| u64::from(bytes) * SECOND / u64::from(link.bytes_per_s.max(1));
     // A link that would overfill a draw pauses for half of one, so that a backlog shrinks.
@@ -78,7 +78,7 @@ mod tests {
         let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000 };
         let limits = Limits::default();
         let start = surplus(&link, &limits).start as u32;
-        assert_eq!(appetite(&link, &limits, start, 0).max_bytes, 2000);
-        assert!((400_000..500_000).contains(&appetite(&link, &limits, start - 500_000, 0).max_bytes));
+        assert_eq!(appetite(&link, &limits, start, 0, 0).max_bytes, 2000);
+        assert!((400_000..500_000).contains(&appetite(&link, &limits, start - 500_000, 0, 0).max_bytes));
     }
 }

@@ -15,8 +15,10 @@ impl Quote<'_> {
         let usual_s = self.terms.usual_ms.max(10) as f32 / 1000.0;
         // The powers are 3/4, 5/4 and 1/4.
         let by_level = (spare_s / (usual_s * self.second())).sqrt().sqrt() / (spare_s * usual_s);
-        // Large reserves are far from noisy, and are best run down together.
-        let by_reserve = (1.0 + usual_s / tuning.rich_s).powi(-4);
+        // Large reserves are far from noisy, and are best run down together. While one is being run down, only
+        // the mark that bulk must leave shows its size.
+        let reserve_s = usual_s.max(self.terms.kept as f32 / self.second());
+        let by_reserve = (1.0 + reserve_s / tuning.rich_s).powi(-4);
         // Traffic leaves the links that ration hardest, until those of a cut agree. The power is 3/4.
         let by_ration = self.widening() / self.widening().sqrt().sqrt();
         UNIT * f64::from(by_level * by_reserve * by_ration)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::paths::{self, Cost, Hop, Pair, SharedRelay};
+use super::paths::{self, Cost, Hop};
 use super::{lots::Size, pools};
 use crate::env::Env;
 use crate::levels::{Levels, Quote};
@@ -165,11 +165,7 @@ impl Router<'_> {
 
     fn cheapest_lanes(&self, cost: impl Cost) -> Option<Paths> {
         let first = self.cheapest(&cost)?;
-        if self.query.shielded {
-            self.pair(&first, SharedRelay::Forbidden, cost)
-        } else {
-            Some((first, None))
-        }
+        if self.query.shielded { self.pair(&first, false, cost) } else { Some((first, None)) }
     }
 
     /// Two paths with no relay in common, on key that links would soon throw away. That surplus has prices
@@ -190,26 +186,26 @@ impl Router<'_> {
         // Length costs time as well as key.
         let is_short = |path: &Vec<NodeId>| path.len() <= 2 * first.len() + SPREAD_SLACK_HOPS;
         let spread = self.cheapest(cost).filter(is_short)?;
-        self.pair(&spread, SharedRelay::Forbidden, cost)
-            .filter(|(a, b)| is_short(a) && b.iter().all(is_short))
+        self.pair(&spread, false, cost).filter(|(a, b)| is_short(a) && b.iter().all(is_short))
     }
 
     fn add_second_path(&self, first: Vec<NodeId>) -> Paths {
         if planted::has(Bug::UnmarkedSinglePath) {
             return (first, None);
         }
-        let overlap = SharedRelay::Costs(f64::from(self.tuning.overlap_cost) * self.price(&first));
+        let overlap = f64::from(self.tuning.overlap_cost) * self.price(&first);
         let bytes = self.affordable(&first).div_ceil(THIN_LANE);
-        self.pair(&first, overlap, |hop| self.cost_if_admitted(hop, Claim::Essential, bytes))
-            .unwrap_or((first, None))
+        let cost = |hop| self.cost_if_admitted(hop, Claim::Essential, bytes);
+        match paths::beside(&self.levels.topology, &first, overlap, cost) {
+            None => self.pair(&first, true, cost).unwrap_or((first, None)),
+            second => (first, second),
+        }
     }
 
-    fn pair(&self, first: &[NodeId], shared_relay: SharedRelay, cost: impl Cost) -> Option<Paths> {
-        Some(match paths::disjoint_pair(&self.levels.topology, first, shared_relay, cost)? {
-            Pair::Beside(second) => (first.to_vec(), Some(second)),
-            Pair::Instead([a, b]) if self.price(&a) <= self.price(&b) => (a, Some(b)),
-            Pair::Instead([a, b]) => (b, Some(a)),
-        })
+    /// The cheaper path comes first.
+    fn pair(&self, first: &[NodeId], may_share_relays: bool, cost: impl Cost) -> Option<Paths> {
+        let [a, b] = paths::disjoint_pair(&self.levels.topology, first, may_share_relays, cost)?;
+        Some(if self.price(&a) <= self.price(&b) { (a, Some(b)) } else { (b, Some(a)) })
     }
 
     fn cheapest(&self, cost: impl Cost) -> Option<Vec<NodeId>> {

@@ -3,7 +3,7 @@
 use super::pools;
 use crate::decay::Fading;
 use crate::levels::Quote;
-use crate::wire::Terms;
+use crate::wire::{Booking, Claim, Terms};
 use crate::{Limits, MILLISECOND, Micros, Priority, SECOND, Tuning};
 
 const REVIEW_EVERY: Micros = 100 * MILLISECOND;
@@ -11,12 +11,17 @@ const REVIEW_EVERY: Micros = 100 * MILLISECOND;
 const MOST_WIDENING: f32 = 60.0;
 /// A link has plenty again once its troughs are this many times what it aims for.
 const PLENTY: f32 = 1.85;
+/// Savings are given back at this fraction of the link's rate.
+const RELEASE: f32 = 0.5;
 
 #[derive(Default)]
 pub(crate) struct Strain {
     pub terms: Terms,
     /// The bytes of the critical and the normal class, in both directions.
     carried: [Fading<5>; 2],
+    /// Normal bookings' bytes, each times the percentage that its stock is being refused.
+    refused: Fading<5>,
+    saved: f32,
     /// The mean logarithm of the spare seconds, and the time that it covers.
     usual: f32,
     remembered_s: f32,
@@ -33,6 +38,12 @@ impl Strain {
             Priority::Critical => self.carried[0].add(now, bytes as u32),
             Priority::Normal => self.carried[1].add(now, bytes as u32),
             Priority::Bulk => {}
+        }
+    }
+
+    pub fn on_booking(&mut self, now: Micros, booking: &Booking) {
+        if let Claim::Share { priority: Priority::Normal, .. } = booking.claim {
+            self.refused.add(now, booking.bytes.saturating_mul(booking.refused_percent.into()));
         }
     }
 
@@ -71,6 +82,7 @@ impl Strain {
         self.usual += (link.lasting_spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
         self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
         self.widen(tuning, seconds, link.burst.bridge > 0);
+        self.save(tuning, link, now, seconds);
         let share =
             |bytes: Fading<5>| (255.0 * bytes.per_second(now) / f64::from(link.spec.bytes_per_s)) as u8;
         self.terms = Terms {
@@ -78,7 +90,20 @@ impl Strain {
             widening_percent: (100.0 * self.widening.exp_m1()) as u16,
             taken: self.carried.map(share),
             kept: kept_from_bulk(limits, link),
+            saved: self.saved as u32,
         };
+    }
+
+    /// A shortage that left the link empty would come back with each dip in its rate. So it puts a little by while
+    /// its stocks are being refused much. Its own level could not tell it when that is over.
+    fn save(&mut self, tuning: &Tuning, link: Quote, now: Micros, seconds: f32) {
+        let [refused, carried] = [self.refused, self.carried[1]].map(|bytes| bytes.per_second(now) as f32);
+        let is_short = link.burst.bridge > 0 && refused > tuning.saving_percent * carried;
+        // Key in hand for the stocks that get least comes first.
+        let share = tuning.saving_share * (self.trough_s / tuning.rationed_s).min(1.0);
+        let per_second = if is_short { share * carried } else { -RELEASE * link.second() };
+        let most = (tuning.saved_s * link.second()).min(link.level as f32);
+        self.saved = (self.saved + seconds * per_second).clamp(0.0, most);
     }
 
     /// Steers the ration so that the link keeps a little key in hand, and those under the ration always find

@@ -217,6 +217,7 @@ fn load<'a>(keys: impl Iterator<Item = (KeyId, &'a Secret)>, mut room: usize) ->
         second_bytes: resent.iter().map(|key| key.tail_bytes).sum(),
         has_secret: false,
         is_first: false,
+        refused_percent: 0,
         purpose: Purpose::Restore(resent),
     }
 }

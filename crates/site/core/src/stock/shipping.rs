@@ -61,6 +61,7 @@ pub(super) struct Contents {
     pub has_secret: bool,
     /// A request waits for it, and for a session.
     pub is_first: bool,
+    pub refused_percent: u8,
     pub purpose: Purpose,
 }
 
@@ -237,7 +238,7 @@ impl Shipping {
     ) {
         let is_rich = route.seconds_held >= UNBOOKED_RICH_SECONDS;
         let mut shipment = Shipment::new(env, stock, channel.run, route, contents);
-        let is_first = shipment.contents.is_first;
+        let Contents { is_first, refused_percent, .. } = shipment.contents;
         let is_hurried = is_first && is_rich && shipment.longest_lane() >= FAR_NODES && self.is_empty();
         // A frame that finds no pad is dropped. Its shipment stalls, and the next one books.
         let may_skip = self.recently_stalled(env.now).next().is_none() && !is_settling(env, channel);
@@ -246,9 +247,9 @@ impl Shipping {
             let is_endless = path.len() >= ENDLESS_NODES && (is_first || *claim == Claim::Essential);
             *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
             if !*booked {
-                let booking =
-                    Booking { ticket, path: path.clone(), bytes: *bytes, claim: *claim, levels: Vec::new() };
-                carrier.book(env, booking);
+                let (path, bytes, claim) = (path.clone(), *bytes, *claim);
+                carrier
+                    .book(env, Booking { ticket, path, bytes, claim, levels: Vec::new(), refused_percent });
             }
         }
         if shipment.lanes.iter().all(|lane| lane.booked) {

@@ -34,7 +34,7 @@ impl Link {
 
     pub(super) fn appetite(&self, env: &Env) -> Appetite {
         let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
-        pools::appetite(&self.spec, &env.config.limits, self.level(env), targets)
+        pools::appetite(&self.spec, &env.config.limits, self.level(env), self.strain.terms.saved, targets)
     }
 
     /// Shares the working pool between the directions, and at the leader keeps it near its target.

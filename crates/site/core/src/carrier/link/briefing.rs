@@ -40,8 +40,8 @@ impl Link {
     pub(super) fn send_gossip(&mut self) {
         if !self.briefing.unsent.is_empty() {
             let reports = std::mem::take(&mut self.briefing.unsent);
-            let kept = reports.iter().map(|report| report.terms.kept).collect();
-            self.channel.send(Message::Link(LinkMessage::Gossip(reports, kept)));
+            let (kept, saved) = reports.iter().map(|report| (report.terms.kept, report.terms.saved)).unzip();
+            self.channel.send(Message::Link(LinkMessage::Gossip(reports, kept, saved)));
         }
     }
 }

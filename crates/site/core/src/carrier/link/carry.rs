@@ -50,6 +50,7 @@ impl Link {
             // The heartbeat tells the other end that pad is wanted.
             self.channel.send_now();
         }
+        self.strain.on_booking(now, &booking);
         self.outbound.park(now, booking);
     }
 

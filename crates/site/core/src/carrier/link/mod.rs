@@ -228,8 +228,9 @@ impl Link {
     fn on_message(&mut self, env: &mut Env, message: Message) -> Option<Incoming> {
         match message {
             Message::Relay(message) => return Some(Incoming::Relay(message)),
-            Message::Link(LinkMessage::Gossip(mut reports, kept)) => {
+            Message::Link(LinkMessage::Gossip(mut reports, kept, saved)) => {
                 reports.iter_mut().zip(kept).for_each(|(report, kept)| report.terms.kept = kept);
+                reports.iter_mut().zip(saved).for_each(|(report, saved)| report.terms.saved = saved);
                 return Some(Incoming::Gossip(reports));
             }
             Message::Link(LinkMessage::AskGossip) => self.briefing.is_complete = false,

@@ -269,6 +269,7 @@ impl Source {
             // Holding others back would not bring a second path.
             if self.supply.second_path.is_found() || !order.request.refuse_single_path {
                 self.shares.on_shortage(env.now, rank);
+                self.supply.demand.refused(env.now, order.request.count * order.request.key_bytes);
             }
             self.raise(env, &order, AlarmKind::Shortage);
         }

@@ -126,9 +126,6 @@ impl Supply {
         };
         let route = (self.route(cx, shared, first, Some(need)))
             .or_else(|refusal| self.route(cx, shared, second.ok_or(refusal)?, Some(need)));
-        if matches!(route, Err(Refusal::Shortage)) {
-            self.demand.refused(cx.env.now);
-        }
         route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
     }
 
@@ -190,7 +187,9 @@ impl Supply {
         self.shipped_under_secret += u64::from(bytes);
         let key = cx.env.random_secret(bytes as usize);
         let is_first = keys_waiting > 0 && !shared.channel.is_open();
-        shared.ship(cx.env, cx.carrier, route, Contents { key, second_bytes, has_secret, is_first, purpose });
+        let refused_percent = self.demand.refused_percent(now);
+        let contents = Contents { key, second_bytes, has_secret, is_first, refused_percent, purpose };
+        shared.ship(cx.env, cx.carrier, route, contents);
     }
 
     fn claim(&self, cx: &Context, shared: &Shared, size: Size, modest_rate: Option<u32>) -> Claim {
