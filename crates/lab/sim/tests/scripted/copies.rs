@@ -245,3 +245,26 @@ fn a_false_take_over_would_use_key_twice_if_an_old_disk_were_trusted() {
     keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TrustOldDisk));
     (0..100).for_each(|seed| _ = false_word_storm(seed));
 }
+
+/// The winner takes the copy for its partner and gives its grants back, so the voters would let the original win too.
+#[test]
+fn a_machine_that_was_replaced_does_not_resume_although_its_copy_has_caught_up_in_its_place() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let first = |fault: Fault| fault.at(Which::Side(Side::First));
+    net.world().add_standby(A);
+    net.wait(2 * SECOND);
+    net.begin(first(copy_of(A, false)));
+    net.rekey_for(SECOND, &pair);
+    let (cut_off, paused) =
+        (net.begin(first(Fault::Cut(A, Cut::Everyone))), net.begin(first(Fault::Pause(A))));
+    net.wait(SECOND);
+    let last = net.rekey(&pair).keys[0].0;
+    net.end(cut_off);
+    net.within(2 * SECOND, |net| net.status(A).machine.covered);
+    net.begin(Fault::Kill(A, Default::default()).at(Which::Side(Side::Second)));
+    net.end(paused);
+    for _ in 0..50 {
+        assert!(net.try_ask(&pair).into_iter().flatten().all(|served| served.keys[0].0 > last));
+        net.wait(10 * MILLISECOND);
+    }
+}

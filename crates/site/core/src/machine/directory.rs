@@ -32,6 +32,8 @@ struct Process {
 #[derive(Default)]
 struct Peer {
     holder: Option<Process>,
+    /// By side, the latest incarnation that has been the holder.
+    latest: [Incarnation; 2],
     /// Until then, messages go only to the holder's machine.
     trusted_until: Micros,
     /// When it took the place of another.
@@ -192,6 +194,17 @@ impl Directory {
         false
     }
 
+    /// A claimant's partner may have won and given its grants back, to a copy of the claimant. The vote would not show it.
+    pub fn on_claim(&self, port: &mut Port, from: Line) {
+        let by = from.machine.side.other();
+        if let Some(peer) = self.peers.get(&from.machine.node)
+            && let Some(&Process { incarnation, .. }) = peer.lines.iter().find(|process| process.line == from)
+            && incarnation < peer.latest[by as usize]
+        {
+            port.answer(from, MachineMessage::Replaced { incarnation, by });
+        }
+    }
+
     pub fn on_vacated(&mut self, from: Line, incarnation: Incarnation) {
         if let Some(peer) = self.peers.get_mut(&from.machine.node) {
             peer.holder.take_if(|holder| holder.incarnation == incarnation);
@@ -238,7 +251,8 @@ impl Peer {
     }
 
     fn hold(&mut self, port: &mut Port, sender: Process) -> bool {
-        let last = self.holder.replace(sender);
+        let (last, side) = (self.holder.replace(sender), sender.line.machine.side as usize);
+        self.latest[side] = self.latest[side].max(sender.incarnation);
         (self.trusted_until, self.unreachable_at) = (port.time() + TRUSTED_FOR, None);
         let displaced = last.filter(|last| last.incarnation != sender.incarnation);
         if last.is_none() || displaced.is_some() {

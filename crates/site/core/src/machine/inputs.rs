@@ -5,7 +5,7 @@ use super::messages::{Call, ToPartner};
 use super::parts::Parts;
 use super::reach::UNHEARD;
 use super::{Machine, State};
-use crate::wire::{Busy, MachineMessage, Packet};
+use crate::wire::{Busy, MachineMessage, Motion, Packet};
 use crate::{Input, NodeId, Side};
 
 impl Machine {
@@ -110,6 +110,9 @@ impl Machine {
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
             Some(Ok(MachineMessage::Motion { roll, motion, is_unfenced: true })) => {
+                if let Motion::Claim { .. } = motion {
+                    directory.on_claim(port, from);
+                }
                 if let Some(tally) = votes.as_mut().map(|votes| votes.decide(port, from, roll, motion)) {
                     port.answer(from, tally);
                 }
