@@ -66,7 +66,7 @@ impl LedgerSync {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.denials.is_empty()
+        !self.denials.is_empty() || !self.restoring.owed.is_empty()
     }
 
     /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.

@@ -4,18 +4,21 @@
 //! last: the newest as normal traffic, and the rest only on link key that bulk could have.
 
 use std::collections::BTreeSet;
+use std::iter::from_fn;
 
 use super::context::{Common, Context};
 use super::ledger::{Ledger, StoredKey, TagKey};
 use super::payload;
 use super::shared::Shared;
-use super::shipping::{Contents, Purpose, Resent, Shipment};
+use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, StockMessage};
 use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Priority, Secret};
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
+/// 40 kB a second.
+const MICROS_PER_BYTE: Micros = 25;
 const SHIPMENT_BYTES: u32 = 2048;
 const SHIPMENTS_AT_ONCE: usize = 4;
 /// Bulk can wait for long, with one copy of each key. This many bytes of them cannot starve a link for long.
@@ -43,37 +46,38 @@ impl Restoring {
     /// A slave is waiting here for a key that this node has lost.
     pub fn ask_for(&mut self, shared: &mut Shared, untagged: KeyId) {
         if self.wanted.insert(untagged) {
-            shared.send(StockMessage::Ledger {
-                held: Vec::new(),
-                missing: vec![untagged],
-                complete_to: None,
-            });
+            ask_again(shared, untagged);
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
         let now = cx.env.now;
+        let has_room = |Shared { shipping, .. }: &Shared| {
+            shipping.recently_stalled(now).count().max(shipping.live().count()) < SHIPMENTS_AT_ONCE
+        };
         // Keys sent to a node that has lost its disk again would burn the pad that its secret needs.
-        if self.owed.is_empty() || now < self.next_try || shared.channel.may_be_forgotten() {
+        if self.owed.is_empty()
+            || shared.channel.may_be_forgotten()
+            || !has_room(shared)
+            || !cx.env.reached(self.next_try)
+        {
             return;
         }
-        self.next_try = now + RETRY_AFTER;
         self.owed.retain(|id| copy(&cx.common.ledger, shared, *id).is_some());
-        let has_room = |shared: &Shared| {
-            shared.shipping.recently_stalled(now).count().max(shared.shipping.live().count())
-                < SHIPMENTS_AT_ONCE
-        };
         let share = |priority| Claim::Share { priority, bytes_per_s: 0, is_doubtful: false };
-        while has_room(shared) && self.ship_some(cx, shared, Claim::Essential).is_some() {}
-        while has_room(shared)
-            && self.newest_bytes < NEWEST_BYTES
-            && let Some(bytes) = self.ship_some(cx, shared, share(Priority::Normal))
-        {
-            self.newest_bytes += bytes;
+        // Links that are just coming back take only small shipments, so these are paced by their bytes.
+        let mut ship = |claim| has_room(shared).then(|| self.ship_some(cx, shared, claim))?;
+        let urgent_bytes: u32 = from_fn(|| ship(Claim::Essential)).sum();
+        if urgent_bytes == 0 && self.newest_bytes < NEWEST_BYTES {
+            self.newest_bytes += from_fn(|| ship(share(Priority::Normal))).sum::<u32>();
         }
         if shared.shipping.live().next().is_none() {
             self.ship_some(cx, shared, share(Priority::Bulk));
         }
+        let awaits_links = shared.shipping.is_empty() && is_settling(cx.env, &shared.channel);
+        let pace = Micros::from(urgent_bytes.max(400)) * MICROS_PER_BYTE;
+        self.next_try = now + if urgent_bytes > 0 || awaits_links { pace } else { RETRY_AFTER };
+        cx.env.wake_at(self.next_try);
     }
 
     /// Tells the other node which of the shipped bytes are which key.
@@ -121,17 +125,13 @@ impl Restoring {
                     env.journal.hurry();
                 }
                 // Its tag key was hidden under a secret that this node no longer holds, so ask again.
-                None => shared.send(StockMessage::Ledger {
-                    held: Vec::new(),
-                    missing: vec![key.id],
-                    complete_to: None,
-                }),
+                None => ask_again(shared, key.id),
             }
         }
     }
 
     /// Ships some of the owed keys that are not on their way: urgent ones if the claim is essential, or else the rest.
-    /// Returns the bytes that it had a route for, or `None` if there are no keys or no route.
+    /// Returns their bytes, or `None` if there are no keys or no route.
     fn ship_some(&self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
         let is_urgent = claim == Claim::Essential;
         let mut on_their_way = BTreeSet::new();
@@ -162,10 +162,14 @@ impl Restoring {
         let route = policy::route(cx.env, cx.carrier.levels(), &query).ok()?;
         let contents = load(unsent, route.bytes as usize);
         note_paths(cx.env, &contents, &route);
-        let bytes = route.bytes;
+        let bytes = contents.key.len() as u32;
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(bytes)
     }
+}
+
+fn ask_again(shared: &mut Shared, untagged: KeyId) {
+    shared.send(StockMessage::Ledger { held: Vec::new(), missing: vec![untagged], complete_to: None });
 }
 
 /// An owed key, which is in another stock if its slave has moved.

@@ -125,3 +125,19 @@ fn a_machine_that_has_been_replaced_gives_no_word_that_a_key_is_unknown() {
         net.collect_within(5 * SECOND, &pair, &keys);
     }
 }
+
+/// They go after every key that is bound ahead, since the emptied node may have issued any of those.
+#[test]
+fn an_emptied_node_has_even_its_handed_over_keys_back_within_a_moment() {
+    for node in [A, B] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.rekey_for(3 * SECOND, &pair);
+        let unread = net.ask(&pair).unwrap();
+        net.collect_with(&pair, &unread, Delivery::Unread);
+        net.rekey_for(2 * SECOND, &pair);
+        let down = net.kill(node, DiskFate::Empty);
+        net.wait(SECOND / 2);
+        net.end(down);
+        net.within(100 * MILLISECOND, |net| net.disk_holds(node, unread.keys[0].1.expose()));
+    }
+}

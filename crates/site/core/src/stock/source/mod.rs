@@ -47,7 +47,7 @@ pub(super) struct Source {
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
     bind_paused_until: Option<Micros>,
-    /// The destination has just lost its secrets, or says so, and a slave may be waiting there.
+    /// One of the two has just lost its secrets, or says so, and a slave may be waiting there.
     is_rescuing: bool,
     /// The alarms about this destination, and when each clears.
     alarms: BTreeMap<AlarmKind, Micros>,
@@ -167,9 +167,9 @@ impl Source {
             self.serve_waiting(cx.env, cx.common);
         }
         self.refuse_overdue(cx.env, cx.common, shared);
-        self.is_rescuing = shared.channel.is_open()
-            && shared.channel.may_be_forgotten()
-            && is_settling(cx.env, &shared.channel);
+        let is_needed = shared.channel.is_open() || shared.is_asked_for_secret(now);
+        self.is_rescuing =
+            is_needed && shared.channel.may_be_forgotten() && is_settling(cx.env, &shared.channel);
         if self.is_rescuing {
             cx.env.wake_at(now + RESCUE_AGAIN_AFTER);
         }
