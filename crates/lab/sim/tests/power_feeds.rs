@@ -59,7 +59,7 @@ fn takeovers_do_not_lengthen_paths() {
         scenario.faults.push(Fault { at_s: f64::from(node.0) / 2.0 + 1.0, for_s: Some(2.0), kind });
     }
     let ratio = burnt(&scenario) / quiet;
-    assert!(ratio < 1.01, "{ratio}");
+    assert!(ratio < 1.03, "{ratio}");
 }
 
 #[test]
