@@ -91,9 +91,9 @@ impl Directory {
     /// open connection. So the busiest moment need not send everything twice.
     pub fn renew_trust(&mut self, now: Micros) {
         for peer in self.peers.values_mut() {
-            if peer.holder.is_some_and(|holder| self.connected.contains(&holder.line.machine.partner())) {
-                peer.trusted_until = now + SETTLING;
-            }
+            let would_know =
+                peer.holder.is_some_and(|it| self.connected.contains(&it.line.machine.partner()));
+            peer.trusted_until = if would_know { now + SETTLING } else { 0 };
         }
         self.started_at = now;
     }

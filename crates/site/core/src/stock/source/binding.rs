@@ -77,7 +77,8 @@ impl Source {
         lacking: &[u32],
         is_in_step: bool,
     ) -> Vec<Result<(), Refusal>> {
-        let (mut need, mut outcomes) = (Need::default(), Vec::new());
+        let deadline = self.waiting.iter().map(|(order, _)| order.deadline).min();
+        let (mut need, mut outcomes) = (Need { deadline, ..Need::default() }, Vec::new());
         for (place, ((order, rank), keys)) in self.waiting.iter().zip(lacking).enumerate() {
             need.bytes = (need.bytes + keys * order.request.key_bytes).min(MAX_NEED_BYTES);
             need.keys += keys;

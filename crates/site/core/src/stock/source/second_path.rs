@@ -5,6 +5,8 @@ use crate::{MILLISECOND, Micros, SECOND};
 
 /// A second path is often missing for just a moment, as while a node's links come back up.
 const URGENT_WAIT: Micros = 80 * MILLISECOND;
+/// A request that has already waited, as for a takeover, keeps this long for one path and its collection.
+const LEFT_FOR_ONE_PATH: Micros = 80 * MILLISECOND;
 const ROUTINE_WAIT: Micros = SECOND;
 /// For how long routing's finding is trusted.
 const RECHECK_AFTER: Micros = 250 * MILLISECOND;
@@ -44,8 +46,10 @@ impl SecondPath {
     }
 
     /// Whether a shipment for a waiting request should hold on for it.
-    pub fn holds_up_request(self, env: &mut Env) -> bool {
-        matches!(self, Self::Missing { since, .. } if !env.reached(since + URGENT_WAIT))
+    pub fn holds_up_request(&mut self, env: &mut Env, deadline: Option<Micros>) -> bool {
+        let Self::Missing { since, .. } = self else { return false };
+        *since = deadline.map_or(*since, |at| at.saturating_sub(LEFT_FOR_ONE_PATH + URGENT_WAIT).min(*since));
+        !env.reached(*since + URGENT_WAIT)
     }
 
     /// Whether a shipment ahead of need should hold on for it.

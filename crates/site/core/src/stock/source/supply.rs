@@ -24,6 +24,8 @@ const SECRET_BYTES_SHIPPED: u64 = 8 << 10;
 pub(super) struct Need {
     pub bytes: u32,
     pub keys: u32,
+    /// The earliest of theirs.
+    pub deadline: Option<Micros>,
     /// What their pairs get between them, in bytes a second, if greedier pairs share the stock.
     pub modest_rate: Option<u32>,
 }
@@ -90,7 +92,9 @@ impl Supply {
             {
                 return Ok(());
             }
-            if self.second_path.holds_up_request(cx.env) || (has_enough && !self.second_path.is_found()) {
+            if self.second_path.holds_up_request(cx.env, need.deadline)
+                || (has_enough && !self.second_path.is_found())
+            {
                 return Ok(());
             }
             cx.env.counters.urgent_shipments += 1;
