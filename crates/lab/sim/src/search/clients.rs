@@ -22,7 +22,7 @@ use super::recovery::Progress;
 use crate::agenda::Agenda;
 use crate::lab::Lab;
 use crate::seconds;
-use crate::world::{ASK_BOTH_AFTER, Answer, Delivery, Request, World};
+use crate::world::{Answer, COLLECT_AT_BOTH_AFTER, Delivery, Request, World};
 
 /// A node that is neither paused nor on a slow disk answers every call within this long.
 const ANSWER_LIMIT: Micros = 200 * MILLISECOND;
@@ -154,11 +154,12 @@ impl Clients {
     }
 
     /// The rekeys that had their time `within` this and were not served in it, each with its pair and that time.
-    pub fn misses(&self, within: Range<Micros>) -> impl Iterator<Item = (usize, Range<Micros>)> {
+    pub fn misses(&self, within: Range<Micros>) -> impl Iterator<Item = (usize, Micros)> {
         self.orders.iter().filter_map(move |order| {
             let time = order.asked_at..order.asked_at + ANSWER_LIMIT;
             let is_missed = order.received_at.is_none_or(|at| at > time.end);
-            (is_missed && within.start <= time.start && time.end <= within.end).then_some((order.pair, time))
+            (is_missed && within.start <= time.start && time.end <= within.end)
+                .then_some((order.pair, time.start))
         })
     }
 
@@ -214,7 +215,7 @@ impl Clients {
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
         let was_unsettled = lab.safety.outages.is_unsettled(call.node, seconds(call.made_at)..seconds(now));
         for echo in self.echoes.remove(&id).into_iter().flatten().map(|echo| (order.pair as u32, echo)) {
-            match was_unsettled || now >= call.made_at + ASK_BOTH_AFTER {
+            match was_unsettled || now >= call.made_at + COLLECT_AT_BOTH_AFTER {
                 // A machine that is paused may yet pass it on.
                 true => lab.safety.left_in_doubt(seconds(self.healed_at.max(now) + ANSWER_LIMIT), echo),
                 false => lab.safety.replied(seconds(now), echo, 0, &Err(Denied::NotFound)),

@@ -99,7 +99,6 @@ pub enum Reached {
     MachineCutOff,
     WitnessesChanged,
     Drill,
-    DrillWithNoMiss,
     SecondCopy,
     AlarmSecondCopy,
     AlarmNoCover,

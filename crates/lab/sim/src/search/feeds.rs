@@ -13,9 +13,6 @@ use crate::world::{Crash, Fault, Which};
 
 /// A seed that begins with a drill has only light traffic until its end, and no other fault.
 pub(super) const DRILL: Range<Micros> = 4 * SECOND..14 * SECOND;
-/// Every rekey of a drill must be served in time, unless a machine came or went this shortly before. On a
-/// thin ring of young links, one takeover after another can cost more than 200 ms.
-const TAKEOVERS: Micros = SECOND;
 /// With so many nodes that have no standby, any machine of a site may be the one that is lost.
 pub(super) const ENOUGH_VOTERS: usize = 3;
 
@@ -28,12 +25,6 @@ pub(super) fn drill(network: &Network, standbys: &[NodeId], rng: &mut impl Rng) 
     let at = DRILL.start + 3 * SECOND + rng.random_range(0..SECOND);
     faults.extend(loss(standbys, at, has_enough_voters(network), rng));
     faults
-}
-
-/// Whether no fault begins or ends in a rekey's time, or shortly before.
-pub(super) fn is_steady(faults: &[Planned], rekey: Range<Micros>) -> bool {
-    let mut changes = faults.iter().flat_map(|planned| [planned.at, planned.over_by()]);
-    !changes.any(|at| at < rekey.end && rekey.start < at + TAKEOVERS)
 }
 
 pub(super) fn has_enough_voters(network: &Network) -> bool {

@@ -96,11 +96,9 @@ impl Run {
     fn drill(&mut self, trial: &Trial) {
         while self.advance() < DRILL.end && self.lab.safety.violations().is_empty() {}
         self.coverage.add(Reached::Drill);
-        self.coverage.add_if(self.clients.misses(DRILL).next().is_none(), Reached::DrillWithNoMiss);
-        let miss = self.clients.misses(DRILL).find(|(_, time)| feeds::is_steady(&trial.faults, time.clone()));
-        let miss =
-            miss.map(|(pair, time)| format!("pair {pair} missed a rekey at {:.3} s", seconds(time.start)));
-        // Witnesses that have just changed roles themselves cannot vouch for a disk.
+        let miss = self.clients.misses(DRILL).next();
+        let miss = miss.map(|(pair, at)| format!("pair {pair} missed a rekey at {:.3} s", seconds(at)));
+        // Witnesses that have just restarted themselves cannot vouch for a disk.
         let frozen = self.frozen_node().filter(|_| feeds::has_enough_voters(&trial.scenario.network));
         if let Some(what) = miss.or(frozen.map(|node| format!("node {} is left with frozen key", node.0))) {
             self.lab.fail(ViolationKind::Hang, format!("after losing a machine at each site, {what}"));

@@ -10,8 +10,9 @@ use keybraid_core::{
 
 use super::{Event, HostId, LOCAL_DELAY, Notice, Process, World};
 
-/// How long a client waits for one machine before it asks the other too.
-pub const ASK_BOTH_AFTER: Micros = 50 * MILLISECOND;
+/// How long a client waits for one machine before it asks the other too. A master waits longer, since that costs a key.
+pub const COLLECT_AT_BOTH_AFTER: Micros = 20 * MILLISECOND;
+const ISSUE_AT_BOTH_AFTER: Micros = 50 * MILLISECOND;
 /// A refusal that took this long is the node's own, and the other machine would only repeat it.
 const FINAL_AFTER: Micros = 150 * MILLISECOND;
 const DEADLINE: Micros = 200 * MILLISECOND;
@@ -168,7 +169,9 @@ impl World {
     fn begin_call(&mut self, machine: MachineId, request: Request, call: Call) -> RequestId {
         let (id, has_choice) = (RequestId(self.calls.made + 1), call.fallback.is_some());
         if has_choice {
-            self.agenda.add(self.now + ASK_BOTH_AFTER, Event::AskOtherMachine(id));
+            let is_issue = matches!(request, Request::Issue(_));
+            let patience = if is_issue { ISSUE_AT_BOTH_AFTER } else { COLLECT_AT_BOTH_AFTER };
+            self.agenda.add(self.now + patience, Event::AskOtherMachine(id));
         }
         self.calls.open.insert(id, call);
         self.attempt(id, machine, request, has_choice);

@@ -20,7 +20,7 @@ use keybraid_model::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-pub use self::calls::{ASK_BOTH_AFTER, Answer, Delivery, Request};
+pub use self::calls::{Answer, COLLECT_AT_BOTH_AFTER, Delivery, Request};
 pub use self::device::LinkKey;
 pub use self::faults::{Crash, Cut, DiskFate, Fault, FaultId, Noise, Partition};
 pub use self::host::Records;

@@ -82,6 +82,32 @@ fn no_rekey_is_missed_whichever_machine_fails_and_however() {
 }
 
 #[test]
+fn one_rekey_has_time_for_a_loss_at_each_end_in_turn() {
+    for (which, gap_ms) in
+        [Which::Active, Which::Standby].into_iter().flat_map(|it| [(it, 50), (it, 65), (it, 75)])
+    {
+        let (mut net, pair) = covered();
+        net.rekey(&pair);
+        let (began, strike) = (net.now(), |node| kill(node, DiskFate::Kept, true));
+        net.begin(strike(A).at(Which::Active));
+        net.world().plan(began + gap_ms * MILLISECOND, SECOND, strike(B).at(which));
+        net.rekey(&pair);
+        assert!(net.now() < began + 200 * MILLISECOND);
+    }
+}
+
+#[test]
+fn calls_that_piled_up_in_a_pause_are_not_passed_on() {
+    let (mut net, pair) = covered();
+    let pause = net.begin(Fault::Pause(A).at(Which::Active));
+    let request = Request::Issue(pair.request.clone());
+    let stale = net.world().call_machine(MachineId::first(A), request, Delivery::Whole);
+    net.rekey_for(SECOND, &pair);
+    net.end(pause);
+    assert_eq!(refusal(&net.finish_asking(&pair, stale).unwrap()), Some(Refusal::CatchingUp));
+}
+
+#[test]
 fn a_quiet_hour_has_no_takeover() {
     let (mut net, pair) = covered();
     for _ in 0..360 {

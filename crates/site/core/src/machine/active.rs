@@ -21,7 +21,10 @@ use crate::{
 };
 
 /// Shorter than the standby's patience, so that a cut between two that are serving costs no takeover.
-const SILENCE: Micros = 70 * MILLISECOND;
+const SILENCE: Micros = 48 * MILLISECOND;
+/// No standby takes over this soon after it last spoke.
+const SURE_FOR: Micros = 70 * MILLISECOND;
+const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
 /// A partner whose disk has lagged must keep up for this long before commits wait for it again.
 const PROBATION: Micros = SECOND;
 const KEYS_PER_ORDER: usize = 4096;
@@ -112,7 +115,7 @@ impl Active {
 
     /// Whether it is too soon for the partner to have taken over.
     fn is_sure(&self, parts: &Parts) -> bool {
-        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + SILENCE;
+        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + SURE_FOR;
         parts.canvass.is_alone() || self.follower.as_ref().is_some_and(is_heard)
     }
 
@@ -329,7 +332,7 @@ impl Active {
         {
             self.end_session();
         } else if silent_since
-            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(ANSWER_WITHIN)))
+            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(SILENCE - ANSWER_WITHIN)))
         {
             parts.miss_partner();
         }
@@ -339,6 +342,14 @@ impl Active {
             self.commit.filter(|commit| parts.disk.is_durable(commit.write) && synced < commit.mark)
         {
             self.partner_behind.get_or_insert((commit.mark, now));
+        }
+        // A follower that has gone is found out sooner than one whose disk is slow.
+        if let Some(((_, since), follower)) = self.partner_behind.zip(self.follower.as_mut())
+            && follower.heard <= since
+            && follower.silent_since.is_none()
+            && parts.port.reached(since + parts.port.patience(ASK_LAGGARD_AFTER))
+        {
+            follower.mark();
         }
         let lags = self
             .partner_behind
@@ -405,13 +416,16 @@ impl Active {
         match output {
             // Its ledger may be older than one that the partner has kept since.
             Output::Send { .. }
-                if self.unconfirmed_since.is_some_and(|since| parts.port.time() >= since + SILENCE) => {}
+                if self.unconfirmed_since.is_some_and(|since| parts.port.time() >= since + SURE_FOR) => {}
             Output::Send { to, bytes } => parts.directory.send(&mut parts.port, to, bytes),
             Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
             }
-            Output::Reply(id, reply) => self.fence.hold_reply(self.follower.as_mut(), id, reply),
+            Output::Reply(id, reply) => {
+                self.follower.iter_mut().for_each(|follower| follower.needed_at = Some(parts.port.time()));
+                self.fence.hold_reply(self.follower.as_mut(), id, reply)
+            }
             Output::Draw { peer, .. } | Output::Fetch { peer, .. } => {
                 parts.devices.give(&mut parts.port, peer, output)
             }

@@ -8,10 +8,12 @@ use super::lateness::Transit;
 use super::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use super::port::Port;
 use crate::encoding::encode_secret;
-use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, Secret};
+use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
 
-/// Under half of the time after which a standby takes over.
-const BEAT_EVERY: Micros = 45 * MILLISECOND;
+/// A standby takes over once a beat is overdue, so a machine beats faster while it has calls to serve.
+pub(super) const IDLE_BEAT: Micros = 45 * MILLISECOND;
+const BRISK_BEAT: Micros = 20 * MILLISECOND;
+const BRISK_FOR: Micros = 2 * SECOND;
 /// Only a reply needs to know at once that the follower has gone, so most beats ask for no answer.
 const ASK_AFTER: Micros = 200 * MILLISECOND;
 /// So many replies are worth a confirmation, however busy the machine is.
@@ -54,6 +56,9 @@ pub(super) struct Follower {
     orders: Vec<Secret>,
     order_bytes: usize,
     sent_at: Micros,
+    /// The last `Lead` promised the next within this long.
+    beat: Micros,
+    pub needed_at: Option<Micros>,
     /// The replies that wait for the next `Lead`, and whether anything waits that cannot share one.
     replies: usize,
     is_urgent: bool,
@@ -84,6 +89,8 @@ impl Follower {
             orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
             order_bytes: 0,
             sent_at: now,
+            beat: IDLE_BEAT,
+            needed_at: None,
             replies: 0,
             is_urgent: true,
             next_needs_answer: true,
@@ -156,14 +163,14 @@ impl Follower {
         }
         let pause = match self.replies {
             _ if self.is_urgent => 0,
-            0 => BEAT_EVERY,
+            0 => self.beat,
             FULL_BATCH.. => 0,
             _ if self.confirmed < self.answer_owed => port.lateness.spacing().max(GATHER_FOR),
             _ => port.lateness.spacing(),
         };
         if port.reached(self.sent_at + pause) {
             self.send(port);
-            port.reached(self.sent_at + BEAT_EVERY);
+            port.reached(self.sent_at + self.beat);
         }
     }
 
@@ -189,9 +196,13 @@ impl Follower {
             self.answer_owed = self.sent;
             self.silent_since.get_or_insert(self.sent_at);
         }
-        let Self { session, sent: number, is_ready, is_covered, sent_at, .. } = *self;
+        // A machine that runs late is waited for longer anyway, and has no time to spare.
+        let is_brisk = self.needed_at.is_some_and(|at| self.sent_at < at + BRISK_FOR);
+        self.beat = if is_brisk && port.lateness.allowance() == 0 { BRISK_BEAT } else { IDLE_BEAT };
+        let Self { session, sent: number, is_ready, is_covered, sent_at, beat, .. } = *self;
         let (orders, moves) = (std::mem::take(&mut self.orders), port.config.moves.count());
-        let lead = Lead { session, number, orders, is_ready, is_covered, moves, needs_no_answer, sent_at };
+        let lead =
+            Lead { session, number, orders, is_ready, is_covered, moves, needs_no_answer, sent_at, beat };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));
     }
 }

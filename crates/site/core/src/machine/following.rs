@@ -4,18 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::disk::{Records, apply};
+use super::follower::IDLE_BEAT;
 use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
+use super::reach::ANSWER_WITHIN;
 use super::roll::Roll;
 use super::vote::Stance;
 use crate::encoding::encode_secret;
 use crate::journal::decode;
 use crate::{Batch, Denied, Grade, MILLISECOND, Micros, NodeId, Refusal, SECOND};
 
-/// Leaves half of a rekey's 200 ms for the takeover and the first keys.
-const SILENCE: Micros = 100 * MILLISECOND;
-const MISSED_BEAT: Micros = 60 * MILLISECOND;
+/// How long past a beat's time this machine takes over. One rekey's 200 ms may have to hold that at both its ends.
+const OVERDUE: Micros = 50 * MILLISECOND;
 /// Commits must not pile up in memory behind a disk that has hung.
 const DISK_HUNG: Micros = 5 * SECOND;
 /// Keeps a message within its limit, since a call names up to 128 keys.
@@ -31,7 +32,7 @@ pub(super) struct Following {
     /// The stocks for which a newer figure is on its way.
     pub asked: BTreeSet<(NodeId, Grade)>,
     known_moves: u64,
-    heard: Micros,
+    beat_due: Micros,
     received: u64,
     sent: u64,
     /// The last `synced`, `could_win` and `wanted` that were sent.
@@ -62,7 +63,7 @@ impl Following {
             stock_bytes: BTreeMap::new(),
             asked: BTreeSet::new(),
             known_moves: 0,
-            heard: parts.port.time(),
+            beat_due: parts.port.time() + IDLE_BEAT,
             received: 0,
             sent: 0,
             reported: (0, false, 0),
@@ -98,8 +99,9 @@ impl Following {
         if lead.number != self.received + 1 {
             return false;
         }
-        (self.heard, self.is_ready, self.is_covered) = (parts.port.time(), lead.is_ready, lead.is_covered);
-        parts.port.lateness.note(self.heard, self.transit.delay(self.heard, lead.sent_at));
+        let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
+        (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
+        parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
         parts.has_all_entries |= lead.is_ready;
@@ -148,13 +150,15 @@ impl Following {
             Some(_) => 0,
             None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
         };
-        // The active machine would answer these as if nobody had moved.
-        if self.known_moves < port.config.moves.count() {
-            let moves = port.config.moves.clone();
-            for call in self.calls.extract_if(.., |call| call.involves_any(&moves)) {
-                if let Call::Issue(id, _) | Call::Collect(id, _) = call {
-                    calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
-                }
+        // The active machine would answer some as if nobody had moved, and has served those that piled up in a pause.
+        let (moves, has_just_woken) = (&port.config.moves, port.has_just_woken());
+        let is_unfit = |call: &mut Call| {
+            matches!(call, Call::Issue(..) | Call::Collect(..))
+                && (has_just_woken || self.known_moves < moves.count() && call.involves_any(moves))
+        };
+        for call in Vec::from_iter(self.calls.extract_if(.., is_unfit)) {
+            if let Call::Issue(id, _) | Call::Collect(id, _) = call {
+                calls.answer(port, id, Err(Denied::Refused(Refusal::CatchingUp)));
             }
         }
         let (could_win, wanted) = (canvass.could_win(port), canvass.wanted.name);
@@ -178,8 +182,8 @@ impl Following {
             port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
-        let follows = !is_hung && !port.has_waited_until(self.heard + port.patience(SILENCE));
-        if follows && port.has_waited_until(self.heard + port.patience(MISSED_BEAT)) {
+        let follows = !is_hung && !port.has_waited_until(self.beat_due + port.patience(OVERDUE));
+        if follows && port.has_waited_until(self.beat_due + port.patience(OVERDUE - ANSWER_WITHIN)) {
             parts.miss_partner();
         }
         follows

@@ -76,6 +76,8 @@ pub(crate) struct Lead {
     pub needs_no_answer: bool,
     /// By the sender's own clock.
     pub sent_at: Micros,
+    /// The next is due within this long. 0 from a release that does not say.
+    pub beat: Micros,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

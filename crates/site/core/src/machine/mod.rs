@@ -248,7 +248,7 @@ impl Machine {
         let Parts { port, calls, canvass, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
         status.ready = match &self.state {
-            State::Following(following) => following.is_ready,
+            State::Following(following) => following.is_ready && !port.has_just_woken(),
             _ => status.ready && self.is_serving(),
         };
         let (in_force, is_changing) = (canvass.roll().voters.clone(), *canvass.roll() != canvass.wanted);

@@ -13,6 +13,8 @@ use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId,
 
 /// A machine that wakes this late was not running, and gets as long again to read what has come.
 const OVERSLEPT: Micros = 30 * MILLISECOND;
+/// After a pause as long as a call's whole time, a machine takes about as long again to read what piled up.
+const PAUSE: Micros = 200 * MILLISECOND;
 
 pub(super) struct Port {
     pub config: Config,
@@ -26,6 +28,7 @@ pub(super) struct Port {
     pub lateness: Lateness,
     /// Until then, another machine's silence may be this one's own.
     drowsy_until: Micros,
+    stale_until: Micros,
     rng: Box<dyn CryptoRng + Send>,
 }
 
@@ -42,6 +45,7 @@ impl Port {
             wake: now.micros,
             lateness,
             drowsy_until: 0,
+            stale_until: 0,
             rng,
         }
     }
@@ -49,6 +53,9 @@ impl Port {
     pub fn set_time(&mut self, now: Now) {
         if now.micros > self.wake.saturating_add(OVERSLEPT) {
             self.drowsy_until = now.micros + OVERSLEPT;
+        }
+        if now.micros > self.wake.saturating_add(PAUSE) {
+            self.stale_until = now.micros + PAUSE;
         }
         let has_moved = now.micros > self.now.micros;
         self.now = Now { micros: self.now.micros.max(now.micros), ..now };
@@ -59,6 +66,10 @@ impl Port {
 
     pub fn time(&self) -> Micros {
         self.now.micros
+    }
+
+    pub fn has_just_woken(&self) -> bool {
+        self.time() < self.stale_until
     }
 
     pub fn me(&self) -> MachineId {

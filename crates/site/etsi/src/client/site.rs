@@ -15,6 +15,8 @@ use super::{ClientError, Connection, Endpoint, Reply, Request, SharedNews};
 
 /// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
 const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
+/// Any call but `enc_keys` costs no key to repeat, and may follow one that has waited for a takeover.
+const REPEAT_FREELY_AFTER: Duration = Duration::from_millis(20);
 /// Once one machine has said no, the other has this long to say yes. A running one answers sooner.
 const SECOND_OPINION_LIMIT: Duration = Duration::from_millis(200);
 /// For this long after a slow answer, silence counts only once it is four times as long. Otherwise all
@@ -125,7 +127,9 @@ impl Site {
         }
         let began = Instant::now();
         let earned = self.patience.filter(|(until, _)| began < *until).map(|(_, patience)| patience);
-        let patience = earned.unwrap_or(ASK_OTHER_AFTER);
+        let is_free = !request.is_enc_keys() && spare.open.is_some();
+        let least = if is_free { REPEAT_FREELY_AFTER } else { ASK_OTHER_AFTER };
+        let patience = earned.unwrap_or(least).max(least);
         let (may_doubt, mut is_overloaded) = (spare.open.is_some(), false);
         let is_worth_asking_other = |reply: &Reply| {
             is_overloaded = refusal(reply) == Some(Refusal::Overloaded);
