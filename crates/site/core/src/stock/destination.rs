@@ -1,71 +1,48 @@
-//! What only a stock's destination does, in one session: stores binds, and confirms them.
-
-use std::collections::VecDeque;
+//! What only a stock's destination does: stores binds, and confirms them.
 
 use super::context::Common;
 use super::ledger::StoredKey;
 use super::shared::Shared;
 use crate::KeyId;
 use crate::env::Env;
-use crate::journal::Pending;
 use crate::wire::{Binding, StockMessage};
 
-#[derive(Default)]
-pub(super) struct Destination {
-    /// Binds to confirm, each by its last key.
-    unconfirmed: VecDeque<Pending<KeyId>>,
-    /// As the source last said.
-    pub known_moves: u64,
+pub(super) fn on_bind(env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
+    let tag_key = shared.tag_key(&binding);
+    let keys = binding.keys_with_paths().map(|(key, paths)| {
+        let stored = shared.take_key(tag_key.as_ref(), key);
+        (key.id, stored.map(|stored| StoredKey { paths, ..stored }))
+    });
+    let keys = keys.collect();
+    enter(env, common, shared, keys);
 }
 
-impl Destination {
-    pub fn is_waiting(&self) -> bool {
-        !self.unconfirmed.is_empty()
-    }
+pub(super) fn on_renumber(
+    env: &mut Env,
+    common: &mut Common,
+    shared: &mut Shared,
+    moves: Vec<(KeyId, KeyId)>,
+) {
+    let keys = moves.into_iter().map(|(old, new)| (new, common.ledger.unbind(env, shared.id, old))).collect();
+    enter(env, common, shared, keys);
+}
 
-    pub fn on_bind(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, binding: Binding) {
-        let Some(last) = binding.keys.last().map(|key| key.id) else { return };
-        common.lender.on_bind(shared.id, last, self.known_moves);
-        let (tag_key, mut keys) = (shared.tag_key(&binding), Vec::new());
-        for (key, paths) in binding.keys_with_paths() {
-            match shared.take_key(tag_key.as_ref(), key) {
-                Some(stored) if common.ledger.is_vacant(shared.id, key.id) => {
-                    keys.push((key.id, StoredKey { paths, ..stored }))
-                }
-                _ => shared.send(StockMessage::Finished(vec![key.id])),
-            }
-        }
-        self.unconfirmed.push_back(common.ledger.bind(env, shared.id, keys, last));
-    }
-
-    pub fn on_renumber(
-        &mut self,
-        env: &mut Env,
-        common: &mut Common,
-        shared: &mut Shared,
-        moves: Vec<(KeyId, KeyId)>,
-    ) {
-        let Some(&(_, last)) = moves.last() else { return };
-        common.lender.on_bind(shared.id, last, self.known_moves);
-        let mut keys = Vec::new();
-        for (old, new) in moves {
-            match common.ledger.unbind(env, shared.id, old) {
-                Some(stored) if common.ledger.is_vacant(shared.id, new) => keys.push((new, stored)),
-                _ => shared.send(StockMessage::Finished(vec![new])),
-            }
-        }
-        self.unconfirmed.push_back(common.ledger.bind(env, shared.id, keys, last));
-    }
-
-    pub fn on_borrow(&self, common: &mut Common, shared: &mut Shared) {
-        let highest = common.ledger.account(shared.id).complete_to;
-        let first = common.lender.lend(shared.id, highest);
-        shared.send(StockMessage::Lent(first, common.lender.known_moves(shared.id.source)));
-    }
-
-    pub fn confirm_durable(&mut self, env: &Env, shared: &mut Shared) {
-        if let Some(last) = std::iter::from_fn(|| env.journal.release_next(&mut self.unconfirmed)).last() {
-            shared.send(StockMessage::Bound(last));
+/// The source is told at once of any key that cannot be entered.
+fn enter(env: &mut Env, common: &mut Common, shared: &mut Shared, offered: Vec<(KeyId, Option<StoredKey>)>) {
+    let Some(&(last, _)) = offered.last() else { return };
+    common.lender.on_bind(shared.id, last, shared.known_moves);
+    let mut keys = Vec::new();
+    for (id, stored) in offered {
+        match stored.filter(|_| common.ledger.is_vacant(shared.id, id)) {
+            Some(stored) => keys.push((id, stored)),
+            None => shared.send(StockMessage::Finished(vec![id])),
         }
     }
+    shared.unsent.push_back(common.ledger.bind(env, shared.id, keys, StockMessage::Bound(last)));
+}
+
+pub(super) fn on_borrow(common: &mut Common, shared: &mut Shared) {
+    let highest = common.ledger.account(shared.id).complete_to;
+    let first = common.lender.lend(shared.id, highest);
+    shared.send(StockMessage::Lent(first, common.lender.known_moves(shared.id.source)));
 }

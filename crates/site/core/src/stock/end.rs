@@ -1,8 +1,6 @@
 //! One end of a stock: passes each message and timer to the part that handles it.
 
 use super::context::{Common, Context, Order};
-use super::destination::Destination;
-use super::forwarding;
 use super::landing::Landing;
 use super::ledger::{Account, Ending, Ledger};
 use super::ledger_sync::LedgerSync;
@@ -10,47 +8,37 @@ use super::restoring::Restoring;
 use super::shared::Shared;
 use super::shipping::Purpose;
 use super::source::Source;
+use super::{destination, forwarding};
 use crate::carrier::Carrier;
 use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
-use crate::pool::Ruling;
 use crate::wire::{
-    Envelope, Hello, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
+    Envelope, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
-use crate::{AlarmKind, AlarmSubject, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, KeyId, Micros, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
 const BAD_FRAME_ALARM: Micros = 5 * SECOND;
 
-enum Role {
-    Source(Box<Source>),
-    Destination(Destination),
-}
-
 pub(super) struct End {
-    role: Role,
-    shared: Shared,
+    /// `None` at the destination.
+    source: Option<Box<Source>>,
+    pub shared: Shared,
     landing: Landing,
-    ledger_sync: LedgerSync,
+    pub ledger_sync: LedgerSync,
     bad_frame_until: Option<Micros>,
-    /// The last `KnownMoves` of this session.
-    moves_told: u64,
 }
 
 impl End {
     pub fn new(env: &mut Env, id: StockId) -> Self {
         Self {
-            role: match id.source == env.me() {
-                true => Role::Source(Box::new(Source::new(id))),
-                false => Role::Destination(Destination::default()),
-            },
+            source: (id.source == env.me()).then(|| Source::new(id).into()),
             shared: Shared::new(env, id),
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
-            moves_told: 0,
         }
     }
 
@@ -62,32 +50,23 @@ impl End {
         Some(())
     }
 
-    pub fn peer(&self) -> NodeId {
-        self.shared.channel.peer
-    }
-
     pub fn bytes(&self) -> u64 {
-        let bound = self.source().map_or(0, Source::bound_bytes);
+        let bound = self.source.as_deref().map_or(0, Source::bound_bytes);
         self.shared.pool.reserve_bytes() + self.shared.pool.memory_bytes() + bound
     }
 
     pub fn status(&self, now: Micros) -> Option<StockStatus> {
-        self.source().map(|source| source.status(&self.shared, now))
+        self.source.as_deref().map(|source| source.status(&self.shared, now))
     }
 
     pub fn order(&mut self, env: &mut Env, common: &mut Common, order: Order) {
-        if let Role::Source(source) = &mut self.role {
+        if let Some(source) = &mut self.source {
             source.order(env, common, &mut self.shared, order);
         }
     }
 
-    /// Returns whether to wait for a count of collected keys that is no older than `since`.
-    pub fn recount(&mut self, env: &mut Env, since: Micros) -> bool {
-        !self.is_current(env, since) && self.ledger_sync.is_answer_due(env.now, since)
-    }
-
     pub fn expect(&mut self, env: &mut Env) {
-        if let Role::Source(source) = &mut self.role {
+        if let Some(source) = &mut self.source {
             source.hint(env);
         }
         self.connect(env);
@@ -103,10 +82,6 @@ impl End {
     /// Whether this node has heard all that the peer had done by then. If not, it asks.
     pub fn is_current(&mut self, env: &mut Env, since: Micros) -> bool {
         self.ledger_sync.is_current(env, since, &mut self.shared)
-    }
-
-    pub fn ask_for(&mut self, untagged: KeyId) {
-        self.ledger_sync.restoring.ask_for(&mut self.shared, untagged);
     }
 
     /// Returns false if a session must open first.
@@ -126,23 +101,11 @@ impl End {
         is_open
     }
 
-    pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
-        self.shared.channel.on_hello(env, hello);
-    }
-
-    pub fn on_booked(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
-        self.shared.shipping.on_booked(env, carrier, &mut self.shared.channel, ticket, levels);
-    }
-
     pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket) {
         self.shared.shipping.on_declined(carrier, ticket);
-        if let Role::Source(source) = &mut self.role {
+        if let Some(source) = &mut self.source {
             source.on_declined();
         }
-    }
-
-    pub fn on_unanswered(&mut self, ticket: Ticket, node: NodeId) {
-        self.shared.shipping.on_unanswered(ticket, node);
     }
 
     pub fn on_lane(&mut self, env: &mut Env, ticket: Ticket, manifest: Manifest, bytes: Secret) {
@@ -160,11 +123,8 @@ impl End {
                 if was_open {
                     self.shared.shipping.stall_launched();
                 }
-                match &mut self.role {
-                    Role::Source(source) => source.open_session(cx.env, &mut cx.common.ledger),
-                    Role::Destination(destination) => *destination = Destination::default(),
-                }
-                self.moves_told = 0;
+                self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
+                (self.shared.unsent, self.shared.known_moves) = Default::default();
                 self.shared.pool.open_session(&mut self.shared.channel);
                 self.ledger_sync = LedgerSync::open(&mut cx.common.ledger, &mut self.shared);
             }
@@ -182,68 +142,57 @@ impl End {
 
     fn on_pool_message(&mut self, env: &mut Env, message: PoolMessage) {
         let granted = self.shared.pool.on_message(env, message);
-        if let Role::Source(source) = &mut self.role {
+        if let Some(source) = &mut self.source {
             granted.into_iter().for_each(|(_, lot)| source.on_granted(lot));
         }
     }
 
     fn on_stock_message(&mut self, cx: &mut Context, message: StockMessage) {
+        use StockMessage::*;
         let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
-        match (message, &mut self.role) {
-            (StockMessage::Arrived(span, receipt), _) => self.on_arrived(cx, span, receipt),
-            (StockMessage::Finished(ids), _) => {
+        match (message, &mut self.source) {
+            (Arrived(span, receipt), _) => self.on_arrived(cx, span, receipt),
+            (Finished(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.finish(env, shared.id, id, Ending::Reported))
             }
-            (StockMessage::Restore(keys), _) => Restoring::on_restore(env, common, shared, keys),
-            (StockMessage::Ledger { held, missing, complete_to }, _) => {
+            (Restore(keys), _) => Restoring::on_restore(env, common, shared, keys),
+            (Ledger { held, missing, complete_to }, source) => {
                 self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
-                if let Role::Source(source) = &mut self.role
-                    && complete_to.is_some()
-                {
+                if let Some(source) = source.as_mut().filter(|_| complete_to.is_some()) {
                     let LedgerSync { restoring, peer_renumbers, .. } = &self.ledger_sync;
                     let is_lost = |id| !peer_renumbers || restoring.owed.contains(&id);
                     source.ready.discard_where(env, &mut common.ledger, is_lost);
                 }
             }
-            (StockMessage::Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
-            (StockMessage::Collected(ids), _) => {
-                ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id))
+            (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
+            (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
+            (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
+            (RenumbersStored, _) => self.ledger_sync.peer_renumbers = true,
+            (Bind(keys), None) => destination::on_bind(env, common, shared, keys),
+            (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
+            (Borrow, None) => destination::on_borrow(common, shared),
+            (KnownMoves(count), None) => shared.known_moves = count,
+            (Sighted(claim, seen), None) => common.seeker.on_sighting(env.now, shared.id.source, claim, seen),
+            (Bound(id), Some(source)) => source.ready.on_bound(id),
+            (Lent(first, moves), Some(source)) => {
+                source.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
             }
-            (StockMessage::Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
-            (StockMessage::Bind(keys), Role::Destination(end)) => end.on_bind(env, common, shared, keys),
-            (StockMessage::Renumber(moves), Role::Destination(end)) => {
-                end.on_renumber(env, common, shared, moves)
-            }
-            (StockMessage::Borrow, Role::Destination(end)) => end.on_borrow(common, shared),
-            (StockMessage::Bound(id), Role::Source(end)) => end.on_bound(id),
-            (StockMessage::Lent(first, moves), Role::Source(end)) => {
-                end.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
-            }
-            (StockMessage::KnownMoves(count), Role::Destination(end)) => end.known_moves = count,
-            (StockMessage::Seek(claim, stays), Role::Source(_)) => {
+            (Seek(claim, stays), Some(_)) => {
                 match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays) {
                     Some(Sighting::Coming) => {
                         self.ledger_sync.restoring.forward(claim.id.untagged());
-                        shared.send(StockMessage::Sighted(claim, Sighting::Coming));
+                        shared.send(Sighted(claim, Sighting::Coming));
                     }
-                    Some(sighting) => self.ledger_sync.deny(env, StockMessage::Sighted(claim, sighting)),
+                    Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
                     None => {}
                 }
             }
-            (StockMessage::Sighted(claim, sighting), Role::Destination(_)) => {
-                common.seeker.on_sighting(env.now, shared.id.source, claim, sighting)
-            }
-            (StockMessage::Taken(claim), Role::Source(_)) => {
-                forwarding::on_taken(env, &mut common.ledger, shared.id, &claim)
-            }
-            (StockMessage::SoughtElsewhere(_), _) => {}
-            (StockMessage::RenumbersStored, _) => self.ledger_sync.peer_renumbers = true,
-            // These are for the other end.
-            (StockMessage::Bind(_) | StockMessage::Renumber(_) | StockMessage::Borrow, Role::Source(_))
-            | (StockMessage::KnownMoves(_) | StockMessage::Sighted(..), Role::Source(_))
-            | (StockMessage::Seek(..) | StockMessage::Taken(_), Role::Destination(_))
-            | (StockMessage::Bound(_) | StockMessage::Lent(..), Role::Destination(_)) => {}
+            (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
+            // These are for the other end, or for an earlier release.
+            (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..), Some(_))
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_), None)
+            | (SoughtElsewhere(_), _) => {}
         }
     }
 
@@ -259,53 +208,39 @@ impl End {
         shared.channel.adopt_secret(shipment.block);
         if let Purpose::Restore(keys) = &shipment.contents.purpose {
             self.ledger_sync.restoring.on_arrived(&cx.common.ledger, shared, &shipment, keys);
-        } else if let Role::Source(source) = &mut self.role {
+        } else if let Some(source) = &mut self.source {
             source.on_arrived(cx.env, shared, shipment);
         }
     }
 
     fn on_bad_frame(&mut self, env: &mut Env) {
         self.bad_frame_until = Some(env.now + BAD_FRAME_ALARM);
-        env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), true);
+        env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.shared.channel.peer), true);
     }
 
     /// Ends the run. Returns the unissued keys if it `has_heir`, and otherwise discards them.
     pub fn stop(&mut self, env: &mut Env, ledger: &mut Ledger, has_heir: bool) -> Vec<KeyId> {
-        let Role::Source(source) = &mut self.role else { return Vec::new() };
+        let Some(source) = &mut self.source else { return Vec::new() };
         source.ready.discard_where(env, ledger, |_| !has_heir);
         source.ready.carry_over(env, ledger)
     }
 
     pub fn inherit(&mut self, now: Micros, ledger: &Ledger, id: KeyId) {
-        if let (Role::Source(source), Some(held)) = (&mut self.role, ledger.get(self.shared.id, id)) {
+        if let (Some(source), Some(held)) = (&mut self.source, ledger.get(self.shared.id, id)) {
             source.ready.inherit(now, id, &held.stored);
         }
     }
 
-    pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
-        self.shared.pool.apply(env, &mut self.shared.channel, ruling);
-    }
-
     pub fn frozen_bytes(&self) -> u64 {
-        self.source().map_or(0, |_| self.shared.pool.frozen_bytes())
-    }
-
-    pub fn is_shipping(&self) -> bool {
-        !self.shared.shipping.is_empty()
-    }
-
-    pub fn ships(&self, ticket: Ticket) -> bool {
-        self.shared.shipping.has(ticket.block)
+        self.source.as_deref().map_or(0, |_| self.shared.pool.frozen_bytes())
     }
 
     /// Whether it must run again after the next sync, witness's answer or timer.
     pub fn is_waiting(&self) -> bool {
         self.shared.pool.is_waiting()
-            || self.ledger_sync.is_waiting()
-            || match &self.role {
-                Role::Source(source) => source.is_waiting(),
-                Role::Destination(destination) => destination.is_waiting(),
-            }
+            || !self.shared.unsent.is_empty()
+            || !self.ledger_sync.restoring.owed.is_empty()
+            || self.source.as_deref().is_some_and(Source::is_waiting)
     }
 
     /// Runs slow timers. Returns whether [`advance`](Self::advance) has anything to do.
@@ -317,7 +252,7 @@ impl End {
             self.shared.keep_alive(env, account);
         }
         if self.bad_frame_until.take_if(|until| now >= *until).is_some() {
-            env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.peer()), false);
+            env.set_alarm(AlarmKind::BadFrame, AlarmSubject::Node(self.shared.channel.peer), false);
         }
         let has_work = |source: &Source| {
             source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.is_top_up_due(now))
@@ -325,18 +260,20 @@ impl End {
         account.is_some_and(Account::has_news)
             || self.shared.channel.has_output()
             || self.shared.is_asked_for_secret(now)
-            || self.is_shipping()
+            || !self.shared.shipping.is_empty()
             || self.ledger_sync.has_work()
-            || self.source().is_some_and(has_work)
+            || self.source.as_deref().is_some_and(has_work)
     }
 
     /// Discards old key. Returns false if the stock itself has been idle for too long to keep.
     pub fn expire(&mut self, env: &mut Env, ledger: &mut Ledger) -> bool {
-        if let Role::Source(source) = &mut self.role {
+        if let Some(source) = &mut self.source {
             source.ready.expire(env, ledger);
         }
-        let in_use =
-            self.source().is_some_and(|source| source.is_waiting() || source.has_work(&self.shared, env.now));
+        let in_use = self
+            .source
+            .as_deref()
+            .is_some_and(|source| source.is_waiting() || source.has_work(&self.shared, env.now));
         let shared = &mut self.shared;
         self.landing.expire(env.now);
         shared.pool.expire(env, &mut shared.channel);
@@ -364,23 +301,19 @@ impl End {
             }
         }
         let moves = cx.env.config.moves.count();
-        if shared.channel.leads && std::mem::replace(&mut self.moves_told, moves) != moves {
+        if shared.channel.leads && std::mem::replace(&mut shared.known_moves, moves) != moves {
             shared.send(StockMessage::KnownMoves(moves));
         }
-        match &mut self.role {
-            Role::Source(source) => source.advance(cx, shared, self.ledger_sync.is_in_step()),
-            Role::Destination(_) => shared.shipping.check_progress(cx.env, cx.carrier, false),
+        match &mut self.source {
+            Some(source) => source.advance(cx, shared, self.ledger_sync.is_in_step()),
+            None => shared.shipping.check_progress(cx.env, cx.carrier, false),
         }
         shared.pool.advance(cx.env, &mut shared.channel);
-        if let Role::Destination(destination) = &mut self.role {
-            destination.confirm_durable(cx.env, shared);
+        while let Some(message) = cx.env.journal.release_next(&mut shared.unsent) {
+            shared.send(message);
         }
-        self.ledger_sync.report(cx.env, &mut cx.common.ledger, shared);
+        self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
         shared.channel.flush(cx.env, None);
-    }
-
-    fn source(&self) -> Option<&Source> {
-        if let Role::Source(source) = &self.role { Some(source) } else { None }
     }
 }

@@ -25,7 +25,9 @@ impl Stocks {
         if !pairs.exceeds_quota(env, &order.request) {
             Quota::HasRoom
         } else if stock.destination != stock.source
-            && self.table.activate(env, stock).recount(env, order.arrived)
+            && let end = self.table.activate(env, stock)
+            && !end.is_current(env, order.arrived)
+            && end.ledger_sync.is_answer_due(env.now, order.arrived)
         {
             Quota::Recounting
         } else {

@@ -75,7 +75,7 @@ impl Stocks {
             let end = self.table.activate(env, place);
             end.connect(env);
             if !is_whole {
-                end.ask_for(untagged);
+                end.ledger_sync.restoring.ask_for(&mut end.shared, untagged);
             }
             return Finding::Unsure(Refusal::CatchingUp);
         }

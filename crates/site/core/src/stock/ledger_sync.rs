@@ -1,6 +1,5 @@
 //! Keeps the two nodes' ledgers in step, for one session: compares them, and reports finished keys.
 
-use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use super::context::Common;
@@ -8,7 +7,6 @@ use super::ledger::{Ending, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::journal::Pending;
 use crate::wire::StockMessage;
 use crate::{KeyId, MILLISECOND, Micros};
 
@@ -45,7 +43,6 @@ pub(super) struct LedgerSync {
     /// Keys that both nodes have lost, if the other's answer to a recount shows that its ledger was the current one.
     lost_by_both: Vec<KeyId>,
     has_recounted: bool,
-    denials: VecDeque<Pending<StockMessage>>,
 }
 
 impl LedgerSync {
@@ -63,15 +60,6 @@ impl LedgerSync {
 
     pub fn has_work(&self) -> bool {
         !self.restoring.owed.is_empty() || self.report_at.is_some()
-    }
-
-    pub fn is_waiting(&self) -> bool {
-        !self.denials.is_empty() || !self.restoring.owed.is_empty()
-    }
-
-    /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.
-    pub fn deny(&mut self, env: &mut Env, message: StockMessage) {
-        self.denials.push_back(env.journal.once_durable(message));
     }
 
     pub fn on_ledger(
@@ -120,10 +108,10 @@ impl LedgerSync {
 
     pub fn on_recount(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
         self.report_at = Some(env.now);
-        self.report(env, ledger, shared);
+        self.report(env.now, ledger, shared);
         // A destination's later answers are only for a quota, which must not cost a sync for each refusal.
         match shared.channel.leads || !replace(&mut self.has_recounted, true) {
-            true => self.deny(env, StockMessage::Recounted),
+            true => shared.deny(env, StockMessage::Recounted),
             false => shared.send(StockMessage::Recounted),
         }
     }
@@ -133,9 +121,8 @@ impl LedgerSync {
         self.lost_by_both.drain(..).for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
 
-    pub fn report(&mut self, env: &Env, ledger: &mut Ledger, shared: &mut Shared) {
-        std::iter::from_fn(|| env.journal.release_next(&mut self.denials)).for_each(|word| shared.send(word));
-        let (now, account) = (env.now, ledger.account(shared.id));
+    pub fn report(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
+        let account = ledger.account(shared.id);
         if !account.has_news() {
             self.report_at = None;
             return;

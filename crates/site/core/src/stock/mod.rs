@@ -142,7 +142,7 @@ impl Stocks {
     }
 
     pub fn on_hello(&mut self, env: &mut Env, stock: StockId, hello: &Hello) {
-        self.table.activate(env, stock).on_hello(env, hello);
+        self.table.activate(env, stock).shared.channel.on_hello(env, hello);
     }
 
     pub fn on_envelope(
@@ -159,7 +159,7 @@ impl Stocks {
 
     pub fn on_booked(&mut self, env: &mut Env, carrier: &mut Carrier, ticket: Ticket, levels: &[u32]) {
         if let Some(end) = self.table.activate_shipper(ticket) {
-            end.on_booked(env, carrier, ticket, levels);
+            end.shared.shipping.on_booked(env, carrier, &mut end.shared.channel, ticket, levels);
         }
     }
 
@@ -172,7 +172,7 @@ impl Stocks {
             }
             CarrierEvent::Unanswered(ticket, node) => {
                 if let Some(end) = self.table.activate_shipper(ticket) {
-                    end.on_unanswered(ticket, node);
+                    end.shared.shipping.on_unanswered(ticket, node);
                 }
             }
             CarrierEvent::Landed(ticket, manifest, bytes) => {
@@ -184,7 +184,7 @@ impl Stocks {
     }
 
     pub fn on_connection(&mut self, env: &mut Env, peer: NodeId, is_open: bool) {
-        self.table.each(|end| end.peer() == peer && end.on_connection(env, is_open));
+        self.table.each(|end| end.shared.channel.peer == peer && end.on_connection(env, is_open));
     }
 
     /// A sync has finished, a witness has answered or a timer is due.
@@ -197,9 +197,8 @@ impl Stocks {
     pub fn stop(&mut self, env: &mut Env, has_heir: bool) -> Unissued {
         let mut unissued = Unissued::new();
         self.table.each(|end| {
-            unissued.extend(
-                end.stop(env, &mut self.common.ledger, has_heir).into_iter().map(|id| (end.peer(), id)),
-            );
+            let ids = end.stop(env, &mut self.common.ledger, has_heir);
+            unissued.extend(ids.into_iter().map(|id| (end.shared.channel.peer, id)));
             false
         });
         self.common.ledger.store_changes(env);
@@ -227,7 +226,7 @@ impl Stocks {
 
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         self.table.each(|end| {
-            end.apply(env, ruling);
+            end.shared.pool.apply(env, &mut end.shared.channel, ruling);
             true
         });
     }

@@ -1,11 +1,14 @@
 //! What every part of a stock works on, at either end.
 
+use std::collections::VecDeque;
+
 use super::ledger::{Account, StoredKey, TagKey};
 use super::lots::Lot;
 use super::shipping::{Contents, Shipping};
 use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::policy::Route;
 use crate::pool::Pool;
 use crate::wire::{Binding, ChannelId, KeySpans, Message, StockId, StockMessage};
@@ -23,16 +26,26 @@ pub(super) struct Shared {
     pub channel: Channel,
     pub pool: Pool<Lot>,
     pub shipping: Shipping,
+    /// This session's messages that wait for a commit.
+    pub unsent: VecDeque<Pending<StockMessage>>,
+    /// Its last `KnownMoves`.
+    pub known_moves: u64,
 }
 
 impl Shared {
     pub fn new(env: &mut Env, id: StockId) -> Self {
         let channel = Channel::new(env, ChannelId::Stock(id));
-        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping: Shipping::default() }
+        let (shipping, unsent, known_moves) = Default::default();
+        Self { id, channel, pool: Pool::new(ChannelId::Stock(id)), shipping, unsent, known_moves }
     }
 
     pub fn send(&mut self, message: StockMessage) {
         self.channel.send(Message::Stock(message));
+    }
+
+    /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.
+    pub fn deny(&mut self, env: &mut Env, message: StockMessage) {
+        self.unsent.push_back(env.journal.once_durable(message));
     }
 
     pub fn ship(&mut self, env: &mut Env, carrier: &mut Carrier, route: Route, contents: Contents) {

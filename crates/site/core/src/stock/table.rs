@@ -37,7 +37,8 @@ impl Table {
     }
 
     pub fn activate_shipper(&mut self, ticket: Ticket) -> Option<&mut End> {
-        let ships = |id: &&StockId| self.ends.get(id).is_some_and(|end| end.ships(ticket));
+        let ships =
+            |id: &&StockId| self.ends.get(id).is_some_and(|end| end.shared.shipping.has(ticket.block));
         let id = *self.shipping.iter().find(ships)?;
         self.active.insert(id);
         self.ends.get_mut(&id)
@@ -59,7 +60,7 @@ impl Table {
             let Some(end) = self.ends.get_mut(&id) else { continue };
             run(end);
             for (set, is_member) in
-                [(&mut self.waiting, end.is_waiting()), (&mut self.shipping, end.is_shipping())]
+                [(&mut self.waiting, end.is_waiting()), (&mut self.shipping, !end.shared.shipping.is_empty())]
             {
                 _ = if is_member { set.insert(id) } else { set.remove(&id) };
             }

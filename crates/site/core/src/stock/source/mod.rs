@@ -155,10 +155,6 @@ impl Source {
         self.supply.lots.add(lot);
     }
 
-    pub fn on_bound(&mut self, id: KeyId) {
-        self.ready.on_bound(id);
-    }
-
     /// `is_in_step` means that this session has compared ledgers, so keys may be bound.
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
         let now = cx.env.now;
