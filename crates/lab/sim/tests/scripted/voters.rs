@@ -47,6 +47,28 @@ fn nodes_that_all_have_standbys_survive_losing_every_second_machine() {
 }
 
 #[test]
+fn when_first_and_second_machines_are_parted_every_site_takes_the_same_side() {
+    let (sites, relays) = (Vec::from_iter((0..10).map(NodeId)), [10, 11, 12].map(NodeId));
+    let links = Vec::from_iter((0..13).flat_map(|b| (0..b).map(move |a| (NodeId(a), NodeId(b)))));
+    for on_second in [0, 1, 3, 5, 9, 10] {
+        let (mut net, pair) = (Net::cold(&links, Default::default()), Pair::new(0, NodeId(0), NodeId(9)));
+        for site in &sites {
+            net.world().reconfigure(*site, |config| config.witnesses = relays.into());
+            net.world().add_standby(*site);
+        }
+        net.wait(3 * SECOND);
+        sites[..on_second].iter().for_each(|site| net.world().hand_over(*site));
+        net.rekey_for(2 * SECOND, &pair);
+        sites.iter().for_each(|site| _ = net.begin(Fault::Cut(*site, Cut::OtherSide).at(FIRST)));
+        net.wait(SECOND / 2);
+        let on_first =
+            sites.iter().filter(|site| role(&mut net, **site, Side::First) == Role::Active).count();
+        assert!([0, sites.len()].contains(&on_first), "{on_first} on the first side, from {on_second}");
+        net.rekey_for(SECOND, &pair);
+    }
+}
+
+#[test]
 fn no_key_is_frozen_when_a_node_and_all_its_witnesses_change_machines_together() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     EVERY_NODE.into_iter().for_each(|node| net.world().add_standby(node));

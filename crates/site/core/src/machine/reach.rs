@@ -11,7 +11,7 @@ use super::directory::Directory;
 use super::messages::ToPartner;
 use super::port::Port;
 use crate::wire::MachineMessage;
-use crate::{MILLISECOND, Micros, NodeId};
+use crate::{MILLISECOND, Micros, NodeId, Side};
 
 /// Repeats make TCP resend a lost segment at once, so that only a broken path stays silent.
 const PING_EVERY: Micros = 10 * MILLISECOND;
@@ -19,6 +19,8 @@ const DOUBT_AFTER: Micros = 20 * MILLISECOND;
 pub(super) const ANSWER_WITHIN: Micros = 30 * MILLISECOND;
 /// A machine that has missed answers lets a living partner claim first, for this long after it asked.
 const YIELD_FOR: Micros = 110 * MILLISECOND;
+/// And this much longer if it is on the smaller side of a split that parts many nodes' machines.
+const YIELD_IN_SPLIT: Micros = 70 * MILLISECOND;
 /// After a comparison that neither machine has won.
 const REST: Micros = 200 * MILLISECOND;
 const MOST_CALLED: usize = 24;
@@ -31,6 +33,8 @@ struct RollCall {
     began: Micros,
     next_ping: Micros,
     silent: BTreeSet<MachineId>,
+    /// How many of those called have a partner.
+    paired: usize,
     /// One of those called has been called by the partner too.
     partner_lives: bool,
     purpose: Purpose,
@@ -101,7 +105,11 @@ impl Reach {
     }
 
     pub fn should_yield(&self, port: &mut Port) -> bool {
-        self.call.partner_lives && !self.call.silent.is_empty() && !port.reached(self.call.began + YIELD_FOR)
+        let RollCall { began, ref silent, paired, partner_lives, .. } = self.call;
+        // Every node must choose the same side. An even split is common, so first machines win unless they are few.
+        let quarters = if port.machines.side == Side::First { 3 } else { 1 };
+        let extra = if 4 * count_paired(port, silent) > quarters * paired { YIELD_IN_SPLIT } else { 0 };
+        partner_lives && !silent.is_empty() && !port.reached(began + YIELD_FOR + extra)
     }
 
     /// Whether the partner, which must be in step, reaches all that this machine does and more.
@@ -187,8 +195,13 @@ impl Reach {
     }
 
     fn begin(&mut self, port: &Port, nonce: u64, silent: BTreeSet<MachineId>, purpose: Purpose) {
-        self.call = RollCall { nonce, began: port.time(), silent, purpose, ..RollCall::default() };
+        let paired = count_paired(port, &silent);
+        self.call = RollCall { nonce, began: port.time(), silent, paired, purpose, ..RollCall::default() };
     }
+}
+
+fn count_paired(port: &Port, machines: &BTreeSet<MachineId>) -> usize {
+    machines.iter().filter(|machine| port.is_paired(machine.node)).count()
 }
 
 /// These, and some of the machines that this one deals with.
