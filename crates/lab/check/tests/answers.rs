@@ -73,6 +73,18 @@ fn an_unread_reply_can_be_had_again_until_its_slave_has_moved_on() {
 }
 
 #[test]
+fn a_failed_call_can_crowd_a_key_out_but_is_no_sign_of_moving_on() {
+    let excuse = |ids: &[u128]| {
+        let mut safety = Safety::new(Vec::new(), false);
+        safety.limits.quota_keys = 3;
+        safety.wrote(11.0, 0, &[AT_10_S.id], false);
+        ids.iter().for_each(|id| safety.asked_in_vain(*id as f64, 0, &[KeyId(Uuid::from_u128(*id))]));
+        safety.excuse(3000.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S })
+    };
+    assert_eq!([excuse(&[12, 100]), excuse(&[12, 13, 14])], [None, Some(Excuse::MovedOn)]);
+}
+
+#[test]
 fn only_a_crash_excuses_new_keys_for_a_retry_or_the_same_key_twice() {
     let kept = |node| [crash(node, 10.5, f64::INFINITY)];
     let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(11.0, &AT_10_S));

@@ -38,11 +38,12 @@ pub struct Exchange {
     pub went_with_disks: bool,
 }
 
-/// One key in a reply to a slave.
+/// One key in a reply to a slave, or in a call that failed for a key that had been in one.
 pub(super) struct Written {
     at_s: f64,
     id: KeyId,
     is_plainly_read: bool,
+    is_served: bool,
 }
 
 impl Safety {
@@ -211,7 +212,14 @@ impl Safety {
             at_s,
             id,
             is_plainly_read,
+            is_served: true,
         }));
+    }
+
+    /// A call for keys that may be unconfirmed has failed. Those that are left are the last to be crowded out now.
+    pub fn asked_in_vain(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
+        let asked = ids.iter().map(|&id| Written { at_s, id, is_plainly_read: false, is_served: false });
+        self.written.entry(pair).or_default().extend(asked);
     }
 
     /// Whether what the slave has been sent since `at_s`, when it last asked for this key, finishes it.
@@ -231,7 +239,7 @@ impl Safety {
             reply.iter().filter(|key| key.is_plainly_read).for_each(|key| _ = unconfirmed.remove(&key.id));
             count > self.limits.quota_keys as usize
         });
-        let mut later = since.iter().filter(|key| key.id > id);
+        let mut later = since.iter().filter(|key| key.is_served && key.id > id);
         let first = later.next();
         was_crowded
             || first.is_some_and(|first| {

@@ -191,6 +191,11 @@ impl Clients {
                 order.unread = Some((node, lab.world.now()));
             }
         }
+        let is_unconfirmed =
+            if step == Step::Collect { order.unread.is_some() } else { order.is_unconfirmed };
+        if matches!(step, Step::Collect | Step::Repeat) && is_unconfirmed && reply.is_err() {
+            lab.safety.asked_in_vain(lab.now_s(), order.pair as u32, &order.ids);
+        }
         if step != Step::Issue {
             return;
         }
