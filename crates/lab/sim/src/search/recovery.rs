@@ -94,7 +94,14 @@ impl Clients {
         let stranded = self.may_be_stranded(order, lab).then_some(Excuse::Stranded);
         let exchange = order.exchange();
         // An end that has no entry for it could tell the other that it is finished.
-        let has_entry = |end| holders.contains(&end) || awaits(&lab.world, end, exchange.ends, exchange.id);
+        // Old disks may have its bytes in a reserve, whose record is longer at the source.
+        let has_bytes = |end| {
+            let mut runs = lab.world.disk(end).values().flat_map(|record| record.expose().array_windows());
+            runs.any(|run| Some(*run) == order.sample)
+        };
+        let has_entry = |end| {
+            holders.contains(&end) || awaits(&lab.world, end, exchange.ends, exchange.id) || has_bytes(end)
+        };
         let is_forgotten = lab.safety.may_be_forgotten(&exchange)
             && has_entry(exchange.ends.0)
             && has_entry(exchange.ends.1);
