@@ -2,7 +2,7 @@
 
 use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request};
 
 use crate::net::*;
 
@@ -168,4 +168,17 @@ fn a_refused_repeat_does_not_make_a_key_that_was_read_outlast_one_that_was_not()
     net.rekey(&keyed(3));
     net.wait(MILLISECOND);
     net.collect(&keyed(2), &unread).expect("the key that was read should have gone");
+}
+
+/// Both applications are at one node, which hears of each reply only by its keys.
+#[test]
+fn a_masters_broken_retry_is_not_taken_for_the_reply_that_its_slave_reads() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
+    let keyed = pair.clone().with(|request| request.retry = Some([1; 16]));
+    let keys = net.ask(&keyed).unwrap();
+    net.world().call(A, Request::Issue(keyed.request), Delivery::Broken);
+    net.wait(1);
+    net.collect(&pair, &keys).unwrap();
+    net.wait(SECOND);
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
 }

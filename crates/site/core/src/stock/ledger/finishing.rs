@@ -74,10 +74,12 @@ impl Ledger {
                 (Progress::Written, State::Sending(_)) if planted::has(Bug::TakeWrittenAsRead) => {
                     self.finish(env, stock, untagged, Ending::Collected)
                 }
-                (Progress::Unsent | Progress::Unknown, State::Sending(_)) if !stored.is_handed_over => {
-                    *state = State::InDoubt
+                (Progress::Unsent | Progress::Unknown, State::Sending(reply)) if !stored.is_handed_over => {
+                    *state = State::InDoubt(Some(reply))
                 }
-                (_, State::Sending(reply)) if progress != Progress::Read => {
+                (_, State::Sending(reply)) | (Progress::Written, State::InDoubt(Some(reply)))
+                    if progress != Progress::Read =>
+                {
                     *state = State::Written(reply);
                     written.extend(stored.issued.clone());
                     if !stored.is_handed_over {

@@ -90,8 +90,8 @@ pub(crate) enum State {
     Fresh,
     /// It is from the disk, and only as current as the disk is.
     Loaded,
-    /// The other node has sent it again, or a reply with it was dropped on the way.
-    InDoubt,
+    /// The other node has sent it again, or a reply with it was dropped on the way. That may not have been this one.
+    InDoubt(Option<Reply>),
     /// The driver is writing a reply with it.
     Sending(Reply),
     Written(Reply),

@@ -167,7 +167,8 @@ impl Ledger {
     /// Enters a key, or just its ID, that this node had lost.
     pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
         self.remove(env, stock, untagged);
-        let held = HeldKey { stored, state: State::InDoubt, expires: expiry(env), has_own_record: true };
+        let held =
+            HeldKey { stored, state: State::InDoubt(None), expires: expiry(env), has_own_record: true };
         self.insert(env, stock, untagged, held);
         self.store_alone(env, stock, untagged);
     }
