@@ -66,6 +66,16 @@ fn with_one_path_to_a_wiped_destination_a_shielded_key_is_refused_at_once() {
 }
 
 #[test]
+fn a_stock_that_has_only_just_opened_refuses_at_once() {
+    let mut net = Net::warm();
+    let pair = Pair::new(1, R1, R2).with(|request| request.key_bytes = 1024);
+    net.rekey(&pair);
+    let (asked_at, too_much) = (net.now(), pair.with(|request| request.count = 128));
+    assert_eq!(refusal(&net.ask(&too_much)), Some(Refusal::Shortage));
+    assert!(net.now() - asked_at < 10 * MILLISECOND, "asked at {asked_at}, refused at {}", net.now());
+}
+
+#[test]
 fn a_shielded_key_is_refused_rather_than_downgraded() {
     let mut net = Net::warm_with(BOW_TIE, Limits::default());
     assert_eq!(refusal(&net.ask(&shielded())), Some(Refusal::Shortage));

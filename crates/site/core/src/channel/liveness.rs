@@ -12,8 +12,12 @@ pub(crate) struct Liveness {
     pub heard: Micros,
     /// When a `Hello` last came. Anyone can send one.
     pub greeted: Option<Micros>,
-    /// The incarnation that sent it, and when that one first did.
-    greeter: Option<(RunId, Micros)>,
+    /// The incarnation that sent it.
+    greeter: Option<RunId>,
+    /// The two had a secret before this node started, so even a first greeting may be from a new incarnation.
+    pub has_past: bool,
+    /// When the peer last showed that it may have just started.
+    pub appeared: Micros,
     /// When the connection broke, if the peer has not been heard since.
     broke: Option<Micros>,
     /// Unless it gives a sign of life, the peer is suspected from then on.
@@ -27,12 +31,9 @@ impl Liveness {
 
     pub fn on_greeted(&mut self, now: Micros, run: RunId) {
         (self.greeted, self.answer_due) = (Some(now), None);
-        self.greeter = self.greeter.filter(|(last, _)| *last == run).or(Some((run, now)));
-    }
-
-    /// When the peer's present incarnation first greeted this end.
-    pub fn appeared(&self) -> Option<Micros> {
-        self.greeter.map(|(_, at)| at)
+        if self.greeter.replace(run).map_or(self.has_past, |last| last != run) {
+            self.appeared = now;
+        }
     }
 
     /// Returns whether this is the first break since the peer was heard.

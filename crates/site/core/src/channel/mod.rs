@@ -91,7 +91,7 @@ impl Channel {
     }
 
     pub fn load(&mut self, keyring: Keyring) {
-        self.keyring = keyring;
+        (self.keyring, self.liveness.has_past) = (keyring, true);
         self.no_common_secret = false;
     }
 

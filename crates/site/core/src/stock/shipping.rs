@@ -34,8 +34,8 @@ const SETTLING: Micros = 150 * MILLISECOND;
 
 /// Whether either node has just started, as in a takeover, so that a missing path is no shortage.
 pub(super) fn is_settling(env: &Env, channel: &Channel) -> bool {
-    let appeared = channel.liveness.appeared().filter(|_| channel.is_open());
-    env.now < appeared.unwrap_or(env.started_at) + SETTLING
+    let appeared = if channel.is_open() { channel.liveness.appeared } else { 0 };
+    env.now < appeared.max(env.started_at) + SETTLING
 }
 
 #[derive(PartialEq, Eq)]
