@@ -102,6 +102,10 @@ impl Router<'_> {
         if let Claim::Share { is_doubtful, .. } = &mut claim {
             let mut lanes = [&first].into_iter().chain(second.iter().filter(|_| self.query.shielded));
             *is_doubtful = lanes.any(|path| self.spare(path) < bytes);
+            // Making room for a second path can move the first onto links that would only decline it.
+            if *is_doubtful && self.query.size.trusts_old_news {
+                return Err(Refusal::Shortage);
+            }
         }
         let Query { size, overhead, key_bytes, awaited, .. } = *self.query;
         // Whole keys, so that no scrap is left to wait for the next shipment, and a byte for each lane.
