@@ -41,6 +41,17 @@ fn modest_pairs_lose_nothing_and_greedy_ones_get_equal_shares() {
 }
 
 #[test]
+fn pairs_that_seldom_ask_take_turns() {
+    let traffic =
+        r#"{ from = "a", to = "c", pairs = 40, rekey_hz = 0.08, key_bits = 4096, priority = "bulk" }"#;
+    let text = format!("head_start_s = 200\nduration_s = 1200\ntraffic = [{traffic}]");
+    let network = Network::parse(&NETWORK.replace("0 }", " }"), "network.toml").unwrap();
+    let report =
+        simulate(&Scenario::parse_on(network, &text).unwrap(), Settings::default(), |_| {}).unwrap().report;
+    assert!(report.shortages[0].least_application_share.as_ref().unwrap().fraction >= 0.4, "{report}");
+}
+
+#[test]
 fn a_greedy_pair_that_starts_on_thin_pools_costs_its_neighbours_nothing() {
     let mut scenario = Scenario { head_start_s: 20.0, duration_s: 25.0, ..Scenario::load("steady").unwrap() };
     let busiest = scenario.traffic.iter().max_by_key(|traffic| traffic.pairs).unwrap();

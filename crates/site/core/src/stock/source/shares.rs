@@ -5,9 +5,13 @@ use std::collections::BTreeMap;
 
 use crate::decay::Fading;
 use crate::stock::ledger::ByName;
-use crate::{AppName, IssueRequest, MILLISECOND, Micros};
+use crate::{AppName, IssueRequest, MILLISECOND, Micros, SECOND};
 
-type Bytes = Fading<10>;
+const MEMORY_S: u64 = 10;
+type Bytes = Fading<MEMORY_S>;
+/// A pair that has waited longer than that counts its request over the whole wait, or pairs that seldom ask would all
+/// rank alike, and the same ones would always lose. The limit keeps a request that is too large from holding back others.
+const LONGEST_WAIT_S: u64 = 16 * MEMORY_S;
 /// For how long a pair that was short of key holds back those that have had more.
 const PRECEDENCE_LASTS: Micros = 250 * MILLISECOND;
 /// Like pairs drift this far apart, and must not hold each other back.
@@ -28,6 +32,7 @@ impl Rank {
 struct Pair {
     served: Bytes,
     waiting_bytes: u32,
+    unserved_since: Option<Micros>,
 }
 
 #[derive(Default)]
@@ -44,12 +49,16 @@ impl Shares {
     /// Counts a request as waiting, until it [leaves](Self::leave).
     pub fn enter(&mut self, now: Micros, request: &IssueRequest) -> Rank {
         if self.pairs.len() > self.room {
-            self.pairs.retain(|_, pair| pair.waiting_bytes > 0 || pair.served.total(now) >= 1.0);
+            self.pairs.retain(|_, pair| {
+                pair.waiting_bytes > 0 || pair.unserved_since.is_some() || pair.served.total(now) >= 1.0
+            });
             self.room = 2 * self.pairs.len();
         }
         let pair = self.pair(request);
         pair.waiting_bytes += bytes(request);
-        Rank(pair.served.total(now) as u64 + u64::from(pair.waiting_bytes))
+        let waited_s =
+            ((now - *pair.unserved_since.get_or_insert(now)) / SECOND).clamp(MEMORY_S, LONGEST_WAIT_S);
+        Rank(pair.served.total(now) as u64 + u64::from(pair.waiting_bytes) * MEMORY_S / waited_s)
     }
 
     pub fn leave(&mut self, request: &IssueRequest) {
@@ -60,6 +69,7 @@ impl Shares {
         let pair = self.pair(request);
         pair.waiting_bytes -= bytes(request);
         pair.served.add(now, bytes(request));
+        pair.unserved_since = None;
         self.served_by_tier.entry(rank.tier()).or_default().add(now, bytes(request));
     }
 
