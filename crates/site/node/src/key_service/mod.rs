@@ -25,6 +25,7 @@ use shut_out::ShutOutCallers;
 
 /// A smaller size is far more often one given in bytes than one that is meant.
 const USUAL_MIN_KEY_BYTES: u32 = 16;
+const WRONG_PAIR: &str = "one or more keys specified belong to another pair";
 
 pub struct KeyService {
     engine: EngineHandle,
@@ -84,7 +85,10 @@ impl KeyService {
         self.decide(call).await.inspect_err(|rejection| {
             if let Rejection::Forbidden(why) = rejection {
                 self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
-                self.shut_out.note(Instant::now(), caller, why.clone());
+                // That says nothing about the caller's own keys.
+                if why != WRONG_PAIR {
+                    self.shut_out.note(Instant::now(), caller, why.clone());
+                }
             }
         })
     }
@@ -196,7 +200,7 @@ impl From<Denied> for Rejection {
         match denied {
             Denied::Refused(reason) => Self::Refused(reason),
             Denied::NotFound => Self::NotFound,
-            Denied::WrongPair => Self::Forbidden("one or more keys specified belong to another pair".into()),
+            Denied::WrongPair => Self::Forbidden(WRONG_PAIR.into()),
         }
     }
 }
