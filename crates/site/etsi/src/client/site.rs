@@ -149,7 +149,9 @@ impl Site {
         };
         let (outcome, by_spare) = Box::pin(ask(usual, spare, request, silence, is_worth_asking_other)).await;
         let wanted = if is_overloaded { LONGEST_PATIENCE } else { LONGEST_PATIENCE.min(4 * began.elapsed()) };
-        if wanted >= patience {
+        // It is renewed before it lapses, or a site that is always slow would get some calls twice.
+        let is_old = self.patience.is_some_and(|(until, _)| until < began + SLOWNESS_LASTS / 2);
+        if wanted >= patience || is_old {
             self.patience = Some((Instant::now() + SLOWNESS_LASTS, wanted));
         }
         let loser = if by_spare { usual } else { spare };
