@@ -21,9 +21,15 @@ const MOST_RISE: Duration = Duration::from_millis(6);
 /// A nap is this many times the wait beyond the usual.
 const NAP_PER_WAIT: u32 = 12;
 /// A first key takes a dozen turns, one after another.
-const LONGEST_NAP: Duration = Duration::from_millis(12);
-/// Applications and link devices have far fewer processes to claim their share with.
-const CROWD_NICENESS: i32 = 15;
+const FULL_NAP: Duration = Duration::from_millis(12);
+/// Once the wait for a core is long too, a longer nap costs little more, and shortens that wait.
+const LONGEST_NAP: Duration = Duration::from_millis(30);
+/// Applications and link devices have far fewer processes to claim their share with, so a node with up to this
+/// many applications takes the least that it can.
+const FEW_APPLICATIONS: f64 = 250.0;
+const MOST_NICENESS: f64 = 19.0;
+/// One step less gives a thread this much more of a full core.
+const SHARE_PER_STEP: f64 = 1.25;
 
 static WAIT_US: AtomicU64 = AtomicU64::new(0);
 
@@ -32,9 +38,11 @@ pub fn wait_for_core() -> Duration {
     Duration::from_micros(WAIT_US.load(Ordering::Relaxed))
 }
 
-/// Call before any thread is started, since each has a priority of its own.
-pub fn yield_to_others() {
-    if let Err(cause) = rustix::process::nice(CROWD_NICENESS) {
+/// Leaves the node a share that fits its load. With equal shares the busiest would starve first. Call before any
+/// thread is started, since each has a priority of its own.
+pub fn yield_to_others(applications: usize) {
+    let steps = (applications as f64 / FEW_APPLICATIONS).log(SHARE_PER_STEP).clamp(0.0, MOST_NICENESS);
+    if let Err(cause) = rustix::process::nice((MOST_NICENESS - steps).round() as i32) {
         tracing::debug!("cannot lower this process's priority: {cause}");
     }
 }
@@ -96,7 +104,7 @@ fn next_wait(estimate: Duration, before: Queueing, after: Queueing) -> Duration 
 }
 
 fn nap_for(wait: Duration) -> Duration {
-    (wait.saturating_sub(USUAL_WAIT) * NAP_PER_WAIT).min(LONGEST_NAP)
+    (wait.saturating_sub(USUAL_WAIT) * NAP_PER_WAIT).min(FULL_NAP + wait).min(LONGEST_NAP)
 }
 
 impl Queueing {
@@ -126,7 +134,7 @@ mod tests {
     #[test]
     fn naps_begin_with_a_queue_for_the_cores_and_end_with_it() {
         assert_eq!(nap_for(wait_after(&[300; 20])), Duration::ZERO);
-        assert_eq!(nap_for(wait_after(&[5_000; 3])), LONGEST_NAP);
+        assert!((FULL_NAP..LONGEST_NAP).contains(&nap_for(wait_after(&[5_000; 3]))));
         assert_eq!(nap_for(wait_after(&[[5_000; 7], [100; 7]].concat())), Duration::ZERO);
     }
 

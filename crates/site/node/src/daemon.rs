@@ -40,9 +40,6 @@ pub fn check(settings_path: &Path) -> Result<()> {
 
 /// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`](crate::DiskFailure). `data` overrides its data folder.
 pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Result<()> {
-    if is_crowded {
-        crowding::yield_to_others();
-    }
     // Opening the store takes a while, and until it is caught, SIGHUP ends the process.
     let hung_up = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(signal_hook::consts::SIGHUP, hung_up.clone())?;
@@ -59,6 +56,9 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     let settings_path = absolute(settings_path)?;
     finish_replacing(&settings_path)?;
     let config = Loaded::read(&settings_path)?;
+    if is_crowded {
+        crowding::yield_to_others(config.directory.applications_here);
+    }
     let beside = |path: &Path| settings_path.with_file_name("").join(path);
     let key_path = beside(&config.settings.storage_key);
     let key = Zeroizing::new(std::fs::read(&key_path).with_context(|| key_path.display().to_string())?);

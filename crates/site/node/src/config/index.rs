@@ -49,8 +49,8 @@ pub struct DirectoryIndex {
     /// Of each name that ever was.
     pub(super) times_revoked: BTreeMap<String, u32>,
     pub(super) moves: Arc<Moves>,
-    /// Whether any was enrolled at this node when the directory was read.
-    pub has_applications_here: bool,
+    /// How many were enrolled at this node when the directory was read.
+    pub applications_here: usize,
 }
 
 impl DirectoryIndex {
@@ -109,7 +109,7 @@ impl DirectoryIndex {
         }
         index.enrolments.retain(|enrolment| !revoked.contains(&enrolment.name_at));
         index.names.shrink_to_fit();
-        index.has_applications_here = index.enrolments.iter().any(|enrolment| enrolment.node == here);
+        index.applications_here = index.enrolments.iter().filter(|enrolment| enrolment.node == here).count();
         index.moves = Arc::new(histories.into_iter().collect());
         if index.enrolments.iter().any(|enrolment| enrolment.restricted) {
             index.read_restrictions(text, here)?;

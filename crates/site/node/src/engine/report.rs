@@ -45,7 +45,7 @@ impl Engine {
             api_connections: 0,
             issued_bytes: self.calls.issued_bytes,
             refused: Default::default(),
-            has_applications: config.directory.has_applications_here,
+            has_applications: config.directory.applications_here > 0,
             has_new_disk: false,
             peer_connections: self.peers.connection_count(),
         }

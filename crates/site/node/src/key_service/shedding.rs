@@ -22,12 +22,14 @@ const LIMITS_MS: [f32; 2] = [130.0, 185.0];
 const SHARP_MS: f32 = 30.0;
 /// Bulk calls are all refused over this much of the scale, before it reaches normal ones.
 const BULK_BAND: f32 = 0.25;
-/// A rekey waits for a core about six times. Bulk, normal and critical calls are refused between these waits.
-const FOR_CORE_MS: [f32; 4] = [4.0, 7.0, 15.0, 50.0];
+/// Bulk, normal and critical calls are refused between these times spent waiting for a core.
+const FOR_CORE_MS: [f32; 4] = [12.0, 21.0, 45.0, 150.0];
 
 /// `backlogs` are this machine's, its partner's, and that at the slave's node.
 pub(super) fn is_shed(backlogs: [Backlog; 3], priority: Priority, has_partner: bool) -> bool {
-    let for_cores = share_for_cores(crate::crowding::wait_for_core(), priority);
+    // With a partner, a call also waits for that one to confirm it, and for this one to hear so.
+    let waits = if has_partner { 3 } else { 1 };
+    let for_cores = share_for_cores(waits * crate::crowding::wait_for_core(), priority);
     let burst_ms = if has_partner { BURST_WITH_PARTNER_MS } else { BURST_MS };
     let share =
         backlogs.into_iter().map(|it| share_for_queue(it, priority, burst_ms)).fold(for_cores, f32::max);
