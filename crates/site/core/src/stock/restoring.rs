@@ -1,7 +1,7 @@
 //! Ships again the bound keys that the other node has lost with its disk, or seeks for a slave that has moved.
 //!
-//! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they go
-//! last: the newest as normal traffic, and the rest only on link key that bulk could have.
+//! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they give
+//! way: the newest go as normal traffic, and the rest only on link key that bulk could have.
 
 use std::collections::BTreeSet;
 use std::iter::from_fn;
@@ -31,7 +31,8 @@ pub(super) struct Restoring {
     /// The keys that a slave is waiting for, there or here.
     wanted: BTreeSet<KeyId>,
     next_try: Micros,
-    /// How much of [`NEWEST_BYTES`] has been shipped.
+    /// When more of [`NEWEST_BYTES`] may go, and how much has.
+    next_turn: Micros,
     newest_bytes: u32,
 }
 
@@ -65,18 +66,24 @@ impl Restoring {
         }
         self.owed.retain(|id| copy(&cx.common.ledger, shared, *id).is_some());
         let share = |priority| Claim::Share { priority, bytes_per_s: 0, is_doubtful: false };
-        // Links that are just coming back take only small shipments, so these are paced by their bytes.
-        let mut ship = |claim| has_room(shared).then(|| self.ship_some(cx, shared, claim))?;
-        let urgent_bytes: u32 = from_fn(|| ship(Claim::Essential)).sum();
-        if urgent_bytes == 0 && self.newest_bytes < NEWEST_BYTES {
-            self.newest_bytes += from_fn(|| ship(share(Priority::Normal))).sum::<u32>();
+        let ship = |this: &Self, cx: &mut Context, shared: &mut Shared, claim| -> u32 {
+            from_fn(|| has_room(shared).then(|| this.ship_some(cx, shared, claim))?).sum()
+        };
+        // Urgent keys go first. But most of a long backlog were never issued, so the newest of the rest take turns with it.
+        let mut urgent_bytes = if self.next_try == 0 { ship(self, cx, shared, Claim::Essential) } else { 0 };
+        if urgent_bytes == 0 && now >= self.next_turn && self.newest_bytes < NEWEST_BYTES {
+            let bytes = ship(self, cx, shared, share(Priority::Normal));
+            self.newest_bytes += bytes;
+            self.next_turn = if bytes > 0 { now + RETRY_AFTER } else { now };
         }
+        urgent_bytes += ship(self, cx, shared, Claim::Essential);
         if shared.shipping.live().next().is_none() {
             self.ship_some(cx, shared, share(Priority::Bulk));
         }
-        let awaits_links = shared.shipping.is_empty() && is_settling(cx.env, &shared.channel);
+        // Links that are just coming back take only small shipments, or none, so the pace goes by bytes.
         let pace = Micros::from(urgent_bytes.max(400)) * MICROS_PER_BYTE;
-        self.next_try = now + if urgent_bytes > 0 || awaits_links { pace } else { RETRY_AFTER };
+        self.next_try =
+            now + if urgent_bytes > 0 || is_settling(cx.env, &shared.channel) { pace } else { RETRY_AFTER };
         cx.env.wake_at(self.next_try);
     }
 

@@ -141,3 +141,19 @@ fn an_emptied_node_has_even_its_handed_over_keys_back_within_a_moment() {
         net.within(100 * MILLISECOND, |net| net.disk_holds(node, unread.keys[0].1.expose()));
     }
 }
+
+/// Each crash of the source leaves keys that it had bound ahead, and that it must treat as issued.
+#[test]
+fn a_recent_key_that_was_handed_over_does_not_wait_behind_all_that_crashes_have_stranded() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    for _ in 0..12 {
+        net.rekey_for(3 * SECOND, &pair.clone().with(|request| request.count = 4));
+        net.restart(&[A], DiskFate::Kept);
+        net.wait(SECOND);
+    }
+    let unread = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &unread, Delivery::Unread);
+    net.wait(2 * SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    net.within(SECOND / 5, |net| net.disk_holds(A, unread.keys[0].1.expose()));
+}
