@@ -12,7 +12,7 @@ impl Node {
     pub(super) fn load(&mut self, record: Record, stored: Arc<Secret>) -> Option<()> {
         let (env, value) = (&mut self.env, stored.expose());
         match record {
-            Record::OwnNote => self.witnesses.load(self.stocks.serials(), journal::decode(value)?),
+            Record::OwnNote => self.witnesses.load(&mut self.stocks.common.serials, journal::decode(value)?),
             Record::WitnessNote(node) => self.notes_for_others.load(node, journal::decode(value)?),
             Record::Intake { peer, .. } | Record::Taken { peer, .. } => {
                 self.carrier.spent_keys(peer).load(record, value)?

@@ -93,8 +93,8 @@ impl Node {
             }
             Input::Issue(id, request) => self.masters.submit(env.now, id, request),
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
-            Input::Replied { ids, progress } => stocks.on_replied(env, &ids, progress),
-            Input::Revoked(application) => stocks.withdraw(env, &application),
+            Input::Replied { ids, progress } => stocks.common.ledger.on_replied(env, &ids, progress),
+            Input::Revoked(application) => stocks.common.ledger.withdraw(env, &application),
             Input::Expect { node, grade } if node != env.me() => {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
@@ -158,7 +158,7 @@ impl Node {
     /// The applications that have uncollected keys here. When the node starts or is reconfigured,
     /// give [`Input::Revoked`] for any that is not enrolled.
     pub fn owed_applications(&self) -> BTreeSet<AppName> {
-        self.stocks.owed_applications()
+        self.stocks.common.ledger.pairs.owed().cloned().collect()
     }
 
     /// What an operator sees.
@@ -171,11 +171,11 @@ impl Node {
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
             alarms: self.env.alarms.iter().copied().collect(),
-            uncollected_keys: self.stocks.uncollected_keys(),
+            uncollected_keys: self.stocks.common.ledger.uncollected(),
             counters: self.env.counters.clone(),
             machine: Default::default(),
             voters: None,
-            full_quotas: self.stocks.full_quotas(),
+            full_quotas: self.stocks.common.ledger.pairs.full_quotas(),
         }
     }
 
@@ -190,7 +190,7 @@ impl Node {
         Testimony {
             ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
             is_leased: self.is_ready(),
-            sole_copies: self.stocks.sole_copies(me, application),
+            sole_copies: self.stocks.common.ledger.sole_copies(me, application),
             ..Testimony::of_configuration(&self.env.config.moves, application)
         }
     }
@@ -200,12 +200,12 @@ impl Node {
     }
 
     pub(crate) fn use_pages(&mut self, is_allowed: bool) {
-        self.stocks.use_pages(&mut self.env, is_allowed);
+        self.stocks.common.ledger.use_pages(&mut self.env, is_allowed);
     }
 
     /// An earlier run may have lost its last audit entries.
     pub(crate) fn record_doubt(&mut self) {
-        self.stocks.record_doubt(&mut self.env);
+        self.stocks.common.ledger.record_doubt(&mut self.env);
     }
 
     /// A witness that asks which process this is may have noted another's lease, above this one's.
@@ -227,7 +227,7 @@ impl Node {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.stocks.is_leased()
+        self.stocks.common.serials.is_leased()
     }
 
     fn frozen_bytes(&self) -> u64 {
@@ -286,7 +286,7 @@ impl Node {
         let env = &mut self.env;
         if env.journal.awaits_witnesses() {
             // A new stamp joins the same commit as the erasure that it is to cover.
-            self.witnesses.advance(env, self.stocks.serials());
+            self.witnesses.advance(env, &mut self.stocks.common.serials);
         }
         if let Some(batch) = env.journal.take_batch(env.now) {
             env.counters.commits += 1;
@@ -313,7 +313,7 @@ impl Node {
             self.apply(ruling);
         }
         let Self { env, carrier, stocks, witnesses, .. } = self;
-        witnesses.advance(env, stocks.serials());
+        witnesses.advance(env, &mut stocks.common.serials);
         self.notes_for_others.advance(env);
         carrier.each_link(|link| link.on_progress());
         stocks.on_progress();

@@ -41,7 +41,7 @@ impl Node {
     }
 
     fn on_witness_message(&mut self, from: NodeId, message: WitnessMessage) {
-        let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, self.stocks.serials());
+        let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, &mut self.stocks.common.serials);
         match message {
             WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
             WitnessMessage::Record { run, note, witness_run } => {

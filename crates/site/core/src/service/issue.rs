@@ -44,7 +44,10 @@ impl Masters {
 
     fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, order: Order) {
         let request = &order.request;
-        match request.retry.map_or(Replay::New, |token| stocks.replay(env, token, request.count)) {
+        match request
+            .retry
+            .map_or(Replay::New, |token| stocks.common.ledger.replay(env, token, request.count))
+        {
             Replay::New => {}
             Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
             Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
@@ -52,7 +55,7 @@ impl Masters {
         }
         let floor = env.config.moves.floor((&request.master, env.me()), (&request.slave, request.slave_node));
         let Some(floor) = floor else { return env.refuse(order.id, Refusal::CatchingUp) };
-        if stocks.serials().is_leased_below(floor) {
+        if stocks.common.serials.is_leased_below(floor) {
             return self.defer(env, order, Refusal::CatchingUp);
         }
         match stocks.check_quota(env, &order) {
@@ -60,8 +63,8 @@ impl Masters {
             Quota::Recounting => return self.defer(env, order, Refusal::Overloaded),
             Quota::Full => return env.refuse(order.id, Refusal::Quota),
         }
-        if request.slave_node == env.me() && !stocks.serials().has(env.me(), request.count) {
-            return match stocks.serials().is_lease_overdue(env.now) {
+        if request.slave_node == env.me() && !stocks.common.serials.has(env.me(), request.count) {
+            return match stocks.common.serials.is_lease_overdue(env.now) {
                 true => env.refuse(order.id, Refusal::CatchingUp),
                 false => self.defer(env, order, Refusal::CatchingUp),
             };

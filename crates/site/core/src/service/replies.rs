@@ -43,7 +43,7 @@ impl Replies {
                 Ok(served) => reply(env, &order, served),
                 Err(served) if !env.reached(order.deadline) => self.held.push(Held { order, ids, served }),
                 Err(_) => {
-                    stocks.on_replied(env, &ids, Progress::Unsent);
+                    stocks.common.ledger.on_replied(env, &ids, Progress::Unsent);
                     env.refuse(order.id, Refusal::Overloaded);
                 }
             }

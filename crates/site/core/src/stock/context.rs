@@ -27,11 +27,11 @@ pub(crate) enum StockEvent {
 }
 
 /// The state that all of a node's stocks have in common.
-pub(super) struct Common {
+pub(crate) struct Common {
     pub ledger: Ledger,
     pub serials: Serials,
     pub lender: Lender,
-    pub seeker: Seeker,
+    pub(super) seeker: Seeker,
     pub events: Vec<StockEvent>,
 }
 

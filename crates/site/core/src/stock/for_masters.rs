@@ -1,11 +1,9 @@
 //! What `enc_keys` asks of the stocks.
 
-use std::collections::BTreeSet;
-
-use super::ledger::{ReadyKey, Replay, StoredKey, TagKey};
+use super::ledger::{ReadyKey, StoredKey, TagKey};
 use super::{Order, Stocks};
+use crate::KeyId;
 use crate::env::Env;
-use crate::{AppName, FullQuota, KeyId, RetryToken};
 
 pub(crate) enum Quota {
     HasRoom,
@@ -15,10 +13,6 @@ pub(crate) enum Quota {
 }
 
 impl Stocks {
-    pub fn replay(&self, env: &Env, token: RetryToken, count: u32) -> Replay {
-        self.common.ledger.replay(env, token, count)
-    }
-
     /// Reports of collected keys come late, so a pair is refused only on a count made since it asked.
     pub fn check_quota(&mut self, env: &mut Env, order: &Order) -> Quota {
         let (pairs, stock) = (&mut self.common.ledger.pairs, order.request.stock_at(env.me()));
@@ -34,20 +28,6 @@ impl Stocks {
             pairs.on_refused(env, &order.request);
             Quota::Full
         }
-    }
-
-    pub fn full_quotas(&self) -> Vec<FullQuota> {
-        let mut full = Vec::from_iter(self.common.ledger.pairs.full_quotas());
-        full.sort_by_key(|full| (full.master.clone(), full.slave.clone()));
-        full
-    }
-
-    pub fn owed_applications(&self) -> BTreeSet<AppName> {
-        self.common.ledger.pairs.owed().cloned().collect()
-    }
-
-    pub fn withdraw(&mut self, env: &mut Env, application: &str) {
-        self.common.ledger.withdraw(env, application);
     }
 
     /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.

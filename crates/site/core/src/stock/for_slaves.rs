@@ -14,7 +14,7 @@ use super::ledger::{Replay, State};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId};
-use crate::{CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served};
+use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, Served};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -111,13 +111,11 @@ impl Stocks {
         self.common.ledger.hand_over(env, request)
     }
 
-    pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
-        self.common.ledger.on_replied(env, ids, progress);
-    }
-
     /// The reply to this request that release 0.1.0 had stored, if any.
     pub fn replay_delivered(&self, env: &Env, request: &CollectRequest) -> Option<Served> {
-        let Replay::Same(mut served) = self.replay(env, request.retry?, request.ids.len() as u32) else {
+        let Replay::Same(mut served) =
+            self.common.ledger.replay(env, request.retry?, request.ids.len() as u32)
+        else {
             return None;
         };
         served.keys.sort_by_key(|(id, _)| request.ids.iter().position(|asked| asked == id));

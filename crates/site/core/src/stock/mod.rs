@@ -43,7 +43,7 @@ pub(crate) type Unissued = Vec<(NodeId, KeyId)>;
 
 pub(crate) struct Stocks {
     table: Table,
-    common: Common,
+    pub common: Common,
 }
 
 impl Stocks {
@@ -84,15 +84,6 @@ impl Stocks {
         Some(())
     }
 
-    /// The witnesses lease these.
-    pub fn serials(&mut self) -> &mut Serials {
-        &mut self.common.serials
-    }
-
-    pub fn is_leased(&self) -> bool {
-        self.common.serials.is_leased()
-    }
-
     pub fn bytes(&self, stock: StockId) -> u64 {
         self.table.get(stock).map_or(0, |end| end.bytes())
     }
@@ -103,10 +94,6 @@ impl Stocks {
 
     pub fn status(&self, now: Micros) -> Vec<StockStatus> {
         self.table.iter().filter_map(|end| end.status(now)).collect()
-    }
-
-    pub fn uncollected_keys(&self) -> u64 {
-        self.common.ledger.uncollected()
     }
 
     /// The node has started, or its configuration has changed from `before`.
@@ -126,10 +113,6 @@ impl Stocks {
     /// Above every key of this source's that has been entered here.
     pub fn ceiling_of(&self, source: NodeId) -> u64 {
         self.common.ledger.highest_serial(source).map_or(0, serials::lease_end)
-    }
-
-    pub fn sole_copies(&self, me: NodeId, slave: &str) -> u64 {
-        self.common.ledger.sole_copies(me, slave)
     }
 
     pub fn take_events(&mut self) -> impl Iterator<Item = StockEvent> {
@@ -214,14 +197,6 @@ impl Stocks {
                 self.table.activate(env, stock).inherit(env.now, &self.common.ledger, id);
             }
         }
-    }
-
-    pub fn use_pages(&mut self, env: &mut Env, is_allowed: bool) {
-        self.common.ledger.use_pages(env, is_allowed);
-    }
-
-    pub fn record_doubt(&self, env: &mut Env) {
-        self.common.ledger.record_doubt(env);
     }
 
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {

@@ -73,11 +73,13 @@ impl Pairs {
         }
     }
 
-    pub fn full_quotas(&self) -> impl Iterator<Item = FullQuota> {
-        self.iter().filter_map(|(master, slave, pair)| {
+    pub fn full_quotas(&self) -> Vec<FullQuota> {
+        let mut full = Vec::from_iter(self.iter().filter_map(|(master, slave, pair)| {
             let (master, slave, uncollected_keys) = (master.clone(), slave.clone(), pair.uncollected());
             Some(FullQuota { master, slave, slave_node: pair.refused?.0, uncollected_keys })
-        })
+        }));
+        full.sort_by_key(|full| (full.master.clone(), full.slave.clone()));
+        full
     }
 
     /// Both applications of each pair that has uncollected keys.
