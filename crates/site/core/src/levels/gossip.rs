@@ -198,7 +198,7 @@ impl Gossip {
 
 /// A level as it matters to each class.
 fn views(level: u32, terms: Terms) -> [u32; 3] {
-    [0, terms.saved, terms.kept].map(|kept| level.saturating_sub(kept))
+    [0, terms.saved, terms.saved.saturating_add(terms.kept)].map(|kept| level.saturating_sub(kept))
 }
 
 /// An epoch is odd if the link is usable. Two runs of a node may pick the same one, and must then agree.

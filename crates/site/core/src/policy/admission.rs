@@ -24,14 +24,12 @@ impl Quote<'_> {
         let is_widened = (self.widening() - 1.0).min(1.0);
         let for_critical = critical * self.burst.bridge as f32
             + (critical * tuning.critical_s + is_widened * tuning.newcomer_s) * self.second();
+        // Critical stocks may use the savings too.
+        let from_normal = for_critical.max(self.terms.saved as f32);
         match priority {
             Priority::Critical => 0.0,
-            Priority::Normal => for_critical + self.terms.saved as f32,
-            Priority::Bulk => {
-                for_critical
-                    + normal * self.burst.bridge as f32
-                    + self.terms.kept.max(self.terms.saved) as f32
-            }
+            Priority::Normal => from_normal,
+            Priority::Bulk => from_normal + normal * self.burst.bridge as f32 + self.terms.kept as f32,
         }
     }
 

@@ -42,8 +42,6 @@ impl Demand {
             ..self.size(tuning, now, least, most)
         };
         let worthwhile = size(least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));
-        // Shielded keys shipped one by one would waste a third of what is scarce, and keep it so.
-        let least = if self.is_shielded { least.max(lot.least / 2) } else { least };
         (worthwhile, (least < lot.least).then(|| size(least, least)))
     }
 

@@ -15,6 +15,8 @@ const MIN_DRAW_PAUSE: Micros = 100 * MILLISECOND;
 const MAX_DRAW_PAUSE: Micros = 2 * SECOND;
 /// Blocks of at least this size keep the digest's cost under 0.4%.
 const WORTHWHILE_DRAW: u32 = 1024;
+/// A reserve that is half full takes a device's backlog at about this many times the link's rate.
+const REFILL: u64 = 20;
 
 /// How much the leader should draw, and how long after the last draw.
 pub(crate) struct Appetite {
@@ -57,12 +59,13 @@ pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, saved: u32,
     // A link that would overfill a draw pauses for half of one, so that a backlog shrinks.
     let keeps_up = time_to_make(MAX_DRAW / 2).max(2 * MILLISECOND);
     let pause = time_to_make(batch).clamp(MIN_DRAW_PAUSE, MAX_DRAW_PAUSE).min(keeps_up);
-    // The surplus fills no faster than the link makes key. What the device has stored would otherwise keep
-    // it full through a rush, and be spent on spreading.
+    // The surplus fills no faster than the link makes key, and what is below it the faster the emptier it is. The
+    // device's store would otherwise hide a rush from prices, and be spent on spreading.
     let below_surplus = (surplus.start - (surplus.end - surplus.start) / 4).saturating_sub(level.into());
     let made = u64::from(link.bytes_per_s) * pause / SECOND;
+    let refill = (REFILL * made.max(1) * below_surplus / u64::from(level.max(1))).min(below_surplus);
     Appetite {
-        max_bytes: room.min(below_surplus + made).min(MAX_DRAW.into()) as u32,
+        max_bytes: room.min(refill + made).min(MAX_DRAW.into()) as u32,
         pause,
         is_punctual: keeps_up < 2 * MIN_DRAW_PAUSE,
     }
@@ -74,11 +77,12 @@ mod tests {
     use crate::{LinkEnds, NodeId};
 
     #[test]
-    fn a_devices_backlog_refills_the_reserve_at_once_but_not_its_surplus() {
+    fn a_devices_backlog_refills_a_low_reserve_at_once_a_high_one_slowly_and_never_its_surplus() {
         let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000 };
         let limits = Limits::default();
         let start = surplus(&link, &limits).start as u32;
         assert_eq!(appetite(&link, &limits, start, 0, 0).max_bytes, 2000);
-        assert!((400_000..500_000).contains(&appetite(&link, &limits, start - 500_000, 0, 0).max_bytes));
+        assert!((4000..20_000).contains(&appetite(&link, &limits, start - 500_000, 0, 0).max_bytes));
+        assert_eq!(appetite(&link, &limits, 30_000, 0, 0).max_bytes, MAX_DRAW);
     }
 }

@@ -31,7 +31,7 @@ impl Quote<'_> {
         let spare = self.level as f32 - self.burst.bridge as f32;
         let within_window = |bytes: f32| bytes.clamp(0.0, window) + window / 20.0;
         let left_to_bulk = within_window(spare - self.terms.kept as f32) / within_window(spare);
-        self.spare_s(tuning) * left_to_bulk.powf(1.25)
+        self.spare_s(tuning) * left_to_bulk.powi(2)
     }
 
     /// The seconds of key that it has to spare, made smooth so that they never reach 0. What

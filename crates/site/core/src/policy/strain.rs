@@ -99,9 +99,7 @@ impl Strain {
     fn save(&mut self, tuning: &Tuning, link: Quote, now: Micros, seconds: f32) {
         let [refused, carried] = [self.refused, self.carried[1]].map(|bytes| bytes.per_second(now) as f32);
         let is_short = link.burst.bridge > 0 && refused > tuning.saving_percent * carried;
-        // Key in hand for the stocks that get least comes first.
-        let share = tuning.saving_share * (self.trough_s / tuning.rationed_s).min(1.0);
-        let per_second = if is_short { share * carried } else { -RELEASE * link.second() };
+        let per_second = if is_short { tuning.saving_share * carried } else { -RELEASE * link.second() };
         let most = (tuning.saved_s * link.second()).min(link.level as f32);
         self.saved = (self.saved + seconds * per_second).clamp(0.0, most);
     }
@@ -125,5 +123,6 @@ fn kept_from_bulk(limits: &Limits, link: Quote) -> u32 {
     // Above this the key would go on spreading, or grow too old, and bulk comes before either.
     let made_in_time = u64::from(link.spec.bytes_per_s).saturating_mul(limits.reserve_age_s);
     let surplus = pools::surplus(link.spec, limits).start.min(made_in_time) as u32;
-    link.terms.kept.clamp(link.level.saturating_sub(window), link.level).min(surplus.saturating_sub(window))
+    let level = link.level.saturating_sub(link.terms.saved);
+    link.terms.kept.clamp(level.saturating_sub(window), level).min(surplus.saturating_sub(window))
 }

@@ -126,7 +126,8 @@ impl Supply {
         let (first, second) = match need.modest_rate {
             // Whatever else a modest claim brought would go to the greedy.
             Some(_) => (bare.unwrap_or(Size { most: worthwhile.least, ..worthwhile }), None),
-            None => (worthwhile, bare.filter(|_| self.declines == 0)),
+            // Shielded keys shipped one by one would waste a third of what is scarce, and keep it so.
+            None => (worthwhile, bare.filter(|_| self.declines == 0 && !shared.id.grade.shielded)),
         };
         let route = (self.route(cx, shared, first, Some(need)))
             .or_else(|refusal| self.route(cx, shared, second.ok_or(refusal)?, Some(need)));
