@@ -73,6 +73,8 @@ pub struct Identity {
     pub fingerprint: String,
     pub key_id: String,
     pub not_after_unix_s: i64,
+    /// Until then none of the chain is due, so most requests need not look at it.
+    first_due_unix_s: i64,
     /// The certificate, then any CAs that came with it.
     pub(crate) chain: Vec<Certificate>,
 }
@@ -120,6 +122,7 @@ impl Identity {
             fingerprint: own.fingerprint.clone(),
             key_id: own.key_id.clone(),
             not_after_unix_s: own.not_after_unix_s,
+            first_due_unix_s: chain.iter().map(Certificate::due_unix_s).fold(i64::MAX, i64::min),
             chain,
         })
     }
@@ -136,12 +139,13 @@ impl Identity {
     /// Whether `revoked` names the certificate, or a CA that came with it. A CA that need not come
     /// with it is a trusted one, which [`Trust::without`](crate::Trust::without) sees to.
     pub fn is_revoked(&self, revoked: &BTreeSet<String>) -> bool {
-        self.chain.iter().any(|certificate| certificate.is_among(revoked))
+        !revoked.is_empty() && self.chain.iter().any(|certificate| certificate.is_among(revoked))
     }
 
     /// The certificate, or a CA's that came with it, if that is still good but should be renewed.
     pub fn due_certificate(&self, now_unix_s: i64) -> Option<&Certificate> {
-        self.chain.iter().find(|link| (link.due_unix_s() + 1..=link.not_after_unix_s).contains(&now_unix_s))
+        let mut chain = self.chain.iter().take_while(|_| now_unix_s > self.first_due_unix_s);
+        chain.find(|link| (link.due_unix_s() + 1..=link.not_after_unix_s).contains(&now_unix_s))
     }
 
     /// Whether a client that dials this DNS name or IP address would accept the certificate.

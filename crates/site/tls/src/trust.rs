@@ -246,7 +246,7 @@ impl Trust {
     pub fn with_chain(&self, holder: Identity) -> Identity {
         let all: Vec<_> = holder.chain.iter().chain(self.certificates()).cloned().collect();
         let between = all[0].lineage(&all).skip(1).filter(|ca| !ca.is_root());
-        Identity { chain: all[..1].iter().chain(between).cloned().collect(), ..holder }
+        Identity::from_chain(all[..1].iter().chain(between).cloned().collect()).unwrap_or(holder)
     }
 
     /// All that it has been told to refuse.
