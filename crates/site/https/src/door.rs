@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::server::{LINGER, drain};
-use crate::{TlsStream, lock};
+use crate::{Socket, TlsStream, lock};
 
 /// Beside a busy thread, this leaves handshakes a tenth of a core.
 const NICENESS: i32 = 10;
@@ -89,13 +89,13 @@ impl Turns {
         stream: TcpStream,
         tls: impl FnOnce() -> Arc<ServerConfig>,
     ) -> io::Result<TlsStream> {
-        let mut acceptor = LazyConfigAcceptor::new(Default::default(), stream);
+        let mut acceptor = LazyConfigAcceptor::new(Default::default(), Socket(stream));
         let (cause, stream) = match (&mut acceptor).await {
             Ok(hello) => {
                 let mut next = [0];
                 let turn = tokio::select! {
                     biased;
-                    Ok(0) | Err(_) = hello.io.peek(&mut next) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    Ok(0) | Err(_) = hello.io.0.peek(&mut next) => return Err(io::ErrorKind::UnexpectedEof.into()),
                     turn = timeout(TURN_WITHIN, self.take()) => turn.map_err(|_| io::Error::other(CROWDED))?,
                 };
                 // First come new arrivals, departures and the handshakes that are half done.
@@ -147,7 +147,7 @@ impl Drop for Turn {
 
 /// Has `runtime` watch the socket from now on, in place of the door.
 pub(crate) fn move_to(runtime: &Handle, stream: &mut TlsStream) -> io::Result<()> {
-    let (socket, _inside) = (stream.get_mut().0, runtime.enter());
+    let (Socket(socket), _inside) = (stream.get_mut().0, runtime.enter());
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
 }

@@ -68,7 +68,7 @@ pub(crate) fn observe(
     since: Option<Instant>,
 ) -> (Option<Instant>, Caller) {
     let just_now = since.filter(|since| since.elapsed() < JUST_NOW);
-    let asked_at = just_now.or_else(|| Some(kernel::heard(stream.get_ref().0)?.data));
+    let asked_at = just_now.or_else(|| Some(kernel::heard(&stream.get_ref().0.0)?.data));
     let known = Pin::new(&mut *stream).poll_fill_buf(cx).map(|sent| match sent {
         Ok([]) | Err(_) => Caller::HasClosed,
         Ok(bytes) if is_line_ends(bytes) => Caller::Waits,
@@ -77,7 +77,7 @@ pub(crate) fn observe(
     let caller = match known {
         Poll::Ready(caller) => caller,
         // A busy runtime hears of a socket late. What it has missed may be a goodbye, so assume the worst.
-        Poll::Pending if just_now.is_none() && !is_silent(stream.get_ref().0) => Caller::HasClosed,
+        Poll::Pending if just_now.is_none() && !is_silent(&stream.get_ref().0.0) => Caller::HasClosed,
         Poll::Pending => Caller::Waits,
     };
     (asked_at, caller)
@@ -100,14 +100,14 @@ pub(crate) async fn closes_in_order(
 ) -> bool {
     // A caller that has closed would answer our goodbye with a reset, so it is sent only to one
     // that waits for it. TCP stays open meanwhile, since after two FINs no reset would be sent.
-    if !caller_has_begun || timeout(CLOSING_STEP, drain(stream.get_mut().0)).await.is_err() {
+    if !caller_has_begun || timeout(CLOSING_STEP, drain(&mut stream.get_mut().0.0)).await.is_err() {
         stream.get_mut().1.send_close_notify();
         if stream.flush().await.is_err() {
             return false;
         }
-        drain(stream.get_mut().0).await;
+        drain(&mut stream.get_mut().0.0).await;
     }
-    let tcp = stream.get_ref().0;
+    let tcp = &stream.get_ref().0.0;
     if !kernel::is_all_acknowledged(tcp)
         || kernel::heard(tcp).is_none_or(|last| last.packet > asked_at + PROMPTLY)
     {

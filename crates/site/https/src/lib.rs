@@ -13,6 +13,7 @@ mod request;
 pub mod response;
 mod roster;
 mod server;
+mod socket;
 
 pub use evidence::Receipt;
 pub use http::{Method, StatusCode};
@@ -21,8 +22,9 @@ pub use listen::listen;
 pub use request::{HttpRequest, Unreadable};
 pub use response::{HttpError, Response};
 pub use server::{ServeLimits, Server, has_hung_up};
+pub use socket::Socket;
 
-type TlsStream = tokio_rustls::server::TlsStream<tokio::net::TcpStream>;
+type TlsStream = tokio_rustls::server::TlsStream<Socket>;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_core::MachineId;
+use keybraid_https::Socket;
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::{Identity, ServerName, peer_client};
@@ -35,7 +36,7 @@ const MAX_HANDSHAKES: usize = 1024;
 const RETRY_UNREACHABLE: Duration = Duration::from_millis(50);
 const RETRY_REJECTED: Duration = Duration::from_millis(500);
 
-pub type Stream = TlsStream<TcpStream>;
+pub type Stream = TlsStream<Socket>;
 /// Takes the connections that are for this protocol, and not for the core's messages.
 pub type Callers = (&'static [u8], mpsc::Sender<(MachineId, Stream)>);
 
@@ -144,14 +145,14 @@ async fn handshake_out(
     let connector = TlsConnector::from(tls);
     // The certificate is checked against the node's name, so the host's does not matter.
     let host = ServerName::from(socket.peer_addr()?.ip());
-    greet(connector.connect(host, socket).await?.into(), &config).await
+    greet(connector.connect(host, Socket(socket)).await?.into(), &config).await
 }
 
 async fn handshake_in(socket: TcpStream, config: Arc<Loaded>, protocols: [&[u8]; 2]) -> Result<Established> {
     tune(&socket)?;
     let mut tls = config.peer_tls.clone();
     Arc::make_mut(&mut tls).alpn_protocols.extend(protocols.map(Vec::from));
-    greet(TlsAcceptor::from(tls).accept(socket).await?.into(), &config).await
+    greet(TlsAcceptor::from(tls).accept(Socket(socket)).await?.into(), &config).await
 }
 
 async fn greet(mut stream: Stream, config: &Loaded) -> Result<Established> {
