@@ -327,12 +327,14 @@ impl Active {
     fn review_partner(&mut self, parts: &mut Parts) {
         let now = parts.port.time();
         let silent_since = self.follower.as_ref().and_then(|follower| follower.silent_since);
-        if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(SILENCE)))
+        // Nothing waits for a lone machine's follower, which may be busy with its copy.
+        let silence = if parts.canvass.is_alone() { PATIENCE } else { SILENCE };
+        if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence)))
             || (self.follower.is_some() && !parts.port.has_partner())
         {
             self.end_session();
         } else if silent_since
-            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(SILENCE - ANSWER_WITHIN)))
+            .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence - ANSWER_WITHIN)))
         {
             parts.miss_partner();
         }

@@ -241,6 +241,11 @@ fn is_final(reply: &Reply) -> bool {
         || matches!(refusal(reply), Some(Refusal::Shortage | Refusal::Quota | Refusal::RateLimit))
 }
 
+/// Callers lose a machine together, and must not all shake hands with it in the second that it returns.
+fn later() -> Instant {
+    Instant::now() + REDIAL_SPARE_WITHIN.mul_f64(rand::random())
+}
+
 impl Machine {
     fn new(endpoint: Endpoint) -> Self {
         Self { endpoint, open: None, opening: None, redial_at: Instant::now() }
@@ -257,8 +262,6 @@ impl Machine {
     /// So that a takeover does not begin with every application's handshake.
     fn keep_warm(&mut self) {
         self.collect_dial();
-        // Callers lose a machine together, and must not all shake hands with it in the second that it returns.
-        let later = || Instant::now() + REDIAL_SPARE_WITHIN.mul_f64(rand::random());
         if self.open.take_if(|open| open.has_closed()).is_some() {
             self.redial_at = later();
         }
@@ -274,15 +277,11 @@ impl Machine {
         if let Some(mut connection) = self.open.take_if(|open| open.owes_reply)
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let endpoint = self.endpoint.clone();
+            self.redial_at = later() + FINISH_WITHIN;
             self.opening = Some(runtime.spawn(async move {
-                if matches!(timeout(FINISH_WITHIN, connection.read_reply()).await, Ok(Ok(_)))
-                    && connection.is_reusable()
-                {
-                    return Ok(connection);
-                }
-                drop(connection);
-                endpoint.connect().await
+                let is_read = matches!(timeout(FINISH_WITHIN, connection.read_reply()).await, Ok(Ok(_)));
+                let kept = Some(connection).filter(|connection| is_read && connection.is_reusable());
+                kept.ok_or(io::Error::other("the last call did not finish").into())
             }));
         }
     }
@@ -309,8 +308,11 @@ impl Machine {
         self.collect_dial();
         let mut is_kept = self.open.is_some() || self.opening.is_some();
         loop {
-            self.connect().await?;
-            match self.open.as_mut().expect("just connected").send(request).await {
+            let call = async {
+                self.connect().await?;
+                self.open.as_mut().expect("just connected").send(request).await
+            };
+            match call.await {
                 Err(ClientError::Io(_)) if std::mem::take(&mut is_kept) => self.close_if_spoilt(),
                 outcome => return outcome,
             }
