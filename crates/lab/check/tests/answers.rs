@@ -85,6 +85,19 @@ fn a_failed_call_can_crowd_a_key_out_but_is_no_sign_of_moving_on() {
 }
 
 #[test]
+fn a_key_that_was_read_crowds_others_only_if_a_crash_may_have_undone_its_erasure() {
+    let excuse = |crash_s| {
+        let mut safety = Safety::new(Vec::new(), false);
+        (safety.limits.quota_keys, safety.outages.crashes) = (2, vec![crash(SLAVE, crash_s, f64::INFINITY)]);
+        for (at_s, id, is_read) in [(11.0, 0, false), (12.0, 1, true), (20.0, 2, false)] {
+            safety.wrote(at_s, 0, &[KeyId(Uuid::from_u128(id))], is_read);
+        }
+        safety.excuse(30.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S })
+    };
+    assert_eq!([excuse(12.5), excuse(13.0)], [Some(Excuse::MovedOn), None]);
+}
+
+#[test]
 fn only_a_crash_excuses_new_keys_for_a_retry_or_the_same_key_twice() {
     let kept = |node| [crash(node, 10.5, f64::INFINITY)];
     let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(11.0, &AT_10_S));

@@ -228,15 +228,21 @@ impl Safety {
         let (before, since) = written.split_at(written.partition_point(|key| key.at_s < at_s));
         let mut unconfirmed = BTreeSet::new();
         // After a restart, only their IDs say which keys are the oldest.
-        let has_restarted = self.outages.crashed(node, at_s..f64::INFINITY);
-        for key in before.iter().filter(|key| has_restarted && key.id > id) {
-            _ = if key.is_plainly_read { unconfirmed.remove(&key.id) } else { unconfirmed.insert(key.id) };
+        let restarts = self.outages.crashes.iter().filter(|crash| crash.node == node && crash.at_s >= at_s);
+        let restarts_s = Vec::from_iter(restarts.map(|crash| crash.at_s));
+        // A key whose erasure a restart has undone is unconfirmed again.
+        let is_finished = |key: &Written| {
+            let next_s = restarts_s.get(restarts_s.partition_point(|at_s| *at_s < key.at_s));
+            key.is_plainly_read && next_s.is_none_or(|at_s| *at_s > self.outages.stored_by_s(node, key.at_s))
+        };
+        for key in before.iter().filter(|key| !restarts_s.is_empty() && key.id > id) {
+            _ = if is_finished(key) { unconfirmed.remove(&key.id) } else { unconfirmed.insert(key.id) };
         }
         // Even a reply that is plainly read is unfinished for a moment.
         let was_crowded = since.chunk_by(|a, b| a.at_s == b.at_s).any(|reply| {
             unconfirmed.extend(reply.iter().map(|key| key.id));
             let count = unconfirmed.len();
-            reply.iter().filter(|key| key.is_plainly_read).for_each(|key| _ = unconfirmed.remove(&key.id));
+            reply.iter().filter(|key| is_finished(key)).for_each(|key| _ = unconfirmed.remove(&key.id));
             count > self.limits.quota_keys as usize
         });
         let mut later = since.iter().filter(|key| key.is_served && key.id > id);
