@@ -137,7 +137,12 @@ impl<'a> Connection<'a> {
         {
             receipt.read();
         }
-        let _ = timeout(patience, stream.shutdown()).await;
+        // A goodbye is most of the cost of closing, and one who left without it would not read it.
+        if !caller_has_begun
+            || stream.get_mut().1.process_new_packets().is_ok_and(|tls| tls.peer_has_closed())
+        {
+            let _ = timeout(patience, stream.shutdown()).await;
+        }
     }
 }
 
