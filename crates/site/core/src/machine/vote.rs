@@ -4,7 +4,7 @@
 //! one claim of its own. Grants are given back only by agreement of both machines, so they also
 //! keep a machine whose disk has fallen behind from taking over.
 //!
-//! The simulator's `tests/views.rs` checks these rules in every order of events on a small model.
+//! The simulator's `tests/models/views.rs` checks these rules in every order of events on a small model.
 
 use std::collections::BTreeSet;
 

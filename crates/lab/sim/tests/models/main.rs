@@ -1,0 +1,4 @@
+//! Small models that are checked exhaustively.
+
+mod changeover;
+mod views;

@@ -1,0 +1,11 @@
+//! Whole scenarios in virtual time. They are one program so that the long ones run side by side.
+
+mod classes;
+mod greedy;
+mod long_runs;
+mod power_feeds;
+mod recipes;
+mod scarcity;
+mod shortages;
+mod thin_supply;
+mod tidewater;
