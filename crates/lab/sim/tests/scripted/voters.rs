@@ -83,6 +83,20 @@ fn no_key_is_frozen_when_a_node_and_all_its_witnesses_change_machines_together()
 }
 
 #[test]
+fn nor_when_the_machines_that_they_replace_are_back_at_once() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    EVERY_NODE.into_iter().for_each(|node| net.world().add_standby(node));
+    net.rekey_for(3 * SECOND, &pair);
+    EVERY_NODE.into_iter().for_each(|node| net.world().hand_over(node));
+    net.rekey_for(3 * SECOND, &pair);
+    let faults = EVERY_NODE.map(|node| net.begin(power_cut(node, DiskFate::Kept).at(Which::Active)));
+    net.wait(SECOND / 50);
+    faults.into_iter().for_each(|fault| net.end(fault));
+    net.rekey_for(SECOND, &pair);
+    assert!(EVERY_NODE.into_iter().all(|node| net.status(node).frozen_bytes == 0));
+}
+
+#[test]
 fn a_standby_that_slept_through_a_restore_does_not_take_its_records_for_current() {
     let (mut net, pair) = on_old_list();
     let old_disk = net.back_up();

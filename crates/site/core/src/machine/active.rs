@@ -22,8 +22,8 @@ use crate::{
 
 /// Shorter than the standby's patience, so that a cut between two that are serving costs no takeover.
 const SILENCE: Micros = 48 * MILLISECOND;
-/// No standby takes over this soon after it last spoke.
-const SURE_FOR: Micros = 70 * MILLISECOND;
+/// A standby that is hearing beats takes over no sooner than this after it speaks.
+const SURE_FOR: Micros = 50 * MILLISECOND;
 const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
 /// A partner whose disk has lagged must keep up for this long before commits wait for it again.
 const PROBATION: Micros = SECOND;

@@ -158,7 +158,10 @@ impl Machine {
                 self.state = State::Following(Following::new(parts, line, lead.session).into());
                 self.on_partner_message(line, ToPartner::Lead(lead));
             }
-            (State::Waiting(waiting), ToPartner::Waiting(candidate)) if !parts.canvass.is_alone() => {
+            (State::Waiting(waiting), ToPartner::Waiting(candidate))
+                if !parts.canvass.is_alone()
+                    && (candidate.gives_way || !waiting.tries_vote_first(&mut parts.port)) =>
+            {
                 waiting.on_partner_heard(parts, false);
                 parts.latest = parts.latest.max(candidate.position.incarnation);
                 if waiting.outranks(parts, &candidate) {

@@ -3,10 +3,13 @@
 
 use super::messages::{Candidate, Position, ToPartner};
 use super::parts::Parts;
+use super::port::Port;
 use super::vote::Stance;
 use crate::{MILLISECOND, Micros, Side};
 
 const OFFER_EVERY: Micros = 50 * MILLISECOND;
+/// An heir tries the vote for this long before it agrees with a partner that has restarted, which could freeze key.
+const VOTE_FIRST_FOR: Micros = 20 * MILLISECOND;
 /// A machine that may be behind lets its partner go first for this long.
 pub(super) const PATIENCE: Micros = 300 * MILLISECOND;
 /// A commit that takes this much longer at one machine than at the other has stalled.
@@ -14,6 +17,7 @@ pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
 
 pub(super) struct Waiting {
     pub session: u64,
+    began: Micros,
     claim_at: Micros,
     /// Its disk was in step when its partner was last active.
     was_in_step: bool,
@@ -32,6 +36,7 @@ impl Waiting {
         parts.take_stance(Stance::Watching);
         Self {
             session: parts.port.random(),
+            began: parts.port.time(),
             claim_at: parts.port.time() + if was_in_step { 0 } else { parts.port.patience(PATIENCE) },
             was_in_step,
             is_heir: false,
@@ -44,6 +49,10 @@ impl Waiting {
 
     pub fn give_way(&mut self, now: Micros) {
         self.gives_way_until = now + PATIENCE;
+    }
+
+    pub fn tries_vote_first(&self, port: &mut Port) -> bool {
+        self.is_heir && !port.reached(self.began + VOTE_FIRST_FOR)
     }
 
     pub fn offer_now(&mut self) {
@@ -96,7 +105,7 @@ impl Waiting {
         if parts.canvass.is_alone() {
             return true;
         }
-        if parts.port.is_due(&mut self.next_offer, OFFER_EVERY) {
+        if !self.tries_vote_first(&mut parts.port) && parts.port.is_due(&mut self.next_offer, OFFER_EVERY) {
             let offer =
                 if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
             parts.port.tell_partner(None, &offer);

@@ -14,7 +14,7 @@ use crate::env::Env;
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
-use crate::quorum::list_hash;
+use crate::quorum::{list_hash, majority};
 use crate::serials::Serials;
 use crate::wire::{KeptNote, Note, Packet, RunId, Stamp, WitnessMessage};
 use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND};
@@ -152,9 +152,8 @@ impl Witnesses {
     pub fn judge(&mut self, env: &mut Env) -> Option<Ruling> {
         let witnesses = &env.config.witnesses;
         let have_answered = self.answers.all_answered(witnesses);
-        let half_answered = self.answers.half_answered(witnesses);
         let is_vouched = |judges: &mut Vec<NodeId>| {
-            (self.is_heir && half_answered)
+            (self.is_heir && self.answers.first.len() >= majority(witnesses.len()))
                 || self.answers.vouch_for(judges, list_hash(self.start_note.lineage, judges))
         };
         if let Some(count) = self.conflict.take() {
@@ -172,6 +171,7 @@ impl Witnesses {
         if self.has_begun {
             return None;
         }
+        let half_answered = self.answers.half_answered(witnesses);
         let is_late = !self.answers.first.is_empty() && env.reached(self.started + GRACE);
         let begins = have_answered || (half_answered && is_late);
         if self.judges.is_some() && (begins || (is_late && self.answers.any_stamp())) {
