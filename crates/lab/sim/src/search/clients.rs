@@ -187,7 +187,7 @@ impl Clients {
                 &order.ids,
                 delivery == Delivery::Whole && !has_token,
             );
-            if delivery == Delivery::Unread {
+            if matches!(delivery, Delivery::Unread | Delivery::Abandoned) {
                 order.unread = Some((node, lab.world.now()));
             }
         }
@@ -249,7 +249,7 @@ impl Clients {
                 self.orders[call.order].closed = true;
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
-            (Step::Collect, None) if call.delivery == Delivery::Unread => {
+            (Step::Collect, None) if matches!(call.delivery, Delivery::Unread | Delivery::Abandoned) => {
                 let timeout = pick(&mut self.rng, &[300 * MILLISECOND, 8 * SECOND]);
                 self.later(now, timeout, Step::Collect, call.order)
             }
@@ -288,7 +288,8 @@ impl Clients {
             && matches!(step, Step::Issue | Step::Collect)
             && self.rng.random_bool(flakiness)
         {
-            delivery = pick(&mut self.rng, &[Delivery::Unread, Delivery::Broken]);
+            let unread = if index.is_multiple_of(2) { Delivery::Unread } else { Delivery::Abandoned };
+            delivery = pick(&mut self.rng, &[unread, Delivery::Broken]);
         } else if step == Step::Collect && self.rng.random_ratio(1, 3) {
             delivery = Delivery::Unconfirmed;
         }
@@ -353,7 +354,7 @@ impl Clients {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });
         let mut ids: Vec<_> = served.keys.iter().map(|(id, _)| *id).collect();
-        if !is_retry && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &ids) {
+        if !is_retry && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys) {
             let detail =
                 format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
             lab.fail(ViolationKind::NotDurable, detail);

@@ -1,7 +1,7 @@
 //! Looks for keys on the modelled disks, so that a verdict rests on what was really stored.
 
 use keybraid_core::wire::{Shares, StockId};
-use keybraid_core::{KeyId, MachineId, NodeId, Role};
+use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
 use crate::world::{Which, World};
 
@@ -31,7 +31,7 @@ impl Watch {
             let is_alone = world.second_copy(node).is_none();
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
             let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
-            let holds = is_alone && disks.any(|machine| holds(world, machine, ends, id));
+            let holds = is_alone && disks.any(|machine| entry(world, machine, ends, id).flatten().is_some());
             self.was_erased |= *held && !holds && is_alone && is_running && struck != Some(node);
             *held = holds;
         }
@@ -41,11 +41,11 @@ impl Watch {
 
 /// Whether this end is waiting to be sent the key again.
 pub(super) fn awaits(world: &World, node: NodeId, ends: Ends, id: KeyId) -> bool {
-    entry(world, world.resolve(node, Which::Active), ends, id) == Some(false)
+    entry(world, world.resolve(node, Which::Active), ends, id) == Some(None)
 }
 
 /// A machine of the master's node whose disk must have these keys by the time they are acknowledged, and does not.
-pub(super) fn lacking(world: &World, ends: Ends, ids: &[KeyId]) -> Option<MachineId> {
+pub(super) fn lacking(world: &World, ends: Ends, keys: &[(KeyId, Secret)]) -> Option<MachineId> {
     let active = world.resolve(ends.0, Which::Active);
     let in_role = |id, role| world.machine(id).filter(|machine| machine.role() == role);
     // A second copy may have taken either machine's place.
@@ -54,7 +54,9 @@ pub(super) fn lacking(world: &World, ends: Ends, ids: &[KeyId]) -> Option<Machin
     if in_role(active.partner(), Role::Active).is_some() {
         return None;
     }
-    let lacks = |machine: &MachineId| !ids.iter().all(|id| holds(world, *machine, ends, *id));
+    let lacks = |machine: &MachineId| {
+        !keys.iter().all(|(id, key)| entry(world, *machine, ends, *id) == Some(Some(key.expose())))
+    };
     let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
     Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))
 }
@@ -63,12 +65,8 @@ fn is_running(world: &World, node: NodeId) -> bool {
     world.machine(world.resolve(node, Which::Active)).is_some_and(|machine| machine.node().is_some())
 }
 
-fn holds(world: &World, machine: MachineId, ends: Ends, id: KeyId) -> bool {
-    entry(world, machine, ends, id) == Some(true)
-}
-
-/// If the disk has an entry for the key, whether that has its bytes.
-fn entry(world: &World, machine: MachineId, (source, destination): Ends, id: KeyId) -> Option<bool> {
+/// If the disk has an entry for the key, any bytes that are in it.
+fn entry(world: &World, machine: MachineId, (source, destination): Ends, id: KeyId) -> Option<Option<&[u8]>> {
     type Line<'a> = (u8, &'a [u8], bool, Option<([u8; 16], Shares)>);
     let (_, grade) = id.origin().expect("a node issued it");
     let (stock, bits) = (StockId { source, destination, grade }, id.0.as_u128());
@@ -77,13 +75,11 @@ fn entry(world: &World, machine: MachineId, (source, destination): Ends, id: Key
     let place = ((bits >> 64 & 0xf) << 2 | bits >> 60 & 3) as u8;
     let disk = world.machine_disk(machine);
     if let Some(own) = disk.get(&encode((KEY_RECORD, stock, id.untagged()))) {
-        return Some(
-            postcard::from_bytes::<Option<&[u8]>>(own.expose()).expect("it starts with the key").is_some(),
-        );
+        return Some(postcard::from_bytes(own.expose()).expect("it starts with the key"));
     }
     let lines: Vec<Line> =
         postcard::from_bytes(disk.get(&encode((PAGE_RECORD, stock, page)))?.expose()).expect("it is a page");
-    lines.iter().any(|line| line.0 == place).then_some(true)
+    lines.iter().find(|line| line.0 == place).map(|line| Some(line.1))
 }
 
 fn encode(value: impl serde::Serialize) -> Vec<u8> {

@@ -77,7 +77,8 @@ impl Ledger {
                 (Progress::Unsent | Progress::Unknown, State::Sending(reply)) if !stored.is_handed_over => {
                     *state = State::InDoubt(Some(reply))
                 }
-                (_, State::Sending(reply)) | (Progress::Written, State::InDoubt(Some(reply)))
+                (_, State::Sending(reply))
+                | (Progress::Written | Progress::Abandoned, State::InDoubt(Some(reply)))
                     if progress != Progress::Read =>
                 {
                     *state = State::Written(reply);
