@@ -19,7 +19,7 @@ const USUAL_WAIT: Duration = Duration::from_micros(600);
 /// One stall must not look like a shortage, so the estimate rises by at most this in a review.
 const MOST_RISE: Duration = Duration::from_millis(6);
 /// A nap is this many times the wait beyond the usual.
-const NAP_PER_WAIT: u32 = 12;
+const NAP_PER_WAIT: u32 = 4;
 /// A first key takes a dozen turns, one after another.
 const FULL_NAP: Duration = Duration::from_millis(12);
 /// Once the wait for a core is long too, a longer nap costs little more, and shortens that wait.
@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn naps_begin_with_a_queue_for_the_cores_and_end_with_it() {
         assert_eq!(nap_for(wait_after(&[300; 20])), Duration::ZERO);
-        assert!((FULL_NAP..LONGEST_NAP).contains(&nap_for(wait_after(&[5_000; 3]))));
+        assert!((FULL_NAP..LONGEST_NAP).contains(&nap_for(wait_after(&[5_000; 5]))));
         assert_eq!(nap_for(wait_after(&[[5_000; 7], [100; 7]].concat())), Duration::ZERO);
     }
 
