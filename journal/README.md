@@ -11,6 +11,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [frozen-key](frozen-key.md): what to do with stored key when every disk may be a copy.
 - [takeover](takeover.md): one process at a time, and the vote between two machines.
 - [voters](voters.md): who votes, changing the list, and losing a machine at every site.
+- [quicker-takeover](quicker-takeover.md): where the time and the link key go in a change of role.
 - [lost-replies](lost-replies.md): when a reply counts as read, and whom a quota stops.
 - [moving-applications](moving-applications.md): keeping keys and the order of IDs through a move.
 - [link-devices](link-devices.md): drawing from devices that disagree.

@@ -108,7 +108,7 @@ A change of role cost 1.05 Mbit of link key, and the aim was 0.4 for a handover 
 | After more changes to routing (`8110cfa`) | 0.81 | 0.46 |
 | Not kept: an idle direction holds half a second of pad, and not one. It costs 11% more packets. | 0.77 | 0.39 |
 
-So both aims were met, and then missed again. What grew is not key that is thrown away, which is about 0.59 and 0.26. It is the link key that served keys take, which went from 0.09 more than in
+So both aims were met, and then missed again, until [the cause was found](quicker-takeover.md#the-key). What grew is not key that is thrown away, which is about 0.59 and 0.26. It is the link key that served keys take, which went from 0.09 more than in
 `steady` to 0.2 more. Longer paths after a change would explain that, but we did not trace it. Links' working pools are 0.24 of each figure, and shelving them before a handover is untried.
 
 A source that crashes still loses its own unissued keys. A stored mark of how far it had issued would save them, but an old mark issues a key twice.
