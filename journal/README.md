@@ -34,6 +34,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [daemon](daemon.md): driving the core, and connecting ahead.
 - [http-and-certificates](http-and-certificates.md): the HTTP server, the client, and roles in certificates.
 - [overload](overload.md): refusing the excess, cheaper standbys, and 1,000 nodes with them.
+- [handshake-storms](handshake-storms.md): callers who hang up and dial again.
 - [store](store.md): a journal in front of SQLite.
 - [audit-trail](audit-trail.md): a trail that outlives a node, and signed exports.
 

@@ -151,3 +151,48 @@ The copies grow with the square of the network: 12.5 GB at 1,000 nodes, and an e
 
 `bench aligned --head-start 40 --duration 10` on a quiet machine of 32 cores, three runs of each in turn. The 99.9th percentile was 33.3, 31.7 and 26.8 ms at `7c3bf81`, where the generator shared
 the nodes' eight cores. With cores of its own and the new code it is 17.8, 21.4 and 22.2 ms, which still misses the target. The two causes were not measured apart.
+
+## A second round
+
+Handshakes have [a page of their own](handshake-storms.md).
+
+### Two cores
+
+The collapse on two cores was the load generator's. It has one thread, and a hundred nodes at niceness 15 outweighed it four to one. Its lag made it ask both machines, give calls up and
+dial again. These ran four at a time on one 8-core machine, which shares its cache among them and so stands for slower cores. Each is 60,000 rekeys.
+
+| Nodes' priority | Missed | Hung calls |
+|---|---|---|
+| Niceness 15 | 33,766 | Yes |
+| From 19 down to 9, by the number of applications | 57,130 | Yes |
+| **19, and naps that grow to 30 ms** | 18,914; 25,641 | None |
+| `SCHED_IDLE` | 45,657 | Yes. The generator then interrupts for each reply, and costs half as much again. |
+| `SCHED_IDLE`, but 19 for the ten busiest | 35,019 | Yes |
+
+At 19 for all, the busiest node starves first: on one core 2,549 calls hung, against 95 when nodes with over 300 applications had a larger share. So those with over 250 have one.
+
+| Also tried | Finding |
+|---|---|
+| Huge pages for the heap | No less CPU, and 5 MB more in each node |
+| Naps of 20 ms, and confirmations 30 ms apart | 8% less CPU, and more misses |
+| Replies that wait from 3 ms of lateness, as before `f2b5909`, and not from 7 | 15,902 missed against 18,055; 16,657 against 21,627; 841 against 613; 3,626 against 511. So that commit was no regression. |
+| Naps of 4 times the wait for a core, not 12 | The same with standbys. Without, the median fell from 13 to 8 ms. Kept. |
+
+A node with no partner waits for a core a third as often in a call, so it now refuses only at three times the wait. The client renews its patience before it lapses.
+
+One core cannot hold even the idle network and the generator, and calls hang there under every design above.
+
+### Idle cost
+
+A machine's idle work is nearly all waking up, at 110 to 140 µs each time. Of 5,000 turns a second, 2,200 are heartbeats, 640 links' beats, 440 commits, 300 votes and 300 ticks.
+These ran side by side on one machine:
+
+| | Cores | Of `7c3bf81`'s 1.22 |
+|---|---|---|
+| As it is | 0.79 | 65% |
+| A kernel timer for the engine, since the runtime's also wakes at every 64th millisecond | 0.78 | 64% |
+| A heartbeat every 190 ms at a site that has had no call for 2 s | 0.65 | 53% |
+| Both | 0.67 | 55% |
+
+Neither was kept. The timer removed a fifth of the wakings, but they were the cheap ones. The long heartbeat still misses half, and delays the takeover of a site that only relays or witnesses.
+Letting a tick share a heartbeat's waking was dropped unmeasured: it could save about 3%, and it moved a marginal shortage scenario into failing.
