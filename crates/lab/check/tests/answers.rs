@@ -73,15 +73,16 @@ fn an_unread_reply_can_be_had_again_until_its_slave_has_moved_on() {
 }
 
 #[test]
-fn a_failed_call_can_crowd_a_key_out_but_is_no_sign_of_moving_on() {
+fn a_waiting_call_can_crowd_a_key_out_but_is_no_sign_of_moving_on() {
     let excuse = |ids: &[u128]| {
         let mut safety = Safety::new(Vec::new(), false);
         safety.limits.quota_keys = 3;
         safety.wrote(11.0, 0, &[AT_10_S.id], false);
-        ids.iter().for_each(|id| safety.asked_in_vain(*id as f64, 0, &[KeyId(Uuid::from_u128(*id))]));
+        ids.iter().for_each(|id| safety.asked_again(*id as f64..200.0, 0, &[KeyId(Uuid::from_u128(*id))]));
+        safety.wrote(150.0, 0, &[KeyId(Uuid::from_u128(1))], true);
         safety.excuse(3000.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S })
     };
-    assert_eq!([excuse(&[12, 100]), excuse(&[12, 13, 14])], [None, Some(Excuse::MovedOn)]);
+    assert_eq!([excuse(&[12]), excuse(&[12, 13])], [None, Some(Excuse::MovedOn)]);
 }
 
 #[test]

@@ -38,12 +38,14 @@ pub struct Exchange {
     pub went_with_disks: bool,
 }
 
-/// One key in a reply to a slave, or in a call that failed for a key that had been in one.
+/// When a call waited, and the keys that it named.
+pub(super) type Ask = (Range<f64>, Vec<KeyId>);
+
+/// One key in a reply to a slave.
 pub(super) struct Written {
     at_s: f64,
     id: KeyId,
     is_plainly_read: bool,
-    is_served: bool,
 }
 
 impl Safety {
@@ -212,14 +214,12 @@ impl Safety {
             at_s,
             id,
             is_plainly_read,
-            is_served: true,
         }));
     }
 
-    /// A call for keys that may be unconfirmed has failed. Those that are left are the last to be crowded out now.
-    pub fn asked_in_vain(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
-        let asked = ids.iter().map(|&id| Written { at_s, id, is_plainly_read: false, is_served: false });
-        self.written.entry(pair).or_default().extend(asked);
+    /// A call for keys that may be unconfirmed has waited for this time. Whatever its answer, it kept them the newest.
+    pub fn asked_again(&mut self, time_s: Range<f64>, pair: u32, ids: &[KeyId]) {
+        self.asked_again.entry(pair).or_default().push((time_s, ids.into()));
     }
 
     /// Whether what the slave has been sent since `at_s`, when it last asked for this key, finishes it.
@@ -238,14 +238,20 @@ impl Safety {
         for key in before.iter().filter(|key| !restarts_s.is_empty() && key.id > id) {
             _ = if is_finished(key) { unconfirmed.remove(&key.id) } else { unconfirmed.insert(key.id) };
         }
+        let asks = self.asked_again.get(&pair).into_iter().flatten();
+        let mut asks = Vec::from_iter(asks.filter(|(time_s, _)| time_s.end >= at_s));
+        asks.sort_by(|a, b| b.0.start.total_cmp(&a.0.start));
         // Even a reply that is plainly read is unfinished for a moment.
         let was_crowded = since.chunk_by(|a, b| a.at_s == b.at_s).any(|reply| {
+            while let Some((_, ids)) = asks.pop_if(|(time_s, _)| time_s.start <= reply[0].at_s) {
+                unconfirmed.extend(ids);
+            }
             unconfirmed.extend(reply.iter().map(|key| key.id));
             let count = unconfirmed.len();
             reply.iter().filter(|key| is_finished(key)).for_each(|key| _ = unconfirmed.remove(&key.id));
             count > self.limits.quota_keys as usize
         });
-        let mut later = since.iter().filter(|key| key.is_served && key.id > id);
+        let mut later = since.iter().filter(|key| key.id > id);
         let first = later.next();
         was_crowded
             || first.is_some_and(|first| {

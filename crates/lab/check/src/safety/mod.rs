@@ -58,6 +58,7 @@ pub struct Safety {
     followed: FxHashMap<KeyId, (Issued, bool)>,
     accounts: FxHashMap<u32, Account>,
     written: FxHashMap<u32, Vec<answers::Written>>,
+    asked_again: FxHashMap<u32, Vec<answers::Ask>>,
     ids: Repeats,
     /// A digest, labelled with its time and pair.
     keys: Repeats,
@@ -77,6 +78,7 @@ impl Safety {
             followed: FxHashMap::default(),
             accounts: FxHashMap::default(),
             written: FxHashMap::default(),
+            asked_again: FxHashMap::default(),
             ids: Repeats::new(0),
             keys: Repeats::new(64),
         }

@@ -176,7 +176,9 @@ impl Clients {
         {
             lab.safety.wrote(lab.now_s(), order.pair as u32, &order.ids, false);
         }
-        let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
+        let Some(&Call { step, order: index, node, delivery, made_at, .. }) = self.calls.get(&id) else {
+            return;
+        };
         let order = &mut self.orders[index];
         // A reply that never left still makes its keys the newest, if an earlier one did.
         if step != Step::Issue && (delivery != Delivery::Broken || order.unread.is_some()) && reply.is_ok() {
@@ -193,8 +195,8 @@ impl Clients {
         }
         let is_unconfirmed =
             if step == Step::Collect { order.unread.is_some() } else { order.is_unconfirmed };
-        if matches!(step, Step::Collect | Step::Repeat) && is_unconfirmed && reply.is_err() {
-            lab.safety.asked_in_vain(lab.now_s(), order.pair as u32, &order.ids);
+        if matches!(step, Step::Collect | Step::Repeat) && is_unconfirmed {
+            lab.safety.asked_again(seconds(made_at)..lab.now_s(), order.pair as u32, &order.ids);
         }
         if step != Step::Issue {
             return;
