@@ -18,6 +18,9 @@ pub struct Testimony {
     pub is_leased: bool,
     /// Keys that may be the application's to collect, and of which no other node has a copy.
     pub sole_copies: u64,
+    /// What its disk says of its own node's ceiling, while it is not serving. Witnesses that are new would not know.
+    #[serde(default)]
+    pub stored_ceiling: u64,
 }
 
 impl Testimony {
@@ -63,7 +66,8 @@ impl Inquiry<'_> {
             return Err(Unsettled::MayBeIssuing);
         }
         let ceilings = self.heard.iter().filter_map(|(node, said)| Some((*node, said.ceiling?)));
-        let highest = ceilings.clone().map(|(_, ceiling)| ceiling).max().unwrap_or(0);
+        let stored = own.clone().map(|(_, said)| said.stored_ceiling);
+        let highest = ceilings.clone().map(|(_, ceiling)| ceiling).chain(stored).max().unwrap_or(0);
         if own.clone().any(|(_, said)| said.is_leased) {
             return Ok(highest);
         }

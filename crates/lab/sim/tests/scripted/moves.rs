@@ -3,7 +3,7 @@
 use keybraid_core::wire::{Message, StockMessage};
 use keybraid_core::{Denied, MILLISECOND, MachineId, NodeId, Refusal, SECOND, Served, Topology, Unsettled};
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Request, Which};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -106,6 +106,25 @@ fn a_dead_nodes_witnesses_say_how_high_its_ids_got() {
     tell(&mut net, &mover, &EVERY_NODE);
     net.wait(4 * SECOND);
     assert!(net.rekey(&moved).keys[0].0 > last);
+}
+
+#[test]
+fn a_node_between_two_runs_says_how_high_its_ids_got_since_its_witnesses_may_be_new() {
+    let (mut net, mut mover) = (Net::warm(), Mover::default());
+    net.world().add_standby(A);
+    run_ahead(&mut net, A);
+    let last = net.rekey(&Pair::new(0, A, A)).keys[0].0;
+    net.begin(Fault::Partition(Partition::of(vec![A])));
+    net.begin(Fault::Cut(A, Cut::Partner));
+    net.restart(&[A], DiskFate::Kept);
+    net.restart(&[R2], DiskFate::Empty);
+    net.world().reconfigure(A, |config| config.witnesses = vec![R2]);
+    mover.relocate(&"master-0".into(), A, R3);
+    tell(&mut net, &mover, &EVERY_NODE);
+    mover.settle(net.world(), "master-0", false, |machine| [A, R2].contains(&machine.node)).unwrap();
+    tell(&mut net, &mover, &EVERY_NODE);
+    net.wait(SECOND);
+    assert!(net.rekey(&Pair::new(0, R3, R3)).keys[0].0 > last);
 }
 
 #[test]

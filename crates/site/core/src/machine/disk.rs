@@ -9,7 +9,7 @@ use super::port::Port;
 use super::roll::Roll;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
-use crate::wire::Incarnation;
+use crate::wire::{Incarnation, Note};
 use crate::{Batch, DamagedRecord, Micros, NodeId, Output, RecordKey, Secret};
 
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
@@ -55,6 +55,11 @@ impl Disk {
 
     pub fn records(&self) -> Option<&Records> {
         self.records.as_ref()
+    }
+
+    pub fn serial_ceiling(&self) -> Option<u64> {
+        let note: Note = journal::decode(self.records()?.get(&Record::OwnNote.key())?.expose())?;
+        Some(note.serial_ceiling)
     }
 
     /// The records for a node to start from, once all of them are durable.

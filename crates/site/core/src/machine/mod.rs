@@ -208,7 +208,10 @@ impl Machine {
     pub fn testimony(&self, application: &str, home: crate::NodeId) -> crate::Testimony {
         match self.node().filter(|_| self.is_serving()) {
             Some(node) => node.testimony(application, home),
-            None => crate::Testimony::of_configuration(&self.parts.port.config.moves, application),
+            None => crate::Testimony {
+                stored_ceiling: self.parts.disk.serial_ceiling().unwrap_or(0),
+                ..crate::Testimony::of_configuration(&self.parts.port.config.moves, application)
+            },
         }
     }
 
