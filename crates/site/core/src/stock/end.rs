@@ -51,7 +51,7 @@ impl End {
     }
 
     pub fn bytes(&self) -> u64 {
-        let bound = self.source.as_deref().map_or(0, Source::bound_bytes);
+        let bound = self.source.as_deref().map_or(0, |source| source.ready.bytes());
         self.shared.pool.reserve_bytes() + self.shared.pool.memory_bytes() + bound
     }
 

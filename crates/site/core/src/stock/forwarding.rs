@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ledger::{Ending, Ledger, State, StoredKey};
+use super::ledger::{Ending, Issued, Ledger, State, StoredKey};
 use crate::env::{Env, MAX_WAITING};
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
-use crate::{AuditEntry, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+use crate::{AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND};
 
 const ASK_EVERY: Micros = 200 * MILLISECOND;
 /// A node that lacked a key may have been sent it again since.
@@ -111,7 +111,8 @@ impl Seeker {
         }
         let both_are_gone = env.is_retired(source) && history.former_homes().any(|home| env.is_retired(home));
         if both_are_gone && !std::mem::replace(&mut search.is_reported, true) {
-            report_lost(env, claim);
+            let KeyClaim { id, master, slave } = claim;
+            Issued { id, master, slave, retry: None }.audit(env, AuditEvent::Lost, &Default::default(), &[]);
         }
         Denied::NotFound
     }
@@ -189,20 +190,6 @@ impl Seeker {
 fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
     let homes = history.former_homes().filter(|home| *home != env.me());
     homes.chain([source]).filter(|node| !env.is_retired(*node)).collect()
-}
-
-fn report_lost(env: &mut Env, KeyClaim { id, master, slave }: KeyClaim) {
-    let (unix_ms, event) = (env.unix_ms, AuditEvent::Lost);
-    env.journal.audit(AuditEntry {
-        unix_ms,
-        event,
-        id,
-        master,
-        slave,
-        key_bits: 0,
-        paths: Vec::new(),
-        path_bits: Vec::new(),
-    });
 }
 
 /// A holder's answer to `asker`, who knows of `stays`. `None` if it cannot say yet.

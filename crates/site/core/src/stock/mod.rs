@@ -106,7 +106,7 @@ impl Stocks {
 
     /// Every record has been loaded.
     pub fn on_loaded(&mut self, env: &Env) {
-        self.common.ledger.on_loaded();
+        self.common.ledger.unconfirmed.sort_by_id();
         self.follow_moves(env, &env.config.moves);
     }
 

@@ -57,7 +57,7 @@ pub(crate) struct Ledger {
     pub retries: Retries,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
-    unconfirmed: Unconfirmed,
+    pub unconfirmed: Unconfirmed,
     /// Handed over since the last tick. Most are read so soon that they need no record of that.
     unstored: Vec<(StockId, KeyId)>,
 }
@@ -261,10 +261,6 @@ impl Ledger {
     pub fn tick(&mut self, env: &mut Env) {
         self.store_changes(env);
         self.retries.expire(env);
-    }
-
-    pub fn on_loaded(&mut self) {
-        self.unconfirmed.sort_by_id();
     }
 
     pub fn expire(&mut self, env: &mut Env) {

@@ -28,7 +28,7 @@ struct Pair {
 }
 
 #[derive(Default)]
-pub(super) struct Unconfirmed(ByName<(AppName, AppName), Pair>);
+pub(crate) struct Unconfirmed(ByName<(AppName, AppName), Pair>);
 
 impl Unconfirmed {
     pub fn add(&mut self, key: &Issued) {

@@ -80,10 +80,6 @@ impl Source {
         }
     }
 
-    pub fn bound_bytes(&self) -> u64 {
-        self.ready.bytes()
-    }
-
     pub fn is_waiting(&self) -> bool {
         !self.waiting.is_empty()
             || self.ready.is_binding()
