@@ -147,7 +147,7 @@ impl Safety {
             account.into_iter().flat_map(|account| account.keys.values().chain(account.in_doubt.values()));
         let until_s = move |keys: &Keys| {
             let each = [keys.ends, ends].into_iter().flatten();
-            each.map(|ends| keys.count_until_s(ends, lifetime_s, &self.outages)).reduce(f64::max)
+            each.map(|ends| keys.count_until_s(now_s, ends, lifetime_s, &self.outages)).reduce(f64::max)
         };
         all.filter_map(move |keys| Some((until_s(keys)?, keys.count)))
             .filter(move |(until_s, _)| now_s < *until_s)
@@ -155,7 +155,7 @@ impl Safety {
 }
 
 impl Keys {
-    fn count_until_s(&self, ends: (NodeId, NodeId), lifetime_s: f64, outages: &Outages) -> f64 {
+    fn count_until_s(&self, now_s: f64, ends: (NodeId, NodeId), lifetime_s: f64, outages: &Outages) -> f64 {
         // A restart forgets the count, but for keys on the disk, which get a whole lifetime again.
         let restarted_s = outages.last_start_s(ends.0);
         if restarted_s > self.issued_by_s && !self.outlive_restarts {
@@ -166,7 +166,12 @@ impl Keys {
         }
         let expired_by_s = self.issued_by_s.max(restarted_s) + lifetime_s + EXPIRY_LAG_S;
         let Some(finished_s) = self.finished_s else { return expired_by_s };
-        let reported_by_s = outages.reported_by_s(ends, finished_s.max(restarted_s));
+        // A second copy may start at any time while it runs, and serve through the standby.
+        let copies = outages.copies.iter().filter(|(node, time_s)| *node == ends.0 && time_s.start <= now_s);
+        let loaded_s = copies
+            .filter(|_| self.outlive_restarts)
+            .fold(restarted_s, |at_s, (_, time_s)| at_s.max(time_s.end));
+        let reported_by_s = outages.reported_by_s(ends, finished_s.max(loaded_s));
         // A crash before the report can undo a collection, and the key then waits to expire.
         let is_undone = outages.crashed(ends.1, finished_s..reported_by_s);
         if is_undone { expired_by_s } else { reported_by_s.min(expired_by_s) }
