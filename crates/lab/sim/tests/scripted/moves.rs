@@ -219,6 +219,21 @@ fn an_unread_reply_at_the_old_home_does_not_end_a_key_that_the_new_home_has_aske
 }
 
 #[test]
+fn a_slave_that_comes_back_has_not_moved_on_from_a_key_that_it_asked_for_elsewhere() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+    let waiting = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &waiting, Delivery::Unread);
+    net.rekey(&pair);
+    relocate(&mut net, &mut mover, "slave-0", B, R1);
+    net.wait(60 * SECOND);
+    net.collect_with(&Pair::new(0, A, R1), &waiting, Delivery::Unread);
+    relocate(&mut net, &mut mover, "slave-0", R1, B);
+    net.rekey(&pair);
+    net.wait(2 * SECOND);
+    net.collect(&pair, &waiting).expect("it was asked for two seconds ago");
+}
+
+#[test]
 fn keys_wait_for_a_silent_holder_and_are_gone_once_it_is_retired() {
     let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
     let [first, second] = [(); 2].map(|()| net.ask(&Pair::new(0, A, A)).unwrap());

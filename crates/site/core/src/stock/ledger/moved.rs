@@ -36,9 +36,10 @@ impl Ledger {
         })
     }
 
-    /// A slave is back, and may have had any of the present keys at another node.
+    /// A slave is back, and may have had any of the present keys, or asked for it, at another node.
     pub fn on_return(&mut self) {
         self.accounts.values_mut().for_each(|account| account.before_return = account.complete_to);
+        self.unconfirmed.forget_later_keys();
     }
 
     /// Whether a slave that has moved may have had this key at another of its homes.

@@ -81,6 +81,13 @@ impl Unconfirmed {
         }
     }
 
+    pub fn forget_later_keys(&mut self) {
+        for pair in self.0.values_mut() {
+            pair.first_unfollowed = 0;
+            pair.by_turn.values_mut().for_each(|key| key.followed_at = None);
+        }
+    }
+
     pub fn forget_idle_pairs(&mut self) {
         self.0.retain(|_, pair| !pair.turns.is_empty());
     }
