@@ -43,16 +43,16 @@ tuning! {
     detour_per_s = 0.15 in 0.0..=10.0;
     /// The floor of a stock that gets nothing. Second lanes use what is below it.
     bottom_s = 0.12 in 0.0..=5.0;
-    /// What is added for a stock that gets the whole of a typical link.
+    /// Half of what is added for a stock that gets the whole of a typical link.
     band_s = 0.3 in 0.0..=10.0;
     /// That grows with this power of the stock's rate.
     band_power = 0.7 in 0.1..=2.0;
-    /// A second part grows with this power of the first, times the widening. It stops a stock at the link's ration.
-    ration_power = 2.3 in 0.0..=8.0;
-    /// Its size for that stock, before any widening.
-    ration_s = 0.5 in 0.0..=10.0;
-    /// The most that the two add.
-    most_band_s = 10.0 in 0.0..=10.0;
+    /// A stock is over a link's ration once that power of its part of a typical link, times the widening, exceeds this.
+    first_ration = 0.7 in 0.0..=10.0;
+    /// It must then leave up to this much.
+    most_band_s = 6.0 in 0.0..=10.0;
+    /// What a link usually holds is divided by this power of its usual widening.
+    ration_power = 1.5 in 0.0..=8.0;
     /// Critical stocks leave only this fraction of a floor, and it stays while a burst is awaited.
     firm_share = 0.15 in 0.0..=1.0;
     /// Lower classes leave a link this many seconds of what critical stocks take from it.
@@ -68,15 +68,17 @@ tuning! {
     /// The fraction of a floor that a link enforces on a source whose news is fresh.
     enforced_share = 0.5 in 0.0..=1.0;
     /// A link starts to widen once its troughs are below this.
-    dry_s = 0.35 in 0.0..=10.0;
-    /// It then widens or narrows so as to hold them at this.
-    rationed_s = 1.6 in 0.01..=60.0;
+    dry_s = 0.35 in 0.01..=10.0;
+    /// The troughs that it aims for grow with this power of its usual widening.
+    aim_power = 1.0 in 0.0..=8.0;
+    /// Up to this.
+    rationed_s = 2.2 in 0.01..=60.0;
     /// A trough is remembered for about this long.
-    trough_s = 2.0 in 0.01..=60.0;
+    trough_s = 1.5 in 0.01..=60.0;
     /// An empty link widens by a factor of e in this time.
-    widen_s = 5.5 in 1.0..=3600.0;
-    /// And one that has plenty again narrows by as much in this.
-    narrow_s = 1.0 in 0.1..=3600.0;
+    widen_s = 5.0 in 1.0..=3600.0;
+    /// One that is no longer widened, and has this much, forgets that it was.
+    plenty_s = 3.5 in 0.0..=60.0;
     /// A link saves while its normal stocks are being refused more than this much of what they are asked for.
     saving_percent = 20.0 in 0.0..=100.0;
     /// It puts by this fraction of what it carries for them.

@@ -1,14 +1,14 @@
 //! How far down a shipment may draw a link. This one rule gives priority and fairness.
 //!
-//! A floor is what is kept for higher classes, and a band that rises with the rate that the stock gets. A
-//! scarce link's level settles where its draws match its supply. Every stock whose floor is below that level is
-//! served in full, and the rest are held to one rate, the link's ration.
+//! A floor is what is kept for higher classes, and a band that rises with the rate that the stock gets. A link that
+//! runs dry also sets a ration, above which the band is out of reach. So stocks that ask for less are served in
+//! full, and the rest are held to that one rate.
 
 use crate::levels::Quote;
 use crate::wire::Claim;
 use crate::{Priority, Tuning};
 
-/// The gentle part of a band stops rising once a stock gets a little more than the whole link.
+/// The bands of the critical and the bulk class stop rising once a stock gets a little more than the whole link.
 const TOP: f32 = 1.2;
 
 impl Quote<'_> {
@@ -39,9 +39,8 @@ impl Quote<'_> {
         let (rate, typical) = (self.spec.bytes_per_s.max(1) as f32, self.typical_bytes_per_s as f32);
         let measure = (typical * (rate / typical).sqrt().sqrt().sqrt()).min(3.0 * rate);
         let size = (bytes_per_s as f32 / measure).powf(tuning.band_power);
-        let gentle = tuning.band_s * size.min(TOP);
         let for_others = match priority {
-            Priority::Critical => return tuning.firm_share * gentle * self.second(),
+            Priority::Critical => return tuning.firm_share * tuning.band_s * size.min(TOP) * self.second(),
             Priority::Normal => 0.0,
             // Bulk is as normal traffic on a link with no higher class and no reserve to keep for one.
             Priority::Bulk => {
@@ -50,8 +49,9 @@ impl Quote<'_> {
                 yields * (tuning.bulk_gap_s + self.bulk_band_s(tuning) * size.min(TOP))
             }
         };
-        let steep = tuning.ration_s * (size * self.widening()).powf(tuning.ration_power);
-        let band = (gentle + steep).min(tuning.most_band_s) * self.second();
+        let is_over_ration = size * self.widening() > tuning.first_ration;
+        let over_s = if is_over_ration { tuning.most_band_s * (self.widening() - 1.0) } else { 0.0 };
+        let band = (tuning.band_s * size * (1.0 + size) + over_s).min(tuning.most_band_s) * self.second();
         // Key that is waiting in the device counts, so a burst's trough is no shortage.
         let band = (band - self.in_device()).max(tuning.firm_share * band);
         (tuning.bottom_s + for_others) * self.second() + band

@@ -19,9 +19,7 @@ impl Quote<'_> {
         // the mark that bulk must leave shows its size.
         let reserve_s = usual_s.max(self.terms.kept as f32 / self.second());
         let by_reserve = (1.0 + reserve_s / tuning.rich_s).powi(-4);
-        // Traffic leaves the links that ration hardest, until those of a cut agree. The power is 3/4.
-        let by_ration = self.widening() / self.widening().sqrt().sqrt();
-        UNIT * f64::from(by_level * by_reserve * by_ration)
+        UNIT * f64::from(by_level * by_reserve)
     }
 
     /// What the link counts as having to spare in the long run. One whose inflow is all being used counts as
@@ -48,7 +46,7 @@ impl Quote<'_> {
         self.spec.bytes_per_s.clamp(640, 128 << 10) as f32
     }
 
-    /// How many times steeper a shortage has made its floors.
+    /// How far a shortage has tightened its ration. 1 if it has none.
     pub(super) fn widening(&self) -> f32 {
         1.0 + f32::from(self.terms.widening_percent) / 100.0
     }

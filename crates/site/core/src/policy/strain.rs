@@ -9,10 +9,14 @@ use crate::{Limits, MILLISECOND, Micros, Priority, SECOND, Tuning};
 const REVIEW_EVERY: Micros = 100 * MILLISECOND;
 /// That leaves a stock about a two-hundredth of a typical link.
 const MOST_WIDENING: f32 = 60.0;
-/// A link has plenty again once its troughs are this many times what it aims for.
-const PLENTY: f32 = 1.85;
+const WIDENING_MEMORY_S: f32 = 40.0;
+const FORGETTING_S: f32 = 0.3;
+/// Even a device that trickles holds this many seconds of key between draws. A link that rations cannot count on that.
+const UNDRAWN_S: f32 = 2.2;
 /// Savings are given back at this fraction of the link's rate.
 const RELEASE: f32 = 0.5;
+/// That starts once refusals are down to this fraction of what they were.
+const EASED: f32 = 0.7;
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -21,14 +25,19 @@ pub(crate) struct Strain {
     carried: [Fading<5>; 2],
     /// Normal bookings' bytes, each times the percentage that its stock is being refused.
     refused: Fading<5>,
+    /// The mean of that percentage over a minute.
+    usual_percent: f32,
     saved: f32,
+    /// The largest share of its rate that the critical class has taken since about the last burst.
+    critical: f32,
     /// The mean logarithm of the spare seconds, and the time that it covers.
     usual: f32,
     remembered_s: f32,
     /// The least that normal traffic has lately had to draw on, in seconds.
     trough_s: f32,
-    /// Its logarithm.
+    /// Its logarithm, and the recent mean of that.
     widening: f32,
+    usual_widening: f32,
     reviewed_at: Option<Micros>,
 }
 
@@ -64,7 +73,9 @@ impl Strain {
     pub fn review(&mut self, limits: &Limits, link: Quote, now: Micros) {
         let (tuning, link) = (limits.tuning, Quote { terms: self.terms, ..link });
         let open = (link.level as f32 - link.kept_from(tuning, Priority::Normal)).max(0.0);
-        let open_s = (open + link.in_device()) / link.second();
+        let rate = link.spec.bytes_per_s.max(1) as f32;
+        let undrawn = if self.widening > 0.0 { UNDRAWN_S * rate } else { 0.0 };
+        let open_s = (open + (link.in_device() - undrawn).max(0.0)) / link.second();
         // Pairs that ask at one instant meet the trough, whatever the mean is.
         self.trough_s = self.trough_s.min(open_s);
         // A link comes up empty for a moment, which must not count as a whole second of it.
@@ -81,14 +92,16 @@ impl Strain {
         self.remembered_s = (self.remembered_s + seconds).min(tuning.memory_s);
         self.usual += (link.lasting_spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
         self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
-        self.widen(tuning, seconds, link.burst.bridge > 0);
+        self.widen(tuning, seconds, open_s, link.burst.bridge > 0);
         self.save(tuning, link, now, seconds);
-        let share =
-            |bytes: Fading<5>| (255.0 * bytes.per_second(now) / f64::from(link.spec.bytes_per_s)) as u8;
+        let [critical, normal] = self.carried.map(|bytes| bytes.per_second(now) as f32 / rate);
+        // Critical stocks move to links that have just had a burst, and will be back before this one's next.
+        self.critical = critical.max(self.critical * (-seconds * rate / link.burst.bytes as f32).exp());
         self.terms = Terms {
-            usual_ms: (1000.0 * self.usual.exp()) as u32,
+            // Traffic leaves the links that usually ration hardest, until those of a cut agree.
+            usual_ms: (1000.0 * (self.usual - tuning.ration_power * self.usual_widening).exp()) as u32,
             widening_percent: (100.0 * self.widening.exp_m1()) as u16,
-            taken: self.carried.map(share),
+            taken: [self.critical, normal].map(|share| (255.0 * share) as u8),
             kept: kept_from_bulk(limits, link),
             saved: self.saved as u32,
         };
@@ -98,7 +111,11 @@ impl Strain {
     /// its stocks are being refused much. Its own level could not tell it when that is over.
     fn save(&mut self, tuning: &Tuning, link: Quote, now: Micros, seconds: f32) {
         let [refused, carried] = [self.refused, self.carried[1]].map(|bytes| bytes.per_second(now) as f32);
-        let is_short = link.burst.bridge > 0 && refused > tuning.saving_percent * carried;
+        let percent = refused / carried.max(1.0);
+        self.usual_percent += (percent - self.usual_percent) * seconds / 60.0;
+        // Once the worst is over, saving would itself keep stocks refused.
+        let is_short =
+            link.burst.bridge > 0 && percent > tuning.saving_percent.max(EASED * self.usual_percent);
         let per_second = if is_short { tuning.saving_share * carried } else { -RELEASE * link.second() };
         let most = (tuning.saved_s * link.second()).min(link.level as f32);
         self.saved = (self.saved + seconds * per_second).clamp(0.0, most);
@@ -106,13 +123,17 @@ impl Strain {
 
     /// Steers the ration so that the link keeps a little key in hand, and those under the ration always find
     /// some. It aims low at first, so that supply which is only thin refuses nobody.
-    fn widen(&mut self, tuning: &Tuning, seconds: f32, expects_key: bool) {
-        let aim_s = (tuning.dry_s * (tuning.ration_power * self.widening).exp()).min(tuning.rationed_s);
+    fn widen(&mut self, tuning: &Tuning, seconds: f32, open_s: f32, expects_key: bool) {
+        let aim_s = (tuning.dry_s * (tuning.aim_power * self.usual_widening).exp()).min(tuning.rationed_s);
         let fill = self.trough_s / aim_s;
-        // With no key coming there is no flow to ration.
+        // With no key coming there is no flow to ration. With plenty, it lets go fast.
         let per_second =
-            if expects_key && fill < PLENTY { (1.0 - fill) / tuning.widen_s } else { -1.0 / tuning.narrow_s };
+            if expects_key { (1.0 - fill) * fill.max(1.0).powi(2) / tuning.widen_s } else { -1.0 };
         self.widening = (self.widening + seconds * per_second).clamp(0.0, MOST_WIDENING.ln());
+        // A link that stayed dear after a repair would send all traffic to the repaired one, and keep that dry.
+        let is_over = self.widening == 0.0 && open_s > tuning.plenty_s;
+        let memory_s = if is_over { FORGETTING_S } else { WIDENING_MEMORY_S };
+        self.usual_widening += (self.widening - self.usual_widening) * (seconds / memory_s).min(1.0);
     }
 }
 
