@@ -5,6 +5,7 @@ mod crashes;
 mod delivery;
 mod detours;
 mod erasure;
+mod far_news;
 mod found;
 mod frozen;
 mod hostile;

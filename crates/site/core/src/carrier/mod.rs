@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use link::{Encrypted, Incoming, Link, SpentKeys};
 
 use crate::env::Env;
-use crate::levels::{Levels, News};
+use crate::levels::{FarNews, Levels, News};
 use crate::wire::{Booking, Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Ticket};
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
@@ -27,14 +27,15 @@ pub(crate) struct Carrier {
     /// A retired link may come back with the same devices, so what was taken from them is kept.
     spent_on_retired: BTreeMap<NodeId, SpentKeys>,
     levels: Levels,
+    far_news: FarNews,
     events: Vec<CarrierEvent>,
 }
 
 impl Carrier {
     pub fn new(env: &mut Env) -> Self {
         let levels = Levels::new(env.config.topology.clone());
-        let mut carrier =
-            Self { links: BTreeMap::new(), spent_on_retired: BTreeMap::new(), levels, events: Vec::new() };
+        let (links, spent_on_retired, far_news, events) = Default::default();
+        let mut carrier = Self { links, spent_on_retired, levels, far_news, events };
         carrier.reconfigure(env);
         carrier
     }
@@ -112,7 +113,9 @@ impl Carrier {
             if let Some(news) = self.levels.learn(env, report) {
                 // A report that overrules an earlier run of this node is news to the sender too.
                 let has_heard = (news.report.reporter != env.me()).then_some(from);
-                self.spread(news, has_heard);
+                if !self.far_news.hold(env.now, news, has_heard) {
+                    self.spread(news, has_heard);
+                }
             }
         }
     }
@@ -241,6 +244,7 @@ impl Carrier {
 
     /// Moves on every link that has had news, and returns what has happened since the last call.
     pub fn advance(&mut self, env: &mut Env) -> Vec<CarrierEvent> {
+        let mut has_briefed = false;
         while let Some((&peer, link)) = self.links.iter_mut().find(|(_, link)| link.is_active) {
             link.is_active = false;
             let lapsed = link.settle_bookings(env);
@@ -248,7 +252,7 @@ impl Carrier {
             link.advance(env);
             let reading = link.reading(env, &self.levels);
             let news = reading.and_then(|reading| self.levels.observe_own(env, peer, reading));
-            link.brief(env.now, &self.levels);
+            has_briefed |= link.brief(env.now, &self.levels);
             if let Some(news) = news {
                 self.spread(news, None);
             }
@@ -261,6 +265,10 @@ impl Carrier {
                 self.decline(env, ticket, path, levels);
             }
         }
+        self.far_news
+            .take_due(env, has_briefed)
+            .into_iter()
+            .for_each(|(news, except)| self.spread(news, except));
         std::mem::take(&mut self.events)
     }
 }

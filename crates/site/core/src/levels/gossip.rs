@@ -29,6 +29,8 @@ pub(crate) struct News {
     pub report: LinkReport,
     /// It should not wait for a segment that is leaving anyway.
     pub is_urgent: bool,
+    /// It is of a failure or a restart, and its reach ends here.
+    pub(super) can_wait: bool,
 }
 
 /// What a node sees of one of its own links.
@@ -46,6 +48,8 @@ struct Word {
     /// 0 if that end has not been heard.
     version: u64,
     usable: bool,
+    /// How much further it goes from here.
+    reach: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +86,12 @@ impl Gossip {
         self.leader.usable && self.follower.usable
     }
 
+    /// The time between its bursts, or 0 if it expects none.
+    pub fn period(&self, link: &LinkSpec) -> Micros {
+        let Burst { bytes, bridge } = self.burst;
+        if bridge > 0 { u64::from(bytes) * SECOND / u64::from(link.bytes_per_s.max(1)) } else { 0 }
+    }
+
     /// Takes a reading at `me`, which is one of the link's ends.
     pub fn observe(&mut self, me: NodeId, reading: Reading, now: Micros, unix_ms: u64) -> Option<News> {
         let (leads, usable) = (me == self.ends.leader, reading.level.is_some());
@@ -94,7 +104,7 @@ impl Gossip {
         let is_new_epoch = word.usable != usable || word.version == 0;
         if is_new_epoch {
             let by_clock = (unix_ms / 1000).min(MAX_CLOCK_EPOCH) << EPOCH_SHIFT;
-            *word = Word { version: next_epoch(word.version.max(by_clock), usable), usable };
+            *word = Word { version: next_epoch(word.version.max(by_clock), usable), usable, reach: REACH };
             self.filling_until = now + FILLING_TIME;
         } else if leads && usable && has_moved {
             word.version += 1;
@@ -106,14 +116,16 @@ impl Gossip {
                 (level, reading.burst, reading.terms, now);
         }
         let is_urgent = is_new_epoch || (has_filled && now < self.filling_until);
-        Some(News { report: self.report(me, REACH), is_urgent })
+        Some(News { report: self.report(me), is_urgent, can_wait: false })
     }
 
     /// Takes a report that is newer than any from its reporter.
     pub fn hear(&mut self, link: &LinkSpec, report: LinkReport, now: Micros) -> Option<News> {
         let word = self.word_mut(report.reporter);
         let is_new_epoch = report.version >> EPOCH_SHIFT != word.version >> EPOCH_SHIFT;
-        *word = Word { version: report.version, usable: report.level.is_some() };
+        let can_wait = report.reach == 1 && word.usable && is_new_epoch;
+        let reach = report.reach.saturating_sub(1);
+        *word = Word { version: report.version, usable: report.level.is_some(), reach };
         if is_new_epoch {
             self.filling_until = now + FILLING_TIME;
         }
@@ -127,16 +139,19 @@ impl Gossip {
                 self.level_sent_far = views(self.level, self.terms);
             }
         }
-        let reach = report.reach.saturating_sub(1);
         let is_urgent = (goes_far || has_filled) && now < self.filling_until;
-        (goes_far || reach > 0).then_some(News { report: LinkReport { reach, ..report }, is_urgent })
+        (goes_far || reach > 0).then_some(News {
+            report: LinkReport { reach, ..report },
+            is_urgent,
+            can_wait,
+        })
     }
 
     /// Outranks a report by an earlier run of this node, whose clock was ahead of this one's.
     pub fn overrule(&mut self, own: LinkReport) -> News {
         let word = self.word_mut(own.reporter);
-        word.version = next_epoch(own.version, word.usable);
-        News { report: self.report(own.reporter, REACH), is_urgent: true }
+        (word.version, word.reach) = (next_epoch(own.version, word.usable), REACH);
+        News { report: self.report(own.reporter), is_urgent: true, can_wait: false }
     }
 
     pub fn is_news(&self, report: &LinkReport) -> bool {
@@ -145,7 +160,7 @@ impl Gossip {
 
     /// The latest word from each end that has been heard.
     pub fn reports(&self) -> impl Iterator<Item = LinkReport> {
-        let reports = [self.ends.leader, self.ends.follower].map(|end| self.report(end, 0));
+        let reports = [self.ends.leader, self.ends.follower].map(|end| self.report(end));
         reports.into_iter().filter(|report| report.version > 0)
     }
 
@@ -173,9 +188,9 @@ impl Gossip {
         })
     }
 
-    fn report(&self, reporter: NodeId, reach: u8) -> LinkReport {
+    fn report(&self, reporter: NodeId) -> LinkReport {
         let peer = if reporter == self.ends.leader { self.ends.follower } else { self.ends.leader };
-        let Word { version, usable } = self.word(reporter);
+        let Word { version, usable, reach } = self.word(reporter);
         LinkReport {
             reporter,
             peer,

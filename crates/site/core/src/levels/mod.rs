@@ -1,10 +1,12 @@
 //! What this node knows of every link's level, from gossip and from its own shipments.
 
+mod far_news;
 mod gossip;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use far_news::FarNews;
 use gossip::Gossip;
 pub(crate) use gossip::{News, Reading};
 
@@ -50,12 +52,15 @@ pub(crate) struct Levels {
     pub topology: Arc<Topology>,
     /// In the order of the topology's links.
     links: Vec<Known>,
+    /// Each one's [`Gossip::period`]. They are kept together, since a new link asks for the longest at every message.
+    periods: Vec<Micros>,
     typical_bytes_per_s: u32,
 }
 
 impl Levels {
     pub fn new(topology: Arc<Topology>) -> Self {
-        let mut levels = Self { topology: topology.clone(), links: Vec::new(), typical_bytes_per_s: 1 };
+        let (links, periods) = Default::default();
+        let mut levels = Self { topology: topology.clone(), links, periods, typical_bytes_per_s: 1 };
         levels.reconfigure(topology);
         levels
     }
@@ -64,6 +69,8 @@ impl Levels {
         let mut old: BTreeMap<_, _> = self.links.iter().map(|known| (known.gossip.ends, *known)).collect();
         let keep = |link: &LinkSpec| old.remove(&link.ends).unwrap_or_else(|| Known::nothing(link.ends));
         self.links = topology.links().iter().map(keep).collect();
+        self.periods =
+            self.links.iter().zip(topology.links()).map(|(it, spec)| it.gossip.period(spec)).collect();
         let mut rates: Vec<_> = topology.links().iter().map(|link| link.bytes_per_s.max(1)).collect();
         rates.sort_unstable();
         self.typical_bytes_per_s = rates.get(rates.len() / 2).copied().unwrap_or(1);
@@ -91,12 +98,7 @@ impl Levels {
 
     /// The longest time between bursts of any link that expects one.
     pub fn longest_period(&self) -> Micros {
-        let links = self.links.iter().zip(self.topology.links());
-        let period = |(known, spec): (&Known, &LinkSpec)| {
-            let Burst { bytes, bridge } = known.gossip.burst;
-            if bridge > 0 { u64::from(bytes) * SECOND / u64::from(spec.bytes_per_s.max(1)) } else { 0 }
-        };
-        links.map(period).max().unwrap_or(0)
+        self.periods.iter().copied().fold(0, Micros::max)
     }
 
     /// Takes the levels that a booking found along `path`.
@@ -123,7 +125,9 @@ impl Levels {
     pub fn observe_own(&mut self, env: &Env, peer: NodeId, reading: Reading) -> Option<News> {
         let link = self.topology.link_index(env.me(), peer)?;
         self.sight(link, reading.level.unwrap_or(0), env.now);
-        self.links[link].gossip.observe(env.me(), reading, env.now, env.unix_ms)
+        let news = self.links[link].gossip.observe(env.me(), reading, env.now, env.unix_ms);
+        self.periods[link] = self.links[link].gossip.period(&self.topology.links()[link]);
+        news
     }
 
     /// Takes a report from a neighbour.
@@ -139,7 +143,9 @@ impl Levels {
         if report.reporter == gossip.ends.leader {
             *sighting = None;
         }
-        gossip.hear(&self.topology.links()[link], report, env.now)
+        let news = gossip.hear(&self.topology.links()[link], report, env.now);
+        self.periods[link] = gossip.period(&self.topology.links()[link]);
+        news
     }
 
     /// Everything known, for a neighbour that may have missed some of it.

@@ -14,14 +14,16 @@ pub(super) struct Briefing {
 }
 
 impl Link {
-    /// Sends everything that is known, if the neighbour may have missed some of it.
-    pub fn brief(&mut self, now: Micros, levels: &Levels) {
+    /// Sends everything that is known, if the neighbour may have missed some of it. Returns whether it did.
+    pub fn brief(&mut self, now: Micros, levels: &Levels) -> bool {
         if !self.is_usable(now) {
             self.briefing.is_complete = false;
         } else if !self.briefing.is_complete {
             self.briefing = Briefing { is_complete: true, unsent: levels.all_reports() };
             self.channel.send_now();
+            return true;
         }
+        false
     }
 
     pub fn tell(&mut self, news: News) {
