@@ -167,7 +167,7 @@ dial again. These ran four at a time on one 8-core machine, which shares its cac
 | From 19 down to 9, by the number of applications | 57,130 | Yes |
 | **19, and naps that grow to 30 ms** | 18,914; 25,641 | None |
 | `SCHED_IDLE` | 45,657 | Yes. The generator then interrupts for each reply, and costs half as much again. |
-| `SCHED_IDLE`, but 19 for the ten busiest | 35,019 | Yes |
+| `SCHED_IDLE`, but 19 for the nine busiest | 35,019 | Yes |
 
 At 19 for all, the busiest node starves first: on one core 2,549 calls hung, against 95 when nodes with over 300 applications had a larger share. So those with over 250 have one.
 
