@@ -97,6 +97,27 @@ fn one_rekey_has_time_for_a_loss_at_each_end_in_turn() {
 }
 
 #[test]
+fn links_that_are_reopening_after_takeovers_at_relays_are_no_shortage() {
+    for gap_ms in (0..40).step_by(8) {
+        let (mut net, _) = Net::across_ring(6);
+        let (relays, far) = ([1, 2, 4, 5].map(NodeId), NodeId(3));
+        for relay in relays {
+            net.world().reconfigure(relay, |config| config.witnesses = vec![A, far]);
+            net.world().add_standby(relay);
+        }
+        net.rekey_for(2 * SECOND, &Pair::new(0, A, far));
+        let began = net.now();
+        for (relay, delay_ms) in relays.into_iter().zip([0, gap_ms, gap_ms, 0]) {
+            let fault = kill(relay, DiskFate::Kept, true).at(Which::Active);
+            net.world().plan(began + 1 + delay_ms * MILLISECOND, SECOND, fault);
+        }
+        net.wait(50 * MILLISECOND);
+        // More than is in stock.
+        net.rekey(&Pair::new(1, A, far).with(|it| it.count = 64));
+    }
+}
+
+#[test]
 fn calls_that_piled_up_in_a_pause_are_not_passed_on() {
     let (mut net, pair) = covered();
     let pause = net.begin(Fault::Pause(A).at(Which::Active));

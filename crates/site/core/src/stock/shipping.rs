@@ -155,6 +155,8 @@ impl Shipment {
 #[derive(Default)]
 pub(super) struct Shipping {
     shipments: Vec<Shipment>,
+    /// Until then a silent relay may be changing machines, and its links about to reopen.
+    pub relay_settles_at: Micros,
     /// The latest shipment's paths, with the bytes on each.
     pub last_paths: Vec<(Path, u32)>,
 }
@@ -282,11 +284,14 @@ impl Shipping {
     /// The lane is cleared of this again if its booking comes through after all.
     pub fn on_unanswered(&mut self, ticket: Ticket, node: NodeId) {
         let shipment = self.shipments.iter_mut().find(|shipment| shipment.block == ticket.block);
-        let lane = shipment.and_then(|shipment| shipment.lanes.get_mut(usize::from(ticket.lane)));
-        if let Some(lane) = lane.filter(|lane| !lane.booked)
+        if let Some(Shipment { lanes, started, .. }) = shipment
+            && let Some(lane) = lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.booked)
             && let [_, relays @ .., last] = &lane.path[..]
         {
             lane.awaits_last = node == *last;
+            if !lane.awaits_last {
+                self.relay_settles_at = *started + SETTLING;
+            }
             // The last node cannot be avoided, but the link that it is silent on can.
             lane.silent =
                 if node == *last { relays.last() } else { relays.iter().find(|relay| **relay == node) }

@@ -26,6 +26,7 @@ const JUST_HEARD: Micros = 200 * MILLISECOND;
 /// Otherwise it is asked, and gets this long to answer.
 const ANSWER_WITHIN: Micros = 40 * MILLISECOND;
 const ROUTE_AGAIN_AFTER: Micros = 2 * MILLISECOND;
+const TRY_RELAY_AGAIN_AFTER: Micros = 10 * MILLISECOND;
 
 impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
@@ -50,6 +51,10 @@ impl Source {
                 _ if keys > 0 && only_one_path && order.request.refuse_single_path => Some(Refusal::Shortage),
                 Err(_) if is_settling(cx.env, &shared.channel) => {
                     cx.env.wake_at(cx.env.now + ROUTE_AGAIN_AFTER);
+                    None
+                }
+                Err(_) if cx.env.now < shared.shipping.relay_settles_at => {
+                    cx.env.wake_at(cx.env.now + TRY_RELAY_AGAIN_AFTER);
                     None
                 }
                 Err(Refusal::PeerUnreachable) if is_unprovided => {
