@@ -46,6 +46,7 @@ pub(super) struct Written {
     at_s: f64,
     id: KeyId,
     is_plainly_read: bool,
+    is_abandoned: bool,
 }
 
 impl Safety {
@@ -214,7 +215,14 @@ impl Safety {
             at_s,
             id,
             is_plainly_read,
+            is_abandoned: false,
         }));
+    }
+
+    /// The same, to a slave that had closed its call. That is no sign that it has moved on.
+    pub fn wrote_too_late(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
+        let keys = ids.iter().map(|&id| Written { at_s, id, is_plainly_read: false, is_abandoned: true });
+        self.written.entry(pair).or_default().extend(keys);
     }
 
     /// A call for keys that may be unconfirmed has waited for this time. Whatever its answer, it kept them the newest.
@@ -251,7 +259,7 @@ impl Safety {
             reply.iter().filter(|key| is_finished(key)).for_each(|key| _ = unconfirmed.remove(&key.id));
             count > self.limits.quota_keys as usize
         });
-        let mut later = since.iter().filter(|key| key.id > id);
+        let mut later = since.iter().filter(|key| !key.is_abandoned && key.id > id);
         let first = later.next();
         was_crowded
             || first.is_some_and(|first| {

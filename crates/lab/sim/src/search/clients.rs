@@ -183,12 +183,11 @@ impl Clients {
         // A reply that never left still makes its keys the newest, if an earlier one did.
         if step != Step::Issue && (delivery != Delivery::Broken || order.unread.is_some()) && reply.is_ok() {
             let has_token = step == Step::Collect && order.token.is_some();
-            lab.safety.wrote(
-                lab.now_s(),
-                order.pair as u32,
-                &order.ids,
-                delivery == Delivery::Whole && !has_token,
-            );
+            let (now_s, pair) = (lab.now_s(), order.pair as u32);
+            match delivery {
+                Delivery::Abandoned => lab.safety.wrote_too_late(now_s, pair, &order.ids),
+                _ => lab.safety.wrote(now_s, pair, &order.ids, delivery == Delivery::Whole && !has_token),
+            }
             if matches!(delivery, Delivery::Unread | Delivery::Abandoned) {
                 order.unread = Some((node, lab.world.now()));
             }
