@@ -22,7 +22,8 @@ impl Quote<'_> {
     pub(super) fn kept_from(&self, tuning: &Tuning, priority: Priority) -> f32 {
         let [critical, normal] = self.terms.taken.map(|taken| f32::from(taken) / 255.0);
         let is_widened = (self.widening() - 1.0).min(1.0);
-        let for_critical = critical * self.burst.bridge as f32
+        let for_critical = critical
+            * (self.burst.bridge as f32 + tuning.burst_doubt * self.burst.bytes as f32)
             + (critical * tuning.critical_s + is_widened * tuning.newcomer_s) * self.second();
         // Critical stocks may use the savings too.
         let from_normal = for_critical.max(self.terms.saved as f32);
