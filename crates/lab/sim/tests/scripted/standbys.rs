@@ -118,6 +118,17 @@ fn links_that_are_reopening_after_takeovers_at_relays_are_no_shortage() {
 }
 
 #[test]
+fn a_machine_that_doubted_its_peers_just_before_it_failed_is_replaced_as_soon() {
+    let (mut net, pair) = covered();
+    net.begin(kill(B, DiskFate::Kept, true).at(Which::Active));
+    net.begin_asking(&pair.clone().with(|it| it.count = 128));
+    net.wait(62 * MILLISECOND);
+    net.begin(kill(A, DiskFate::Kept, true).at(Which::Active));
+    net.wait(100 * MILLISECOND);
+    assert_eq!(machine(&mut net, MachineId::first(A).partner()).role, Role::Active);
+}
+
+#[test]
 fn calls_that_piled_up_in_a_pause_are_not_passed_on() {
     let (mut net, pair) = covered();
     let pause = net.begin(Fault::Pause(A).at(Which::Active));

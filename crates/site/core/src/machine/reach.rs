@@ -160,7 +160,10 @@ impl Reach {
     }
 
     pub fn on_ping(&mut self, port: &mut Port, from: Line, nonce: u64, misses_partner: bool) {
-        self.callers.insert(from.machine, (port.time(), from, nonce));
+        // Any other ping may be a machine's last act, as it sees those around it lose power.
+        if misses_partner {
+            self.callers.insert(from.machine, (port.time(), from, nonce));
+        }
         let partner =
             self.callers.get(&from.machine.partner()).filter(|(at, ..)| port.time() < at + YIELD_FOR);
         if misses_partner && partner.is_none() && port.is_paired(from.machine.node) {
