@@ -44,6 +44,28 @@ fn critical_pairs_lose_nothing_in_a_deep_overload_and_others_are_refused_at_once
 }
 
 #[test]
+fn critical_pairs_lose_nothing_between_rare_bursts() {
+    let recipe = Recipe {
+        nodes: 12,
+        pairs: Some(150),
+        seed: 4,
+        supply: 0.6,
+        head_start_s: 90.0,
+        duration_s: 300.0,
+        ..Recipe::new(Shape::Rings)
+    };
+    let mut scenario = Scenario { burst_s: 60.0, ..recipe.generate().unwrap() };
+    // They need four fifths of what the links make.
+    scenario.traffic.iter_mut().step_by(6).for_each(|traffic| traffic.priority = Priority::Critical);
+    scenario.traffic.iter_mut().step_by(2).for_each(|traffic| traffic.aligned = true);
+    let report = run(&scenario);
+    assert!(
+        refused(&report, Priority::Normal) > 5000 && refused(&report, Priority::Critical) == 0,
+        "{report}"
+    );
+}
+
+#[test]
 fn bulk_gets_the_inflow_that_others_leave_and_not_the_reserves() {
     let recipe = Recipe {
         nodes: 12,

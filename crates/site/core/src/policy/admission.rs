@@ -10,6 +10,8 @@ use crate::{Priority, Tuning};
 
 /// The bands of the critical and the bulk class stop rising once a stock gets a little more than the whole link.
 const TOP: f32 = 1.2;
+/// Critical stocks must get by even if the next burst falls short by this fraction.
+const SHORT_BURST: f32 = 0.25;
 
 impl Quote<'_> {
     /// The bytes that a source must expect a shipment with this claim to leave on the link.
@@ -22,8 +24,7 @@ impl Quote<'_> {
     pub(super) fn kept_from(&self, tuning: &Tuning, priority: Priority) -> f32 {
         let [critical, normal] = self.terms.taken.map(|taken| f32::from(taken) / 255.0);
         let is_widened = (self.widening() - 1.0).min(1.0);
-        let for_critical = critical
-            * (self.burst.bridge as f32 + tuning.burst_doubt * self.burst.bytes as f32)
+        let for_critical = critical * (self.burst.bridge as f32 + SHORT_BURST * self.burst.bytes as f32)
             + (critical * tuning.critical_s + is_widened * tuning.newcomer_s) * self.second();
         // Critical stocks may use the savings too.
         let from_normal = for_critical.max(self.terms.saved as f32);
