@@ -93,12 +93,15 @@ impl Recorder {
     pub fn new(faults: &[Planned], standbys: &[NodeId]) -> Self {
         let unsettled =
             || faults.iter().filter_map(|planned| Some((planned, unsettling(planned, standbys)?)));
-        // A copy of a machine's disk lacks what that machine had missed when it was taken. The faults are in order.
+        // A copy of a machine's disk lacks what that machine had missed or lost when it was taken. The faults are in order.
         let in_step_s = |node, copied_s| {
             let partings = unsettled().filter(|(planned, (of, _))| *of == node && may_part(&planned.fault));
-            partings.rev().fold(copied_s, |at_s, (_, (_, time_s))| match time_s.contains(&at_s) {
-                true => time_s.start,
-                false => at_s,
+            partings.rev().fold(copied_s, |at_s, (planned, (_, time_s))| match planned.fault.kind() {
+                _ if !time_s.contains(&at_s) => at_s,
+                Fault::Kill(_, crash) | Fault::KillAtWrite { crash, .. } => {
+                    time_s.start.min(loses_from_s(crash.disk))
+                }
+                _ => time_s.start,
             })
         };
         let stale_disk = |(planned, (node, time_s)): (&Planned, (NodeId, Range<f64>))| {
