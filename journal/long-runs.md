@@ -134,8 +134,54 @@ burst and 30 s. Where second lanes cost over 2% of the bound, the load allows fo
 | Tidewater shielded, at 93% and 94% of its own bound | No refusal |
 | Full reserves at three times the bound, as a share of foresight | 89.7% to 95.9% on eight networks, and **86.5%** on Tidewater |
 
-Late refusals are not a collapse. The pools are still thin, and the few links of a bottleneck dip below the demand. Holding 3 s back through a shortage, not 1.3 s,
-made all five networks tried slower to recover.
+The sections below find the causes of those misses.
 
-Tidewater's reserves lasted 91.6% at `b7d2ffd`. The likely cause of the loss is `77fad37`, which counts a link whose inflow is all used as poor, and so takes it out of the range
-where prices are steep. That was not confirmed.
+## Saving for the end of a shortage
+
+The late refusals were no collapse. A rush left the pools with 1 or 2 s of key. A bottleneck of two links gains 0.1 s a second at 90% load, and wanders by 3 s in half a
+minute, so about one network in twelve ran dry again. No routing helps with that. Only key that was held back through the rush does.
+
+These are from the model, with today's rules: 72 networks of six shapes, at twice the bound for 150 s and then at 90%. The figures are how many still refuse after 30 s.
+
+| Model | Plain | All shielded |
+|---|---|---|
+| Nothing held back | 5 | 67 |
+| 8 s held back, by an oracle that knows when the rush ends | 0 | 9 |
+| 6 s, for as long as the link's own level is low | 7 | 59 |
+| A ration that aims 6 s higher, for as long as the level is near that aim | 16 | 50 |
+| The same, while stocks say that they are being refused | 0, with 7% more refusals | 28 |
+| 8 s set apart, while stocks say so (kept) | 0 | 19 |
+| That, with the changes to shielded keys below | 0 | 4 |
+
+A link cannot tell from its level when a rush is over, since its ration holds the level still. That is why holding 3 s in place of 1.3 s had made recovery slower.
+So each booking says how much of its stock's demand is being refused. That falls within seconds, whether demand has dropped or a link is back.
+
+- A memory of 2 s for that word, not 5 s, gave the savings back between bursts: 32 shielded networks were late with bursts 20 s apart, against 5.
+- The first build drew from the device as seldom as a rich link does, because savings counted as level. Modest pairs beside a greedy one were then refused, and the worst share in `shortage` fell to 79%.
+- Savings on top of what is kept for critical stocks left normal traffic too little beside them. Saving only while the link had key in hand (`3d18d24`) cured that, but all but stopped shielded links from saving.
+  Now the larger of the two is kept.
+- Saving 6% of what is carried left a shielded hub late on 2 seeds of 8, and 8% on none.
+
+The price is that a deep shortage refuses 8% more of the scarce key for its first 100 s. The worst share in `shortage` goes from 93% to 91%.
+
+Shielded keys had three faults of their own. Every stock refilled with 512 bytes, which for a slow one is minutes of demand, and together they took the whole margin for 100 s. A lot now
+grows with the square root of the rate. Falling back on a small lot when a whole one did not fit cost more in check values than it saved. And the second path was sought beside the cheapest,
+which may leave only a dear one. The search that could always undo hops of the first path is now the only one. Crediting the hops that it undoes gained nothing more.
+
+Bulk still recovers slowly: with three tenths of the traffic in that class, a mesh and a grid refused it for about 60 s. Its floors are up to 20 s high, and the links must fill that far.
+Floors of 6 s took that to 23 and 38 s, and the grid's worst share from 19% to 8%, so they were left.
+
+## Reserves, again
+
+`77fad37` was indeed the cause of Tidewater's loss. A link that is being run down counts as poor, so that others leave it to bulk, and poor links' prices are not steep.
+
+| Share of foresight at three times the bound | Tidewater, in the model | In `simulate` | Worst bulk pair in `bulk-drain`, and a grid's flood |
+|---|---|---|---|
+| Before | 87% | 86.5% | 47%, 80% |
+| Steepness by the momentary level | 91% | 90.7% | 40%, not run |
+| By the mark that bulk must leave | 91% | | 35%, 73% |
+| That, with a used-up inflow counting for more | 91% | | 45%, 78% |
+| That, with a device's backlog taken slowly while the reserve is high (kept) | 93% | 91.9% | |
+
+The momentary level also made each takeover lengthen paths. Steeper prices still gained half a point, and pricing bulk apart gained it nothing. The last row matters because a reserve
+that its device keeps full says nothing: the first 150 s of a rush were routed blind.
