@@ -34,7 +34,7 @@ tuning! {
     /// So is this fraction of a burst, since bursts vary and use is uneven between them.
     burst_doubt = 0.1 in 0.0..=1.0;
     /// What a link usually holds is its mean over this long.
-    memory_s = 40.0 in 1.0..=3600.0;
+    memory_s = 100.0 in 1.0..=3600.0;
     /// Beyond about this much, a link's price falls more steeply with what it usually holds.
     rich_s = 300.0 in 1.0..=1e6;
     /// A detour may cost this fraction more than the cheapest path.
@@ -74,7 +74,7 @@ tuning! {
     /// Up to this.
     rationed_s = 2.2 in 0.01..=60.0;
     /// A trough is remembered for about this long.
-    trough_s = 1.5 in 0.01..=60.0;
+    trough_s = 1.0 in 0.01..=60.0;
     /// An empty link widens by a factor of e in this time.
     widen_s = 5.0 in 1.0..=3600.0;
     /// One that is no longer widened, and has this much, forgets that it was.
@@ -82,7 +82,7 @@ tuning! {
     /// A link saves while its normal stocks are being refused more than this much of what they are asked for.
     saving_percent = 20.0 in 0.0..=100.0;
     /// It puts by this fraction of what it carries for them.
-    saving_share = 0.08 in 0.0..=1.0;
+    saving_share = 0.06 in 0.0..=1.0;
     /// Until it has this much.
     saved_s = 8.0 in 0.0..=10.0;
     /// Keys are split in half over links whose reserves lack less than this. At 0, they never are.

@@ -18,8 +18,6 @@ const SHUNNED: f64 = 1.0;
 const PROBABLY_TOO_LOW: f64 = 2.0 * SHUNNED;
 /// The second lane carries at least one byte in this many.
 pub(crate) const THIN_LANE: u32 = 32;
-/// Its share falls with this power of its price, so only a near tie earns it more than that.
-const SECOND_SHARE_FALLOFF: i32 = 64;
 /// A shipment takes at most this fraction of its thinnest link's spare key beyond what it must.
 const SPARE_FRACTION: u32 = 8;
 /// A key is spread only over paths of at most twice the usual hops, and this many more.
@@ -88,20 +86,10 @@ impl Router<'_> {
             Some(second) => (first, Some(second)),
             None => spread.unwrap_or_else(|| self.add_second_path(first)),
         };
-        let mut bytes = self.affordable(&first);
-        let mut second_share = 0.0;
-        match &second {
-            Some(second) if self.query.shielded => bytes = bytes.min(self.affordable(second)),
-            Some(_) if is_spread => second_share = 0.5,
-            Some(second) if self.spare(second) >= bytes => {
-                let closeness = (self.price(&first) / self.price(second)).min(1.0);
-                second_share = closeness.powi(SECOND_SHARE_FALLOFF) / 2.0;
-            }
-            _ => {}
-        }
+        let full_lanes = || [&first].into_iter().chain(second.iter().filter(|_| self.query.shielded));
+        let bytes = full_lanes().map(|path| self.affordable(path)).fold(u32::MAX, u32::min);
         if let Claim::Share { is_doubtful, .. } = &mut claim {
-            let mut lanes = [&first].into_iter().chain(second.iter().filter(|_| self.query.shielded));
-            *is_doubtful = lanes.any(|path| self.spare(path) < bytes);
+            *is_doubtful = full_lanes().any(|path| self.spare(path) < bytes);
             // Making room for a second path can move the first onto links that would only decline it.
             if *is_doubtful && self.query.size.trusts_old_news {
                 return Err(Refusal::Shortage);
@@ -111,12 +99,11 @@ impl Router<'_> {
         // Whole keys, so that no scrap is left to wait for the next shipment, and a byte for each lane.
         let bytes = ((bytes - overhead) / key_bytes * key_bytes).max(size.least);
         let bytes = if bytes == 1 { MIN_KEY_BYTES } else { bytes };
-        // One byte for each key that this lot will serve, and more if the second path is cheap.
-        let thin = match bytes <= 2 * awaited.unwrap_or(0) {
+        // One byte for each key that this lot will serve, unless it is spread.
+        let second_bytes = match is_spread || bytes <= 2 * awaited.unwrap_or(0) {
             true => bytes / 2,
-            false => bytes.div_ceil(key_bytes.min(THIN_LANE)),
+            false => bytes.div_ceil(key_bytes.min(THIN_LANE)).min(bytes / 2),
         };
-        let second_bytes = thin.max((f64::from(bytes) * second_share) as u32).min(bytes / 2);
         let seconds_held = self.seconds_held(&first, Claim::Essential) as u32;
         Ok(Route {
             first: first.into(),

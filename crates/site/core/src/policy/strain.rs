@@ -89,7 +89,9 @@ impl Strain {
         if link.is_exhausted(0) {
             self.remembered_s = 0.0;
         }
-        self.remembered_s = (self.remembered_s + seconds).min(tuning.memory_s);
+        // Nor should a shortage be remembered for long.
+        let memory_s = if self.widening > 0.0 { WIDENING_MEMORY_S } else { tuning.memory_s };
+        self.remembered_s = (self.remembered_s + seconds).min(memory_s);
         self.usual += (link.lasting_spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
         self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
         self.widen(tuning, seconds, open_s, link.burst.bridge > 0);
