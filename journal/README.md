@@ -21,6 +21,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [routing](routing.md): the first rules for paths, admission and lot sizes.
 - [rationing](rationing.md): prices with a memory, and floors that widen.
 - [classes-and-rations](classes-and-rations.md): key kept for critical pairs, bulk and the reserves, and why bystanders are refused.
+- [explicit-ration](explicit-ration.md): a ration in place of a steep floor, and critical pairs between bursts.
 - [long-runs](long-runs.md): why bursts and shielded keys collapsed, and how large a reserve is.
 - [hard-paths](hard-paths.md): refusals on paths that are hard to find or to cross.
 - [sharing-a-stock](sharing-a-stock.md): fairness between pairs of applications at the same two nodes.

@@ -54,6 +54,25 @@ Options that were set aside, by argument and not by a run:
 - **No shedding while any lower class is served on a priced link,** with one set of prices for all classes. Those prices span many
   links, so bulk served on one would condemn normal refusals on another. Each class gets its own prices instead.
 
+## Four faults in that judge
+
+Each has a case solved by hand. Counts of misses from before `e8b584b` cannot be compared with later ones.
+
+| Fault | Change |
+|---|---|
+| One pair of sites could be starved for a whole shortage | It is owed half of its fair share, the least that any class is meant to get. Shares are taken over times with no change of fault or traffic, or key that came after a repair would count. |
+| Everything could be refused for the 5 s afterwards | Refusals may go on no faster than the shortage allowed them |
+| An exactly fair router failed. The search for a second bottleneck cut the first one's traffic evenly, although small flows and higher classes are served in full. | It cuts that traffic to its fair shares |
+| Any lull of 5 s ended a shortage, and the next began with all the key that the router had lost. That took back its tenth. | At the same prices, the next begins where a perfect router would be |
+
+On one history of a long overload, misses fell from 91,317 to about 42,000, and refusals of pairs that need no scarce link from 22.7% to 11.8%. On a deep one, misses rose from 2,762 to about 4,000.
+More bottlenecks are now found, and each brings its own tenth. So in a network-wide overload it may shed down to 84% of the fair total, against 89% before.
+
+Cutting the traffic to what it really got was tried too, and gave more misses in all three cases. It would also make the scarce links depend on the router. Counting lulls of under 10% as part of a shortage
+removed a third of the remaining misses, but would shed refusals while supply exceeds demand.
+
+What remains is on links with a few percent to spare, which tags and second lanes take. Those are left as misses.
+
 ## Fair shares
 
 Progressive filling needs a linear program for each level. Instead, shares are filled under the limits known so far, and one solution
