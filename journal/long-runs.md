@@ -160,9 +160,12 @@ So each booking says how much of its stock's demand is being refused. That falls
 - The first build drew from the device as seldom as a rich link does, because savings counted as level. Modest pairs beside a greedy one were then refused, and the worst share in `shortage` fell to 79%.
 - Savings on top of what is kept for critical stocks left normal traffic too little beside them. Saving only while the link had key in hand (`3d18d24`) cured that, but all but stopped shielded links from saving.
   Now the larger of the two is kept.
-- Saving 6% of what is carried left a shielded hub late on 2 seeds of 8, and 8% on none.
+- Saving 8% of what is carried (`2fa3fb8`) helped shielded keys a little. But a local shortage of 110 s on Tidewater then had 232 and 1,872 misses on two seeds, since the judge allows only 10% for all losses.
+  With 6% (kept) it has 0 and about 1,300, and with none 0 and 599. With 4%, a shielded hub was late on half its seeds.
+- The stocks' word is biased on very slow links, since a shipment follows a run of refusals: one of 2 kbit/s heard 60% for 40 s after a rush, and went on saving. Counting the bytes refused since the last
+  shipment has no such bias, but is noisier. Over 12 seeds it was late once, by 83 s, against twice by 1 and 13 s, so it was not kept.
 
-The price is that a deep shortage refuses 8% more of the scarce key for its first 100 s. The worst share in `shortage` goes from 93% to 91%.
+The price is that a deep shortage refuses 6% more of the scarce key for its first two minutes. The worst share in `shortage` goes from 93% to 90%.
 
 Shielded keys had three faults of their own. Every stock refilled with 512 bytes, which for a slow one is minutes of demand, and together they took the whole margin for 100 s. A lot now
 grows with the square root of the rate. Falling back on a small lot when a whole one did not fit cost more in check values than it saved. And the second path was sought beside the cheapest,
@@ -185,3 +188,32 @@ Floors of 6 s took that to 23 and 38 s, and the grid's worst share from 19% to 8
 
 The momentary level also made each takeover lengthen paths. Steeper prices still gained half a point, and pricing bulk apart gained it nothing. The last row matters because a reserve
 that its device keeps full says nothing: the first 150 s of a rush were routed blind.
+
+## The last tenth of a percent
+
+On Tidewater, check values and second lanes take 1.3% of the bound, and the rest is mostly key left in pools. Some forty settings in the model moved the share by under 0.05%.
+
+| `saturation --load 1.277`, which is 98.08% | Refused | From |
+|---|---|---|
+| Lots of 160 bytes, and a price memory of 40 s | 9,933 | 1,601 s |
+| Lots of 224 bytes, which still take one byte of check value | 895 | 1,682 s |
+| That, with a memory of 100 s | 0 | |
+
+Only the longer memory was kept, and only outside a shortage. With the larger lots, `links_that_are_reopening_after_takeovers_at_relays_are_no_shortage` fails. The likely cause is that a source waits
+for a relay only if one of its own bookings has just gone unanswered there, and with larger lots none is under way. That was not confirmed, and is the next thing to mend.
+
+## Rules that were taken out, to see
+
+Most were left out of up to 18 runs of `simulate`: overloads, floods, thin supply, bursts and faults.
+
+| Without | Result | |
+|---|---|---|
+| A larger second lane when two prices nearly tie | No change | Removed |
+| A second search, for shielded and spread keys | Fewer refusals | Removed |
+| A smaller lot for shielded keys when a whole one does not fit | Fewer refusals | Removed |
+| Going round an exhausted link being no detour | The worst share in `shortage` falls from 89% to 20% | Kept |
+| A price forgetting what came before an outage | `shortage` recovers in 6.9 s, not 3.4 s | Kept |
+| A lot taking at most an eighth of what is spare | The worst share in `bulk-drain` falls from 44% to 22% | Kept |
+| Detours of 3% being free | Up to 3% fewer refusals, but the worst share in `critical` falls from 67% to 51% | Kept |
+| The price's memory (in the model) | Tidewater's first refusal at the bound comes 130 to 240 s sooner | Kept |
+| Doubt about a burst's size (in the model) | 4% more refusals in a rush with bursts | Kept |
