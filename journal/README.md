@@ -57,6 +57,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [cryptographic-review](cryptographic-review.md): a model's review of the cryptography.
 - [second-review](second-review.md): a model's review of the later code, and of the checker's excuses.
 - [third-review](third-review.md): a model's review of every changed check, the certificate code and the change of voters.
+- [fourth-review](fourth-review.md): the same for later checks, the shortage judge, and quicker takeovers.
 - [independent-audit](independent-audit.md): a model's audit of the promises, from outside the code.
 - [refusals-and-retries](refusals-and-retries.md): what that audit changed.
 
