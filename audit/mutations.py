@@ -167,6 +167,8 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
     yield "lost", replace(base, calls=[enc, unread, retry], faults=[pause])
     move = Fault("move", ["c"], now - 2, now - 1, app=base.pairs[enc.pair].master)
     yield "served-after-move", replace(base, calls=[enc, dec], faults=[move])
+    refused, astray = move._replace(failed=True), enc._replace(machine="c")
+    yield "served-after-move", replace(base, calls=[astray, dec], faults=[refused])
     shut_out = enc._replace(status=401, machine="c")
     yield "unexplained-error", replace(base, calls=[shut_out], faults=[move])
     for machine, app in ("b", move.app), ("c", "another"):

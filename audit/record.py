@@ -87,7 +87,8 @@ class Record:
 
     @cached_property
     def all_moves(self) -> list[Fault]:
-        return sorted((f for f in self.faults if f.kind == "move"), key=lambda f: f.end)
+        made = [f for f in self.faults if f.kind == "move" and not f.failed]
+        return sorted(made, key=lambda f: f.end)
 
     def moves(self, app: str) -> list[Fault]:
         return [move for move in self.all_moves if move.app == app]
