@@ -8,6 +8,60 @@ This is a model's audit, not a person's. The model did not read `crates/`, and t
 The project's checker shares its types, its client and its authors' assumptions with the nodes. A mistake common to both
 would pass. So a second client and checker were written in Python, from the brief and the documents alone.
 
+## After the lost key and the collapse
+
+These runs have the [next section's](#tidewater-on-separate-machines) hosts, faults, seeds and clients, and both plans: 1,116,000 rekeys each.
+
+| | Run 7, `65ee9be` | Run 8, `bccf5ce` |
+|---|---|---|
+| In time | 1,037,281 | 974,522 |
+| Misses | 4,492 | 5,221 |
+| Lost, withheld, mismatched, reused, out of order, given to a wrong pair, or stopped | None | None |
+| Broken | **17 `dropped-call`** | **68 `dropped-call`, 1 `repeat-without-doubt`, 1 `step-failed`** |
+| Excuse: lost with both disks | 1,608 | 1,598 |
+| Repeat of an unfinished key; of a finished one in doubt | 2,361; 109 | 2,765; 100 |
+| A node was down or cut off; just afterwards | 41,565; 22,392 | 42,288; 36,438 |
+| Shed | 2,226 | 2,124 |
+| Late only by a stall, which proves nothing | 8,044 | 55,407 |
+
+| Misses | Run 7 | Run 8 | Cause |
+|---|---|---|---|
+| Q. A saturated host does not recover | 0 | 0 | Not seen again. Handshakes now yield to calls. |
+| S. First and second machines are parted | 0 | 1 | No site was stranded. |
+| **K. After every node restarts** | 2,069 | 781 | Handshakes and fresh link key, as before. Many more are put down to the recorder's stalls in run 8. |
+| **I. A second copy** | 1,213 | 1,416 | Worse: it was 243 to 383. After the lone node's copy ends, its pairs get `shortage` for 5 s with ample supply. Not traced. The count includes the two power cuts of eight whole sites that follow. |
+| **R. Every active machine fails at once** | 810 | 1,815 | About 270 and 600 each time. It was 630. |
+| The network is split in half, and heals | 284 | 512 | Most come as it heals. |
+| One host fails | 108 | 218 | |
+| J. After `thaw --discard` | 7 | 465 | `shortage`, with no reserve |
+| Others | 1 | 13 | In the first second |
+
+Run 8 was slower throughout, and so was its recorder, which shares no code with the nodes. Five times as many other machines were running on the same farm. That is the likely cause, but two runs cannot
+tell it from a slower commit. Its moves took up to 3.4 s each, so one fell after its goal had lost power, and was rightly refused: the `step-failed`.
+
+| Finding | Evidence |
+|---|---|
+| **V. A new connection is closed with no answer** | Open. In the seconds after a restart, a host that is short of CPU closes a handshake that has waited 0.5 s. Callers saw that after 0.5 to 1.6 s. It is the price of mending Q, and the API says so. But the brief wants an explicit refusal, so the audit has no excuse for it. |
+| **W. A key that was read through a standby is not finished** | Open. The slave sent its next request on that connection just after the standby was cut off from its partner. 12 s later it got a marked repeat, where the API promises 400. |
+| The one lost key of run 5 | Replies to connections that the slave had closed counted as its moving on. `unread_replies` stages that in 70 s with a paused node. It fails on `1c5170d`, and holds after `6f125e7`. That this was run 5's cause is inferred. |
+
+### On one machine
+
+On `bccf5ce`, the 21 probes held, and nothing was broken in `smoke`, `smoke-standbys`, the three `feeds` plans or the three storms. The storms had no miss in 44,550 rekeys, and `feeds` its usual 200.
+
+On `d2f4c30`, builds stalled the storms for up to 3 s. They had 388 misses, and **one `lost`**. Its slave moved to its master's node at about the moment of issue. Then its former node lost both disks, and 1.6 s after that was back, so did
+the master's. The threat model allows that loss, whether the key had two copies or one. The audit does not, since the two nodes were never down together.
+
+`bulk_reserves` holds, but in a longer trial bulk drew a 600 s reserve down by 106 s, where the manual said 94.
+
+### Checks that changed
+
+| Check | Before | Now |
+|---|---|---|
+| Keys still lacking at the end | All `lost`, and collected by hand, off the record | A sweep asks for each, newest first. One that it gets is `withheld`, which fails the run too, and has no excuse. |
+| A move that was refused | Taken as made, which gave 266 false findings for one pair in run 8 | Taken as not made. It still fails the run. |
+| Unread replies, overload, caps, bulk's use of reserves, link key after old disks | Not checked | Probed |
+
 ## With no timer, and with voters at the relays
 
 ### Tidewater on separate machines
@@ -38,14 +92,14 @@ No key was mismatched, reused, out of order or given to a wrong pair. In runs 4 
 
 | Misses | Run 4 | Run 5 | Run 6 | Cause |
 |---|---|---|---|---|
-| **Q. A saturated host does not recover** | 56 | 24,059 | 0 | Open: nothing was changed for it before run 6. See below. Run 5's count includes whatever the later faults cost. |
+| **Q. A saturated host does not recover** | 56 | 24,059 | 0 | Nothing was changed for it before run 6. See below. Run 5's count includes whatever the later faults cost. |
 | K. After every node restarts | 2,821 | 3,469 | 1,567 | For 20 to 30 s the hosts stall under 12,000 handshakes, on fresh link key alone. The moves, and one host's power cut, fall in this time. |
 | **R. Every active machine fails at once** | 1,905 | 1,907 | | About 630 each time, in the first 0.4 s or so. Seven or eight takeovers share three cores. Losing or pausing every standby cost none. |
 | One host fails | 517 | 277 | 99 | As R: up to 85 each time. |
 | J. After `thaw --discard` | 536 | In Q | 285 | `shortage` for 4 s, with no reserve |
 | The network is split in half, and heals | 547 | In Q | 150 | Not traced. Most came as it healed. |
 | I. A second copy | 383 | 327 | 243 | Mostly as the lone node's copy ends |
-| **S. First and second machines are parted** | 315 | 759 | | Open. Both reach the voters. One site stayed on its first machine while 45 went to their second, so its pairs got `peer_unreachable` for all 7 s. |
+| **S. First and second machines are parted** | 315 | 759 | | Both reach the voters. One site stayed on its first machine while 45 went to their second, so its pairs got `peer_unreachable` for all 7 s. |
 | Others | 35 | 0 | 1 | 34 as every paused machine woke, which is T |
 
 **Q.** After eight sites restarted on both machines, their active machines were all on one host, and it stayed saturated until the load stopped. `s01` and `s05` refused most calls as `overloaded` for over 45 s.
@@ -83,7 +137,7 @@ node answered later. Both starved runs failed every check of time. On `8fa9eea`,
 |---|---|
 | **O. Keys come back slowly to an empty disk** | The first was collected 0.1 to 0.7 s after the node's start or, in 12 of 27 cases, 1.5 to 1.8 s. The 33 keys were lost when the other node lost its disks 1.05 to 1.5 s after the first was back. The threat model allows that, and the old excuse hid it. Fixed in `0e755cf`. |
 | **P. A repeat after a reply was read** | Both of a node's machines stalled for 1.1 s. The slave asked both, read one reply, and asked again on that connection. It got a marked repeat, not 400. Fixed in `6759632`. |
-| **U. A key that was handed over is not restored** | `bbe31fd` restored such keys as bulk, which can get nothing for a long time. On `4816927`, `smoke` lost one whose slave had hung up, 11.5 s after its node came back on an old disk. The storms' later losses were all of this kind. `98dc2bc` sends the newest as normal traffic. Two are still lost, in one storm, where the master's node came back empty and the slave's lost its disks 1.1 s later. |
+| **U. A key that was handed over is not restored** | `bbe31fd` restored such keys as bulk, which can get nothing for a long time. On `4816927`, `smoke` lost one whose slave had hung up, 11.5 s after its node came back on an old disk. The storms' later losses were all of this kind. `98dc2bc` sends the newest as normal traffic. Two were still lost, in one storm, where the master's node came back empty and the slave's lost its disks 1.1 s later. Keys that were never issued had gone ahead of them. Since `c4fe99a` they take turns, and that storm has lost none in three runs. |
 
 ### Checks that changed
 
@@ -373,3 +427,11 @@ A second newcomer, also a model, cloned `63b70b6` and ran the README, all eleven
 - `cargo install cargo-fuzz` needs `--locked`.
 
 Its demos missed rekeys, because builds were filling the machine's cores. The README now asks for a quiet one.
+
+A third walk cloned `86f4708`, and ran what the others had left: the package's installation, removal and purge, HAProxy through a pause and a kill, and stunnel. On seven quiet cores, `65ee9be` passed the demo in 83 s, both drills
+and the search. The systemd units were still not started.
+
+- stunnel refused the node unless `checkHost` was changed too, and `cargo install` gives no `keybraidd`. Both guides were mended.
+- The load generator's own wrong-pair calls turned the dashboard red, with 48 applications "refused with 401". Mended.
+- The guide's overload `bench` exited with 1. `reconnect` had 10 violations, and `overload` refused 42 critical rekeys.
+- `status` says "No alarms." just above the advice for `no-cover`, and reports a broken pipe as an error. `plan --dir` counts retired nodes.
