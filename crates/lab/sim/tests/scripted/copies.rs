@@ -268,3 +268,29 @@ fn a_machine_that_was_replaced_does_not_resume_although_its_copy_has_caught_up_i
         net.wait(10 * MILLISECOND);
     }
 }
+
+/// It reads that it was replaced, and that the copy has gone, in one go. By then no other node remembers the copy.
+#[test]
+fn a_process_that_slept_through_its_copy_does_not_spend_the_same_reserve() {
+    let mut net = Net::warm_with(&[(A, R1)], Default::default());
+    net.wait(10 * SECOND);
+    net.begin(Fault::DevicesDown);
+    let (old_disk, pause) = (net.back_up(), net.begin(Fault::Pause(A)));
+    let copy = net.begin(copy_of(A, false));
+    let large = Pair::new(0, R1, A).with(|request| request.count = 64);
+    let spend = |net: &mut Net| {
+        for _ in 0..20 {
+            _ = net.ask(&large);
+            net.wait(100 * MILLISECOND);
+        }
+    };
+    spend(&mut net);
+    net.end(copy);
+    net.wait(10 * MILLISECOND);
+    let down = net.kill(R1, old_disk);
+    net.end(pause);
+    net.wait(100 * MILLISECOND);
+    net.end(down);
+    spend(&mut net);
+    assert!(net.status(A).frozen_bytes > 0);
+}

@@ -236,7 +236,7 @@ impl Active {
 
     /// Returns false if this incarnation must end.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        let is_replaced = parts.replaced.is_replaced(&parts.port) && !planted::has(Bug::ServeWhenReplaced);
+        let is_replaced = parts.replaced.is_replaced && !planted::has(Bug::ServeWhenReplaced);
         if is_replaced || parts.canvass.has_lost() || self.should_give_way(parts) {
             return false;
         }

@@ -23,6 +23,8 @@ pub(super) struct Replaced {
     own: Incarnation,
     /// When each witness last said that it has been replaced, and by which machine.
     words: BTreeMap<NodeId, (Micros, Side)>,
+    /// Enough have said so at once. No retraction saves this incarnation, which may hold key that the other has spent.
+    pub is_replaced: bool,
     next_ask: Micros,
     alarm_until: Micros,
     doubt_until: Micros,
@@ -32,7 +34,7 @@ impl Replaced {
     pub fn begin(&mut self, own: Incarnation) {
         self.own = own;
         self.words.clear();
-        self.doubt_until = 0;
+        (self.is_replaced, self.doubt_until) = (false, 0);
     }
 
     pub fn on_word(&mut self, port: &Port, from: NodeId, replaced: Incarnation, by: Side) {
@@ -42,6 +44,7 @@ impl Replaced {
         self.doubt_until = port.time() + DOUBT_LASTS;
         if port.config.witnesses.contains(&from) {
             self.words.insert(from, (port.time(), by));
+            self.is_replaced |= self.is_said(port, |_| true);
         }
     }
 
@@ -54,10 +57,6 @@ impl Replaced {
     /// Whether some peer may have given another process keys that this one has not heard of.
     pub fn is_in_doubt(&self, now: Micros) -> bool {
         now < self.doubt_until
-    }
-
-    pub fn is_replaced(&self, port: &Port) -> bool {
-        self.is_said(port, |_| true)
     }
 
     /// Whether a copy of this very machine holds the identity.
