@@ -251,7 +251,7 @@ What was left found bugs that have nothing to do with many sites.
 
 Where most of a node's witnesses change roles together with it, its stored key stays frozen. That needs a network with under three nodes that have no standby.
 
-## What still fails
+## Batches before the last pass
 
 Each batch used fresh seeds, with debug assertions on. The search changed between batches, so a seed needs its commit.
 
@@ -265,18 +265,57 @@ Each batch used fresh seeds, with debug assertions on. The search changed betwee
 | `4816927`, from 310,000,000 | 300,000 | 9 |
 | `98dc2bc`, the chunks that had finished of a run from 320,000,000 | 116,000 | 1 |
 
-None of these kinds has an excuse, so each fails its seed. None was seen to use key or pad twice.
+## Tracing the last kinds
 
-| Kind | Seed | Cause |
+| Seed | Cause | What was done |
 |---|---|---|
-| A wrong "not found" | 310053865 at `4816927` | The slave's node has gone back to an old disk. The source's winning machine is paused, and the loser wakes. It issues nothing, but answers `Recount` from its old ledger. That answer should wait for the partner, as replies do. |
-| A wrong "not found" | 310229877 at `4816927` | A moved slave's old home comes back on an old disk, says `Lacking`, and is sent the key 40 ms later. The source then loses its disk. The new home trusts the old answer for 2 s. It should ask again once the last holder has answered. |
-| A key not found | 310139024 at `4816927` | Both nodes were on one machine each, and both those disks went back to before the key. That is the stated limit. Why the checker does not apply its excuse was not traced. |
-| IDs out of order | 310057055 and 310176356 at `4816927` | Two copies of one machine, as the threat model states. |
-| A missed rekey while every site has lost a machine | 310208573 at `4816927` | A relay declines with a level of 0. That stands for over a second, and the way round costs too much. |
-| The same | 310133333 and 310147035 at `4816927` | Refused as a shortage, on rings of 18 and 20 nodes. Not traced further. |
-| Bulk keys are late | 240319611 at `4816927` | A critical pair drains links of 14 kbit/s for 15 s. Bulk service is back after 30.7 s, and the limit is 30 s. |
-| A seed runs for over ten minutes | 310044506 at `4816927` | Its virtual time passes 500 s in under 25 s. Whether it is slow or stuck after that was not traced. |
-| A storm of packets | 320254330 at `98dc2bc` | It comes as a node wakes from a pause of 49 minutes, while another's disk had been full for most of that time. Not traced. |
+| 310053865 at `4816927` | A machine that had been replaced woke, and answered `Recount` from its old ledger. A script showed worse: its ledger could make a node with an old disk conclude that both lacked a key, which the winner then erased. | Any word that a key is lacking counts only after a commit, which a replaced machine cannot finish. Holding such packets in the fence needs no sync, but would have held up every new session in a takeover. |
+| 310229877 | A moved slave's key passed from its source to its old home between their two answers. | Only the source says that it is gone, after comparing ledgers with each former home. Asking twice, the first idea, only needs one more lost disk to fail. |
+| 310139024 | Both disks had gone back, but the checker missed that a second copy started from one. | Mended in the search. |
+| 310176356 | The winner of a vote paired with a copy of the loser, and gave its grants back. The loser then won too, and resumed under its old lease. | A voter tells a claimant that its partner has run the node since. That needs voters that have not restarted. |
+| 310044506 | Not stuck. A full disk restarted a node 18,000 times, and each start merged every page of spent device keys into a sorted list. | They are sorted once. It still takes 215 s of CPU, mostly to copy the modelled disk. |
+| 320254330 at `98dc2bc` | The model gave a paused node all that 13,378 runs of a crashing peer had sent, and it answered each once. A real one finishes no handshake. | The model keeps each machine's newest 256 connections. |
+| 240319611 | Not the drain, but what followed: a critical stock went on filling itself for 15 s after its pair had stopped. | After 2 s with no request it keeps enough for one. Bulk was back in 17 s, from 30. |
+| 400107181 at `010dc38` | A repeat that got 400 renewed a key that had been read, so a full pair dropped an unread one first. | It no longer does. |
+| 401248458 at `fdec6aa` | With both applications at one node, a master's broken retry was taken for the slave's reply. | A later `Written` still counts. |
+| 406612966 at `c4fe99a` | A master moved while its node was between two runs, and had just been given witnesses that knew nothing. | A machine that is not serving gives the ceiling on its disk. Ignoring witnesses with no note was tried first, but a destination's old figure looks like one. |
+| 408209698 at `346ea1a` | A slave asked for an unread key at one home, went back to another, and was taken to have moved on there. | A return forgets which later keys it has had. |
+| 420171874 at `d2f4c30` | **Pad was used twice.** A paused process read that it was replaced, and that its copy had gone, in one go, so it carried on. Its neighbour and two of its three witnesses were then restored. | Being replaced ends an incarnation for good. The limit still stands if that word is lost too. |
 
-Of the 300,000 seeds, 50% needed `collection-undone`, 21% `lost-with-both-disks` and 1.4% `moved-on`.
+The spin of 59012358 had been put down to a link that had just gone silent, which is why no script met it: a decline marks such a link as empty.
+In fact the first path was held up, and the second, chosen for a thin lane, was given the whole shipment. A script of that spins without the fix.
+
+**Two keys that the audit lost** when both nodes' disks went 1.1 s apart took two tries. An emptied source waited for a tick, and restores went four small shipments to a tick. Mending that cut
+500 ms to under 100 in a script, and lost the same two keys. Printing each attempt in the real storm showed why: earlier crashes had stranded 2,300 keys that nobody was ever given, and all went
+first. The newest handed-over keys now take turns with them. Sending those at the quicker pace too drained new links below a busy pair's floor.
+
+**The two wide excuses** now rest on the modelled disks, which are read every 0.5 s and at each stop and start. A lost key is excused only if no node erased it before it was on neither disk.
+A leftover key is excused only if both nodes hold it or await it. Neither found a bug, and the shares barely moved, since a quarter of all seeds restore both nodes on purpose.
+
+## What still fails
+
+| Commit | Seeds | Failed | Missed rekeys while every site loses a machine, among those |
+|---|---|---|---|
+| `fdec6aa` | 93,250 | 7 | Not demanded within 1 s of a loss |
+| `4f9e261` | 128,500 | 26 | 16 |
+| `c4fe99a` | 192,000 | 39 | 35 |
+| `346ea1a` | 159,500 | 20 | 17 |
+| `cda3fb4` | 312,000 | 36 | 33 |
+| `d2f4c30` | 203,750 | 15 | 14 |
+| `bccf5ce` | 125,500 | 14 | 11 |
+
+Each of those was stopped for newer code, and counts its finished chunks of 250 seeds. Many of the other failures were the checker's: it did not know that any call keeps its
+unconfirmed keys the newest, or that a crash can undo an erasure.
+
+| Kind | Seeds | Cause |
+|---|---|---|
+| A missed rekey while every site loses a machine | 409623585 and 410226508 at `346ea1a` | Of 17, 14 had losses spread over 170 to 480 ms, so that one rekey could meet several takeovers. In two, the source refused at once because a relay had just taken over, and its links were 5 ms from being back. |
+| A call takes over 200 ms across two machines | 405001544 at `c4fe99a`, 412600736 at `cda3fb4` | It waits for a recount and is sent to the other machine too. In the first, the node then changes roles as dead peers return. The second looks the same, but was not traced that far. |
+| Two keys bound under one serial number | 411240609 at `cda3fb4` | An old disk, new witnesses and a destination that never got the first bind, within the 2.3 s of clock that a start uses. That is the stated limit. Only the second was issued. |
+| A key expires 0.2 s early | 430112558 at `bccf5ce` | A copy loaded it before the original issued it, and the copy was left. |
+
+**IDs out of order, with two copies of one machine** (310057055 at `4816927`, 401013102 at `fdec6aa`, 430002837 at `bccf5ce`). Every node is killed except a copy. The original restarts and issues under a new lease.
+The operator then stops it, and sends its master to the copy, which is called before any packet has reached it since the kill. Its inputs are just those of a lone machine whose peers are all down,
+and that machine must serve a pair that is all its own. Only a round trip to the witnesses in every reply could tell the two apart, and that would stop every node that is cut off.
+A clock cannot order them either, since keys are numbered before they are asked for. The threat model states the limit, and such a seed counts as failed.
+In 430150820 at `bccf5ce` the earlier process wakes from a pause, and serves before it hears of its copy.
