@@ -54,3 +54,22 @@ onto links that were known to be too low, and a stock tried that up to six times
 
 Pairs of one stock were ranked by what they had had in 10 s. Those that ask every 12 s all ranked alike, and one that always came just after another got nothing. A request now counts over the pair's whole wait.
 That does not help where a key is larger than the differences between floors. Making others yield until the starved pair asks again would, but refusals would then outlast the shortage.
+
+## Results
+
+From `1c5170d` to `bccf5ce`, on seeds 91 and 92 of six shapes. Links also began to save key between the two, which costs refusals in a run that ends in its shortage. Runs with devices of a real size were alike.
+
+| | Before | After |
+|---|---|---|
+| Deep, with bursts 20 s or 60 s apart: networks that refused critical rekeys | 8 of 24, and up to 71 | None |
+| Long: all refusals | 1,874,329 | 1,789,791 |
+| Long: worst pair, its mean, and how many of 12 reach 75% | 64% to 92%; 79.6%; 8 | 66% to 92%; 80.0%; 9 |
+| Deep: all refusals | 967,263 | 994,491 |
+| Deep: worst pair, and its mean | 14% to 70%; 42% | 29% to 76%; 53% |
+| A flood between cities at 1,000 nodes: refusals over 10 ms | 0.14% | 2 of 38,047 |
+| `shortage`: worst pair, and recovery | 93%, 3 s | 90%, 3.8 s |
+| `shortage --duration 240`: misses | 34 | 904, or 291 with no savings |
+
+So on fresh networks the worst pair of a long overload gained next to nothing, although it had gained 6 points on the networks that chose the rules. What held up is a twentieth fewer refusals there, and fairer deep overloads.
+
+The short `shortage` fails because the first refusals come at 169 s, and a perfect router would last until 206 s. Early refusals are shed only up to what the shortage lacks, which is little by 240 s.
