@@ -64,6 +64,7 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 ## Measurements
 
 - [baseline](baseline.md): the first commit that passed a full drill.
+- [far-news](far-news.md): what a takeover costs the far nodes, and why 1,000 nodes still miss rekeys.
 - [flat-out](flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
 - [figures-at-7c3bf81](figures-at-7c3bf81.md): that release's figures, with their methods.
 - [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.

@@ -1,6 +1,6 @@
 # More rekeys from a core
 
-The aim was 1.25 times as many rekeys a core as `7c3bf81` flat out, with and without standbys. **It was not reliably reached.** Over twelve
+The aim was 1.25 times as many rekeys a core as `7c3bf81` flat out, with and without standbys. **At first it was not reliably reached,** and [a second round](#a-second-round) reached it only with standbys. Over twelve
 runs the median gain is 1.21 either way, and runs of one program differ by as much. The last four gave 1.28, and 1.17 with standbys.
 
 ## The problem
@@ -56,3 +56,35 @@ The median node fell from 146 to 122 MB, and from 123 to 98 with standbys. With 
 The kernel and TLS now have nearly half of the time, the core 14%, and tokio with the server's loop 15%. Nothing else tried or seen was worth
 over 1.5%: `send` in place of `writev`, parsing JSON without a tree, and fewer reference counts for each call. A default of two threads might pass the
 target on four shared cores, but would lower what a node with four of its own can serve.
+
+## A second round
+
+Most of what is left is waiting for memory: a comparison of two fields of a caller's certificate took 0.4 µs a call. Single runs differ by 20% with where the host puts the cores. Programs run at the same time on the same cores
+agree within about 3% without standbys, so the smaller changes were judged that way.
+
+| Tried | Result | Kept |
+|---|---|---|
+| One, two or four threads a node | 63, 74 and 82 µs a rekey. With four cores of its own, a node on two serves 50,000 a second, not 83,000. | No |
+| Three threads | No cheaper than four | No |
+| Huge pages | Within the noise, for 8% more memory. The simulator gains 10% to 20% from `MALLOC_CONF=thp:always`. | No |
+| The engine yields before a turn, and takes 50 events in place of 3 | No gain | No |
+| Prefetching a connection's task | About 3%, and needs `unsafe` | No |
+| Short names held in place, boxed keys, no scan for status or expiry | No gain that could be measured, flat out or in the simulator | Yes: the scans grew with the keys held |
+| Replies share a confirmation while another is on its way | Not measured apart | Yes |
+| `send` in place of `writev` | About 3% | Yes |
+
+`bench four-cores --duration 5`, alternately with `7c3bf81`. Each is the median µs a rekey, old and new. No run had a miss.
+
+| At `d2f4c30` | Without standbys | With them |
+|---|---|---|
+| A 32-core machine, 6 runs of each | 101, 81: **1.24** | 126, 97: 1.31 |
+| Nineteen 8-core machines, 38 runs of each | 85, 73: **1.16** | 127, 94: 1.36 |
+| The middle half of those 38 pairs' ratios | 1.05 to 1.31 | 1.21 to 1.57 |
+
+So the target is met with standbys and missed without. One shorter trial at `2bbfb53`, with runs of 3 s, gave only 1.06 and 1.16. The median node holds 118 MB against 144, and a rekey with an
+`Idempotency-Key` costs 413 to 442 µs against 451 to 463.
+
+## Aligned pairs
+
+With the nodes on eight cores and the generator on others, p99.9 was 17.2, 17.5 and 35.2 ms, against a target of 10. It is not one bad burst: in 29 of 30, the longest wait was 11 to 20 ms, and the mean of each 8 to 12.5.
+A burst's CPU goes on the calls themselves, since shipments already wait for it to pass, and 60 processes with cold caches share those cores. One site answers 129 of the calls on one thread. Without `SCHED_BATCH` it was no better.
