@@ -217,3 +217,22 @@ Most were left out of up to 18 runs of `simulate`: overloads, floods, thin suppl
 | Detours of 3% being free | Up to 3% fewer refusals, but the worst share in `critical` falls from 67% to 51% | Kept |
 | The price's memory (in the model) | Tidewater's first refusal at the bound comes 130 to 240 s sooner | Kept |
 | Doubt about a burst's size (in the model) | 4% more refusals in a rush with bursts | Kept |
+
+## Results with savings, on seeds that chose nothing
+
+These are runs of `simulate` at `9fc6820`, with no violation, and devices of a real size. Generated networks have seeds 91 to 94.
+
+| | Result |
+|---|---|
+| 1,800 s at 97% with bursts up to 60 s apart, or 90% with 300 s: 2 runs of Tidewater, 12 of four shapes | No refusal |
+| Twice the bound and then 90%, on six shapes, with bursts 0.1, 20, 60 and 300 s apart | All 78 end in time. The last refusal is a median of 10, 15, 54 and 237 s after the rush. On Tidewater it is 12 and 20 s. |
+| The same with aligned pairs, large keys, standbys, 1% of packets lost, or 60 nodes | All 30 end within 17 s |
+| The same, all shielded | 28 of 30 end in time, and Tidewater in 18 s. **Two** refuse again, until 195 s and 287 s, and then never in 1,200 s. |
+| The same, with three tenths of the traffic bulk | The higher classes end in time. **Bulk takes 73 to 112 s** in all six. |
+| Six kinds of fault and then 90% | All 72 recover. Three on one hub take 1 or 2 s longer than a rush may. |
+| Full reserves at three times the bound, as a share of foresight | 92% on Tidewater, and 91% to 96% on four shapes |
+| `saturation --load 1.276`, with either kind of device | No refusal, at 97.998% of the bound. At 98.006%, 4 are refused in the last second. **Seed 2 refuses 2,868 at 97.8%.** |
+| The highest of 96%, 97%, 97.5% and 98% of the bound with no refusal, on two seeds | Hub, cities and halves 98%; mesh and grid 97.5% and 98%; rings 96% and 98% |
+
+The gap on rings is what second lanes cost, which `plan` puts at up to 3.7% on twelve such networks. Seed 82, tried on a draft, reached only **94%**.
+Its refusals began at the load which `plan` gives for the cut across its rings, where second lanes cost 4.0%. Only a thinner lane would close that gap.
