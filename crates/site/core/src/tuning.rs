@@ -77,7 +77,7 @@ tuning! {
     trough_s = 1.0 in 0.01..=60.0;
     /// An empty link widens by a factor of e in this time.
     widen_s = 5.0 in 1.0..=3600.0;
-    /// One that is no longer widened, and has this much, forgets that it was.
+    /// One that has this much to draw on forgets that it was widened.
     plenty_s = 3.5 in 0.0..=60.0;
     /// A link saves while its normal stocks are being refused more than this much of what they are asked for.
     saving_percent = 20.0 in 0.0..=100.0;

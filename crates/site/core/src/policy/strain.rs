@@ -133,7 +133,7 @@ impl Strain {
             if expects_key { (1.0 - fill) * fill.max(1.0).powi(2) / tuning.widen_s } else { -1.0 };
         self.widening = (self.widening + seconds * per_second).clamp(0.0, MOST_WIDENING.ln());
         // A link that stayed dear after a repair would send all traffic to the repaired one, and keep that dry.
-        let is_over = self.widening == 0.0 && open_s > tuning.plenty_s;
+        let is_over = open_s > tuning.plenty_s;
         let memory_s = if is_over { FORGETTING_S } else { WIDENING_MEMORY_S };
         self.usual_widening += (self.widening - self.usual_widening) * (seconds / memory_s).min(1.0);
     }
