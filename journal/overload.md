@@ -196,3 +196,21 @@ These ran side by side on one machine:
 
 Neither was kept. The timer removed a fifth of the wakings, but they were the cheap ones. The long heartbeat still misses half, and delays the takeover of a site that only relays or witnesses.
 Letting a tick share a heartbeat's waking was dropped unmeasured: it could save about 3%, and it moved a marginal shortage scenario into failing.
+
+### The last runs
+
+At `d2f4c30`, three runs each. The hosts were slow and drifted: `7c3bf81`'s capacity on one measured 19,590, and later 11,050 to 15,676.
+
+| | Runs |
+|---|---|
+| Twice capacity, no standbys: served | 70%, 46%, 160%, with no slow call |
+| 80% of capacity: missed | 0, 3,783, 0 |
+| Twice capacity with standbys, where `7c3bf81` managed 3,358 | All served, with no slow call |
+| The same host at twice 9,200, which is its capacity on a fast one: calls over 200 ms | 0.004%, 0.84%, 3.3% |
+| `reconnect`: connected pairs' misses | None. With standbys 0, 1,732 and 2,109. Calls of the reconnecting pairs hung in every run. |
+| `storm`: normal after | 0.6, 1.1, 0.3 s. With standbys 2.3, 2.4, 3.1 s. |
+| Two cores with standbys: missed | 3.6%, 24%, 0.2% with no hang. On a slower machine 43%, 96%, 74%, with hangs in the last two. |
+| `demo` on two cores: missed of 180,000 | 676, 125, 393. On the slower machine 775, 2,748, 2,978. |
+
+Earlier, on a quiet machine, the demo missed only at its kill: 13 and 42 rekeys. The new active machine's first keys take about 25 turns in a row, when the cores have nothing to spare.
+Idle cost was 17% to 35% below `7c3bf81`'s, and 7% above that of `1c5170d` beside it. The quicker heartbeat after a call is the likely cause.
