@@ -79,12 +79,14 @@ agree within about 3% without standbys, so the smaller changes were judged that 
 |---|---|---|
 | A 32-core machine, 6 runs of each | 101, 81: **1.24** | 126, 97: 1.31 |
 | Nineteen 8-core machines, 38 runs of each | 85, 73: **1.16** | 127, 94: 1.36 |
-| The middle half of those 38 pairs' ratios | 1.05 to 1.31 | 1.21 to 1.57 |
+| At `bccf5ce`, on 32 cores, 6 runs of each and 3 with standbys | 98, 76: 1.29 | 160, 92: 1.73 |
+| The middle half of the 38 pairs' ratios | 1.05 to 1.31 | 1.21 to 1.57 |
 
-So the target is met with standbys and missed without. One shorter trial at `2bbfb53`, with runs of 3 s, gave only 1.06 and 1.16. The median node holds 118 MB against 144, and a rekey with an
+So the target is met with standbys. Without them it is met in one set of three, and missed in the largest. One shorter trial at `2bbfb53`, with runs of 3 s, gave only 1.06 and 1.16. The median node holds 118 MB against 144, and a rekey with an
 `Idempotency-Key` costs 413 to 442 µs against 451 to 463.
 
 ## Aligned pairs
 
 With the nodes on eight cores and the generator on others, p99.9 was 17.2, 17.5 and 35.2 ms, against a target of 10. It is not one bad burst: in 29 of 30, the longest wait was 11 to 20 ms, and the mean of each 8 to 12.5.
-A burst's CPU goes on the calls themselves, since shipments already wait for it to pass, and 60 processes with cold caches share those cores. One site answers 129 of the calls on one thread. Without `SCHED_BATCH` it was no better.
+A burst's CPU goes on the calls themselves, since shipments already wait for it to pass. Without `SCHED_BATCH` it was no better. The first guess was that eight cores are too few, but with 24, and 8 for the generator,
+p99.9 was 20.0, 24.4 and 26.9 ms. So one thread is the likely limit: the busiest site answers 129 of the calls on one, and each of the generator's makes up to 100 rekeys. The two were not timed apart.
