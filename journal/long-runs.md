@@ -236,3 +236,9 @@ These are runs of `simulate` at `9fc6820`, with no violation, and devices of a r
 
 The gap on rings is what second lanes cost, which `plan` puts at up to 3.7% on twelve such networks. Seed 82, tried on a draft, reached only **94%**.
 Its refusals began at the load which `plan` gives for the cut across its rings, where second lanes cost 4.0%. Only a thinner lane would close that gap.
+
+On real processes, on one 8-core machine, Tidewater's refusals ended 13 s after a rush of twice the bound, with 512-bit keys. None was late.
+At 97% of the bound for 1,800 s, with bursts 60 s apart, all 6,704,705 rekeys were served, and the longest wait was 53 ms.
+
+`shortage` took 5.7 and 5.2 s to recover on two seeds of five. The links that had been rationed stayed dear, and unused, until their ration had gone altogether. Since `d5e8c95` they forget as soon as they
+have plenty, and six seeds take 2.2 to 4.0 s. With that, `saturation` is as above, and 48 of the rushes were run again and ended in time.
