@@ -30,7 +30,10 @@ The longest wait went from 182 ms to 139, 140 and 152. With 48 takeovers at once
 | The wait for a second path ends when the request has 80 ms left, and no longer begins anew after a takeover | 3 of 5,822 |
 | Other seeds, with a standby that votes before it agrees with a restarted partner | 5 of 3,836 |
 
-Those that remain lose their machines over half a second, and one rekey meets three or more losses in turn. Each costs 50 to 95 ms, and no timer that a
+Two more causes came from other seeds. A source refused at once while a relay's links were reopening. And a standby took its partner's last pings, to peers that were
+losing power too, for a sign of life, and yielded for up to 180 ms. At `47e66a6`, 5 of 5,822 drills miss.
+
+Most that remain lose their machines over half a second, and one rekey meets three or more losses in turn. Each costs 50 to 95 ms, and no timer that a
 real machine can keep would fit them all. The check now excuses none of them.
 
 A standby's word rests on the vote, so it is as good as that of a process that was paused: see [the threat model](../docs/threat-model.md#disks). It is not taken after an operator's
@@ -71,4 +74,46 @@ Pools of 0.6 s in place of 1 gave 0.74 and 0.37, and were not needed.
 ## The plain ring
 
 Its misses are a shortage. Every key's second lane crosses the rest of the ring, which at a supply of 2 is about 1.9 of a thin link's 2.5 kB/s, and the bound leaves that out. With no fault it refuses
-57 rekeys in 73 s. Six rounds of losses then cost it 710 and 1,771. At a supply of 3 or 4 they cost none.
+57 rekeys in 73 s. Six rounds of losses then cost it 654 and 1,569. At a supply of 3 or 4 they cost none.
+
+## On separate machines
+
+These ran at `bccf5ce` on 108 one-core EPYC machines, whose tunnels use the same core, with Tidewater's load from two 8-core generators. The median wait was 9 ms, and no promise was broken in 930,000 rekeys.
+A wait of about 450 ms is a refusal, after which the client gave the dead machine 200 ms more.
+
+| Fault | Missed | Longest wait, ms | Missed at `513d9ee` |
+|---|---|---|---|
+| Power cut of every first machine, all active | 555; 288 in a run at `47e66a6` | 442 | 5,638 |
+| Their return | 0 | 90 | 2,969 |
+| Power cut of every standby, and their return | 0 | 130 | 0 |
+| Pause of every active machine, and its end | 204 | 489 | |
+| Power cut of every second machine, about ten of them active | 19 | 432 | |
+| First machines parted from second ones | 0 | 148 | |
+| 30 single faults at the ten busiest sites | 135, from 11 of them | 514 | 1,087 |
+
+| Single fault | Longest wait after each, ms |
+|---|---|
+| Pause | 205, 173, under 200, 102, 514, 106, 123, 489, 180, 152 |
+| Power cut | 219, 141, 118, 252, 106, 240, under 200, 151, 148, under 200 |
+| Isolation | 452, 466, 447, 184, 461, 194, under 200, 194, 450, 184 |
+
+So **no miss is still not met there**. A busy site's takeover needs about 60 ms of its one core and its round trips, and several times that when every site does it at once.
+
+- **Behind HAProxy** the longest waits after six faults were 408 to 937 ms. But after three pauses, rekeys went on failing for 1.2 to 2.0 s, as the successor closed connections. It was probably turning away
+  handshakes that had queued for 500 ms. No healthy machine was marked down.
+- **Upgrading from `7c3bf81`,** one machine every 1.25 s at `d2f4c30`, missed 921 of 495,000, mostly at handovers of busy sites. With the machines on two 8-core hosts it missed 86, at `c044177`. Every site moved to its new voters.
+
+## What the shorter timers cost
+
+An hour of `drill steady --standbys` at `c044177` had no takeover and no miss, with a longest wait of 39 ms. But where all 108 machines share cores that are nearly full, one takeover's burst can now set off others.
+
+| `drill takeovers --standbys` on 8 cores | Missed of 492,000 | Needless takeovers |
+|---|---|---|
+| A slow virtual machine, `1c5170d` | 34 | 0 |
+| The same, `bccf5ce` | 9,698, and 69 calls unanswered for 1 s | 8 |
+| The same, `bccf5ce` with the old timers | 28 | 0 |
+| Another virtual machine, `bccf5ce` | 400 | 0 |
+| Eight cores of a larger machine, `bccf5ce` | 0 | 0 |
+
+Each is one run, but they point at the timers. Which of the two matters, the standby's 70 ms or the active machine's 48, was not separated. A shorter drill on a busy machine once had 13 needless takeovers.
+`drill crashes --standbys` missed none at `bccf5ce`. At `d2f4c30`, on the slow machine, it missed 5,981 in one stall, as files were being copied there.
