@@ -12,32 +12,33 @@ would pass. So a second client and checker were written in Python, from the brie
 
 These runs have the [next section's](#tidewater-on-separate-machines) hosts, faults, seeds and clients, and both plans: 1,116,000 rekeys each.
 
-| | Run 7, `65ee9be` | Run 8, `bccf5ce` |
-|---|---|---|
-| In time | 1,037,281 | 974,522 |
-| Misses | 4,492 | 5,221 |
-| Lost, withheld, mismatched, reused, out of order, given to a wrong pair, or stopped | None | None |
-| Broken | **17 `dropped-call`** | **68 `dropped-call`, 1 `repeat-without-doubt`, 1 `step-failed`** |
-| Excuse: lost with both disks | 1,608 | 1,598 |
-| Repeat of an unfinished key; of a finished one in doubt | 2,361; 109 | 2,765; 100 |
-| A node was down or cut off; just afterwards | 41,565; 22,392 | 42,288; 36,438 |
-| Shed | 2,226 | 2,124 |
-| Late only by a stall, which proves nothing | 8,044 | 55,407 |
-
-| Misses | Run 7 | Run 8 | Cause |
+| | Run 7, `65ee9be` | Run 8, `bccf5ce` | Run 9, `d5e8c95` |
 |---|---|---|---|
-| Q. A saturated host does not recover | 0 | 0 | Not seen again. Handshakes now yield to calls. |
-| S. First and second machines are parted | 0 | 1 | No site was stranded. |
-| **K. After every node restarts** | 2,069 | 781 | Handshakes and fresh link key, as before. Many more are put down to the recorder's stalls in run 8. |
-| **I. A second copy** | 1,213 | 1,416 | Worse: it was 243 to 383. After the lone node's copy ends, its pairs get `shortage` for 5 s with ample supply. Not traced. The count includes the two power cuts of eight whole sites that follow. |
-| **R. Every active machine fails at once** | 810 | 1,815 | About 270 and 600 each time. It was 630. |
-| The network is split in half, and heals | 284 | 512 | Most come as it heals. |
-| One host fails | 108 | 218 | |
-| J. After `thaw --discard` | 7 | 465 | `shortage`, with no reserve |
-| Others | 1 | 13 | In the first second |
+| In time | 1,037,281 | 974,522 | 924,944 |
+| Misses | 4,492 | 5,221 | 4,778 |
+| Lost, withheld, mismatched, reused, out of order, given to a wrong pair, or stopped | None | None | None |
+| Broken | **17 `dropped-call`** | **68 `dropped-call`, 1 `repeat-without-doubt`, 1 `step-failed`** | **21 `dropped-call`** |
+| Excuse: lost with both disks | 1,608 | 1,598 | 1,614 |
+| Repeat of an unfinished key; of a finished one in doubt | 2,361; 109 | 2,765; 100 | 2,658; 115 |
+| A node was down or cut off; just afterwards | 41,565; 22,392 | 42,288; 36,438 | 42,232; 38,123 |
+| Shed | 2,226 | 2,124 | 2,465 |
+| Late only by a stall, which proves nothing | 8,044 | 55,407 | 103,458 |
 
-Run 8 was slower throughout, and so was its recorder, which shares no code with the nodes. Five times as many other machines were running on the same farm. That is the likely cause, but two runs cannot
-tell it from a slower commit. Its moves took up to 3.4 s each, so one fell after its goal had lost power, and was rightly refused: the `step-failed`.
+| Misses | Run 7 | Run 8 | Run 9 | Cause |
+|---|---|---|---|---|
+| Q. A saturated host does not recover | 0 | 0 | 0 | Not seen again. Handshakes now yield to calls. In run 9, the same fault cost 871 misses, and was over in 6 s. They are counted in I. |
+| S. First and second machines are parted | 0 | 1 | 0 | No site was stranded. |
+| **K. After every node restarts** | 2,069 | 781 | 344 | Handshakes and fresh link key, as before. Many more are put down to the recorder's stalls in runs 8 and 9. |
+| **I. A second copy** | 1,213 | 1,416 | 1,893 | Worse: it was 243 to 383. After the lone node's copy ends, its pairs get `shortage` for 5 s with ample supply. Not traced. The count includes the two power cuts of eight whole sites that follow. |
+| **R. Every active machine fails at once** | 810 | 1,815 | 1,541 | About 270, 600 and 510 each time. It was 630. |
+| The network is split in half, and heals | 284 | 512 | 355 | Most come as it heals. |
+| One host fails | 108 | 218 | 321 | |
+| J. After `thaw --discard` | 7 | 465 | 301 | `shortage`, with no reserve |
+| Others | 1 | 13 | 23 | In the first second |
+
+**Runs 8 and 9 were much slower than run 7, on the same machines, and the cause was not found.** The p99 wait in the second plan rose from 0.1 s to about 3 s. The recorder stalled far more too, so 9% of run 9 says nothing
+about the deadline, and its count of misses is too low. The virtual machines may have been slower, or slower nodes may have made the clients work harder. No older commit was run in between to tell.
+Run 8's moves took up to 3.4 s each, so one fell after its goal had lost power, and was rightly refused: the `step-failed`.
 
 | Finding | Evidence |
 |---|---|
@@ -48,6 +49,8 @@ tell it from a slower commit. Its moves took up to 3.4 s each, so one fell after
 ### On one machine
 
 On `bccf5ce`, the 21 probes held, and nothing was broken in `smoke`, `smoke-standbys`, the three `feeds` plans or the three storms. The storms had no miss in 44,550 rekeys, and `feeds` its usual 200.
+
+On `d5e8c95` the plans and storms did the same, but for one slow answer, and 20 probes held. **`overload` failed:** each class had 234 of its 300 calls refused. The queue may have passed all three limits at once, which the API allows. That was not traced.
 
 On `d2f4c30`, builds stalled the storms for up to 3 s. They had 388 misses, and **one `lost`**. Its slave moved to its master's node at about the moment of issue. Then its former node lost both disks, and 1.6 s after that was back, so did
 the master's. The threat model allows that loss, whether the key had two copies or one. The audit does not, since the two nodes were never down together.
