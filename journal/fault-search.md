@@ -307,6 +307,17 @@ A leftover key is excused only if both nodes hold it or await it. Neither found 
 Each of those was stopped for newer code, and counts its finished chunks of 250 seeds. Many of the other failures were the checker's: it did not know that any call keeps its
 unconfirmed keys the newest, or that a crash can undo an erasure.
 
+**At `2a9f5a3`, all 300,000 seeds from 450,000,000 finished, and 32 failed.** None used a key, pad or ID twice. Of them all, 20% needed `lost-with-both-disks`,
+21% `collection-undone` and 40% `forgotten-by-both`.
+
+| Failed | Kind | Seeds |
+|---|---|---|
+| 28 | A missed rekey while every site loses a machine. These were not traced one by one. | 450008855, 450018684, 450020084, 450034043, 450047990, 450049058, 450056532, 450069875, 450101566, 450118177, 450153661, 450155800, 450164406, 450182232, 450186398, 450191820, 450216705, 450217897, 450225360, 450230895, 450250285, 450262285, 450272836, 450275109, 450276366, 450277780, 450278847, 450282306 |
+| 2 | IDs out of order at a node with a standby, while a second copy of one machine ran and that machine was cut off. Not traced further. | 450121406, 450170030 |
+| 2 | A key is crowded out of a quota of 128, as the API allows. The checker does not count a call that is still waiting. | 450162287, 450263447 |
+
+The earlier batches left these:
+
 | Kind | Seeds | Cause |
 |---|---|---|
 | A missed rekey while every site loses a machine | 409623585 and 410226508 at `346ea1a` | Of 17, 14 had losses spread over 170 to 480 ms, so that one rekey could meet several takeovers. In two, the source refused at once because a relay had just taken over, and its links were 5 ms from being back. |
