@@ -67,6 +67,8 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [far-news](far-news.md): what a takeover costs the far nodes, and why 1,000 nodes still miss rekeys.
 - [flat-out](flat-out.md): pages of keys, a leaner server, and a runtime for each thread.
 - [figures-at-7c3bf81](figures-at-7c3bf81.md): that release's figures, with their methods.
+- [figures-at-98dc2bc](figures-at-98dc2bc.md): the figures before savings, the ration and quicker takeovers.
+- [beside-old-commits](beside-old-commits.md): the scenarios and the benchmark beside `f181e46` and `57f07a3`.
 - [node-cost](node-cost.md): what a rekey costs, and what made it cheaper.
 - [stalls-and-ceiling](stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
 - [peers](peers.md): side by side with `pqkd-relay`.

@@ -117,3 +117,5 @@ An hour of `drill steady --standbys` at `c044177` had no takeover and no miss, w
 
 Each is one run, but they point at the timers. Which of the two matters, the standby's 70 ms or the active machine's 48, was not separated. A shorter drill on a busy machine once had 13 needless takeovers.
 `drill crashes --standbys` missed none at `bccf5ce`. At `d2f4c30`, on the slow machine, it missed 5,981 in one stall, as files were being copied there.
+
+The shorter timers stay for now. A deployed node has a machine to itself, where they help, and the fault search's drill fails far more often without them. Giving `--crowded` nodes the old ones is the next thing to try.
