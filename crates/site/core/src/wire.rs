@@ -15,8 +15,9 @@ pub use crate::encoding::Unreadable;
 pub use crate::ids::StockId;
 use crate::{AppName, KeyId, LinkEnds, NodeId, Path, Priority};
 
-/// Nodes connect only if this is the same at both. New fields and kinds do not change it.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// Nodes connect only if this is the same at both. Raise it when safety rests on a new field or kind,
+/// which an older node would skip in silence.
+pub const PROTOCOL_VERSION: u32 = 3;
 pub const TAG_BYTES: usize = 16;
 /// The first bytes of each link block hide its digest.
 pub const DIGEST_BYTES: u32 = 4;

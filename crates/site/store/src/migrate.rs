@@ -23,6 +23,9 @@ pub const STEPS: &[Step] = &[
     |connection, _| Ok(table::mark_gaps(connection)?),
     // 4: entries for keys that a crash has left in doubt, and records that hold many keys.
     |_, _| Ok(()),
+    // 5: records gain facts that only the node's configuration can supply. Each is an `Option`, which
+    // an older record reads as `None`. The core fills it in as it loads the record, and stores it again.
+    |_, _| Ok(()),
 ];
 
 pub fn latest_format(steps: &[Step]) -> i32 {
