@@ -14,7 +14,7 @@ use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
 use super::index::DirectoryIndex;
-use super::map::{MapNode, NetworkMap, STANDBY_SUFFIX};
+use super::map::{MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
 use super::replace::Replacement;
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
@@ -52,6 +52,11 @@ impl Loaded {
     pub fn read(settings_path: &Path) -> Result<Self> {
         let editions = Editions::read(&settings_path.with_file_name(""))?;
         Ok(Self::read_under(settings_path, &Update::default(), editions)?.0)
+    }
+
+    /// Checks that a node could load these files, and writes nothing. An operator's tools ask before they sign.
+    pub fn rehearse(settings_path: &Path, update: &Update) -> Result<()> {
+        Self::read_under(settings_path, update, Editions::default()).map(drop)
     }
 
     /// Reads the files, taking what `update` gives in place of what is on disk. Also returns the
@@ -258,23 +263,8 @@ impl Loaded {
 
     /// Checks that a running node can go from `old` to this.
     pub fn check_follows(&self, old: &Self) -> Result<()> {
-        let fixed = |s: &NodeSettings| {
-            let listeners = (s.api_listen, s.peer_listen, s.monitor_listen);
-            (s.name.clone(), listeners, s.data.clone(), s.storage_key.clone())
-        };
-        ensure!(
-            fixed(&self.settings) == fixed(&old.settings),
-            "the name, listening addresses, data folder and storage key cannot change while the node runs"
-        );
-        // After a race, a retired node may hold the number that another had here.
-        let kept = |(old, new): (&MapNode, &MapNode)| {
-            old.name == new.name
-                || new.retired && self.ids.get(&old.name).is_none_or(|id| self.nodes[id.index()].retired)
-        };
-        ensure!(
-            old.nodes.len() <= self.nodes.len() && old.nodes.iter().zip(&self.nodes).all(kept),
-            "the map may append or retire nodes, but not remove or move them"
-        );
+        self.settings.check_follows(&old.settings)?;
+        check_numbers_are_kept(&old.nodes, &self.nodes, &self.ids)?;
         let checked = self.trust.check(&self.credentials.identity);
         checked.context("the node's certificate is out of date, or not from a CA that the node trusts")
     }

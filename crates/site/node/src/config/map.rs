@@ -123,6 +123,11 @@ impl NetworkMap {
         Ok(ids)
     }
 
+    /// Checks that a node can go from `old` to this.
+    pub fn check_follows(&self, old: &Self) -> Result<()> {
+        check_numbers_are_kept(&old.nodes, &self.nodes, &self.ids()?)
+    }
+
     /// Those of the nodes that are not retired.
     pub fn machines(&self) -> impl Iterator<Item = MachineId> {
         let in_service = self.nodes.iter().zip(0..).filter(|(node, _)| !node.retired);
@@ -157,4 +162,21 @@ impl NetworkMap {
         let drained = self.nodes.iter().filter(|node| node.drained).map(|node| ids[&node.name]);
         Ok(Topology::new(links, drained.collect()))
     }
+}
+
+/// A node's number is in the ID of every key that it issues. `ids` are those of `new`.
+pub(super) fn check_numbers_are_kept(
+    old: &[MapNode],
+    new: &[MapNode],
+    ids: &HashMap<String, NodeId>,
+) -> Result<()> {
+    // After a race, a retired node may hold the number that another had here.
+    let kept = |(was, is): (&MapNode, &MapNode)| {
+        was.name == is.name || is.retired && ids.get(&was.name).is_none_or(|id| new[id.index()].retired)
+    };
+    ensure!(
+        old.len() <= new.len() && old.iter().zip(new).all(kept),
+        "the map may append or retire nodes, but not remove or move them"
+    );
+    Ok(())
 }

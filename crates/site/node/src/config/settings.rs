@@ -120,6 +120,19 @@ impl NodeSettings {
         Ok(toml::from_str(without_bom(text))?)
     }
 
+    /// Checks that a running node can go from `old` to these.
+    pub fn check_follows(&self, old: &Self) -> anyhow::Result<()> {
+        let fixed = |s: &Self| {
+            let listeners = (s.api_listen, s.peer_listen, s.monitor_listen);
+            (s.name.clone(), listeners, s.data.clone(), s.storage_key.clone())
+        };
+        anyhow::ensure!(
+            fixed(self) == fixed(old),
+            "the name, listening addresses, data folder and storage key cannot change while the node runs"
+        );
+        Ok(())
+    }
+
     pub fn to_text(&self) -> anyhow::Result<String> {
         Ok(toml::to_string(self)?)
     }
