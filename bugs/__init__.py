@@ -1,0 +1,1 @@
+"""Runs the scripts that show known bugs. See README.md."""

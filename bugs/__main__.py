@@ -1,0 +1,63 @@
+"""Runs the scripts that show known bugs, and fails unless each ends as it declares."""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+from bugs import known_issues, releases, runner
+from bugs.case import ROOT, Case, all_cases
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="python3 -m bugs", description=__doc__)
+    commands = top.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="run scripts")
+    run.add_argument("--keybraid", type=Path, default=ROOT / "target/debug/keybraid", help="the program to test")
+    run.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
+    run.add_argument("--logs", type=Path, default=ROOT / "target/bugs", help="the folder for the scripts' output")
+    prepare = commands.add_parser("prepare", help="only build the earlier releases that scripts need")
+    for command in run, prepare:
+        command.add_argument("words", nargs="*", help="IDs, kinds, expectations, or names of files or functions")
+    commands.add_parser("list", help="list the open bugs and their tests, in Rust too")
+    commands.add_parser("known-issues", help="check the README's known issues against that list")
+    return top
+
+
+def select(words: list[str]) -> list[Case]:
+    cases = all_cases()
+    for word in words:
+        if not any(case.is_named_by(word) for case in cases):
+            sys.exit(f"No script is named by {word}.")
+    return [case for case in cases if not words or any(map(case.is_named_by, words))]
+
+
+def main() -> int:
+    args = parser().parse_args()
+    if args.command == "list":
+        for id, file in sorted(known_issues.marks(all_cases())):
+            print(id, file.relative_to(ROOT))
+        return 0
+    if args.command == "known-issues":
+        problems = known_issues.differences((ROOT / "README.md").read_text(), known_issues.marks(all_cases()))
+        print("\n".join(problems) or "The README lists exactly the open bugs.")
+        return bool(problems)
+    cases = select(args.words)
+    for commit in sorted({commit for case in cases for commit in case.releases}):
+        releases.build(commit)
+    if args.command == "prepare":
+        return 0
+    if not args.keybraid.is_file():
+        sys.exit(f"{args.keybraid} is missing: run `cargo build --workspace --bins`.")
+    # Exit by an exception, so that the runner ends its scripts.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cases = [case for case in cases if case.has_control or not args.control]
+    failed = runner.run(cases, args.keybraid.resolve(), args.logs.resolve(), args.control)
+    print(f"{len(cases) - len(failed)} of {len(cases)} ended as expected. Their output is in {args.logs}.")
+    for case in failed:
+        print("FAIL", case.name)
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

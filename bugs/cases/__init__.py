@@ -1,0 +1,1 @@
+"""One file for each bug, named after its ID."""

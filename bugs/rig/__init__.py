@@ -1,0 +1,1 @@
+"""Real networks on loopback, for the scripts to drive."""

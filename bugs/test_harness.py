@@ -1,0 +1,112 @@
+"""The harness must be able to fail. Run with `python3 -m unittest bugs.test_harness`."""
+
+import io
+import os
+import tempfile
+import threading
+import unittest
+from contextlib import redirect_stdout
+from dataclasses import replace
+from pathlib import Path
+
+from bugs import known_issues, runner
+from bugs.case import ROOT, Case, Expectation, Faults, Result, bug, cases_in, stage
+
+
+@bug("X1", "open", "lost", seconds=1)
+def shows(control: bool) -> Faults:
+    if not control:
+        yield "a key was lost"
+
+
+@bug("X2", "open", "lost", seconds=1)
+def is_gone() -> Faults:
+    yield from ()
+
+
+@bug("X3", "open", "lost", seconds=1)
+def shows_and_crashes() -> Faults:
+    yield "a key was lost"
+    raise KeyError("lost")
+
+
+@bug("X4", "open", "lost", seconds=1)
+def is_not_staged() -> Faults:
+    stage(False, "lost")
+    yield "a key was lost"
+
+
+@bug("X5", "open", "lost", seconds=1)
+def crashes_in_a_thread() -> Faults:
+    thread = threading.Thread(target=int, args=["lost"])
+    thread.start()
+    thread.join()
+    yield "a key was lost"
+
+
+@bug("X6", "by-timing", "lost", seconds=1)
+def dies() -> Faults:
+    os._exit(1)
+
+
+@bug("X7", "open", "lost", seconds=1, programs=["no-such-program"])
+def lacks_a_program() -> Faults:
+    yield "a key was lost"
+
+
+class Harness(unittest.TestCase):
+    def failures(self, cases: list[Case], control: bool = False) -> set[str]:
+        with tempfile.TemporaryDirectory() as logs, redirect_stdout(io.StringIO()):
+            return {case.id for case in runner.run(cases, Path("unused"), Path(logs), control)}
+
+    def test_only_the_stated_failure_passes(self) -> None:
+        self.assertEqual(self.failures(cases_in(__name__)), {"X2", "X3", "X4", "X5", "X6", "X7"})
+
+    def test_a_control_leaves_the_trigger_out(self) -> None:
+        self.assertEqual(self.failures([shows], control=True), set())
+        self.assertFalse(shows.judge(Result(["lost"]), control=True)[0])
+
+    def test_each_expectation(self) -> None:
+        expectations: list[Expectation] = ["open", "by-timing", "fixed"]
+        for result, passing in [
+            (Result(["lost", "late"]), ["open", "by-timing"]),
+            (Result(["lost"]), ["by-timing"]),
+            (Result([]), ["by-timing", "fixed"]),
+            (Result([], unstaged="no cover"), ["by-timing"]),
+            (Result(["lost", "late", "repeated"]), []),
+            (Result([], crash="KeyError"), []),
+        ]:
+            cases = [replace(shows, expectation=each, reasons=["lost", "late"]) for each in expectations]
+            self.assertEqual([case.expectation for case in cases if case.judge(result, False)[0]], passing, result)
+
+    def test_an_open_bug_needs_a_reason(self) -> None:
+        self.assertRaises(ValueError, bug, "X1", "open", seconds=1)
+
+    def test_selection(self) -> None:
+        words = ["X", "X1", "X11", "K", "open", "fixed", "shows", "test_harness", "show"]
+        self.assertEqual(list(filter(shows.is_named_by, words)), ["X", "X1", "open", "shows", "test_harness"])
+
+    def test_cores_of_its_own_are_not_shared(self) -> None:
+        cores = runner.Cores()
+        greedy = replace(shows, cores=len(cores.room))
+        shared = cores.take(shows) or []
+        self.assertIsNone(cores.take(greedy))
+        cores.give_back(shows, shared)
+        self.assertTrue(cores.take(greedy))
+        self.assertIsNone(cores.take(shows))
+
+    def test_known_issues(self) -> None:
+        marked = {("K1", ROOT / "a.rs"), ("L2", ROOT / "b.py")}
+        right = "## Known issues\n\n- **K1** A\n  [test](a.rs)\n- **L2** [B](b.py)\n\n## More\n- **W3**\n"
+        self.assertEqual(known_issues.differences(right, marked), [])
+        for old, new, problem in [
+            ("- **L2** [B](b.py)", "", "L2 is not listed, but b.py expects it"),
+            ("## More", "", "W3 is listed, but no test expects it"),
+            ("(b.py)", "(a.rs)", "L2 does not link to its test, such as b.py"),
+            ("## More", "- **K1** [A](a.rs)\n## More", "K1 is listed 2 times"),
+        ]:
+            self.assertEqual(known_issues.differences(right.replace(old, new), marked), [problem])
+
+    def test_marks_in_rust(self) -> None:
+        text = 'open_bug("K1", ..); open_bug_seed(\n    "P8", ..); timing_bug_async("S11", ..); other("L2")'
+        self.assertEqual(known_issues.marked_in_rust(text), ["K1", "P8", "S11"])
