@@ -31,6 +31,7 @@ pub fn start(id: MachineId) -> Machine {
         witnesses,
         limits: Limits::default(),
         moves: Default::default(),
+        revocations: Default::default(),
     };
     let machines =
         Machines { side: id.side, paired: Arc::new(BTreeSet::from([PAIRED])), gone: Arc::default() };
@@ -52,6 +53,7 @@ fn local_request() -> IssueRequest {
         refuse_single_path: false,
         max_bits_per_s: None,
         waited: 0,
+        revoked: [0; 2],
         retry: None,
     }
 }

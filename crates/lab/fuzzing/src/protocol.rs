@@ -82,12 +82,13 @@ fn issue(shielded: bool) -> IssueRequest {
         refuse_single_path,
         max_bits_per_s: None,
         waited: 0,
+        revoked: [0; 2],
         retry: None,
     }
 }
 
 fn collect(ids: Vec<KeyId>) -> CollectRequest {
-    CollectRequest { master: "m".into(), slave: "s".into(), ids, retry: None }
+    CollectRequest { master: "m".into(), slave: "s".into(), ids, retry: None, ..Default::default() }
 }
 
 impl Run {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ids::StockId;
-use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Topology, Tuning};
+use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Revocations, Topology, Tuning};
 
 /// No message between nodes is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -28,11 +28,15 @@ pub struct Now {
 /// An application's SAE ID. Most are short enough to be held in place, so that threads share no count for them.
 pub type AppName = smol_str::SmolStr;
 
+/// How often a pair's master and its slave have been revoked. It tells a name's holders apart.
+pub type Revoked = [u32; 2];
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: NodeId,
     pub topology: Arc<Topology>,
     pub moves: Arc<Moves>,
+    pub revocations: Arc<Revocations>,
     /// The nodes that vouch for this one's disk, and vote on which of its machines serves.
     pub witnesses: Vec<NodeId>,
     pub limits: Limits,
@@ -112,6 +116,8 @@ pub enum Progress {
     Unknown,
     /// It was written to a caller that had closed already, and so has probably given up. `Written` follows.
     Abandoned,
+    /// Like `Read`, for a call that had this token.
+    ReadUnder(RetryToken),
 }
 
 #[derive(Debug)]
@@ -187,6 +193,8 @@ pub struct IssueRequest {
     pub max_bits_per_s: Option<NonZeroU32>,
     /// How much of its time has gone, if its machine has had to keep it or pass it on again.
     pub waited: Micros,
+    /// As the machine that admitted the caller knew them.
+    pub revoked: Revoked,
 }
 
 impl IssueRequest {
@@ -196,12 +204,18 @@ impl IssueRequest {
 }
 
 /// The driver has authenticated `slave`. `ids` has 1 to [`MAX_KEYS_PER_REQUEST`] distinct IDs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CollectRequest {
     pub master: AppName,
     pub slave: AppName,
     pub ids: Vec<KeyId>,
     pub retry: Option<RetryToken>,
+    /// As the machine that admitted the caller knew them.
+    pub revoked: Revoked,
+    /// Wait rather than have a lost key sent again over one path.
+    pub refuse_single_path: bool,
+    /// The reply cannot say that a key took one path, and the slave is not enrolled to accept that.
+    pub is_blind: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -37,6 +37,9 @@ pub(crate) enum Record {
     Position,
     Frozen(ChannelId),
     Page(StockId, u64),
+    Terms(StockId),
+    Debts,
+    BlindSlaves,
 }
 
 impl Record {

@@ -10,13 +10,14 @@
 //!
 //! // One node alone, with both applications.
 //! let (id, now) = (NodeId(0), Now { micros: 0, unix_ms: 0 });
-//! let (topology, moves, limits) = Default::default();
-//! let config = Config { id, topology, moves, witnesses: vec![], limits };
+//! let (topology, moves, revocations, limits) = Default::default();
+//! let config = Config { id, topology, moves, revocations, witnesses: vec![], limits };
 //! let rng = Box::new(rand_chacha::ChaCha20Rng::from_seed(rand::random()));
 //! let mut node = Node::new(config, Vec::<(RecordKey, Secret)>::new(), rng, now)?;
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
 //!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0,
+//!     revoked: [0; 2],
 //! };
 //! node.handle(now, Input::Issue(RequestId(1), request));
 //!
@@ -69,6 +70,7 @@ pub mod planted;
 mod policy;
 mod pool;
 pub mod quorum;
+mod revocations;
 mod serials;
 mod service;
 mod status;
@@ -84,6 +86,7 @@ pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
 pub use moves::{History, Moves, Stay};
 pub use node::Node;
+pub use revocations::Revocations;
 pub use status::*;
 pub use topology::{LinkSpec, Topology};
 pub use tuning::Tuning;

@@ -13,7 +13,7 @@ pub use self::machine::*;
 use crate::encoding;
 pub use crate::encoding::Unreadable;
 pub use crate::ids::StockId;
-use crate::{AppName, KeyId, LinkEnds, NodeId, Path, Priority};
+use crate::{AppName, KeyId, LinkEnds, NodeId, Path, Priority, RetryToken, Revoked};
 
 /// Nodes connect only if this is the same at both. Raise it when safety rests on a new field or kind,
 /// which an older node would skip in silence.
@@ -68,6 +68,16 @@ pub enum Packet {
     },
     Witness(WitnessMessage),
     Machine(MachineMessage),
+    Editions(EditionsMessage),
+}
+
+/// Between daemons, before one gives a final answer that rests on its directory. Only TLS protects it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EditionsMessage {
+    /// With the sender's time.
+    Which(u64),
+    /// Repeats that time, with the IDs of the editions that the sender holds.
+    These(u64, Vec<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -329,8 +339,7 @@ pub enum StockMessage {
     Bound(KeyId),
     /// These were collected, discarded or have expired.
     Finished(Vec<KeyId>),
-    /// Opens a session, in parts: the unfinished keys that the sender knows of. Later, it asks
-    /// again for `missing` keys whose restore could not be read.
+    /// Opens a session, in parts: the unfinished keys that the sender knows of.
     Ledger {
         held: Vec<KeyId>,
         /// Known of, but lost with a disk.
@@ -338,8 +347,8 @@ pub enum StockMessage {
         /// In the last part: any ID up to this one that was not listed is finished.
         complete_to: Option<KeyId>,
     },
-    /// Keys that the receiver had lost, whose bytes have been shipped again.
-    Restore(Binding),
+    /// Keys that the receiver had lost, whose bytes have been shipped again, and the tokens that they were read under.
+    Restore(Binding, Vec<RetryToken>),
     /// The source has no lease from its witnesses, and asks for spare serial numbers.
     Borrow,
     /// The first of those that it may use, or `None` if the destination has none to lend. Then the
@@ -359,12 +368,23 @@ pub enum StockMessage {
     Seek(KeyClaim, u32),
     /// Answers a `Seek`. A node that cannot say yet keeps silent.
     Sighted(KeyClaim, Sighting),
-    /// The slave has had this key from its new home.
+    /// The slave has read this key at its new home, under the claim's token if it has one.
     Taken(KeyClaim),
     /// Only earlier releases send this, to stop a timer that they had. It is ignored.
     SoughtElsewhere(Vec<KeyId>),
     /// Precedes a destination's `Ledger`: it takes a `Renumber` of keys from earlier sessions too.
     RenumbersStored,
+    /// The source's `key_lifetime_s`, as a session opens and when it changes.
+    Lifetime(u64),
+    /// Each key has been read under that token, so only a call with it can have the key again.
+    ReadUnder(Vec<(KeyId, RetryToken)>),
+    /// Precedes a `Ledger`, in parts: the keys up to this one date from store format 4, and these were the
+    /// names' revocation counts at the upgrade.
+    Upgraded(KeyId, Vec<(AppName, u32)>),
+    /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
+    Wanted(KeyId, bool),
+    /// Whether this slave's calls can be told that a key took one path.
+    SeesMarks(AppName, bool),
 }
 
 /// An ID as a slave has named it, with its tag.
@@ -373,6 +393,9 @@ pub struct KeyClaim {
     pub id: KeyId,
     pub master: AppName,
     pub slave: AppName,
+    pub revoked: Revoked,
+    pub retry: Option<RetryToken>,
+    pub refuse_single_path: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -484,6 +507,12 @@ impl Packet {
     pub(crate) fn machine_message(bytes: &[u8]) -> Option<Result<MachineMessage, Unreadable>> {
         const MACHINE: u8 = 6;
         bytes.strip_prefix(&[MACHINE]).map(encoding::decode)
+    }
+
+    /// Likewise.
+    pub fn editions_message(bytes: &[u8]) -> Option<Result<EditionsMessage, Unreadable>> {
+        const EDITIONS: u8 = 7;
+        bytes.strip_prefix(&[EDITIONS]).map(encoding::decode)
     }
 
     /// The packet's bytes, without any tag.

@@ -96,7 +96,7 @@ impl Wire {
                 StockMessage::Renumber(moves) => {
                     moves.iter().for_each(|&ids| report(self.stocks.renumber(stock, ids)))
                 }
-                StockMessage::Restore(binding) => {
+                StockMessage::Restore(binding, _) => {
                     binding.keys.iter().for_each(|cut| report(self.stocks.cut(stock, cut).map(drop)));
                 }
                 _ => {}

@@ -115,12 +115,14 @@ impl PairState {
                     refuse_single_path: false,
                     max_bits_per_s: None,
                     waited: 0,
+                    revoked: [0; 2],
                     retry: None,
                 };
                 *self.last_issue.insert(world.call(from, Request::Issue(request), Delivery::Whole))
             }
             Call::Collect(id) | Call::Retry(id) => {
-                let request = CollectRequest { master, slave, ids: vec![id], retry: None };
+                let request =
+                    CollectRequest { master, slave, ids: vec![id], retry: None, ..Default::default() };
                 world.call(to, Request::Collect(request), Delivery::Whole)
             }
         }

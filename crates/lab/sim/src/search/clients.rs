@@ -314,8 +314,13 @@ impl Clients {
         } else {
             let slave = if step == Step::Pry { "stranger".into() } else { request.slave.clone() };
             let retry = order.token.filter(|_| step == Step::Collect).map(|_| order.ids[0].0.into_bytes());
-            let collect =
-                CollectRequest { master: request.master.clone(), slave, ids: order.ids.clone(), retry };
+            let collect = CollectRequest {
+                master: request.master.clone(),
+                slave,
+                ids: order.ids.clone(),
+                retry,
+                ..Default::default()
+            };
             (node, Request::Collect(collect))
         };
         // As behind a load balancer, which may pick a machine that has been replaced.

@@ -242,7 +242,7 @@ impl Coverage {
                 self.add_if(!held.is_empty(), Reached::LedgerListedHeldKeys);
                 self.add_if(!missing.is_empty(), Reached::LedgerListedMissingKeys);
             }
-            Message::Stock(StockMessage::Restore(_)) => {
+            Message::Stock(StockMessage::Restore(..)) => {
                 self.add(Reached::KeyRestored);
                 self.last_restore = now;
             }

@@ -186,6 +186,7 @@ fn draw_pair(
         refuse_single_path,
         max_bits_per_s: None,
         waited: 0,
+        revoked: [0; 2],
         retry: None,
     };
     let mut other_request = request.clone();

@@ -137,6 +137,7 @@ impl World {
             id,
             topology: topology.clone(),
             moves: Arc::default(),
+            revocations: Default::default(),
             witnesses: candidates.witnesses(id),
             limits,
         };

@@ -167,7 +167,7 @@ fn a_slave_that_guesses_at_ids_is_held_back_and_its_other_pairs_are_not() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let others = net.ask(&Pair::new(1, A, B)).unwrap();
     let (ids, slave) = (vec![others.keys[0].0], pair.request.slave.clone());
-    let guess = CollectRequest { master: "accomplice".into(), slave, ids, retry: None };
+    let guess = CollectRequest { master: "accomplice".into(), slave, ids, retry: None, ..Default::default() };
     let started = net.now();
     let tries = (0..3000).map(|_| net.call(B, Request::Collect(guess.clone()), Delivery::Whole));
     let answered = tries.filter(|reply| matches!(reply, Some(Err(Denied::WrongPair)))).count() as u64;

@@ -308,7 +308,7 @@ fn only_the_slaves_own_signed_home_is_sent_its_key() {
     assert_eq!(net.collect(&Pair::new(0, A, R3), &waiting).unwrap_err(), Denied::NotFound);
 
     let mut messages = net.sent[start..].iter().flat_map(|sent| sent.packet.messages());
-    assert!(!messages.any(|message| matches!(message, Message::Stock(StockMessage::Restore(_)))));
+    assert!(!messages.any(|message| matches!(message, Message::Stock(StockMessage::Restore(..)))));
 }
 
 /// R1 saw no bind under A's last lease, so its spares are below the pair's last ID.

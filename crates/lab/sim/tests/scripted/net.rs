@@ -53,6 +53,7 @@ impl Pair {
             refuse_single_path: false,
             max_bits_per_s: None,
             waited: 0,
+            revoked: [0; 2],
             retry: None,
         };
         Self { number, node, request }
@@ -66,7 +67,7 @@ impl Pair {
     pub fn collection(&self, keys: &Served) -> Request {
         let IssueRequest { master, slave, retry, .. } = self.request.clone();
         let ids = keys.keys.iter().map(|(id, _)| *id).collect();
-        Request::Collect(CollectRequest { master, slave, ids, retry })
+        Request::Collect(CollectRequest { master, slave, ids, retry, ..Default::default() })
     }
 
     pub fn with(mut self, change: impl FnOnce(&mut IssueRequest)) -> Self {

@@ -140,7 +140,7 @@ fn size_bound(message: &Message) -> usize {
         Message::Stock(StockMessage::Ledger { held, missing, .. }) => PER_ITEM * (held.len() + missing.len()),
         Message::Stock(StockMessage::Finished(ids) | StockMessage::Collected(ids)) => PER_ITEM * ids.len(),
         Message::Stock(StockMessage::Renumber(moves)) => 2 * PER_ITEM * moves.len(),
-        Message::Stock(StockMessage::Bind(binding) | StockMessage::Restore(binding)) => {
+        Message::Stock(StockMessage::Bind(binding) | StockMessage::Restore(binding, _)) => {
             binding.keys.iter().map(|cut| PER_ITEM * (1 + cut.spans.len())).sum()
         }
         _ => 0,

@@ -17,6 +17,7 @@ fn end(id: u16) -> End {
         id: NodeId(id),
         topology: Default::default(),
         moves: Default::default(),
+        revocations: Default::default(),
         witnesses: vec![],
         limits: Default::default(),
     };

@@ -30,7 +30,7 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::Position => {}
+            Record::Position | Record::Terms(_) | Record::Debts | Record::BlindSlaves => {}
         }
         Some(())
     }

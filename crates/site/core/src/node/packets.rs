@@ -26,7 +26,7 @@ impl Node {
             }
             Ok(Packet::Booked { ticket, levels }) => stocks.on_booked(env, carrier, ticket, &levels),
             Ok(Packet::Witness(message)) => self.on_witness_message(from, message),
-            Ok(Packet::Machine(_)) | Err(Unreadable::UnknownKind) => {}
+            Ok(Packet::Machine(_) | Packet::Editions(_)) | Err(Unreadable::UnknownKind) => {}
             packet => {
                 let Some(link) = carrier.link(from) else { return };
                 match packet {

@@ -155,7 +155,7 @@ impl End {
             (Finished(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.finish(env, shared.id, id, Ending::Reported))
             }
-            (Restore(keys), _) => Restoring::on_restore(env, common, shared, keys),
+            (Restore(keys, _), _) => Restoring::on_restore(env, common, shared, keys),
             (Ledger { held, missing, complete_to }, source) => {
                 self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
@@ -165,6 +165,7 @@ impl End {
                     source.ready.discard_where(env, &mut common.ledger, is_lost);
                 }
             }
+            (Lifetime(_) | ReadUnder(_) | Upgraded(..) | Wanted(..) | SeesMarks(..), _) => {}
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),

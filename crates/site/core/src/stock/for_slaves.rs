@@ -30,7 +30,14 @@ impl Stocks {
     /// If the answer depends on another node, this asks it.
     pub fn find(&mut self, env: &mut Env, request: &CollectRequest, asked_at: Micros, id: KeyId) -> Finding {
         let Some(inbound) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
-        let claim = KeyClaim { id, master: request.master.clone(), slave: request.slave.clone() };
+        let claim = KeyClaim {
+            id,
+            master: request.master.clone(),
+            slave: request.slave.clone(),
+            revoked: [0; 2],
+            retry: None,
+            refuse_single_path: false,
+        };
         if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
         }

@@ -104,7 +104,7 @@ impl Restoring {
                     let single_path = stored.single_path || took_one_path;
                     let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
                     if let Some(binding) = shared.binding(vec![cut], tag_key) {
-                        shared.send(StockMessage::Restore(binding));
+                        shared.send(StockMessage::Restore(binding, Vec::new()));
                     }
                 }
                 None => shared.channel.send(Message::Pool(PoolMessage::Discard(spans))),

@@ -154,6 +154,7 @@ impl Loaded {
                 id,
                 topology,
                 moves: directory.moves.clone(),
+                revocations: Arc::default(),
                 witnesses,
                 limits: settings.limits,
             },
@@ -197,6 +198,8 @@ impl Loaded {
             self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
             self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
         }
+        let counts = self.revoked.applications.iter().map(|(name, times)| (name.into(), *times));
+        self.core.revocations = Arc::new(keybraid_core::Revocations(counts.collect()));
         self.revision.edition = editions.in_force.as_ref().map_or(0, Edition::number);
         self.revision.editions = editions.ids();
         Ok(Self { editions, ..self })

@@ -86,7 +86,13 @@ mod tests {
     use super::*;
 
     fn collect(calls: &mut Calls, now: Micros) -> (Option<Input>, oneshot::Receiver<Answer>) {
-        let request = CollectRequest { master: "a".into(), slave: "b".into(), ids: vec![], retry: None };
+        let request = CollectRequest {
+            master: "a".into(),
+            slave: "b".into(),
+            ids: vec![],
+            retry: None,
+            ..Default::default()
+        };
         let (caller, answer) = oneshot::channel();
         (calls.start(now, KeyRequest::Collect(request), caller, 1), answer)
     }

@@ -155,6 +155,7 @@ impl KeyService {
                 retry,
                 max_bits_per_s: config.directory.max_bits_per_s(own),
                 waited: 0,
+                revoked: [0; 2],
             }),
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
             Ask::Collect(ids)
@@ -162,9 +163,13 @@ impl KeyService {
             {
                 return Err(Denied::WrongPair.into());
             }
-            Ask::Collect(ids) => {
-                KeyRequest::Collect(CollectRequest { master: peer, slave: caller, ids, retry })
-            }
+            Ask::Collect(ids) => KeyRequest::Collect(CollectRequest {
+                master: peer,
+                slave: caller,
+                ids,
+                retry,
+                ..Default::default()
+            }),
         };
         let has_partner = config.has_standby(own.node);
         if backlog != Default::default() && (is_slave || has_partner) {

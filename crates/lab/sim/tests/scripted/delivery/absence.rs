@@ -26,7 +26,8 @@ fn old_packets_that_are_read_after_a_pause_are_no_word_from_the_source() {
     net.end(copy);
 
     let (master, slave) = (pair.request.master.clone(), pair.request.slave.clone());
-    let collect = CollectRequest { master, slave, ids: vec![keys.keys[0].0], retry: None };
+    let collect =
+        CollectRequest { master, slave, ids: vec![keys.keys[0].0], retry: None, ..Default::default() };
     let call = net.world().call(B, Request::Collect(collect), Delivery::Whole);
     net.wait(SECOND);
     net.end(paused);

@@ -19,6 +19,7 @@ fn a_stored_reply_answers_its_retry_and_is_then_erased() {
         id: NodeId(5),
         topology: Arc::default(),
         moves: Arc::default(),
+        revocations: Default::default(),
         witnesses: vec![],
         limits: Limits::default(),
     };
@@ -37,7 +38,10 @@ fn a_stored_reply_answers_its_retry_and_is_then_erased() {
             let (master, slave, retry) = ("master-0".into(), "slave-0".into(), Some([token; 16]));
             node.handle(
                 now,
-                Input::Collect(RequestId(tenth), CollectRequest { master, slave, ids: vec![id], retry }),
+                Input::Collect(
+                    RequestId(tenth),
+                    CollectRequest { master, slave, ids: vec![id], retry, ..Default::default() },
+                ),
             );
         }
         node.poll(now, &mut outputs);

@@ -218,8 +218,8 @@ fn evidence_counts_although_a_second_reply_is_on_its_way() {
     use keybraid_core::*;
     use rand::SeedableRng;
 
-    let (topology, moves, limits) = Default::default();
-    let config = Config { id: A, topology, moves, witnesses: vec![], limits };
+    let (topology, moves, revocations, limits) = Default::default();
+    let config = Config { id: A, topology, moves, revocations, witnesses: vec![], limits };
     let (rng, mut now) = (Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0)), Now { micros: 0, unix_ms: 0 });
     let mut node = Node::new(config, Vec::<(_, keybraid_core::Secret)>::new(), rng, now).unwrap();
     let mut give = |input| {
@@ -240,8 +240,13 @@ fn evidence_counts_although_a_second_reply_is_on_its_way() {
     };
     let request = Pair::new(0, A, A).request;
     let ids = vec![give(Input::Issue(RequestId(0), request.clone())).unwrap().unwrap().keys[0].0];
-    let collect =
-        CollectRequest { master: request.master, slave: request.slave, ids: ids.clone(), retry: None };
+    let collect = CollectRequest {
+        master: request.master,
+        slave: request.slave,
+        ids: ids.clone(),
+        retry: None,
+        ..Default::default()
+    };
     for (number, progress) in [(1, Progress::Written), (2, Progress::Read)] {
         assert!(give(Input::Collect(RequestId(number), collect.clone())).unwrap().is_ok());
         give(Input::Replied { ids: ids.clone(), progress });

@@ -150,10 +150,10 @@ mod tests {
     type Disk = BTreeMap<RecordKey, Secret>;
 
     fn env() -> Env {
-        let (topology, moves, witnesses, limits) = Default::default();
+        let (topology, moves, revocations, witnesses, limits) = Default::default();
         let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(1));
         Env::new(
-            Config { id: NodeId(0), topology, moves, witnesses, limits },
+            Config { id: NodeId(0), topology, moves, revocations, witnesses, limits },
             rng,
             Now { micros: 0, unix_ms: 0 },
         )
