@@ -130,7 +130,9 @@ impl Change {
                 each("Revoked the key of", vec![deployment.revoke_certificate(&file)?])
             }
             Self::AddCa(authority) => {
-                deployment.change_authority(&authority.issuer()).map(|()| Vec::new())?
+                let note = "The last CA's key is kept as authority.key.old1, or the next free number. Delete it once \
+                            no certificate of that CA's is trusted.";
+                Vec::from_iter(deployment.change_authority(&authority.issuer())?.then(|| note.into()))
             }
             Self::TrustCa { file, roles, .. } => {
                 let named = deployment.trust_authority(&file, &roles)?;

@@ -1,3 +1,4 @@
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -61,7 +62,9 @@ fn for_node(config: &Path, kind: KeyKind) -> Result<String> {
     let cert = beside(&settings.cert);
     if Credentials::load(&cert, &next).is_ok() {
         ensure!(cert != key, "{} holds both certificate and key; give each a file first", key.display());
-        std::fs::rename(&next, &key).with_context(|| key.display().to_string())?;
+        let renamed =
+            std::fs::rename(&next, &key).and_then(|()| File::open(key.with_file_name(""))?.sync_all());
+        renamed.with_context(|| key.display().to_string())?;
     }
     request(&next, kind, Role::Node, &settings.name, &hosts)
 }

@@ -9,6 +9,7 @@ mod atomic;
 mod audit;
 mod bundles;
 mod certificates;
+mod checked_first;
 mod clients;
 mod command_line;
 mod daemon;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use keybraid_node::config::{ASIDE_FILE, EDITION_FILE, SharedFile};
 use zeroize::Zeroizing;
 
-use crate::files::{self, Durability};
+use crate::files;
 use crate::layout::PAIRS;
 use crate::transaction::{self, LOCK, Transaction};
 use crate::{Deployment, IdentityFiles, Layout};
@@ -53,7 +53,7 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
             .append_path_with_name(path, path.strip_prefix(root)?)
             .with_context(|| format!("cannot read {}", path.display()))?;
     }
-    files::replace(&std::path::absolute(to)?, archive.into_inner()?, Durability::Synced)?;
+    files::replace(&std::path::absolute(to)?, archive.into_inner()?)?;
     Ok(paths.len())
 }
 
@@ -146,7 +146,7 @@ fn unpack(backup: File, root: &Path) -> Result<()> {
             let mut contents = Zeroizing::new(Vec::new());
             member.read_to_end(&mut contents)?;
             ensure!(contents.len() as u64 == member.size(), "it ends in the middle of {name:?}");
-            files::replace(&root.join(name), &contents, Durability::Synced)?;
+            files::replace(&root.join(name), &contents)?;
         }
     }
     Ok(())

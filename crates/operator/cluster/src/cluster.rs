@@ -52,8 +52,10 @@ impl Cluster {
         let layout = Layout::new(dir)?;
         let running = files::lock_file(&layout.root().join("up.lock"))?;
         ensure!(running.try_lock().is_ok(), "a cluster is already up in {}", dir.display());
-        // Scripts wait for this file to appear, so one from an earlier run would mislead them.
-        let _ = std::fs::remove_file(layout.cluster_file());
+        if layout.is_provisioned() {
+            // Scripts wait for this file to appear, so one from an earlier run would mislead them.
+            let _ = std::fs::remove_file(layout.cluster_file());
+        }
 
         let mut deployment = match layout.is_provisioned() {
             true => Deployment::open(dir)?,

@@ -8,7 +8,7 @@ use keybraid_node::config::Application;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
-use crate::files::{self, Durability};
+use crate::files;
 
 /// Every path is absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ impl ClusterFile {
     }
 
     pub(crate) fn write(&self, layout: &Layout) -> Result<()> {
-        files::replace(&layout.cluster_file(), self.to_text()?, Durability::Cached)
+        files::replace(&layout.cluster_file(), self.to_text()?)
     }
 
     pub(crate) fn to_text(&self) -> Result<String> {

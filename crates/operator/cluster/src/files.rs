@@ -10,13 +10,6 @@ use pem::{EncodeConfig, LineEnding};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Durability {
-    Synced,
-    /// For files that come by the thousand and can be made again.
-    Cached,
-}
-
 pub(crate) fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
@@ -50,22 +43,24 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse(path, |text| Ok(serde_json::from_str(text)?))
 }
 
+/// Once it returns, a power cut cannot take the folder away.
 pub(crate) fn create_folder(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let new = Vec::from_iter(path.ancestors().take_while(|folder| !folder.exists()));
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(|()| {
+        new.iter().filter_map(|folder| folder.parent()).try_for_each(|above| File::open(above)?.sync_all())
+    });
     created.with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// A reader sees the old contents or the new, never a part.
-pub(crate) fn replace(path: &Path, contents: impl AsRef<[u8]>, durability: Durability) -> Result<()> {
+/// A reader sees the old contents or the new, never a part, even after a power cut.
+pub(crate) fn replace(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let folder = folder_of(path)?;
     let write = || -> std::io::Result<()> {
         let mut file = NamedTempFile::new_in(folder)?;
         file.write_all(contents.as_ref())?;
-        if durability == Durability::Synced {
-            file.as_file().sync_all()?;
-        }
+        file.as_file().sync_all()?;
         file.persist(path)?;
-        if durability == Durability::Synced { File::open(folder)?.sync_all() } else { Ok(()) }
+        File::open(folder)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -79,5 +74,9 @@ fn folder_of(path: &Path) -> Result<&Path> {
 /// Opens a file whose only use is to be locked.
 pub(crate) fn lock_file(path: &Path) -> Result<File> {
     folder_of(path)?;
-    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+    File::options()
+        .append(true)
+        .create(true)
+        .open(path)
+        .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -28,7 +28,7 @@ mod transaction;
 
 pub use cluster::Cluster;
 pub use cluster_file::{AppEntry, ClusterFile, NodeEntry, SimulatorEntry};
-pub use deployment::{Deployment, Issuer, OpenStay, Options, Renewal, Standing};
+pub use deployment::{Deployment, Issuer, OpenStay, Options, Renewal, Staged, Standing};
 pub use differences::Difference;
 pub use drift::drift;
 pub use inventory::Placement;

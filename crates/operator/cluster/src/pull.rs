@@ -12,7 +12,7 @@ use keybraid_node::config::{
 use keybraid_tls::Pem;
 
 use crate::deployment::Records;
-use crate::files::{self, Durability};
+use crate::files;
 use crate::transaction::Transaction;
 use crate::{Deployment, Layout, Operator, Survey};
 
@@ -153,7 +153,7 @@ fn adopt(
         // A key may share the certificate's file.
         let is_more = |old: &str| files::has_private_key(old) || files::only_certificates(old).is_err();
         if change.read(&path).is_some_and(|old| is_more(&old)) {
-            superseded.extend(set_aside(&path, change));
+            superseded.extend(change.set_aside(&path));
         }
         change.update(path, &cert);
     }
@@ -164,13 +164,5 @@ fn adopt(
 fn set_key_aside(path: &Path, cert: &str, change: &mut Transaction) -> Option<PathBuf> {
     let pem = Pem { cert: cert.into(), key: change.read(path)? };
     pem.credentials().err()?;
-    set_aside(path, change)
-}
-
-fn set_aside(path: &Path, change: &mut Transaction) -> Option<PathBuf> {
-    let mut names = (1..).map(|n| path.with_added_extension(format!("old{n}")));
-    let aside = names.find(|aside| !change.will_exist(aside))?;
-    change.write(aside.clone(), change.read(path)?, Durability::Synced);
-    change.remove(path.into());
-    Some(aside)
+    change.set_aside(path)
 }

@@ -25,6 +25,8 @@ pub struct Survey {
     pub(crate) holders: BTreeMap<String, Vec<MachineId>>,
     /// The fingerprint of the certificate of each machine that answered.
     pub(crate) certificates: BTreeMap<MachineId, String>,
+    /// The digest of the settings of each.
+    pub(crate) settings: BTreeMap<MachineId, String>,
     /// Why each node that did not answer did not.
     pub silent: Vec<anyhow::Error>,
 }
@@ -47,6 +49,7 @@ impl Operator {
         for (machine, report) in reports {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
             survey.certificates.insert(machine, report.revision.certificate);
+            survey.settings.insert(machine, report.revision.settings);
             let ids = report.revision.editions;
             if let Some(in_force) = ids.first().filter(|_| report.revision.edition > 0) {
                 survey.holders.entry(in_force.clone()).or_default().push(machine);

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
 use keybraid_core::MachineId;
 use keybraid_etsi::{Request, StatusCode};
@@ -19,6 +21,8 @@ use crate::{Layout, Operator, files};
 /// Bounds the memory that copies of a large application directory take.
 const NODES_AT_ONCE: usize = 16;
 const UPDATE_LIMIT: Duration = Duration::from_secs(30);
+/// So that a new link is there when its nodes ask for key. No change waits longer for a simulator.
+const SIMULATORS_LEAD: Duration = Duration::from_millis(100);
 
 /// What every node is to have.
 struct Shared {
@@ -55,14 +59,14 @@ impl Operator {
     pub async fn sync(&self, except: &[String]) -> Result<Vec<Result<()>>> {
         let shared = Shared::read(&self.layout)?;
         let (_, ca) = &shared.files[&SharedFile::Ca];
-        // Simulators first, so that a new link is there when its nodes ask for key.
         let simulators = stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca));
-        let mut outcomes: Vec<_> = simulators.buffered(NODES_AT_ONCE).collect().await;
+        let mut simulators = pin!(maybe_done(simulators.buffered(NODES_AT_ONCE).collect::<Vec<_>>()));
+        let _ = tokio::time::timeout(SIMULATORS_LEAD, &mut simulators).await;
 
         let machines =
             self.map.machines().filter(|machine| !except.contains(&self.map.machine_name(*machine)));
-        outcomes.extend(self.update_machines(machines, &shared).await);
-        Ok(outcomes)
+        let (outcomes, ()) = tokio::join!(self.update_machines(machines, &shared), &mut simulators);
+        Ok(simulators.take_output().into_iter().flatten().chain(outcomes).collect())
     }
 
     /// The same for these machines alone.

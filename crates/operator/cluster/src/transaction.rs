@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::files::{self, Durability};
+use crate::files;
 
 pub(crate) const LOCK: &str = "edit.lock";
 /// Whatever is in it can be thrown away.
@@ -34,7 +34,7 @@ pub(crate) struct Transaction {
 }
 
 enum Step {
-    Write(Zeroizing<String>, Durability),
+    Write(Zeroizing<String>),
     Link(PathBuf),
     Remove,
 }
@@ -48,14 +48,14 @@ struct Planned {
 }
 
 impl Transaction {
-    pub fn write(&mut self, path: PathBuf, text: impl Into<Zeroizing<String>>, durability: Durability) {
-        self.steps.insert(path, Step::Write(text.into(), durability));
+    pub fn write(&mut self, path: PathBuf, text: impl Into<Zeroizing<String>>) {
+        self.steps.insert(path, Step::Write(text.into()));
     }
 
     /// Leaves a file alone that already holds the text, and with it the links to that file.
     pub fn update(&mut self, path: PathBuf, text: &str) {
         if self.read(&path).is_none_or(|old| *old != text) {
-            self.write(path, text.to_owned(), Durability::Synced);
+            self.write(path, text.to_owned());
         }
     }
 
@@ -74,7 +74,7 @@ impl Transaction {
     /// What a file will hold, if it will be there.
     pub fn read(&self, path: &Path) -> Option<Zeroizing<String>> {
         match self.steps.get(path) {
-            Some(Step::Write(text, _)) => Some(text.clone()),
+            Some(Step::Write(text)) => Some(text.clone()),
             Some(Step::Link(original)) => self.read(original),
             Some(Step::Remove) => None,
             None => fs::read_to_string(path).ok().map(Into::into),
@@ -83,6 +83,25 @@ impl Transaction {
 
     pub fn will_exist(&self, path: &Path) -> bool {
         self.steps.get(path).map_or_else(|| path.exists(), |step| !matches!(step, Step::Remove))
+    }
+
+    /// The files that it would delete, or give other contents.
+    pub fn destroys(&self) -> impl Iterator<Item = &PathBuf> {
+        self.steps.keys().filter(|path| {
+            let is_kept = |new: Zeroizing<String>| {
+                fs::read(path).is_ok_and(|old| *Zeroizing::new(old) == new.as_bytes())
+            };
+            path.symlink_metadata().is_ok() && !self.read(path).is_some_and(is_kept)
+        })
+    }
+
+    /// Keeps a file under a name that ends in `.old1` or the like, which it returns.
+    pub fn set_aside(&mut self, path: &Path) -> Option<PathBuf> {
+        let mut names = (1..).map(|n| path.with_added_extension(format!("old{n}")));
+        let aside = names.find(|aside| !self.will_exist(aside))?;
+        self.write(aside.clone(), self.read(path)?);
+        self.remove(path.into());
+        Some(aside)
     }
 
     /// The caller holds the directory's lock.
@@ -101,8 +120,8 @@ impl Transaction {
         let places: BTreeMap<&Path, PathBuf> =
             self.steps.keys().zip(0..).map(|(path, n)| (&**path, scratch.join(format!("{n}")))).collect();
         self.steps.par_iter().try_for_each(|(path, step)| {
-            let Step::Write(text, durability) = step else { return Ok(()) };
-            let written = write_new(&places[&**path], text, *durability);
+            let Step::Write(text) = step else { return Ok(()) };
+            let written = write_new(&places[&**path], text);
             written.with_context(|| format!("cannot write {}", path.display()))
         })?;
         let mut plan = Vec::new();
@@ -119,7 +138,7 @@ impl Transaction {
             }
             plan.push(Planned { path: path.strip_prefix(root)?.into(), remove });
         }
-        write_new(&scratch.join(PLAN), &serde_json::to_string(&plan)?, Durability::Synced)
+        write_new(&scratch.join(PLAN), &serde_json::to_string(&plan)?)
             .with_context(|| format!("cannot write in {}", scratch.display()))?;
         for folder in folders(root, &plan) {
             let access = rustix::fs::access(&folder, rustix::fs::Access::WRITE_OK);
@@ -180,10 +199,10 @@ fn folders(root: &Path, plan: &[Planned]) -> BTreeSet<PathBuf> {
     above.into_iter().map(|folder| root.join(folder)).filter(|folder| folder.is_dir()).collect()
 }
 
-fn write_new(path: &Path, text: &str, durability: Durability) -> io::Result<()> {
+fn write_new(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
-    if durability == Durability::Synced { file.sync_all() } else { Ok(()) }
+    file.sync_all()
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

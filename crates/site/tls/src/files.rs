@@ -91,14 +91,14 @@ fn id_of(key: &dyn SigningKey) -> Result<String, Error> {
     Ok(sha256_hex(&key.public_key().ok_or(()).map_err(formats::unusable_key)?))
 }
 
-/// Writes a file atomically, so that only its owner can read it.
+/// Writes a file atomically and durably, so that only its owner can read it.
 pub fn replace_file(path: &Path, text: &str) -> Result<(), Error> {
     let replace = || -> std::io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        Ok(())
+        std::fs::File::open(path.with_file_name("."))?.sync_all()
     };
     replace().map_err(|cause| Error::file(path, cause))
 }

@@ -1,6 +1,7 @@
 //! Enrolling and revoking applications, and who may pair with whom.
 
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use keybraid_core::NodeId;
@@ -10,6 +11,7 @@ use keybraid_node::config::Application;
 use super::Deployment;
 use super::apply::{cap_of, peers_of};
 use super::moves::relocate;
+use crate::IdentityFiles;
 
 impl Deployment {
     /// A revoked name may be enrolled again, at any node. Its earlier certificates stay dead.
@@ -47,7 +49,15 @@ impl Deployment {
         }
         let entry = with_terms(Application { node, ..Default::default() }, app);
         match self.applications.get_mut(place) {
-            None => self.applications.push(entry),
+            None => {
+                let IdentityFiles { cert, key } = self.layout.application(&name);
+                // Without the CA's key, nothing is written there yet.
+                let is_in_the_way =
+                    |path: &PathBuf| self.authority.is_some() && self.edition().is_some() && path.exists();
+                let strays = Vec::from_iter([cert, key].into_iter().filter(is_in_the_way));
+                self.unsaved.strays.extend(strays);
+                self.applications.push(entry);
+            }
             Some(old) => {
                 ensure!(old.revoked, "{:?} is already enrolled, at {:?}", old.name, old.node);
                 // Its pairs' IDs must go on rising, but the keys of its old homes are not the newcomer's.

@@ -9,7 +9,7 @@ use keybraid_model::{Device, Link, Network};
 use keybraid_node::config::sha256_hex;
 
 use super::Deployment;
-use crate::files::{self, Durability};
+use crate::files;
 use crate::{Difference, Placement};
 
 impl Deployment {
@@ -38,7 +38,7 @@ impl Deployment {
     /// So that `status` can tell when the network has drifted from the file.
     pub fn remember_applied(&self, file: &Path) -> Result<()> {
         let path = serde_json::to_string(&std::path::absolute(file)?)?;
-        files::replace(&self.layout.applied_from(), path, Durability::Cached)
+        files::replace(&self.layout.applied_from(), path)
     }
 
     /// Returns the number of each of the file's nodes. `unseen` gets the changes that the map does not show.

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_node::config::NodeSettings;
-use keybraid_tls::{Authority, Certificate, Role, Roles, Trust, read_pem};
+use keybraid_tls::{Authority, Certificate, Pem, Role, Roles, Trust, key_id, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
 use crate::IdentityFiles;
-use crate::files::{self, Durability};
+use crate::files;
 use crate::inventory::Inventory;
 
 /// Who is to issue a network's certificates.
@@ -43,16 +43,28 @@ impl Issuer {
 }
 
 impl Deployment {
-    /// Trusts a further CA, which issues all certificates from now on.
-    pub fn change_authority(&mut self, issuer: &Issuer) -> Result<()> {
+    /// Trusts a further CA, which issues all certificates from now on. Returns whether it sets the last one's key aside.
+    pub fn change_authority(&mut self, issuer: &Issuer) -> Result<bool> {
         let (authority, trust) = issuer.load(&self.map.name)?;
+        let (key, chain) = (self.layout.authority().key, chain_of(&trust));
+        let has_same_key =
+            |ours: &&Authority| key_id(&ours.pem().key).is_ok_and(|id| id == trust.authorities()[0].key_id);
+        // Ours may be the only copy of a CA's key, so it stays: in use if it is still the CA's.
+        let kept = self
+            .authority
+            .as_ref()
+            .filter(has_same_key)
+            .map(|ours| Pem { cert: chain, key: ours.pem().key.clone() });
+        let set_aside = kept.is_none() && key.exists();
+        self.unsaved.strays.extend(set_aside.then_some(key));
+        let authority = authority.map(Ok).or(kept.map(Authority::from_pem)).transpose()?;
         self.limit_earlier_cas()?;
         // A CA that has been renewed with its own key still vouches for all that it issued.
         self.inventory.renewal_due |= self.first_shut_out(self.holders(), &trust)?.is_some()
             || !self.issuer_certificates()?.iter().any(|old| old.key_id == trust.authorities()[0].key_id);
         self.add_trust(&trust)?;
         self.stage_issuer(authority, &trust);
-        Ok(())
+        Ok(set_aside)
     }
 
     /// Trusts a CA whose key we do not have, for applications and for these further roles. If none is
@@ -190,22 +202,23 @@ impl Deployment {
     }
 
     pub(super) fn stage_trust(&mut self, trust: &Trust) {
-        self.unsaved.files.push((self.layout.ca(), trust.to_pem().into(), Durability::Synced));
+        self.unsaved.files.push((self.layout.ca(), trust.to_pem().into()));
         self.unsaved.trust = Some(trust.clone());
     }
 
     pub(super) fn stage_issuer(&mut self, authority: Option<Authority>, trust: &Trust) {
         let IdentityFiles { cert, key } = self.layout.authority();
-        let chain: String = trust.certificates().map(Certificate::to_pem).collect();
-        self.unsaved.files.push((cert, chain.into(), Durability::Synced));
+        self.unsaved.files.push((cert, chain_of(trust).into()));
         match &authority {
-            Some(authority) => {
-                self.unsaved.files.push((key, authority.pem().key.clone(), Durability::Synced))
-            }
+            Some(authority) => self.unsaved.files.push((key, authority.pem().key.clone())),
             None => self.unsaved.removals.push(key),
         }
         self.authority = authority.map(|authority| authority.valid_for_days(self.inventory.valid_days));
     }
+}
+
+fn chain_of(trust: &Trust) -> String {
+    trust.certificates().map(Certificate::to_pem).collect()
 }
 
 /// Fails if one of them could certify nobody in one of these roles.

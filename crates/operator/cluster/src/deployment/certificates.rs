@@ -9,7 +9,6 @@ use rayon::prelude::*;
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::files::Durability;
 use crate::layout::PAIRS;
 use crate::load_kit;
 
@@ -201,12 +200,7 @@ impl Deployment {
         }
         for (holder, pem) in holders.iter().zip(self.issue(holders)?) {
             let files = self.files_of(holder);
-            // Applications come by the thousand, and can be renewed again.
-            let is_many = matches!(holder, Holder::Application(_));
-            let durability = if is_many { Durability::Cached } else { Durability::Synced };
-            self.unsaved
-                .files
-                .extend([(files.key, pem.key, durability), (files.cert, pem.cert.into(), durability)]);
+            self.unsaved.files.extend([(files.key, pem.key), (files.cert, pem.cert.into())]);
         }
         Ok(())
     }
@@ -217,7 +211,7 @@ impl Deployment {
         let lines = places.iter().zip(self.issue(&holders)?);
         let lines = lines.map(|(place, pem)| load_kit::pair_line(&self.applications[*place].name, pem));
         let text: String = lines.collect::<Result<_>>()?;
-        self.unsaved.files.push((self.layout.load_kit().join(PAIRS), text.into(), Durability::Cached));
+        self.unsaved.files.push((self.layout.load_kit().join(PAIRS), text.into()));
         Ok(())
     }
 

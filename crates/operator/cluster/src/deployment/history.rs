@@ -1,16 +1,13 @@
-//! Keeps an edit from losing what earlier editions hold, and merges editions that raced.
+//! What the last edition holds, and merging editions that raced.
 
-use std::collections::HashSet;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use keybraid_core::NodeId;
 use keybraid_node::config::{
     Application, Edition, MapNode, NetworkMap, Revocations, SharedFile, parse_directory,
 };
 
-use super::Deployment;
+use super::{Deployment, Records};
 use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
-use crate::layout::PAIRS;
 
 impl Deployment {
     /// The last edition that this directory signed or took from the nodes.
@@ -27,39 +24,14 @@ impl Deployment {
         parse_directory(&text).map(|line| Ok(line?.1)).collect()
     }
 
-    /// The files may be edited by hand, but a slip must not lock anyone out or let anyone back in.
-    pub(super) fn check_nothing_is_lost(&self, directory_text: &str) -> Result<()> {
-        let path = self.layout.applications();
-        let Some(edition) = self.edition() else {
-            let has_identities = std::fs::read_dir(self.layout.applications_folder())
-                .is_ok_and(|mut files| files.next().is_some())
-                || self.layout.load_kit().join(PAIRS).metadata().is_ok_and(|pairs| pairs.len() > 0);
-            let is_emptied = self.applications.is_empty() && has_identities;
-            ensure!(!is_emptied, "{} is empty, but applications were enrolled; copy it back", path.display());
-            return Ok(());
-        };
-        let signed = self.layout.edition_folder();
-        let remedy =
-            || format!("a file was edited by hand; the last signed copies are in {}", signed.display());
-        if !edition.has(SharedFile::Directory, directory_text) {
-            let listed: HashSet<&str> = self.applications.iter().map(|app| app.name.as_str()).collect();
-            ensure!(
-                self.last_saved(SharedFile::Directory).is_some(),
-                "{} and its signed copy have both changed; copy it from a node or a backup",
-                path.display()
-            );
-            let mut lost = self.last_saved_applications()?;
-            lost.retain(|app| !listed.contains(app.name.as_str()));
-            if let Some(first) = lost.first() {
-                let (path, count) = (path.display(), lost.len());
-                let cause = anyhow::anyhow!("{path} has lost {count} applications, such as {:?}", first.name);
-                return Err(cause.context(remedy()));
-            }
-        }
-        edition
-            .revocations
-            .check_kept_by(&Revocations::of(&self.map, &self.applications))
-            .with_context(remedy)
+    /// Empty for a network that is being made.
+    pub(super) fn last_saved_map(&self) -> Result<NetworkMap> {
+        let text = self.last_saved(SharedFile::Map).filter(|_| self.layout.is_provisioned());
+        text.map_or(Ok(NetworkMap::default()), |text| NetworkMap::parse(&text))
+    }
+
+    pub(super) fn last_saved_records(&self) -> Result<Option<Records>> {
+        Ok(self.last_saved(SharedFile::Records).map(|text| serde_json::from_str(&text)).transpose()?)
     }
 
     /// Revokes all that the editions set aside did, unless their signer is revoked.

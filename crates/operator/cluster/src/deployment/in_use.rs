@@ -10,13 +10,13 @@ use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::files::Durability;
 use crate::{Operator, Survey};
 
 impl Deployment {
     /// Takes in each certificate that was renewed on its node, so that no later change puts the older
     /// one back, and `replace` revokes it. Returns a line for each.
     pub async fn take_renewals(&mut self, survey: &Survey) -> Result<Vec<String>> {
+        self.running.clone_from(&survey.settings);
         let (mut lines, mut opened) = (Vec::new(), None);
         for (&machine, fingerprint) in &survey.certificates {
             let holder = Holder::Node(machine);
@@ -41,7 +41,7 @@ impl Deployment {
                 if read_pem(&files.key).and_then(|key| key_id(&key)).is_ok_and(|id| id != shown.key_id) {
                     self.unsaved.removals.push(files.key);
                 }
-                self.unsaved.files.push((files.cert, shown.to_pem().into(), Durability::Synced));
+                self.unsaved.files.push((files.cert, shown.to_pem().into()));
                 lines.push(format!("Kept the certificate that {shown} was given on its own machine."));
                 self.unsaved.renewed_in_place.insert(machine, shown);
             }

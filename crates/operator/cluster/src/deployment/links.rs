@@ -10,7 +10,6 @@ use keybraid_node::config::{DeviceSettings, MapLink};
 
 use super::Deployment;
 use crate::IdentityFiles;
-use crate::files::Durability;
 use crate::layout::{CA, stem};
 
 impl Deployment {
@@ -89,11 +88,7 @@ impl Deployment {
         let (ca, IdentityFiles { cert, key }) = (folder.join(CA), IdentityFiles::new(&folder, "client"));
         let bundle = self.layout.node(self.name(link.ends[end]));
         for (from, to) in [(&device.ca, &ca), (&near.cert, &cert), (&near.key, &key)] {
-            self.unsaved.files.push((
-                bundle.folder.join(to),
-                keybraid_tls::read_pem(from)?,
-                Durability::Synced,
-            ));
+            self.unsaved.files.push((bundle.folder.join(to), keybraid_tls::read_pem(from)?));
         }
         Ok(DeviceSettings {
             peer,

@@ -8,6 +8,7 @@ mod apply;
 mod authorities;
 mod certificates;
 mod export;
+mod hand_edits;
 mod history;
 mod holder;
 mod in_use;
@@ -15,6 +16,7 @@ mod links;
 mod moves;
 mod nodes;
 mod records;
+mod rehearsal;
 mod requests;
 mod save;
 mod simulators;
@@ -42,6 +44,7 @@ pub use certificates::{Renewal, Standing};
 use holder::Holder;
 pub use moves::OpenStay;
 pub(crate) use records::Records;
+pub use save::Staged;
 
 /// How to set up a network, beyond what its file says.
 #[derive(Clone, Debug)]
@@ -109,6 +112,8 @@ pub struct Deployment {
     /// `None` if the directory does not have the CA's key.
     authority: Option<Authority>,
     unsaved: Unsaved,
+    /// By machine, the digest of the settings that it is known to be running with.
+    running: BTreeMap<MachineId, String>,
     _lock: File,
 }
 
@@ -116,10 +121,12 @@ pub struct Deployment {
 struct Unsaved {
     settings: BTreeMap<MachineId, NodeSettings>,
     simulators: BTreeMap<String, keybraid_links::Config>,
-    /// Certificates and keys. Only applications' are not worth a sync each.
-    files: Vec<(PathBuf, Zeroizing<String>, files::Durability)>,
+    /// Certificates and keys.
+    files: Vec<(PathBuf, Zeroizing<String>)>,
     /// Files to delete, if they are there.
     removals: Vec<PathBuf>,
+    /// Files that are in the way of new ones, and may be somebody's only copy.
+    strays: Vec<PathBuf>,
     /// Bundles whose data and storage key belong to a machine that is gone.
     shut_out: Vec<crate::Bundle>,
     trust: Option<Trust>,
@@ -174,8 +181,9 @@ impl Deployment {
         let apps =
             network.node_ids().flat_map(|id| network.node(id).apps.iter().map(move |app| (id, app.clone())));
         new.enrol_all(apps.collect(), options.pair_apps)?;
-        new.save()?;
-        Ok(new)
+        let staged = new.stage()?;
+        new.check_nothing_is_in_the_way(&staged)?;
+        new.commit(staged).map(|()| new)
     }
 
     /// Waits for any other edit to finish.
@@ -212,7 +220,7 @@ impl Deployment {
         if let Ok(Some(own)) = deployment.certificate_of(&Holder::Operator) {
             deployment.inventory.operators.insert(own.key_id.clone(), own.to_pem());
         }
-        deployment.check_nothing_is_lost(&directory).map(|()| deployment)
+        deployment.take_hand_edits(&directory).map(|()| deployment)
     }
 
     fn assemble(
@@ -240,6 +248,7 @@ impl Deployment {
             editions: Editions::default(),
             claims: Vec::new(),
             unsaved: Unsaved::default(),
+            running: BTreeMap::new(),
             _lock: lock,
         })
     }
@@ -289,6 +298,12 @@ impl Deployment {
     /// A node's settings, to be written at the next save. Any standby's then follow them.
     fn settings(&mut self, node: NodeId) -> Result<&mut NodeSettings> {
         self.machine_settings(MachineId::first(node))
+    }
+
+    /// As edited so far. Unlike the next, it leaves the file as it was typed.
+    fn read_settings(&self, machine: MachineId) -> Result<NodeSettings> {
+        let edited = self.unsaved.settings.get(&machine).cloned();
+        edited.map_or_else(|| files::parse(&self.bundle(machine).config(), NodeSettings::parse), Ok)
     }
 
     fn machine_settings(&mut self, machine: MachineId) -> Result<&mut NodeSettings> {

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use keybraid_core::NodeId;
-use keybraid_node::config::{Application, FormerHome, NodeSettings, SharedFile};
+use keybraid_node::config::{Application, FormerHome, NodeSettings};
 
 use super::Deployment;
 use super::apply::home_of;
@@ -35,24 +35,6 @@ impl Deployment {
         let application = &mut self.applications[place];
         ensure!(!application.revoked, "{name:?} is revoked; `enrol` it again instead");
         relocate(application, node);
-        Ok(())
-    }
-
-    /// A `node` that was changed by hand is a move too, and no edit may drop an earlier stay.
-    pub(super) fn keep_histories(&mut self) -> Result<()> {
-        let on_disk = files::read(&self.layout.applications()).unwrap_or_default();
-        if self.edition().is_some_and(|edition| edition.has(SharedFile::Directory, &on_disk)) {
-            return Ok(());
-        }
-        for mut saved in self.last_saved_applications()? {
-            let Some(&place) = self.application_places.get(&saved.name) else { continue };
-            let application = &mut self.applications[place];
-            let stays = (application.moved_from.len(), saved.moved_from.len());
-            if stays.0 < stays.1 || (stays.0 == stays.1 && application.node != saved.node) {
-                relocate(&mut saved, application.node.clone());
-                application.moved_from = saved.moved_from;
-            }
-        }
         Ok(())
     }
 

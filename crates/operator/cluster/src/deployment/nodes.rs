@@ -149,6 +149,7 @@ impl Deployment {
         if let Some(host) = new_host.filter(|host| host != self.host(machine)) {
             self.check_may_use(&host)?;
             let Listeners { api, peer, monitor } = self.move_to(machine, host)?;
+            self.forget_dialling(machine)?;
             let settings = self.machine_settings(machine)?;
             (settings.api_listen, settings.peer_listen, settings.monitor_listen) = (api, peer, Some(monitor));
         }
@@ -185,6 +186,17 @@ impl Deployment {
             self.retire_simulator(&host)?;
         }
         self.shut_out(MachineId::first(node))
+    }
+
+    /// Drops every `[dial]` line for a machine that is gone from there.
+    pub(super) fn forget_dialling(&mut self, gone: MachineId) -> Result<()> {
+        let name = self.map.machine_name(gone);
+        for machine in Vec::from_iter(self.map.machines().filter(|machine| *machine != gone)) {
+            if self.read_settings(machine)?.dial.contains_key(&name) {
+                self.machine_settings(machine)?.dial.remove(&name);
+            }
+        }
+        Ok(())
     }
 
     /// Revokes the machine's certificates, and drops our copy of the key to its disk.

@@ -10,7 +10,6 @@ use zeroize::Zeroizing;
 use super::Deployment;
 use super::holder::Holder;
 use crate::IdentityFiles;
-use crate::files::Durability::Synced;
 
 impl Deployment {
     /// Where the signing requests are, if some wait for a CA.
@@ -48,7 +47,7 @@ impl Deployment {
             // The CA may already have a request for the key that waits.
             let key = if files.key.exists() { read_pem(&files.key)? } else { kind.generate()? };
             let request = SigningRequest::write(&key, subject.role, &subject.name, &subject.hosts())?;
-            Ok([(files.key, key, Synced), (files.cert, request.into(), Synced)])
+            Ok([(files.key, key), (files.cert, request.into())])
         };
         let written: Vec<_> = holders.par_iter().map(write).collect::<Result<_>>()?;
         self.unsaved.files.extend(written.into_iter().flatten());
@@ -192,7 +191,7 @@ impl Deployment {
         let ours =
             [request.key.clone(), files.key.clone()].into_iter().filter_map(|path| read_pem(&path).ok());
         match key.into_iter().chain(ours).find(fits) {
-            Some(key) => self.unsaved.files.push((files.key, key, Synced)),
+            Some(key) => self.unsaved.files.push((files.key, key)),
             None if matches!(holder, Holder::Operator | Holder::Simulator(_)) => {
                 bail!("this directory does not have its private key; give that with --key");
             }
@@ -209,7 +208,7 @@ impl Deployment {
             self.inventory.machine_mut(*machine).replacements += 1;
         }
         self.note(holder, &new.to_pem())?;
-        self.unsaved.files.push((files.cert, new.to_pem().into(), Synced));
+        self.unsaved.files.push((files.cert, new.to_pem().into()));
         self.unsaved.removals.extend([request.cert, request.key]);
         Ok(())
     }

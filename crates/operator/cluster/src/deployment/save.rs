@@ -5,8 +5,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use keybraid_core::NodeId;
+use keybraid_model::first_lines;
 use keybraid_node::config::{
-    ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, NetworkMap, Revocations, SharedFile, directory_text,
+    ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, directory_text,
     parse_directory,
 };
 use keybraid_tls::{Credentials, Pem};
@@ -15,15 +16,25 @@ use super::Deployment;
 use super::records::Records;
 use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
-use crate::files::Durability::*;
 use crate::transaction::Transaction;
 use crate::{ClusterFile, files};
+
+/// A change that has passed every check, and of which nothing is on disk yet.
+pub struct Staged {
+    change: Transaction,
+    edition: Option<Edition>,
+}
 
 impl Deployment {
     /// Brings every bundle up to date. Running processes hear of it from an [`Operator`](crate::Operator).
     pub fn save(&mut self) -> Result<()> {
+        let staged = self.stage()?;
+        self.commit(staged)
+    }
+
+    /// The first half of [`save`](Self::save). No edit may come between it and [`commit`](Self::commit).
+    pub fn stage(&mut self) -> Result<Staged> {
         self.merge_revocations()?;
-        self.keep_histories()?;
         self.limit_earlier_cas()?;
         let directory = directory_text(&self.applications);
         let stage = || {
@@ -34,6 +45,7 @@ impl Deployment {
         let (staged, (checked, differences)) =
             rayon::join(stage, || rayon::join(|| self.check(&directory), || self.differences_to(&directory)));
         let ((shared, records), mut change) = checked.and(staged)?;
+        self.rehearse(&change, &shared[&SharedFile::Ca], &records).context("nothing was changed")?;
         let edition = self.sign(&change, &shared, &records, differences)?;
         let signed = self.layout.edition_folder();
         for (file, text) in &shared {
@@ -44,12 +56,34 @@ impl Deployment {
             change.remove(signed.join(ASIDE_FILE));
         }
         self.complete_bundles(&mut change)?;
-        change.commit(self.layout.root())?;
+        Ok(Staged { change, edition })
+    }
 
+    pub fn commit(&mut self, Staged { change, edition }: Staged) -> Result<()> {
+        change.commit(self.layout.root())?;
         self.unsaved = Default::default();
         if edition.is_some() {
             (self.editions.in_force, self.editions.aside) = (edition, Vec::new());
         }
+        Ok(())
+    }
+
+    /// A new network takes no file's place, be it one that it writes now or one that its processes will.
+    pub(super) fn check_nothing_is_in_the_way(&self, staged: &Staged) -> Result<()> {
+        let layout = &self.layout;
+        let mut later = vec![layout.dashboard_url()];
+        for bundle in self.map.machines().map(|machine| self.bundle(machine)) {
+            later.extend([bundle.data(), bundle.storage_key(), bundle.log()]);
+        }
+        later.extend(self.inventory.simulators.keys().map(|host| layout.simulator(host).log()));
+        later.push(layout.cluster_file());
+        let found = staged.change.destroys().chain(later.iter().filter(|path| path.exists()));
+        let found = BTreeSet::from_iter(found.map(|path| path.display().to_string()));
+        anyhow::ensure!(
+            found.is_empty(),
+            "nothing was changed, since a new network would overwrite:\n{}Name another directory",
+            first_lines(&Vec::from_iter(found), "  ")
+        );
         Ok(())
     }
 
@@ -60,8 +94,7 @@ impl Deployment {
 
     /// `directory` is the applications' text. Only the lines that have changed are parsed.
     fn differences_to(&self, directory: &str) -> Result<Vec<Difference>> {
-        let map = self.last_saved(SharedFile::Map).map(|text| NetworkMap::parse(&text)).transpose()?;
-        let mut found = differences::of_maps(&map.unwrap_or_default(), &self.map);
+        let mut found = differences::of_maps(&self.last_saved_map()?, &self.map);
         let saved = self.last_saved(SharedFile::Directory).unwrap_or_default();
         let (mut old_lines, mut old, mut new) = (saved.lines(), Vec::new(), Vec::new());
         for (line, app) in directory.lines().zip(&self.applications) {
@@ -83,9 +116,10 @@ impl Deployment {
             change.remove(bundle.data());
             change.remove(bundle.storage_key());
         }
+        unsaved.strays.iter().for_each(|path| drop(change.set_aside(path)));
         unsaved.removals.iter().for_each(|path| change.remove(path.clone()));
-        for (path, text, durability) in &unsaved.files {
-            change.write(path.clone(), text.clone(), *durability);
+        for (path, text) in &unsaved.files {
+            change.write(path.clone(), text.clone());
         }
         for (machine, settings) in &unsaved.settings {
             change.update(self.bundle(*machine).config(), &settings.to_text()?);
@@ -102,11 +136,11 @@ impl Deployment {
         change.update(layout.map(), &self.map.to_text());
         change.update(layout.applications(), directory);
         // Written even if it is the same, since `up` watches its time.
-        change.write(layout.inventory(), serde_json::to_string_pretty(&self.inventory)? + "\n", Synced);
-        if layout.cluster_file().exists() {
+        change.write(layout.inventory(), serde_json::to_string_pretty(&self.inventory)? + "\n");
+        if layout.is_provisioned() && layout.cluster_file().exists() {
             let apps = app_entries(layout, &self.applications, |cert| change.will_exist(cert));
             let running = ClusterFile { apps, ..ClusterFile::read(layout.root())? };
-            change.write(layout.cluster_file(), running.to_text()?, Cached);
+            change.write(layout.cluster_file(), running.to_text()?);
         }
         Ok(change)
     }
@@ -187,7 +221,7 @@ impl Deployment {
         records: &Records,
     ) -> Result<BTreeSet<String>> {
         let mut paths = BTreeSet::new();
-        for (path, ..) in self.unsaved.files.iter().filter(|(_, text, _)| !text.is_empty()) {
+        for (path, _) in self.unsaved.files.iter().filter(|(_, text)| !text.is_empty()) {
             if path.extension().is_none_or(|extension| extension != "key") {
                 paths.insert(path.strip_prefix(self.layout.root())?.display().to_string());
             }
@@ -195,8 +229,7 @@ impl Deployment {
         if self.last_saved(SharedFile::Ca).as_ref() != Some(&shared[&SharedFile::Ca]) {
             paths.insert(SharedFile::Ca.name().into());
         }
-        if let Some(old) = self.last_saved(SharedFile::Records) {
-            let old: Records = serde_json::from_str(&old)?;
+        if let Some(old) = self.last_saved_records()? {
             let changed = records.iter().filter(|(path, text)| old.get(*path) != Some(text));
             paths.extend(changed.map(|(path, _)| path.display().to_string()));
         }
@@ -215,7 +248,7 @@ impl Deployment {
         for (_, bundle) in nodes.clone() {
             share(change, &of_nodes, &bundle.folder);
             if !change.will_exist(&bundle.storage_key()) {
-                change.write(bundle.storage_key(), hex::encode(rand::random::<[u8; 32]>()), Synced);
+                change.write(bundle.storage_key(), hex::encode(rand::random::<[u8; 32]>()));
             }
         }
         let auditors = self.inventory.auditors.iter().map(|name| self.layout.of_auditor(name).root().into());

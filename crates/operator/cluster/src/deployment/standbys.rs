@@ -38,6 +38,7 @@ impl Deployment {
         let standby = standby_of(node);
         let request = self.request_files(&Holder::Node(standby));
         self.shut_out(standby)?;
+        self.forget_dialling(standby)?;
         self.unsaved.settings.remove(&standby);
         self.unsaved.removals.extend([self.bundle(standby).folder, request.cert, request.key]);
         self.map.nodes[node.index()].standby = None;
