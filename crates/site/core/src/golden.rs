@@ -37,6 +37,15 @@ fn released_bytes_keep_their_meaning() {
 }
 
 #[test]
+fn a_packets_head_shows_whether_it_vouches() {
+    for line in GOLDEN.lines().filter_map(|line| line.strip_prefix("Packet ")) {
+        let (bytes, meaning) = line.split_once(' ').unwrap();
+        let vouches = meaning.starts_with("Witness(") || meaning.contains("body: Proof");
+        assert_eq!(Packet::vouches(&hex::decode(bytes).unwrap()), vouches, "{meaning}");
+    }
+}
+
+#[test]
 fn every_kind_has_golden_bytes() {
     let words = |text: &'static str| text.split(|c: char| !c.is_alphanumeric());
     let pinned: Vec<_> = words(GOLDEN).collect();

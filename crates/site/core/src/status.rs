@@ -38,7 +38,7 @@ pub struct NodeStatus {
 pub struct Voters {
     /// The witnesses whose vote would let this machine serve alone.
     pub in_force: Vec<NodeId>,
-    /// They are not yet the configured ones, or still vote as in the first release.
+    /// They are not yet the configured ones.
     pub is_changing: bool,
 }
 

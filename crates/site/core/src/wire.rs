@@ -457,6 +457,8 @@ pub struct Note {
     pub serial_ceiling: u64,
     /// Shared by the stamps of runs that the witnesses vouched for, each as the heir of the last.
     pub lineage: u64,
+    /// The highest [number](Incarnation::number) that the node has written to a disk under. 0 if it is not known.
+    pub incarnation: u64,
 }
 
 /// What a witness says that it holds.
@@ -513,6 +515,20 @@ impl Packet {
     pub fn editions_message(bytes: &[u8]) -> Option<Result<EditionsMessage, Unreadable>> {
         const EDITIONS: u8 = 7;
         bytes.strip_prefix(&[EDITIONS]).map(encoding::decode)
+    }
+
+    /// Whether it opens a session, or is to or from a witness. Others take the sender for current on the
+    /// strength of these. It reads no more than a sealed packet's head.
+    pub fn vouches(bytes: &[u8]) -> bool {
+        const SEALED: u8 = 0;
+        const WITNESS: u8 = 5;
+        const PROOF: u8 = 0;
+        match bytes.split_first() {
+            Some((&SEALED, rest)) => {
+                matches!(postcard::from_bytes::<(ChannelId, bool, [[u8; 8]; 3], u8)>(rest), Ok((.., PROOF)))
+            }
+            other => matches!(other, Some((&WITNESS, _))),
+        }
     }
 
     /// The packet's bytes, without any tag.

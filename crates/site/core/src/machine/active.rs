@@ -1,20 +1,19 @@
 //! The active machine's role: runs the node, and lets its commits and replies count only once the
 //! partner has them too, or the witnesses have let this machine be alone.
 
-use super::api::{Action, Line};
+use super::api::Action;
 use super::changeover::Changeover;
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
-use super::messages::{Call, Candidate, Follow, Order, Position, ToPartner};
+use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
 use super::vote::Stance;
-use super::votes::Votes;
 use super::waiting::{DISK_LAG, PATIENCE};
 use crate::journal::decode;
 use crate::planted::{self, Bug};
-use crate::wire::{Incarnation, MachineMessage, Motion};
+use crate::wire::{Incarnation, MachineMessage, Position};
 use crate::{
     Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal,
     RequestId, SECOND,
@@ -47,8 +46,6 @@ pub(super) struct Active {
     /// The partner's life in the last session.
     partner_life: Option<u64>,
     fence: Fence,
-    /// For nodes whose voters are still fenced.
-    votes: Votes,
     changeover: Changeover,
     commit: Option<Commit>,
     /// What this disk holds and the partner's does not, and since when.
@@ -79,7 +76,6 @@ impl Active {
             asked: Vec::new(),
             partner_life: None,
             fence: Fence::default(),
-            votes: Votes::default(),
             changeover: Changeover::default(),
             commit: None,
             partner_behind: None,
@@ -132,13 +128,6 @@ impl Active {
         }
     }
 
-    pub fn on_motion(&mut self, parts: &mut Parts, from: Line, roll: u64, motion: Motion) {
-        if self.node.is_some() {
-            let tally = self.votes.decide(&mut parts.port, from, roll, motion);
-            self.fence.hold_tally(self.follower.as_mut(), from, tally);
-        }
-    }
-
     /// Returns false if this incarnation must end.
     pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) -> bool {
         let now = parts.port.time();
@@ -163,7 +152,7 @@ impl Active {
         let is_same = candidate.position == parts.disk.position
             && (candidate.position.incarnation != Incarnation::default()
                 || candidate.position == Position::default());
-        let voters = Order::Voters { list: parts.canvass.roll().stored(), is_quiet: false };
+        let voters = Order::Voters { list: parts.canvass.roll().voters.clone(), is_quiet: false };
         self.follower.insert(Follower::new(now, line, candidate, !is_same)).push(&mut parts.port, voters);
         (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now)));
         true

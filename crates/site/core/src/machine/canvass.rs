@@ -149,13 +149,11 @@ impl Canvass {
     /// `has_voted` is false while the node has never had two machines.
     pub fn on_new_witnesses(&mut self, port: &mut Port, directory: &Directory, has_voted: bool) {
         self.wanted = Roll::of(&port.config.witnesses);
-        // A partner of the first release changes its list at once.
-        if !has_voted || self.roll.is_fenced {
+        if !has_voted {
             if matches!(self.stance, Stance::Claiming { .. }) {
                 self.take(port, directory, Stance::Watching);
             }
-            let roll = if has_voted { Roll::read(None, &port.config.witnesses) } else { self.wanted.clone() };
-            self.adopt(roll, false);
+            self.adopt(self.wanted.clone(), false);
         }
     }
 

@@ -71,7 +71,7 @@ impl Changeover {
             }
             _ => return,
         };
-        follower.push(port, Order::Voters { list: roll.stored(), is_quiet });
+        follower.push(port, Order::Voters { list: roll.voters.clone(), is_quiet });
         canvass.adopt(roll, is_quiet);
         if is_quiet {
             self.step = Step::Quieting(follower.mark());

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::api::Action;
-use super::messages::Position;
 use super::port::Port;
 use super::roll::Roll;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
-use crate::wire::{Incarnation, Note};
+use crate::wire::{Incarnation, Note, Position};
 use crate::{Batch, DamagedRecord, Micros, NodeId, Output, RecordKey, Secret};
 
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
@@ -21,7 +20,7 @@ pub(super) struct Disk {
     /// standby has no use for it.
     records: Option<Records>,
     pub position: Position,
-    /// The voters that the position names, as [`Roll::stored`] gives them, and the first write that did.
+    /// The voters that the position names, and the first write that did.
     voters: Option<(Option<Vec<NodeId>>, u64)>,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
@@ -41,14 +40,14 @@ impl Disk {
         witnesses: &[NodeId],
     ) -> Result<(Self, Roll), DamagedRecord> {
         let (records, key) = (records_of(stored), Record::Position.key());
-        let (position, voters) = match records.get(&key) {
+        let (position, voters): (_, Option<Vec<_>>) = match records.get(&key) {
             Some(value) => journal::decode(value.expose()).ok_or(DamagedRecord(key))?,
             None => (
                 Position { commits: u64::from(!records.is_empty()), ..Position::default() },
                 Some(witnesses.into()),
             ),
         };
-        let roll = Roll::read(voters.clone(), witnesses);
+        let roll = Roll::of(voters.as_deref().unwrap_or(witnesses));
         let voters = records.contains_key(&Record::Position.key()).then_some((voters, 0));
         Ok((Self { records: Some(records), position, voters, ..Self::default() }, roll))
     }
@@ -80,14 +79,14 @@ impl Disk {
     /// The first of the writes that have named these voters since, unless the last named others.
     pub fn names(&self, roll: &Roll) -> Option<u64> {
         let (voters, write) = self.voters.as_ref()?;
-        (voters.as_ref() == (!roll.is_fenced).then_some(&roll.voters)).then_some(*write)
+        (voters.as_ref() == Some(&roll.voters)).then_some(*write)
     }
 
     /// Makes `batch` move the position on, and name the voters. A disk that was never shared needs neither.
     pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation, roll: &Roll) {
         if self.is_shared(port) {
             let position = Position { incarnation, commits: self.position.commits.saturating_add(1) };
-            batch.writes.push((Record::Position.key(), Some(encode_secret(&(position, roll.stored())))));
+            batch.writes.push((Record::Position.key(), Some(encode_secret(&(position, Some(&roll.voters))))));
         }
     }
 

@@ -3,23 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::api::Line;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Order};
 use super::parts::Parts;
 use crate::planted::{self, Bug};
-use crate::wire::MachineMessage;
 use crate::{Denied, KeyId, Progress, RequestId, Served};
 
-/// Calls are refused while the fence is shut, so only other nodes' motions could pile up.
-const MAX_HELD_TALLIES: usize = 4096;
 /// The node knows the partner's calls by numbers from here up, which no driver reaches.
 const PARTNERS_CALLS: u64 = 1 << 63;
 
 enum Held {
     Reply(RequestId, Result<Served, Denied>),
-    /// A vote must not come from a witness's machine that has been replaced.
-    Tally(Line, MachineMessage),
 }
 
 #[derive(Default)]
@@ -72,12 +66,6 @@ impl Fence {
         self.held.push_back((mark, Held::Reply(id, reply)));
     }
 
-    pub fn hold_tally(&mut self, follower: Option<&mut Follower>, to: Line, tally: MachineMessage) {
-        if self.held.len() < MAX_HELD_TALLIES {
-            self.held.push_back((follower.map_or(FIRST_MARK, Follower::mark), Held::Tally(to, tally)));
-        }
-    }
-
     /// Lets go, in order, of all that may go.
     pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>) {
         let is_open = parts.canvass.is_alone() || planted::has(Bug::ReplyUnconfirmed);
@@ -86,7 +74,6 @@ impl Fence {
         let confirmed = if is_open { Mark::MAX } else { taken };
         while let Some((_, held)) = self.held.pop_front_if(|(mark, _)| *mark <= confirmed) {
             match held {
-                Held::Tally(to, tally) => parts.port.answer(to, tally),
                 Held::Reply(id, reply) if id.0 < PARTNERS_CALLS => {
                     self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply));
                 }

@@ -49,6 +49,7 @@ pub(super) struct Follower {
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
     pub is_covered: bool,
+    pub incarnation: u64,
     pub sent: Mark,
     received: u64,
     /// How many of the next commit's audit entries it has.
@@ -83,6 +84,7 @@ impl Follower {
             wanted: 0,
             is_ready: false,
             is_covered: false,
+            incarnation: 0,
             sent: 0,
             received: 0,
             audited: 0,
@@ -199,10 +201,20 @@ impl Follower {
         // A machine that runs late is waited for longer anyway, and has no time to spare.
         let is_brisk = self.needed_at.is_some_and(|at| self.sent_at < at + BRISK_FOR);
         self.beat = if is_brisk && port.lateness.allowance() == 0 { BRISK_BEAT } else { IDLE_BEAT };
-        let Self { session, sent: number, is_ready, is_covered, sent_at, beat, .. } = *self;
+        let Self { session, sent: number, is_ready, is_covered, sent_at, beat, incarnation, .. } = *self;
         let (orders, moves) = (std::mem::take(&mut self.orders), port.config.moves.count());
-        let lead =
-            Lead { session, number, orders, is_ready, is_covered, moves, needs_no_answer, sent_at, beat };
+        let lead = Lead {
+            session,
+            number,
+            orders,
+            is_ready,
+            is_covered,
+            moves,
+            needs_no_answer,
+            sent_at,
+            beat,
+            incarnation,
+        };
         port.tell_partner(Some(self.line), &ToPartner::Lead(lead));
     }
 }

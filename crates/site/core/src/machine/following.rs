@@ -53,8 +53,6 @@ impl Following {
     pub fn new(parts: &mut Parts, line: u64, session: u64) -> Self {
         parts.take_stance(Stance::Releasing);
         parts.unissued.clear();
-        // Unless it is of the first release, its first message names another list.
-        parts.canvass.adopt(Roll::read(None, &parts.port.config.witnesses), false);
         Self {
             line,
             session,
@@ -128,9 +126,7 @@ impl Following {
                 self.unsynced.push_back((write, 0));
                 self.copy = None;
             }
-            (Order::Voters { list, is_quiet }, _) => {
-                parts.canvass.adopt(Roll::read(list, &parts.port.config.witnesses), is_quiet)
-            }
+            (Order::Voters { list, is_quiet }, _) => parts.canvass.adopt(Roll::of(&list), is_quiet),
             (Order::Unissued(keys), _) => parts.unissued.extend(keys),
             (Order::Stock(node, grade, bytes), _) => {
                 self.asked.remove(&(node, grade));

@@ -109,17 +109,12 @@ impl Machine {
             Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
-            Some(Ok(MachineMessage::Motion { roll, motion, is_unfenced: true })) => {
+            Some(Ok(MachineMessage::Motion { roll, motion, .. })) => {
                 if let Motion::Claim { .. } = motion {
                     directory.on_claim(port, from);
                 }
                 if let Some(tally) = votes.as_mut().map(|votes| votes.decide(port, from, roll, motion)) {
                     port.answer(from, tally);
-                }
-            }
-            Some(Ok(MachineMessage::Motion { roll, motion, .. })) => {
-                if let State::Active(active) = &mut self.state {
-                    active.on_motion(&mut self.parts, from, roll, motion);
                 }
             }
             Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
@@ -143,10 +138,10 @@ impl Machine {
                     self.parts.miss_partner();
                 }
             }
-            Some(Ok(MachineMessage::Tally { roll, tally })) => {
+            Some(Ok(MachineMessage::Tally { roll, tally, .. })) => {
                 // A first machine votes whether or not it holds its node.
                 let is_own_vote = port.is_paired(node) && from.machine.side == Side::First;
-                if is_own_vote && !canvass.roll().is_fenced || directory.admits(port, from) {
+                if is_own_vote || directory.admits(port, from) {
                     canvass.on_tally(port, from, roll, tally);
                 }
             }

@@ -5,17 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::api::MachineId;
-use crate::wire::{Busy, Incarnation};
+use crate::wire::{Busy, Incarnation, Position};
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
-
-/// How far a disk has come. Of two, the greater is the more recent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
-    /// The last to write to it.
-    pub incarnation: Incarnation,
-    pub commits: u64,
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToPartner {
@@ -78,6 +70,8 @@ pub(crate) struct Lead {
     pub sent_at: Micros,
     /// The next is due within this long. 0 from a release that does not say.
     pub beat: Micros,
+    /// The number of the incarnation that the sender's commits name.
+    pub incarnation: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,9 +86,9 @@ pub(crate) enum Order {
     Reply(RequestId, Result<Served, Denied>),
     /// Answers [`Call::Expect`] with the bytes in that stock.
     Stock(NodeId, Grade, u64),
-    /// Vote with this list, as [`Roll::stored`](super::roll::Roll::stored) gives it. If `is_quiet`, do not clear it.
+    /// Vote with this list. If `is_quiet`, do not clear it.
     Voters {
-        list: Option<Vec<NodeId>>,
+        list: Vec<NodeId>,
         is_quiet: bool,
     },
     /// The node has stopped, and never issued these. Each has its destination.

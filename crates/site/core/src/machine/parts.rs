@@ -55,8 +55,8 @@ impl Parts {
     }
 
     pub fn new_incarnation(&mut self) -> Incarnation {
-        let after = self.latest.max(self.disk.position.incarnation).since_ms.saturating_add(1);
-        self.latest = Incarnation { since_ms: after.max(self.port.now.unix_ms), nonce: self.port.random() };
+        let after = self.latest.max(self.disk.position.incarnation).number.saturating_add(1);
+        self.latest = Incarnation { number: after.max(self.port.now.unix_ms), nonce: self.port.random() };
         self.latest
     }
 }

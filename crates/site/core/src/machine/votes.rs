@@ -22,6 +22,11 @@ impl Votes {
             votes.insert(0, (roll, Vote::new(port.random())));
             0
         });
-        MachineMessage::Tally { roll, tally: votes[index].1.decide(from.machine.side, motion) }
+        MachineMessage::Tally {
+            roll,
+            tally: votes[index].1.decide(from.machine.side, motion),
+            reached: Default::default(),
+            run: 0,
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! A machine with no role. It becomes active by agreement with its partner, by a vote of the
 //! witnesses or on an operator's word, unless the partner leads it first.
 
-use super::messages::{Candidate, Position, ToPartner};
+use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
 use super::vote::Stance;
+use crate::wire::Position;
 use crate::{MILLISECOND, Micros, Side};
 
 const OFFER_EVERY: Micros = 50 * MILLISECOND;

@@ -20,11 +20,33 @@ impl Side {
     }
 }
 
-/// One start of a node. A later one is greater, unless a disk and a clock have both gone back.
+/// One start of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
-    pub since_ms: u64,
+    /// Above every one that its machine knew of.
+    pub number: u64,
     pub nonce: u64,
+}
+
+/// How far a disk has come. Of two, the greater is the more recent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The last to write to it.
+    pub incarnation: Incarnation,
+    pub commits: u64,
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let rank = |it: &Self| (it.incarnation.number, it.commits, it.incarnation.nonce);
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,11 +59,11 @@ pub enum MachineMessage {
     Replaced { incarnation: Incarnation, by: Side },
     /// The sender has ended this incarnation.
     Vacated(Incarnation),
-    /// To a witness. `roll` names the sender's list of witnesses. If `is_unfenced`, the witness's first
-    /// machine answers for itself. Otherwise its active machine answers for the node.
-    Motion { roll: u64, motion: Motion, is_unfenced: bool },
-    /// Answers each `Motion`.
-    Tally { roll: u64, tally: Tally },
+    /// To a witness's first machine. `roll` names the sender's list of witnesses. The node has acted on the
+    /// commits up to `reached`, and the sender has those up to `disk`.
+    Motion { roll: u64, motion: Motion, reached: Position, disk: Position },
+    /// Answers each `Motion`. `reached` is the furthest that the voter has heard of, and `run` names its process.
+    Tally { roll: u64, tally: Tally, reached: Position, run: u64 },
     /// Takes back `Replaced` for this incarnation, since the later one's connection has closed.
     Reinstated(Incarnation),
     /// Asks any machine for a `Pong`, whatever its role.
