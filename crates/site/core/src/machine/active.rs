@@ -199,7 +199,11 @@ impl Active {
     }
 
     pub fn announcement(&self) -> Option<MachineMessage> {
-        self.node.as_ref().map(|_| MachineMessage::Here { incarnation: self.incarnation, is_waiting: false })
+        self.node.as_ref().map(|_| MachineMessage::Here {
+            incarnation: self.incarnation,
+            is_waiting: false,
+            answers: 0,
+        })
     }
 
     pub fn start_node(&mut self, parts: &mut Parts) -> Result<(), DamagedRecord> {

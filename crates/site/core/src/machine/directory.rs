@@ -168,7 +168,7 @@ impl Directory {
         }
         if port.time() >= peer.next_ask {
             peer.next_ask = port.time() + ASK_SPACING;
-            port.answer(from, MachineMessage::Who { has_copy: false });
+            port.answer(from, MachineMessage::Who { has_copy: false, challenge: 0 });
         }
         sender.is_none() || holder.is_none()
     }
@@ -189,7 +189,7 @@ impl Directory {
         if port.time() >= peer.next_challenge {
             peer.next_challenge = port.time() + ASK_SPACING;
             let has_copy = is_waiting && from.machine == holder.line.machine;
-            port.answer(holder.line, MachineMessage::Who { has_copy });
+            port.answer(holder.line, MachineMessage::Who { has_copy, challenge: 0 });
         }
         false
     }
@@ -220,7 +220,7 @@ impl Directory {
                 && !planted::has(Bug::RefuseForEver)
             {
                 peer.holder = None;
-                port.answer(rival.line, MachineMessage::Who { has_copy: false });
+                port.answer(rival.line, MachineMessage::Who { has_copy: false, challenge: 0 });
             }
             if peer.unreachable_at.take_if(|at| port.reached(*at)).is_some() {
                 news.push(Input::Disconnected(*node));

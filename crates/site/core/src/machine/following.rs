@@ -127,6 +127,7 @@ impl Following {
                 self.copy = None;
             }
             (Order::Voters { list, is_quiet }, _) => parts.canvass.adopt(Roll::of(&list), is_quiet),
+            (Order::Runs(_), _) => {}
             (Order::Unissued(keys), _) => parts.unissued.extend(keys),
             (Order::Stock(node, grade, bytes), _) => {
                 self.asked.remove(&(node, grade));

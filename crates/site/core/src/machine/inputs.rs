@@ -89,12 +89,12 @@ impl Machine {
                 }
             }
             Some(Err(_)) => {}
-            Some(Ok(MachineMessage::Here { incarnation, is_waiting })) => {
+            Some(Ok(MachineMessage::Here { incarnation, is_waiting, .. })) => {
                 if directory.on_here(port, from, incarnation, is_waiting) {
                     self.on_reached(node);
                 }
             }
-            Some(Ok(MachineMessage::Who { has_copy })) => {
+            Some(Ok(MachineMessage::Who { has_copy, .. })) => {
                 if has_copy {
                     replaced.on_copy_seen(port.time());
                 }

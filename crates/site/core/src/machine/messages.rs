@@ -1,6 +1,6 @@
 //! The messages between a node's two machines. They hold key, which never leaves the site.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +93,8 @@ pub(crate) enum Order {
     },
     /// The node has stopped, and never issued these. Each has its destination.
     Unissued(Vec<(NodeId, KeyId)>),
+    /// Count on these processes of the voters, and no others.
+    Runs(BTreeMap<NodeId, u64>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -78,7 +78,11 @@ impl Replaced {
             && port.is_due(&mut self.next_ask, ASK_EVERY)
         {
             for witness in port.config.witnesses.clone() {
-                directory.tell(port, witness, MachineMessage::Here { incarnation: self.own, is_waiting });
+                directory.tell(
+                    port,
+                    witness,
+                    MachineMessage::Here { incarnation: self.own, is_waiting, answers: 0 },
+                );
             }
         }
         let is_raised = !port.reached(self.alarm_until);

@@ -24,6 +24,7 @@ impl Roll {
             motion,
             reached: Default::default(),
             disk: Default::default(),
+            run: None,
         }
     }
 

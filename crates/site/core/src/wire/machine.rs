@@ -51,17 +51,17 @@ impl PartialOrd for Position {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum MachineMessage {
-    /// The sender runs this incarnation. If `is_waiting` it has stopped, and asks if it may start again.
-    Here { incarnation: Incarnation, is_waiting: bool },
+    /// The sender runs this incarnation, or has stopped it if `is_waiting`. It `answers` this challenge, or none if 0.
+    Here { incarnation: Incarnation, is_waiting: bool, answers: u64 },
     /// Asks for `Here`. `has_copy` adds that a second copy of the receiver is waiting.
-    Who { has_copy: bool },
+    Who { has_copy: bool, challenge: u64 },
     /// A later incarnation than this one is answering, on this machine.
     Replaced { incarnation: Incarnation, by: Side },
     /// The sender has ended this incarnation.
     Vacated(Incarnation),
     /// To a witness's first machine. `roll` names the sender's list of witnesses. The node has acted on the
-    /// commits up to `reached`, and the sender has those up to `disk`.
-    Motion { roll: u64, motion: Motion, reached: Position, disk: Position },
+    /// commits up to `reached`, and the sender has those up to `disk`. Both machines count on this `run` of the voter.
+    Motion { roll: u64, motion: Motion, reached: Position, disk: Position, run: Option<u64> },
     /// Answers each `Motion`. `reached` is the furthest that the voter has heard of, and `run` names its process.
     Tally { roll: u64, tally: Tally, reached: Position, run: u64 },
     /// Takes back `Replaced` for this incarnation, since the later one's connection has closed.
