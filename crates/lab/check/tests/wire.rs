@@ -94,6 +94,7 @@ impl Script {
         let pad = Span { block: 1, offset: *next, len: bytes.len() as u32 };
         *next += pad.len;
         Frame {
+            generations: Vec::new(),
             ticket: Ticket { block, lane },
             path: path.iter().copied().map(NodeId).collect(),
             manifest: Manifest {

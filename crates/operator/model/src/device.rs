@@ -22,6 +22,8 @@ pub struct Device {
     pub max_keys_per_request: Option<u32>,
     /// Overrides how many keys the device's status says it can hold.
     pub store_keys: Option<u32>,
+    /// A name for its key IDs, if another device gives the same IDs to other keys.
+    pub id_series: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

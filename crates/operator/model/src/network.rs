@@ -251,7 +251,11 @@ impl Link {
     }
 
     pub fn spec(&self) -> LinkSpec {
-        LinkSpec { ends: self.link_ends(), bytes_per_s: (self.bits_per_s() / 8.0).round().max(1.0) as u32 }
+        LinkSpec {
+            ends: self.link_ends(),
+            bytes_per_s: (self.bits_per_s() / 8.0).round().max(1.0) as u32,
+            generation: 0,
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ids::StockId;
+use crate::wire::BlockId;
 use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Revocations, Topology, Tuning};
 
 /// No message between nodes is longer.
@@ -85,7 +86,7 @@ pub enum Input {
     /// not answer.
     Drawn { peer: NodeId, device: DeviceState, keys: Vec<DeviceKey> },
     /// Answers [`Output::Fetch`] with the keys joined in the order asked, or `None` on any failure.
-    Fetched { peer: NodeId, bytes: Option<Secret> },
+    Fetched { peer: NodeId, device: u8, block: BlockId, bytes: Option<Secret> },
     /// `enc_keys`.
     Issue(RequestId, IssueRequest),
     /// `dec_keys`.
@@ -130,16 +131,18 @@ pub enum Output {
     /// Write atomically and sync, then give [`Input::Synced`]. One is outstanding at a time.
     /// If it fails, stop the node.
     Commit(Batch),
-    /// Call `enc_keys` on a device of the link to `peer`, for what it has up to about
-    /// `max_bytes`. Only a link's leader draws, and one draw per link is outstanding at a time.
+    /// Call `enc_keys` on each device of the link to `peer`, for what it has up to about `max_bytes`. Leave out
+    /// those in `skip`, and any that has yet to answer a draw. A link's follower asks for 0 bytes, to hear how they are.
     Draw {
         peer: NodeId,
         max_bytes: u32,
+        skip: Vec<u8>,
     },
-    /// Call `dec_keys` on this device of the link to `peer`. One per link is outstanding at a time.
+    /// Call `dec_keys` on this device of the link to `peer`. A run has one outstanding for each device.
     Fetch {
         peer: NodeId,
         device: u8,
+        block: BlockId,
         ids: Vec<DeviceKeyId>,
     },
     Reply(RequestId, Result<Served, Denied>),
@@ -160,8 +163,16 @@ pub fn canonical_id(id: &str) -> Vec<u8> {
 pub struct DeviceState {
     /// Tells apart the devices that feed one link. Both ends give a pair of devices the same.
     pub number: u8,
-    /// The most key that it can hold, or 0 if it does not say.
+    /// The [generation](crate::LinkSpec::generation) of the link that it was set up for.
+    pub generation: u32,
+    /// Stands for the operator's name for its key IDs, or is 0. Devices of different series share no key.
+    pub series: u64,
+    /// The most key that it can hold, or 0 if that is not known.
     pub store_bytes: u64,
+    /// What it holds after this draw, if it can be believed on that.
+    pub stored_bytes: Option<u64>,
+    /// Its store is small or of unknown size, and loses key unless it is emptied this often.
+    pub draw_every: Option<Micros>,
     pub eavesdropping: bool,
     /// The draw ended at a limit on its keys or its time, before the device ran out.
     pub has_more: bool,
@@ -286,6 +297,8 @@ pub enum AlarmKind {
     FrozenKey,
     /// A certificate in use at this node expires soon. The daemon raises it.
     CertificateExpiring,
+    /// A link's device serves only keys whose IDs have been taken before, which are dropped.
+    RepeatedIds,
 }
 
 /// A record's name in the store. It holds no secret.

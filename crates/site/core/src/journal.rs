@@ -40,6 +40,7 @@ pub(crate) enum Record {
     Terms(StockId),
     Debts,
     BlindSlaves,
+    Generations,
 }
 
 impl Record {

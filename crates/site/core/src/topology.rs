@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::wire::PathGenerations;
 use crate::{LinkEnds, NodeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,6 +10,8 @@ pub struct LinkSpec {
     pub ends: LinkEnds,
     /// The nominal rate. It sizes pools and floors; routing follows the key really left.
     pub bytes_per_s: u32,
+    /// Changes whenever a device leaves the link. No key is used that came from an earlier one.
+    pub generation: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -46,6 +49,17 @@ impl Topology {
 
     pub fn link_index(&self, a: NodeId, b: NodeId) -> Option<usize> {
         self.neighbours(a).iter().find(|(peer, _)| *peer == b).map(|(_, index)| *index)
+    }
+
+    /// `None` if the two have no link.
+    pub fn generation(&self, a: NodeId, b: NodeId) -> Option<u32> {
+        Some(self.links[self.link_index(a, b)?].generation)
+    }
+
+    pub(crate) fn generations_along(&self, path: &[NodeId]) -> PathGenerations {
+        let mut all = Vec::from_iter(path.windows(2).map(|hop| self.generation(hop[0], hop[1]).unwrap_or(0)));
+        while all.pop_if(|last| *last == 0).is_some() {}
+        all
     }
 
     pub fn is_drained(&self, node: NodeId) -> bool {

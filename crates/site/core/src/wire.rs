@@ -69,6 +69,9 @@ pub enum Packet {
     Witness(WitnessMessage),
     Machine(MachineMessage),
     Editions(EditionsMessage),
+    /// Like [`LinkMessage::Name`] and its answer, for a seed.
+    SeedNamed(Naming),
+    SeedRecorded(Recorded),
 }
 
 /// Between daemons, before one gives a final answer that rests on its directory. Only TLS protects it.
@@ -187,9 +190,31 @@ pub enum LinkMessage {
         period_ms: u32,
         usual_ms: u32,
     },
+    /// Precedes an `Offer`. The leader has recorded these keys as spent, and has used none of their bytes.
+    Name(Naming),
+    Recorded(Recorded),
 }
 
-/// Names a block: the device's keys, joined in this order. Its first [`DIGEST_BYTES`] hide the
+/// The keys that a link's leader would make a block of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Naming {
+    pub block: BlockId,
+    pub device_ids: Vec<crate::DeviceKeyId>,
+    /// These three are as in [`DeviceState`](crate::DeviceState).
+    pub device: u8,
+    pub series: u64,
+    pub store_bytes: u64,
+}
+
+/// The follower has fetched the named keys and durably recorded them as spent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recorded {
+    pub block: BlockId,
+    /// The places in the list of those that it had taken before, and has left out.
+    pub repeats: Vec<u32>,
+}
+
+/// Describes a block: the device's keys, joined in this order. Its first [`DIGEST_BYTES`] hide the
 /// digest, the next [`HMAC_SECRET_BYTES`] are a secret if `has_secret`, and the rest is pad.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
@@ -197,7 +222,7 @@ pub struct Offer {
     pub device_ids: Vec<crate::DeviceKeyId>,
     pub hidden_digest: [u8; DIGEST_BYTES as usize],
     pub has_secret: bool,
-    /// The number of the device that the keys came from, and how much it can hold.
+    /// The number of the device that the keys came from.
     pub device: u8,
     pub store_bytes: u64,
 }
@@ -287,7 +312,12 @@ pub struct Booking {
     pub levels: Vec<u32>,
     /// How much of what its stock was asked for has lately been refused.
     pub refused_percent: u8,
+    pub generations: PathGenerations,
 }
+
+/// The [generation](crate::LinkSpec::generation) of each link of a path, by its first node's map, less any zeros
+/// at the end. A relay whose map differs holds pad that this node no longer trusts, or has yet to.
+pub type PathGenerations = Vec<u32>;
 
 /// What decides how far down a shipment may draw a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -313,6 +343,7 @@ pub struct Frame {
     pub pad: Vec<Span>,
     #[serde(with = "serde_bytes")]
     pub ciphertext: Vec<u8>,
+    pub generations: PathGenerations,
 }
 
 /// Describes a shipment. Its block is the lanes joined in order, or their XOR if the stock is

@@ -87,6 +87,7 @@ impl Device {
             store_bytes: profile.map_or(0, |profile| profile.largest_claim_bytes),
             eavesdropping: profile.is_some_and(|profile| profile.eavesdropping),
             has_more: self.has_more,
+            ..DeviceState::default()
         }
     }
 

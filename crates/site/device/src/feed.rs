@@ -82,7 +82,7 @@ impl Feed {
         let desk = lock(&self.desk);
         let rests = |until: &Instant| self.devices.len() > 1 && Instant::now() < *until;
         if desk.resting_until.get(&number).is_some_and(rests) || !self.order(number, Order::Fetch(ids)) {
-            (desk.give)(Input::Fetched { peer: desk.peer, bytes: None });
+            (desk.give)(Input::Fetched { peer: desk.peer, device: number, block: 0, bytes: None });
         }
     }
 
@@ -103,7 +103,7 @@ impl Desk {
                 if bytes.is_none() {
                     self.resting_until.insert(number, Instant::now() + REST * took);
                 }
-                (self.give)(Input::Fetched { peer: self.peer, bytes });
+                (self.give)(Input::Fetched { peer: self.peer, device: number, block: 0, bytes });
             }
         }
     }

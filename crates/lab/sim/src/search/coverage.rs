@@ -162,7 +162,10 @@ impl Coverage {
                 AlarmKind::RolledBack => Reached::AlarmRolledBack,
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
                 AlarmKind::Quota => Reached::AlarmQuota,
-                AlarmKind::ConfigConflict | AlarmKind::ConfigBehind | AlarmKind::CertificateExpiring => {
+                AlarmKind::RepeatedIds
+                | AlarmKind::ConfigConflict
+                | AlarmKind::ConfigBehind
+                | AlarmKind::CertificateExpiring => {
                     return;
                 }
                 AlarmKind::SecondCopy => Reached::AlarmSecondCopy,

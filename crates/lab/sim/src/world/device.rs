@@ -192,7 +192,7 @@ impl World {
         }
     }
 
-    pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32) {
+    pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32, _skip: &[u8]) {
         // Neither copy of a node knows what the other has taken.
         if self.second_copy(process.node).is_some() {
             self.excuse_repeats(process.node);
@@ -230,11 +230,24 @@ impl World {
         let alarmed = device.eavesdropped_since.is_some_and(|since| self.now >= since + ALARM_DELAY);
         let has_more = keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 && !device.store.is_empty();
         let (delay, eavesdropping) = (device.time_for(keys.len()), alarmed && !device.down);
-        let device = DeviceState { number: 0, store_bytes: device.capacity, eavesdropping, has_more };
+        let device = DeviceState {
+            number: 0,
+            store_bytes: device.capacity,
+            eavesdropping,
+            has_more,
+            ..Default::default()
+        };
         self.give(delay, process, Input::Drawn { peer, device, keys });
     }
 
-    pub(super) fn fetch(&mut self, process: Process, peer: NodeId, ids: &[DeviceKeyId]) {
+    pub(super) fn fetch(
+        &mut self,
+        process: Process,
+        peer: NodeId,
+        device: u8,
+        block: u64,
+        ids: &[DeviceKeyId],
+    ) {
         let Some(index) = self.topology.link_index(process.node, peer).filter(|_| process.node > peer) else {
             return self.misbehaved(
                 process.node,
@@ -248,7 +261,7 @@ impl World {
         self.give(
             self.devices[index].time_for(ids.len()) + far_delay,
             process,
-            Input::Fetched { peer, bytes },
+            Input::Fetched { peer, device, block, bytes },
         );
     }
 }

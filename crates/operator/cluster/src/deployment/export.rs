@@ -102,6 +102,7 @@ impl Deployment {
                 key_bits: at_a.key_bits,
                 max_keys_per_request: at_a.max_keys_per_request,
                 store_keys: at_a.store_keys,
+                id_series: at_a.id_series.clone(),
             })
         };
         a.devices.iter().filter(|device| device.peer == b.name).map(device).collect()

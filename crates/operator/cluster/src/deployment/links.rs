@@ -51,7 +51,7 @@ impl Deployment {
         }
         match self.map.links.get_mut(place) {
             Some(known) => known.kbps += link.kbps,
-            None => self.map.links.push(MapLink { ends, kbps: link.kbps }),
+            None => self.map.links.push(MapLink { ends, kbps: link.kbps, generation: 0 }),
         }
         Ok(())
     }
@@ -93,6 +93,8 @@ impl Deployment {
         Ok(DeviceSettings {
             peer,
             number,
+            generation: 0,
+            id_series: device.id_series.clone(),
             url: near.url.clone(),
             peer_sae_id: Some(device.ends[1 - end].sae_id.clone()),
             server_name: near.server_name.clone(),

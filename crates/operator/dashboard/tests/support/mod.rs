@@ -118,7 +118,7 @@ impl Source for Ring {
             |name: &String| MapNode { name: name.clone(), standby: standby.take(), ..MapNode::default() };
         let nodes = self.names.iter().map(node);
         let pairs = self.names.iter().zip(self.names.iter().cycle().skip(1));
-        let links = pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0 });
+        let links = pairs.map(|(a, b)| MapLink { ends: [a.clone(), b.clone()], kbps: 10.0, generation: 0 });
         Ok(NetworkMap {
             name: "ring".into(),
             nodes: nodes.collect(),

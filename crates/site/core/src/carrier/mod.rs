@@ -224,7 +224,14 @@ impl Carrier {
             && let Some(Encrypted { pad, ciphertext }) = link.encrypt(env.now, ticket, &plain)
         {
             link.strain.on_carried(env.now, manifest.stock.grade.priority, ciphertext.len());
-            link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext }));
+            link.send(RelayMessage::Frame(Frame {
+                ticket,
+                path,
+                manifest,
+                pad,
+                ciphertext,
+                generations: Vec::new(),
+            }));
         }
     }
 

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::{Beat, LinkMessage, Message, PoolMessage, RelayMessage, Segment, StockMessage};
+use crate::wire::{
+    Beat, LinkMessage, Message, Naming, Offer, PoolMessage, RelayMessage, Segment, StockMessage,
+};
 use crate::{MAX_MESSAGE_BYTES, MILLISECOND, Micros, SECOND};
 
 /// Acknowledgements mostly ride on packets that are going anyway. Whoever is waiting for a message
@@ -128,7 +130,10 @@ fn size_bound(message: &Message) -> usize {
     const PER_ITEM: usize = 24;
     1024 + match message {
         Message::Relay(RelayMessage::Frame(frame)) => frame.ciphertext.len() + PER_ITEM * frame.pad.len(),
-        Message::Link(LinkMessage::Offer(offer)) => offer.device_ids.iter().map(|id| 2 + id.len()).sum(),
+        Message::Link(
+            LinkMessage::Offer(Offer { device_ids, .. }) | LinkMessage::Name(Naming { device_ids, .. }),
+        ) => device_ids.iter().map(|id| 2 + id.len()).sum(),
+        Message::Link(LinkMessage::Recorded(recorded)) => PER_ITEM * recorded.repeats.len(),
         Message::Link(LinkMessage::Gossip(reports, ..)) => 2 * PER_ITEM * reports.len(),
         Message::Link(LinkMessage::Give(spans))
         | Message::Pool(

@@ -230,7 +230,7 @@ mod tests {
     /// Found by the fault search: sources took a link for empty until the news had come with heartbeats.
     #[test]
     fn the_first_key_of_a_link_that_has_come_up_is_passed_on_at_once_however_little() {
-        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 5000 };
+        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 5000, generation: 0 };
         let (mut leader, mut relay) = (Gossip::new(link.ends), Gossip::new(link.ends));
         for (level, now) in [(0, 0), (2000, SECOND / 2)] {
             let reading = Reading { level: Some(level), ..Reading::default() };

@@ -30,7 +30,11 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::Position | Record::Terms(_) | Record::Debts | Record::BlindSlaves => {}
+            Record::Generations
+            | Record::Position
+            | Record::Terms(_)
+            | Record::Debts
+            | Record::BlindSlaves => {}
         }
         Some(())
     }

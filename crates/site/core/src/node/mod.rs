@@ -86,7 +86,7 @@ impl Node {
                     link.on_drawn(env, device, keys);
                 }
             }
-            Input::Fetched { peer, bytes } => {
+            Input::Fetched { peer, bytes, .. } => {
                 if let Some(link) = carrier.link(peer) {
                     link.on_fetched(env, bytes);
                 }

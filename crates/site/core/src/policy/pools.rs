@@ -78,7 +78,7 @@ mod tests {
 
     #[test]
     fn a_devices_backlog_refills_a_low_reserve_at_once_a_high_one_slowly_and_never_its_surplus() {
-        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000 };
+        let link = LinkSpec { ends: LinkEnds::new(NodeId(0), NodeId(1)), bytes_per_s: 1000, generation: 0 };
         let limits = Limits::default();
         let start = surplus(&link, &limits).start as u32;
         assert_eq!(appetite(&link, &limits, start, 0, 0).max_bytes, 2000);

@@ -250,8 +250,9 @@ impl Shipping {
             *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
             if !*booked {
                 let (path, bytes, claim) = (path.clone(), *bytes, *claim);
+                let (levels, generations) = (Vec::new(), env.config.topology.generations_along(&path));
                 carrier
-                    .book(env, Booking { ticket, path, bytes, claim, levels: Vec::new(), refused_percent });
+                    .book(env, Booking { ticket, path, bytes, claim, levels, refused_percent, generations });
             }
         }
         if shipment.lanes.iter().all(|lane| lane.booked) {

@@ -91,6 +91,9 @@ impl MapNode {
 pub struct MapLink {
     pub ends: [String; 2],
     pub kbps: f64,
+    /// Changes whenever a device leaves the link. Nodes then erase all the key that came from it or crossed it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generation: u32,
 }
 
 impl NetworkMap {
@@ -152,12 +155,16 @@ impl NetworkMap {
         };
         let mut seen = HashSet::new();
         let mut links = Vec::with_capacity(self.links.len());
-        for MapLink { ends: [a, b], kbps } in &self.links {
+        for MapLink { ends: [a, b], kbps, generation } in &self.links {
             let ends = LinkEnds::new(in_service(a)?, in_service(b)?);
             ensure!(a != b, "a link joins {a:?} to itself");
             ensure!(seen.insert(ends), "{a:?} and {b:?} have two links");
             ensure!(*kbps > 0.0, "the link between {a:?} and {b:?} needs a rate above zero");
-            links.push(LinkSpec { ends, bytes_per_s: (kbps * 125.0).round().max(1.0) as u32 });
+            links.push(LinkSpec {
+                ends,
+                bytes_per_s: (kbps * 125.0).round().max(1.0) as u32,
+                generation: *generation,
+            });
         }
         let drained = self.nodes.iter().filter(|node| node.drained).map(|node| ids[&node.name]);
         Ok(Topology::new(links, drained.collect()))

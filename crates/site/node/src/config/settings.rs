@@ -83,6 +83,12 @@ pub struct DeviceSettings {
     /// Tells apart several devices that feed one link. Both ends give a pair of devices the same.
     #[serde(default, skip_serializing_if = "is_default")]
     pub number: u8,
+    /// The device is used only while its link has this `generation` in the map.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generation: u32,
+    /// A name for its key IDs, if another device gives the same IDs to other keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id_series: Option<String>,
     /// Such as `https://qkd-7.example:8443`.
     pub url: String,
     /// What the device calls the other end. Default: `peer`.

@@ -60,11 +60,11 @@ impl Devices {
         old.into_keys().for_each(|(peer, number)| self.feed(peer).remove(number));
     }
 
-    pub fn draw(&mut self, peer: NodeId, max_bytes: u32) {
+    pub fn draw(&mut self, peer: NodeId, max_bytes: u32, _skip: &[u8]) {
         self.feed(peer).draw(max_bytes);
     }
 
-    pub fn fetch(&mut self, peer: NodeId, device: u8, ids: Vec<DeviceKeyId>) {
+    pub fn fetch(&mut self, peer: NodeId, device: u8, _block: u64, ids: Vec<DeviceKeyId>) {
         self.feed(peer).fetch(device, ids);
     }
 

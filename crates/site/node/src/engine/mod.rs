@@ -270,8 +270,8 @@ impl Engine {
                 self.committing = true;
                 self.disk.submit(Job::Commit(batch));
             }
-            Output::Draw { peer, max_bytes } => self.devices.draw(peer, max_bytes),
-            Output::Fetch { peer, device, ids } => self.devices.fetch(peer, device, ids),
+            Output::Draw { peer, max_bytes, skip } => self.devices.draw(peer, max_bytes, &skip),
+            Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),
             Output::Alarm(alarm, raised) => {
                 if raised && alarm.kind == AlarmKind::RolledBack {

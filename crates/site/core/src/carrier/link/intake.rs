@@ -188,7 +188,7 @@ impl Intake {
             self.device_busy = true;
             self.last_draw = Some(env.now);
             let max_bytes = appetite.max_bytes.max(self.least_draw);
-            env.out.push(Output::Draw { peer: channel.peer, max_bytes });
+            env.out.push(Output::Draw { peer: channel.peer, max_bytes, skip: Vec::new() });
         }
     }
 
@@ -280,6 +280,7 @@ impl Intake {
         env.out.push(Output::Fetch {
             peer: channel.peer,
             device: offer.device,
+            block: offer.block,
             ids: offer.device_ids.clone(),
         });
         self.step = Step::Fetching(offer, kind);

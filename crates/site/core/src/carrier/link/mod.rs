@@ -255,7 +255,9 @@ impl Link {
                     self.outbound.add(span);
                 }
             }
-            Message::Link(LinkMessage::Offer(_)) | Message::Stock(_) | Message::Unknown => {}
+            Message::Link(LinkMessage::Offer(_) | LinkMessage::Name(_) | LinkMessage::Recorded(_))
+            | Message::Stock(_)
+            | Message::Unknown => {}
         }
         None
     }
