@@ -1,13 +1,25 @@
 """Runs one script in this process, for the runner: `play MODULE NAME RESULT_FILE [--control]`."""
 
+import ctypes
 import dataclasses
 import json
+import subprocess
 import sys
 import threading
 import traceback
 from pathlib import Path
 
 from bugs.case import Case, Result, Unstaged, cases_in
+
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
+
+
+def isolate() -> None:
+    """Gives this process mounts and a network of its own, so that nothing it does to them reaches others."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET):
+        raise OSError(ctypes.get_errno(), "cannot make namespaces")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def play(case: Case, control: bool) -> Result:
@@ -29,6 +41,8 @@ def play(case: Case, control: bool) -> Result:
 
 def main(module: str, name: str, result_file: str, *options: str) -> None:
     (case,) = (case for case in cases_in(module) if case.name == name)
+    if case.root:
+        isolate()
     Path(result_file).write_text(json.dumps(dataclasses.asdict(play(case, "--control" in options))))
 
 

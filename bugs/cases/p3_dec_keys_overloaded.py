@@ -1,0 +1,77 @@
+"""A machine refuses excess `enc_keys` as `overloaded`, but never `dec_keys` (docs/api.md)."""
+
+import signal
+import socket
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from bugs.rig import Faults, bug, diamond, ids, now, up
+from bugs.rig.client import key_path, request
+
+
+@bug("P3", "by-timing", "overloaded", seconds=30, cores=2)
+def starved_of_cpu() -> Faults:
+    """Both machines of Bob's site run for 1 ms, are stopped for 120, and so on. His calls may only be late."""
+    with up(diamond(standbys=["east"])) as net:
+        time.sleep(2)
+        alice, machines = net.client("alice"), net.machines_of("east")
+        keys = [alice.issue("bob") for _ in range(320)]
+        bobs = [net.client("bob", machines[number % 2], timeout=10) for number in range(8)]
+        for bob in bobs:
+            bob.connect()
+
+        def collect(number: int) -> Counter[str]:
+            return Counter(bobs[number].collect("alice", key, seconds=0) for key in keys[number::8])
+
+        with ThreadPoolExecutor(8) as pool:
+            calls, until = [pool.submit(collect, number) for number in range(8)], now() + 20
+            while now() < until and not all(call.done() for call in calls):
+                for name in machines:
+                    net[name].signal(signal.SIGCONT)
+                    time.sleep(0.001)
+                    net[name].signal(signal.SIGSTOP)
+                    time.sleep(0.12)
+            net.signal(signal.SIGCONT, *machines)
+        seen = sum((call.result() for call in calls), Counter[str]())
+        if seen["overloaded"]:
+            yield f"dec_keys got {dict(seen)}"
+
+
+@bug("P3", "by-timing", "overloaded", seconds=6, cores=2)
+def behind_waiting_calls(control: bool) -> Faults:
+    """East allows 8 requests in flight, and Carol's 8 wait for a paused west. Bob collects a key that east holds."""
+    with up(diamond(west=["alice", "dave"], east=["bob", "carol"])) as net:
+        net["east"].set("server", requests_in_flight=8)
+        net["east"].signal(signal.SIGHUP)
+        time.sleep(2)
+        keys, bob = net.client("alice").issue("bob"), net.client("bob")
+        carols = [net.client("carol") for _ in range(4 if control else 8)]
+        for client in bob, *carols:
+            client.connect()
+        net["west"].signal(signal.SIGSTOP)
+        for carol in carols:
+            carol.send("POST", key_path("dave", "enc_keys"))
+        time.sleep(0.02)
+        if (outcome := bob.collect("alice", keys, seconds=0)) != "ok":
+            yield f"dec_keys got {outcome}"
+
+
+@bug("P3", "open", "overloaded", seconds=18)
+def after_a_stalled_reply() -> Faults:
+    """Bob's connection stalls in a large reply. Asking again on a new one, he must be served within 1 s."""
+    with up(diamond(2000)) as net:
+        time.sleep(4)
+        keys, bob, raw = net.client("alice").issue("bob", number=128, size=8192), net.client("bob"), socket.socket()
+        # Ethernet's segments and a small window. Loopback's own buffers would take the whole reply.
+        raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        raw.connect(bob.address)
+        with bob.tls.wrap_socket(raw, server_hostname=bob.address[0]) as stalled:
+            stalled.sendall(request("POST", key_path("alice", "dec_keys"), ids(keys)))
+            began, seen = now(), Counter[str]()
+            while not seen["ok"] and now() < began + 15:
+                time.sleep(0.3)
+                seen[bob.collect("alice", keys, seconds=0)] += 1
+            if now() > began + 1:
+                yield f"in {now() - began:.1f} s the retries got {dict(seen)}"
