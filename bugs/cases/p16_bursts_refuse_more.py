@@ -9,16 +9,27 @@ import re
 
 from bugs.rig import Faults, bug, keybraid, must, scratch
 
-EARLIER = {"hub": 566, "grid": 559, "cities": 345}
+
+def refusals(shape: str, earlier: int) -> Faults:
+    scenario = scratch() / "scenario.toml"
+    options = ["--seed", 77, "--supply", 1.07, "--duration-s", 200, "--head-start-s", 20]
+    must(keybraid("generate", shape, *options, "--dir", scenario.parent))
+    scenario.write_text(re.sub(r"(?m)^burst_s = .*", "burst_s = 20", scenario.read_text()))
+    refused = json.loads(keybraid("simulate", scenario, "--json", timeout=300).stdout)["rekeys"]["refused"]
+    if refused > earlier:
+        yield f"{refused} rekeys were refused, against {earlier}"
 
 
-@bug("P16", "open", "rekeys were refused", seconds=20, cores=1)
-def young_links() -> Faults:
-    for shape, earlier in EARLIER.items():
-        scenario = scratch() / "scenario.toml"
-        options = ["--seed", 77, "--supply", 1.07, "--duration-s", 200, "--head-start-s", 20]
-        must(keybraid("generate", shape, *options, "--dir", scenario.parent))
-        scenario.write_text(re.sub(r"(?m)^burst_s = .*", "burst_s = 20", scenario.read_text()))
-        refused = json.loads(keybraid("simulate", scenario, "--json").stdout)["rekeys"]["refused"]
-        if refused > earlier:
-            yield f"on {shape}, {refused} rekeys were refused, against {earlier}"
+@bug("P16", "open", "rekeys were refused", seconds=60, cores=1)
+def hub() -> Faults:
+    yield from refusals("hub", earlier=566)
+
+
+@bug("P16", "open", "rekeys were refused", seconds=60, cores=1)
+def grid() -> Faults:
+    yield from refusals("grid", earlier=559)
+
+
+@bug("P16", "open", "rekeys were refused", seconds=60, cores=1)
+def cities() -> Faults:
+    yield from refusals("cities", earlier=345)

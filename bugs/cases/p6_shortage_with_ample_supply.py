@@ -11,16 +11,20 @@ from bugs.rig import (
     Background,
     Faults,
     Net,
+    Shape,
     bug,
-    diamond,
     keybraid,
     must,
     now,
+    paths,
     scratch,
     tally,
     up,
     wait_for,
 )
+
+# The sites come first, so they lead their links.
+SHAPE = Shape({"west": ["alice"], "east": ["bob"]}, paths(30, "north", "south"))
 
 
 def steady(net: Net, with_tokens: bool = False) -> Background:
@@ -47,7 +51,7 @@ def refusals(load: Background, grace_s: float = 0.5) -> Faults:
 @bug("P6", "by-timing", "shortage", seconds=30)
 def after_a_second_copy() -> Faults:
     """The key on east's links must be discarded, and shipping again what the copy was bound takes 1.8 s."""
-    with up(diamond()) as net, steady(net) as load:
+    with up(SHAPE) as net, steady(net) as load:
         time.sleep(8)
         copy = net.copy("east")
         net.start(copy)
@@ -58,7 +62,7 @@ def after_a_second_copy() -> Faults:
 
 @bug("P6", "by-timing", "shortage", seconds=40)
 def after_dry_links_are_healed() -> Faults:
-    with up(diamond()) as net, steady(net) as load:
+    with up(SHAPE) as net, steady(net) as load:
         time.sleep(8)
         for relay in "north", "south":
             must(net.run("fault", "link-cut", relay, "east"))
@@ -72,7 +76,7 @@ def after_dry_links_are_healed() -> Faults:
 @bug("P6", "by-timing", "shortage", seconds=50)
 def after_an_empty_disk() -> Faults:
     """Bob has collected every key under an Idempotency-Key."""
-    with up(diamond()) as net, steady(net, with_tokens=True) as load:
+    with up(SHAPE) as net, steady(net, with_tokens=True) as load:
         time.sleep(30)
         net.kill("east")
         time.sleep(1)

@@ -46,4 +46,4 @@ def after_a_kill() -> Faults:
         stage(*start_call_and_kill())
         is_served, log = start_call_and_kill()
         if not is_served:
-            yield f"no answer after the second start: {[line for line in log.splitlines() if '[!]' in line]}"
+            yield f"no answer after the second start: {[line for line in log.splitlines() if 'already in use' in line]}"

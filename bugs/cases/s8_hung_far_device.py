@@ -24,7 +24,11 @@ class Hanging(Devices):
 @bug("S8", "open", "shortage", seconds=36)
 def stalls_the_other_pair(control: bool) -> Faults:
     sound, hanging = Devices(20.48), Hanging(20.48)
-    with up(pair(sound, hanging)) as net:
+    shape = pair(sound, hanging)
+    # No key is made ahead, which would hide a stall.
+    sound.kbps = hanging.kbps = 0
+    with up(shape) as net:
+        sound.kbps = hanging.kbps = 20.48
         alice, bob, seen = net.client("alice"), net.client("bob"), Counter[str]()
         for _ in paced(64, 3):
             rekey(alice, bob)

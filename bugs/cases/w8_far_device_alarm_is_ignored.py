@@ -1,6 +1,6 @@
 """A device that sets `keybraid_eavesdropping` in its status raises `eavesdropping` (docs/devices.md), at either end.
 
-The manual gives no time, so this waits for 70 s. In each control it is the device of the link's leader.
+The manual gives no time, so this waits for 70 s. Each control taps only the device of the link's leader.
 """
 
 import time
@@ -23,14 +23,16 @@ def tap(end: int, goes_dry: bool) -> Faults:
         time.sleep(6)
         devices.tapped_end, devices.kbps = end, 0 if goes_dry else 20
         if not within(70, lambda: any("eavesdropping" in net[name].alarms() for name in net.nodes)):
-            yield f"no alarm for the device at {net.nodes[end]}"
+            yield f"no alarm for the device at {('west', 'east')[end]}"
 
 
-@bug("W8", "open", "no alarm", seconds=78)
+@bug("W8", "open", "no alarm for the device at east", seconds=90)
 def while_it_goes_on_serving(control: bool) -> Faults:
-    yield from tap(0 if control else 1, goes_dry=False)
+    for end in [0] if control else [0, 1]:
+        yield from tap(end, goes_dry=False)
 
 
-@bug("W8", "open", "no alarm", seconds=78)
+@bug("W8", "open", "no alarm for the device at east", seconds=90)
 def once_it_has_gone_dry(control: bool) -> Faults:
-    yield from tap(0 if control else 1, goes_dry=True)
+    for end in [0] if control else [0, 1]:
+        yield from tap(end, goes_dry=True)
