@@ -14,11 +14,11 @@ from bugs.rig import (
     Client,
     Faults,
     bug,
-    diamond,
     misses,
     now,
     rekeys_on_schedule,
     ring,
+    small,
     stage,
     tally,
     up,
@@ -105,7 +105,7 @@ def pipelining_by_a_bulk_application() -> Faults:
     allow_many_files()
     node_core, network_core, pair_core, flood_core = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, [network_core])
-    with up(diamond(200, [{"name": "alice", "priority": "critical"}, {"name": "batch", "priority": "bulk"}])) as net:
+    with up(small(200, [{"name": "alice", "priority": "critical"}, {"name": "batch", "priority": "bulk"}])) as net:
         net["west"].pin(node_core)
         os.sched_setaffinity(0, [pair_core])
         time.sleep(3)

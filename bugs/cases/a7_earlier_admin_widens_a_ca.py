@@ -4,7 +4,7 @@ A CA is trusted for applications only, and Carol is restricted. The earlier rele
 """
 
 from bugs.releases import release
-from bugs.rig import Faults, bug, deploy, diamond, run, stage
+from bugs.rig import Faults, bug, deploy, run, small, stage
 from bugs.rig.certificates import NEW_KEY, OpensslCa
 
 
@@ -14,7 +14,7 @@ def by_trusting_another() -> Faults:
     desks.openssl(
         f"req {NEW_KEY} -subj /OU=keybraid-operator/CN=x -addext extendedKeyUsage=clientAuth -keyout x.key -out x.csr"
     )
-    with deploy(diamond(60, ["alice", "carol"]), hosts=2) as net:
+    with deploy(small(60, ["alice", "carol"]), hosts=2) as net:
         impostor = net.caller("x", "west", net.tls(desks.sign(desks.folder / "x.csr"), desks.folder / "x.key"))
         net.must("trust-ca", desks.file)
         stage(impostor.ask("GET", "/admin/v1/configuration").status != 200, "the CA certified operators from the start")

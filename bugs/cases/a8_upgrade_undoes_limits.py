@@ -8,7 +8,7 @@ import tomllib
 from dataclasses import replace
 
 from bugs.releases import release
-from bugs.rig import KEYBRAID, Faults, Net, bug, deploy, diamond, links, stage
+from bugs.rig import KEYBRAID, Faults, Net, bug, deploy, links, small, stage
 
 
 def undone(net: Net) -> list[str]:
@@ -24,7 +24,7 @@ def undone(net: Net) -> list[str]:
 
 @bug("A8", "open", "`restrict`", "`cap`", "`move`", "`retire-link`", seconds=12, releases=["7c3bf81"])
 def by_apply(control: bool) -> Faults:
-    shape = diamond(60, ["alice", "carol", "mover"], ["bob", "dave"])
+    shape = small(60, ["alice", "carol", "mover"], ["bob", "dave"])
     shape = replace(shape, links=[*links("north-south", 10), *shape.links])
     with deploy(shape, hosts=2, program=KEYBRAID if control else release("7c3bf81")) as net:
         for words in "restrict carol dave", "cap alice 256", "move mover --node east", "retire-link north south":

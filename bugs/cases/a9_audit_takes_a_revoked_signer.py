@@ -7,12 +7,12 @@ signs an export in which that key never was.
 import shutil
 import time
 
-from bugs.rig import Faults, bug, deploy, diamond, wait_for
+from bugs.rig import Faults, bug, deploy, small, wait_for
 
 
 @bug("A9", "open", "`audit query`", "`audit verify`", seconds=9)
 def an_export_from_a_leaked_bundle() -> Faults:
-    with deploy(diamond(60), hosts=2) as net:
+    with deploy(small(60), hosts=2) as net:
         id, export = net.client("alice").issue("bob")[0]["key_ID"], net.root / "west.jsonl"
         before = shutil.copytree(net.dir, net.root / "before")
         net.must("renew", "--node", "west")

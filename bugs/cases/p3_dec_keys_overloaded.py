@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from bugs.rig import Faults, bug, diamond, ids, now, up
+from bugs.rig import Faults, bug, diamond, ids, now, small, up
 from bugs.rig.client import key_path, request
 
 
@@ -60,7 +60,7 @@ def behind_waiting_calls(control: bool) -> Faults:
 @bug("P3", "open", "overloaded", seconds=18)
 def after_a_stalled_reply() -> Faults:
     """Bob's connection stalls in a large reply. Asking again on a new one, he must be served within 1 s."""
-    with up(diamond(2000)) as net:
+    with up(small(2000)) as net:
         time.sleep(4)
         keys, bob, raw = net.client("alice").issue("bob", number=128, size=8192), net.client("bob"), socket.socket()
         # Ethernet's segments and a small window. Loopback's own buffers would take the whole reply.

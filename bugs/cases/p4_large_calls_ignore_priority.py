@@ -15,9 +15,9 @@ from bugs.rig import (
     Faults,
     Net,
     bug,
-    diamond,
     misses,
     rekeys_on_schedule,
+    small,
     stage,
     tally,
     up,
@@ -48,7 +48,7 @@ def beside_a_critical_pair() -> Faults:
     west: list[App] = [{"name": "alice", "priority": "critical"}, *SLAVES]
     west += [{"name": master, "priority": "bulk"} for master in MASTERS]
     os.sched_setaffinity(0, [network_core])
-    with up(diamond(200, west)) as net:
+    with up(small(200, west)) as net:
         net["west"].pin(node_core)
         os.sched_setaffinity(0, [pair_core])
         time.sleep(3)

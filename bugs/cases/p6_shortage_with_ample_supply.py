@@ -11,20 +11,16 @@ from bugs.rig import (
     Background,
     Faults,
     Net,
-    Shape,
     bug,
+    diamond,
     keybraid,
     must,
     now,
-    paths,
     scratch,
     tally,
     up,
     wait_for,
 )
-
-# The sites come first, so they lead their links.
-SHAPE = Shape({"west": ["alice"], "east": ["bob"]}, paths(30, "north", "south"))
 
 
 def steady(net: Net, with_tokens: bool = False) -> Background:
@@ -48,10 +44,10 @@ def refusals(load: Background, grace_s: float = 0.5) -> Faults:
         yield f"{tally(refused)}, until {refused[-1].began - over:.1f} s after the fault"
 
 
-@bug("P6", "by-timing", "shortage", seconds=30)
+@bug("P6", "open", "shortage", seconds=32)
 def after_a_second_copy() -> Faults:
     """The key on east's links must be discarded, and shipping again what the copy was bound takes 1.8 s."""
-    with up(SHAPE) as net, steady(net) as load:
+    with up(diamond()) as net, steady(net) as load:
         time.sleep(8)
         copy = net.copy("east")
         net.start(copy)
@@ -62,7 +58,7 @@ def after_a_second_copy() -> Faults:
 
 @bug("P6", "by-timing", "shortage", seconds=40)
 def after_dry_links_are_healed() -> Faults:
-    with up(SHAPE) as net, steady(net) as load:
+    with up(diamond()) as net, steady(net) as load:
         time.sleep(8)
         for relay in "north", "south":
             must(net.run("fault", "link-cut", relay, "east"))
@@ -73,10 +69,10 @@ def after_dry_links_are_healed() -> Faults:
         yield from refusals(load)
 
 
-@bug("P6", "by-timing", "shortage", seconds=50)
+@bug("P6", "open", "shortage", seconds=52)
 def after_an_empty_disk() -> Faults:
     """Bob has collected every key under an Idempotency-Key."""
-    with up(SHAPE) as net, steady(net, with_tokens=True) as load:
+    with up(diamond()) as net, steady(net, with_tokens=True) as load:
         time.sleep(30)
         net.kill("east")
         time.sleep(1)

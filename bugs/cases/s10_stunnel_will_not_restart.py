@@ -7,13 +7,13 @@ import subprocess
 import time
 from contextlib import suppress
 
-from bugs.rig import ROOT, Faults, bug, deploy, diamond, run, scratch, stage
+from bugs.rig import ROOT, Faults, bug, deploy, run, scratch, small, stage
 from bugs.rig.net import BASE_PORT
 
 
 @bug("S10", "open", "already in use", seconds=10, programs=["stunnel4", "openssl"])
 def after_a_kill() -> Faults:
-    with deploy(diamond(60), hosts=2) as net:
+    with deploy(small(60), hosts=2) as net:
         folder, (host, port), psk = scratch(), net["east"].address(), os.urandom(32).hex()
         listener = f"{host}:{BASE_PORT + 100}"
 

@@ -26,7 +26,7 @@ def nft(text: str) -> None:
 
 @bug("S17", "by-timing", "hears nothing", seconds=70, cores=2, root=True, programs=["nft"])
 def one_machine_hears_nothing(control: bool) -> Faults:
-    with up(replace(diamond(standbys=["west"]), links=paths(30, "north", "south", "centre"), at_km={})) as net:
+    with up(replace(diamond(standbys=["west"]), links=paths(30, "north", "south", "centre"))) as net:
         nft(TABLE)
         for name, group in GROUPS.items():
             net.kill(name)

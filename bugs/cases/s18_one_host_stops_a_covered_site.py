@@ -8,12 +8,12 @@ import time
 from collections import Counter
 from dataclasses import replace
 
-from bugs.rig import Faults, bug, deploy, diamond, links, paced, paths
+from bugs.rig import Faults, bug, deploy, links, paced, paths, small
 
 
 @bug("S18", "open", "one host was lost", seconds=28)
 def voters_share_a_host(control: bool) -> Faults:
-    shape = replace(diamond(), links=links("west-north", 30) + links("north-east", 25) + paths(20, "south"))
+    shape = replace(small(), links=links("west-north", 30) + links("north-east", 25) + paths(20, "south"))
     with deploy(shape, "--standbys", hosts=4 if control else 3) as net:
         net.must("hand-over", "east", "--to", "east")
         net.wait_for_clean_status()

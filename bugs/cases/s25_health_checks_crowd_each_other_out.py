@@ -8,13 +8,13 @@ import re
 import signal
 import time
 
-from bugs.rig import Client, Faults, bug, deploy, diamond, stage
+from bugs.rig import Client, Faults, bug, deploy, small, stage
 from bugs.rig.haproxy import start_haproxy
 
 
 @bug("S25", "by-timing", "connection cut", seconds=35, cores=4, programs=["haproxy"])
 def one_haproxy_for_each_application(control: bool) -> Faults:
-    with deploy(diamond(400), "--standbys", hosts=2) as net:
+    with deploy(small(400), "--standbys", hosts=2) as net:
         net.must("set-balancer", "west", net["west"].address()[0])
         tls, count = net.identity("apps/alice"), 20 if control else 125
         apps = [Client("alice", start_haproxy(net, "west", number, "-n", 100), tls) for number in range(count)]

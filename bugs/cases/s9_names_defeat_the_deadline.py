@@ -2,13 +2,13 @@
 
 import socket
 
-from bugs.rig import Faults, bug, deploy, diamond, must, now, run
+from bugs.rig import Faults, bug, deploy, must, now, run, small
 from bugs.rig.tools import Done
 
 
 @bug("S9", "open", "silent first address", "silent name server", seconds=30, root=True)
 def silent_addresses() -> Faults:
-    with deploy(diamond(60), "--standbys", hosts=2) as net:
+    with deploy(small(60), "--standbys", hosts=2) as net:
         net.must("set-balancer", "west", "kms.test")
         (host, port), silent = net["west"].address(), net.new_host()
         for name, text in ("hosts", ""), ("resolv.conf", f"nameserver {silent}\n"):

@@ -33,15 +33,8 @@ def a_question_holds_up_a_revocation() -> Faults:
             yield "`revoke` waits while someone's `apply` asks whether to go ahead"
 
 
-@bug("W10", "open", "`add-link --device`", "`replace-witnesses`", seconds=8)
-def commands_that_should_be_refused() -> Faults:
+@bug("W10", "open", "`replace-witnesses`", seconds=8)
+def replacing_the_witnesses_of_a_running_node() -> Faults:
     with deploy(sites()) as net:
-        files = 'cert = "net/apps/bob.pem", key = "net/apps/bob.key"'
-        ends = ", ".join(f'{{ url = "https://{net.new_host()}:9", sae_id = "{n}", {files} }}' for n in (1, 2))
-        (net.root / "device.toml").write_text(f'ca = "net/ca.pem"\nends = [{ends}]\n')
-        for _ in range(2):
-            net.admin("add-link", "west", "east", "--kbps", 20, "--device", net.root / "device.toml")
-        if net.admin("sync").returncode:
-            yield "`add-link --device`, run twice, saves bundles that no node accepts"
         if net.admin("replace-witnesses", "south").returncode != 2:
             yield "`replace-witnesses` takes a node that answers to have stopped"

@@ -8,19 +8,19 @@ from bugs.rig import (
     Faults,
     bug,
     deploy,
-    diamond,
     now,
     paced,
     pair,
     rekey,
+    small,
     stage,
 )
 
 
-@bug("W13", "open", "no key is ready", seconds=80)
+@bug("W13", "by-timing", "no key is ready", seconds=80)
 def stops_starting_relay(control: bool) -> Faults:
     """Alice polls until keys are ready, takes them, and polls again. In the control she takes none."""
-    with deploy(diamond(400), hosts=2) as net:
+    with deploy(small(400), hosts=2) as net:
         alice, bob = net.client("alice"), net.client("bob")
 
         def poll() -> int:

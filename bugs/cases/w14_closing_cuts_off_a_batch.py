@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from bugs.rig import Client, Faults, bug, deploy, diamond, stage
+from bugs.rig import Client, Faults, bug, deploy, small, stage
 from bugs.rig.client import key_path, request
 
 
@@ -47,7 +47,7 @@ def ask(alice: Client, afterwards: Callable[[ssl.SSLObject], object] | None) -> 
 
 
 def cut_replies(afterwards: Callable[[ssl.SSLObject], object], control: bool) -> Faults:
-    with deploy(diamond(40_000), hosts=2) as net:
+    with deploy(small(40_000), hosts=2) as net:
         alice = net.client("alice")
         alice.issue("bob", number=128, size=8192)
         served = [

@@ -3,13 +3,13 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bugs.rig import Faults, bug, deploy, diamond, must, now, stage
+from bugs.rig import Faults, bug, deploy, must, now, small, stage
 
 
 @bug("W24", "by-timing", "gave up", seconds=16, cores=2)
 def gives_up_early(control: bool) -> Faults:
     """Bob's node is killed, and serves again well before his time is up. In the control it is down for 0.5 s."""
-    with deploy(diamond(400), hosts=2) as net:
+    with deploy(small(400), hosts=2) as net:
         for timeout, down_s in (5, 3.6), (3, 1.6):
             made = must(net.key("alice", net.urls("west"), "new", "bob")).stdout
             net.kill("east")
@@ -29,7 +29,7 @@ def gives_up_early(control: bool) -> Faults:
 @bug("W24", "by-timing", "exits with 2", seconds=15)
 def reports_a_refusal_as_a_timeout(control: bool) -> Faults:
     """Alice's node is down, and Bob's has an empty disk, so it refuses each call. The control has the default timeout."""
-    with deploy(diamond(400), hosts=2) as net:
+    with deploy(small(400), hosts=2) as net:
         keys = net.client("alice").issue("bob")
         net.kill("west", "east")
         net["east"].wipe()

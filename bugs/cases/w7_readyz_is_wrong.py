@@ -4,7 +4,7 @@ import time
 from collections import Counter
 from dataclasses import replace
 
-from bugs.rig import Faults, bug, deploy, diamond, links, must, paths, ring, up
+from bugs.rig import Faults, bug, deploy, links, must, paths, ring, small, up
 from bugs.rig.haproxy import start_haproxy
 
 
@@ -24,7 +24,7 @@ def ready_while_the_disk_hangs() -> Faults:
 @bug("W7", "open", "but not through HAProxy", seconds=30, programs=["haproxy"])
 def haproxy_drops_a_serving_site() -> Faults:
     """East's voters are down, and its link to west is up. It hands over in good order, which needs no voter."""
-    shape = replace(diamond(), links=links("west-east", 60) + paths(60, "north", "south"))
+    shape = replace(small(), links=links("west-east", 60) + paths(60, "north", "south"))
     with deploy(shape, "--standbys", hosts=2) as net:
         net.must("set-balancer", "east", net["east"].address()[0])
         balancer = "https://{}:{}".format(*start_haproxy(net, "east"))

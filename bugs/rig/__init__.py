@@ -20,7 +20,7 @@ from bugs.rig.devices import Answer, Devices
 from bugs.rig.launch import bundle, deploy, up, up_from
 from bugs.rig.load import Background, misses, rekeys_on_schedule, tally
 from bugs.rig.net import LINKS, Net
-from bugs.rig.shapes import Link, Shape, diamond, links, pair, paths, ring, sites
+from bugs.rig.shapes import Link, Shape, diamond, links, pair, paths, ring, sites, small
 from bugs.rig.tools import (
     KEYBRAID,
     keybraid,
@@ -36,6 +36,6 @@ from bugs.rig.tools import (
 __all__ = [
     "KEYBRAID", "LINKS", "ROOT", "Answer", "Background", "Client", "Devices", "Faults", "Key", "Link", "Net", "Reply",
     "Shape", "bug", "bundle", "deploy", "diamond", "ids", "keybraid", "links", "misses", "must", "now", "paced", "pair",
-    "paths", "rekey", "rekeys_on_schedule", "ring", "run", "scratch", "sites", "stage", "tally", "up", "up_from",
+    "paths", "rekey", "rekeys_on_schedule", "ring", "run", "scratch", "sites", "small", "stage", "tally", "up", "up_from",
     "wait_for", "within",
 ]  # fmt: skip

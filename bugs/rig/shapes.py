@@ -9,7 +9,7 @@ from bugs.rig.devices import Devices
 App = str | Mapping[str, object]
 """A name, or an application's table."""
 
-DIAMOND_KM = {"west": (0, 0), "north": (5, 3), "south": (5, -3), "east": (10, 0)}
+SMALL_KM = {"west": (0, 0), "north": (5, 3), "south": (5, -3), "east": (10, 0)}
 
 
 @dataclass(frozen=True)
@@ -65,15 +65,22 @@ def paths(kbps: float, *relays: str) -> list[Link]:
 def diamond(
     kbps: float = 30, west: Sequence[App] = ("alice",), east: Sequence[App] = ("bob",), standbys: Sequence[str] = ()
 ) -> Shape:
-    """West and east, joined through two relays."""
+    """West and east, joined through two relays. The sites come first, so they lead their links."""
+    return Shape({"west": west, "east": east}, paths(kbps, "north", "south"), standbys)
+
+
+def small(
+    kbps: float = 30, west: Sequence[App] = ("alice",), east: Sequence[App] = ("bob",), standbys: Sequence[str] = ()
+) -> Shape:
+    """As `diamond`, but in the order and places of examples/small.toml, where the relays lead east's links."""
     apps = {"west": west, "north": None, "south": None, "east": east}
-    return Shape(apps, paths(kbps, "north", "south"), standbys, DIAMOND_KM)
+    return Shape(apps, paths(kbps, "north", "south"), standbys, SMALL_KM)
 
 
 def sites(
     kbps: float = 40, west: Sequence[App] = ("alice",), east: Sequence[App] = ("bob",), standbys: Sequence[str] = ()
 ) -> Shape:
-    """As `diamond`, but north and south can have applications, and the four lie in a row."""
+    """As `small`, but north and south can have applications, and the four lie in a row."""
     apps = {"west": west, "north": (), "south": (), "east": east}
     return Shape(apps, paths(kbps, "north", "south"), standbys, {name: (km, 0) for km, name in enumerate(apps)})
 
