@@ -15,8 +15,10 @@ use crate::{Error, der, formats, path};
 const MAX_IN_FILE: usize = 1000;
 /// And checks a signature for each that has its issuer's name.
 const MAX_OF_ONE_NAME: usize = 32;
-/// CAs that have signed one another would go round for ever.
+/// The most in a path, since CAs that have signed one another would go round for ever, and the most that a holder may show.
 pub(crate) const MAX_CHAIN: usize = 8;
+/// A CA may be shown renewed or cross-signed. The search for a path tries every order of those with one name.
+const MAX_SHOWN_OF_ONE_NAME: usize = 3;
 const DAY_S: i64 = 86_400;
 const WARNING_S: i64 = 30 * DAY_S;
 
@@ -66,6 +68,22 @@ impl Certificate {
             )));
         }
         if all.is_empty() { Err(formats::no_certificate(pem)) } else { Ok(all) }
+    }
+
+    /// What a holder shows, which nobody has vouched for yet. It is bounded before any of it is worked on.
+    pub(crate) fn shown(chain: impl Iterator<Item = Result<Self, Error>>) -> Result<Vec<Self>, Error> {
+        let shown: Vec<Self> = chain.take(MAX_CHAIN + 1).collect::<Result<_, _>>()?;
+        Self::check_shown(&shown).map(|()| shown)
+    }
+
+    pub(crate) fn check_shown(shown: &[Self]) -> Result<(), Error> {
+        let namesakes = |one: &Self| shown.iter().filter(|other| other.subject == one.subject).count();
+        if shown.len() > MAX_CHAIN || shown.iter().any(|one| namesakes(one) > MAX_SHOWN_OF_ONE_NAME) {
+            return Err(Error::invalid(format!(
+                "a chain may have {MAX_CHAIN} certificates at most, and {MAX_SHOWN_OF_ONE_NAME} of one name"
+            )));
+        }
+        Ok(())
     }
 
     pub(crate) fn each_in(pem: &str) -> impl Iterator<Item = Result<Self, Error>> {

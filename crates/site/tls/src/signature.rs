@@ -4,7 +4,7 @@ use rustls::SignatureScheme;
 use serde::{Deserialize, Serialize};
 
 use crate::config::API_CRYPTO;
-use crate::{Credentials, Error, Identity};
+use crate::{Certificate, Credentials, Error, Identity};
 
 const SCHEMES: [SignatureScheme; 5] = [
     SignatureScheme::ECDSA_NISTP256_SHA256,
@@ -37,6 +37,7 @@ impl Credentials {
 impl Signature {
     /// Returns who signed. The caller must check that identity against a [`Trust`](crate::Trust).
     pub fn verify(&self, purpose: &str, document: &[u8]) -> Result<Identity, Error> {
+        Certificate::shown(Certificate::each_in(&self.certificate))?;
         let signer = Identity::from_pem(&self.certificate)?;
         let certificate = webpki::EndEntityCert::try_from(&signer.chain[0].der).map_err(Error::invalid)?;
         let (signed, signature) =

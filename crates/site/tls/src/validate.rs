@@ -70,6 +70,7 @@ impl Trust {
         purpose: Purpose,
         unix_s: i64,
     ) -> Result<&Certificate, Fault> {
+        Certificate::check_shown(shown)?;
         let own = &shown[0];
         own.require_version_3()?;
         // Devices often sign their own certificate, which is then trusted as it stands.

@@ -127,7 +127,7 @@ impl ClientCertVerifier for ClientVerifier {
 }
 
 fn read_chain(own: &CertificateDer, cas: &[CertificateDer]) -> Result<Vec<Certificate>, rustls::Error> {
-    [own].into_iter().chain(cas).map(|der| Certificate::from_der(der).map_err(refusal)).collect()
+    Certificate::shown([own].into_iter().chain(cas).map(|der| Certificate::from_der(der))).map_err(refusal)
 }
 
 fn refusal(cause: Error) -> rustls::Error {
