@@ -67,10 +67,10 @@ fn framed(lines: &[u8]) -> Vec<u8> {
 }
 
 fn catch_up(mut stream: &[u8]) -> Option<()> {
-    let editions: Vec<Edition> = RUNTIME.block_on(receive_json(&mut stream)).ok()?;
-    let files: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream)).ok()?;
-    let _held: BTreeSet<String> = RUNTIME.block_on(receive_json(&mut stream)).ok()?;
-    let wanted: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream)).ok()?;
+    let editions: Vec<Edition> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
+    let files: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
+    let _held: BTreeSet<String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
+    let wanted: BTreeMap<SharedFile, String> = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
 
     let bundle = copy_of("nodes/a");
     let path = bundle.path().join("node.toml");
@@ -86,8 +86,9 @@ fn catch_up(mut stream: &[u8]) -> Option<()> {
 }
 
 fn refill(mut stream: &[u8]) -> Option<()> {
-    let (time_ms, from): (Range<u64>, u64) = RUNTIME.block_on(receive_json(&mut stream)).ok()?;
-    let (page, _): (Vec<AuditEntry>, Option<u64>) = RUNTIME.block_on(receive_json(&mut stream)).ok()?;
+    let (time_ms, from): (Range<u64>, u64) = RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
+    let (page, _): (Vec<AuditEntry>, Option<u64>) =
+        RUNTIME.block_on(receive_json(&mut stream, 1 << 20)).ok()?;
 
     let (dir, store) = storage::sample_store();
     let given = store.audit().keys(time_ms.clone(), from).expect("a page");

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use keybraid_etsi::{ApiError, Call, response};
 use keybraid_https::response::json;
-use keybraid_https::{HttpRequest, Method, Response, ServeLimits, Server, StatusCode, listen};
+use keybraid_https::{HttpRequest, Method, Response, ServeLimits, Server, Standing, StatusCode, listen};
 use keybraid_model::LinkFault;
 use keybraid_tls::{Credentials, Identity, Pem, Role, Trust, api_server, now_unix_s, replace_file};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use crate::awkward;
 use crate::control::{self, Command};
@@ -41,8 +42,17 @@ impl Simulator {
         let limits = ServeLimits { connections_per_identity: usual.connections, ..usual };
 
         let listener = listen(config.listen)?;
+        let (server, (trust, current)) = (Server::new(tls, limits), watch::channel(trust));
+        server.judge_by(move |caller| {
+            let trust = current.borrow().clone();
+            match trust.accepts(caller) {
+                true => Standing::Good(caller.name.clone()),
+                false if caller.is_revoked(trust.revoked()) => Standing::Revoked,
+                false => Standing::Untrusted,
+            }
+        });
         let mut state = State {
-            server: Server::new(tls, limits),
+            server,
             record: config
                 .record
                 .as_deref()
@@ -104,7 +114,7 @@ struct State {
     config: Config,
     server: Server,
     own: Credentials,
-    trust: Trust,
+    trust: watch::Sender<Trust>,
     opened_unix_s: i64,
     record: Option<record::Writer>,
     started: Option<Instant>,
@@ -137,7 +147,7 @@ impl State {
     /// Also returns how many seconds to hold the answer back.
     fn answer(&mut self, caller: &Identity, request: &HttpRequest) -> Result<(Response, f64), ApiError> {
         if caller.is_revoked(&self.config.revoked_certs)
-            || self.trust.has_lapsed(caller, self.opened_unix_s, now_unix_s())
+            || self.trust.borrow().has_lapsed(caller, self.opened_unix_s, now_unix_s())
         {
             return Err(ApiError::unauthorized(format!(
                 "the certificate of {caller} is revoked or has expired"
@@ -283,7 +293,7 @@ impl State {
         if config == self.config {
             return Ok(());
         }
-        let trust = self.trust.without(certs)?;
+        let trust = self.trust.borrow().without(certs)?;
         replace_file(&self.config_path, &config.to_toml()?)?;
         self.config = config;
         self.adopt_trust(trust)
@@ -291,8 +301,8 @@ impl State {
 
     fn adopt_trust(&mut self, trust: Trust) -> Result<()> {
         self.server.set_tls(api_server(&self.own, &trust)?);
-        self.server.close_where(|caller| !trust.accepts(caller));
-        self.trust = trust;
+        self.trust.send_replace(trust);
+        self.server.review()();
         Ok(())
     }
 }

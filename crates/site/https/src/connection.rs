@@ -2,25 +2,32 @@
 //! [`Receipt`].
 
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Write};
 use std::pin::{Pin, pin};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use http::Method;
 use keybraid_types::Secret;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::evidence::{Caller, Receipt, closes_in_order, is_line_ends, observe};
-use crate::input::Input;
+use crate::evidence::{Caller, Receipt, closes_in_order, has_taken_all, is_line_ends, observe};
+use crate::input::{CHUNKING_ALLOWANCE, Input};
 use crate::line::Ticket;
 use crate::request::{Afterwards, Unreadable};
-use crate::server::{LINGER, drain};
-use crate::{HttpRequest, Response, ServeLimits, TlsStream};
+use crate::{HttpError, HttpRequest, Response, ServeLimits, TlsStream};
 
-/// A body in chunks of one byte takes six times its size.
-const CHUNKING_ALLOWANCE: usize = 7;
+/// How long a refused caller has to read why, and close.
+pub(crate) const LINGER: Duration = Duration::from_secs(1);
+/// Parsing this much of a body is as much work as a whole small request.
+const BODY_BYTES_PER_TURN: usize = 1 << 10;
+
+/// What the caller is allowed at present.
+pub(crate) struct Terms {
+    pub is_trusted: bool,
+    pub body_bytes: usize,
+}
 
 pub(crate) struct Connection<'a> {
     stream: TlsStream,
@@ -49,10 +56,15 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn serve<F: Future<Output = Response>>(&mut self, handler: impl Fn(HttpRequest) -> F) {
-        let ServeLimits { head_bytes, body_bytes, patience, .. } = self.limits;
-        let (mut early, max_bytes) = (Secret::default(), head_bytes + CHUNKING_ALLOWANCE * body_bytes);
+    pub async fn serve<F: Future<Output = Response>>(
+        &mut self,
+        mut terms: impl FnMut() -> Terms,
+        handler: impl Fn(HttpRequest) -> F,
+    ) {
+        let ServeLimits { head_bytes, patience, .. } = self.limits;
+        let mut early = Secret::default();
         loop {
+            let max_bytes = head_bytes + terms().body_bytes + CHUNKING_ALLOWANCE;
             let mut input = Input::after(early, self.ticket.queue(&mut self.stream), max_bytes);
             // An idle connection has no time limit.
             while is_line_ends(input.bytes()) {
@@ -61,6 +73,7 @@ impl<'a> Connection<'a> {
                     return Box::pin(self.close(true)).await;
                 }
             }
+            let Terms { body_bytes, .. } = terms();
             let read = patiently(patience, pin!(HttpRequest::read(&mut input, head_bytes, body_bytes))).await;
             early = Secret::copy_of(input.bytes());
             let mut request = match read {
@@ -69,10 +82,19 @@ impl<'a> Connection<'a> {
                 Some(Err(Unreadable::Ended)) | None => return Box::pin(self.close(true)).await,
             };
             if let Some((receipt, _)) = self.unconfirmed.take() {
-                receipt.read();
+                match has_taken_all(&self.stream) {
+                    true => receipt.read(),
+                    false => self.runs_ahead = true,
+                }
             }
             self.runs_ahead |= !is_line_ends(early.expose());
-            request.backlog = self.ticket.take_backlog();
+            // An operator's large bodies are parsed on other threads.
+            let work = 1 + request.body().len().min(self.limits.body_bytes) / BODY_BYTES_PER_TURN;
+            request.turn = self.ticket.take_turn(work as u32).await;
+            if !terms().is_trusted {
+                let refusal = HttpError::unauthorized("the caller's certificate is no longer trusted");
+                return Box::pin(self.refuse(refusal.into())).await;
+            }
             let (afterwards, has_body) = (request.afterwards(), request.method() != Method::HEAD);
             let mut response = handler(request).await;
             if self.send(&mut response, afterwards, has_body).await.is_err() {
@@ -96,16 +118,25 @@ impl<'a> Connection<'a> {
         let is_followed = receipt.as_ref().is_some_and(|receipt| receipt.awaits_reading());
         let since = std::mem::replace(replied_at, is_followed.then(Instant::now));
         let (mut asked_at, mut caller) = (None, Caller::Waits);
-        let mut parts = [IoSlice::new(head), IoSlice::new(if has_body { response.body() } else { &[] })];
+        let body = if has_body { response.body() } else { &[] };
+        // A TLS library takes a whole record from the socket to read any of it, or even to shut down. With the last
+        // byte in a record of its own, a caller that stops short leaves that unread, and so its close is a reset.
+        let (body, mut last) = body.split_at(body.len().saturating_sub(is_followed.into()));
+        let mut parts = [IoSlice::new(head), IoSlice::new(body)];
         let mut unwritten = &mut parts[..];
         let write = poll_fn(|cx| {
             // Anything that is here already was sent before the caller could have seen the whole reply.
             if is_followed && caller == Caller::Waits {
                 (asked_at, caller) = observe(stream, cx, since);
             }
-            while !unwritten.is_empty() {
-                match ready!(Pin::new(&mut *stream).poll_write_vectored(cx, unwritten))? {
+            // Only encrypted, so that both records of a small reply leave together.
+            let encrypted = stream.get_mut().1.writer().write_vectored(unwritten)?;
+            IoSlice::advance_slices(&mut unwritten, encrypted);
+            while !unwritten.is_empty() || !last.is_empty() {
+                let record = if unwritten.is_empty() { &[IoSlice::new(last)] } else { &*unwritten };
+                match ready!(Pin::new(&mut *stream).poll_write_vectored(cx, record))? {
                     0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                    _ if unwritten.is_empty() => last = &[],
                     written => IoSlice::advance_slices(&mut unwritten, written),
                 }
             }
@@ -126,7 +157,7 @@ impl<'a> Connection<'a> {
     /// Nothing after a request that cannot be read can be understood either.
     async fn refuse(&mut self, mut response: Response) {
         if self.send(&mut response, Afterwards::Close, true).await.is_ok() {
-            let _ = timeout(LINGER, drain(&mut self.stream)).await;
+            let _ = timeout(LINGER, drain(self.ticket.queue(&mut self.stream))).await;
         }
     }
 
@@ -137,13 +168,20 @@ impl<'a> Connection<'a> {
         {
             receipt.read();
         }
+        if !caller_has_begun {
+            let _ = timeout(patience, drain(self.ticket.queue(stream))).await;
         // A goodbye is most of the cost of closing, and one who left without it would not read it.
-        if !caller_has_begun
-            || stream.get_mut().1.process_new_packets().is_ok_and(|tls| tls.peer_has_closed())
-        {
+        } else if stream.get_mut().1.process_new_packets().is_ok_and(|tls| tls.peer_has_closed()) {
             let _ = timeout(patience, stream.shutdown()).await;
         }
     }
+}
+
+/// A caller may go on sending until it hears that the connection is over. Closing with that unread would reset
+/// the connection, and the caller would not get the rest of its reply or alert.
+pub(crate) async fn drain(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u64> {
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
 /// As [`timeout`], but work that never has to wait costs no timer.

@@ -2,11 +2,14 @@
 //!
 //! A handshake costs as much as ten calls. Callers who wait too long hang up and dial again, so a server that
 //! let handshakes delay its replies, or did them in order of arrival, could stay saturated for ever. The door has
-//! threads of its own, which yield to everything else on the host. In a rush it takes the newest caller first,
-//! who is the least likely to leave before being served.
+//! threads of its own. Addresses take turns, and in a rush each one's newest caller goes first, who is the least
+//! likely to leave before being served.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Bound;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -18,61 +21,94 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::server::{LINGER, drain};
-use crate::{Socket, TlsStream, lock};
+use crate::connection::{LINGER, drain};
+use crate::{Socket, Strangers, TlsStream, lock};
 
-/// Beside a busy thread, this leaves handshakes a tenth of a core.
-const NICENESS: i32 = 10;
 /// It is a rush once someone has waited this long.
 const RUSH_AFTER: Duration = Duration::from_millis(50);
-/// A caller who has had no turn by then is turned away, and not left to hang.
-const TURN_WITHIN: Duration = Duration::from_millis(500);
-pub(crate) const CROWDED: &str = "too many handshakes are in progress";
+/// Idle connections have no time limit, so the kernel finds those whose far end is gone.
+const PROBE_AFTER: Duration = Duration::from_secs(120);
 
-/// Dropping it ends its tasks.
-pub(crate) struct Door {
-    runtime: Option<Runtime>,
-    pub turns: Turns,
+/// Whom a [`Door`] lets callers in for. It is called on the door's threads.
+pub trait Host: Clone + Send + Sync + 'static {
+    fn tls(&self) -> Arc<ServerConfig>;
+    /// How a handshake ended. The stream belongs to the runtime on which the door was opened.
+    fn receive(&self, address: SocketAddr, handshake: io::Result<TlsStream>);
+}
+
+#[derive(Clone, Copy)]
+pub struct Door {
+    /// The most that may be unfinished.
+    pub handshakes: usize,
+    pub patience: Duration,
 }
 
 impl Door {
-    /// With as many threads as the caller's runtime. From then on, those watch the listener.
-    pub fn open(listener: TcpListener) -> io::Result<(Self, TcpListener)> {
-        let threads = Handle::current().metrics().num_workers();
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(threads).thread_name("handshakes");
-        // Elsewhere, niceness is the whole process's.
-        if cfg!(target_os = "linux") {
-            builder.on_thread_start(|| _ = rustix::process::nice(NICENESS));
-        }
-        let door = Self { runtime: Some(builder.enable_all().build()?), turns: Turns::new(threads) };
-        let listener = {
-            let _at_door = door.handle().enter();
-            TcpListener::from_std(listener.into_std()?)?
-        };
-        Ok((door, listener))
-    }
-
-    pub fn handle(&self) -> &Handle {
-        self.runtime.as_ref().expect("only drop takes the runtime").handle()
+    /// With as many threads as the caller's runtime. Dropping the future ends the handshakes under way.
+    pub async fn open(self, listener: TcpListener, host: impl Host) -> Infallible {
+        let inside = Handle::current();
+        let count = inside.metrics().num_workers();
+        let runtime =
+            Builder::new_multi_thread().worker_threads(count).thread_name("handshakes").enable_all().build();
+        let threads = Threads(Some(runtime.expect("the system has a thread and a few files to spare")));
+        let (listener, turns) = (listener.into_std(), Turns::new(count));
+        let accepting = threads.0.as_ref().expect("only drop takes the runtime").spawn(async move {
+            let listener =
+                listener.and_then(TcpListener::from_std).expect("any runtime can watch a listener");
+            let mut strangers = Strangers::new(listener, self.handshakes);
+            loop {
+                let (stream, stranger) = strangers.accept().await;
+                let (turns, host, inside) = (turns.clone(), host.clone(), inside.clone());
+                tokio::spawn(async move {
+                    let address = stranger.address;
+                    let handshake = async {
+                        stream.set_nodelay(true)?;
+                        let probes = socket2::TcpKeepalive::new().with_time(PROBE_AFTER);
+                        socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
+                        let mut stream = turns.handshake(stream, address.ip(), || host.tls()).await?;
+                        move_to(&inside, &mut stream).map(|()| stream)
+                    };
+                    host.receive(address, stranger.allow(self.patience, handshake).await.flatten());
+                });
+            }
+        });
+        accepting.await.expect("the door stays open")
     }
 }
 
-impl Drop for Door {
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
     fn drop(&mut self) {
         // A runtime's own drop blocks, which tokio forbids inside another runtime.
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
 /// Turns at answering a caller's hello, which is where a handshake begins to cost.
 #[derive(Clone)]
-pub(crate) struct Turns(Arc<Mutex<Waiting>>);
+struct Turns(Arc<Mutex<Waiting>>);
 
 struct Waiting {
     free: usize,
-    /// Oldest first.
-    callers: VecDeque<(Instant, oneshot::Sender<Turn>)>,
+    /// Each address's callers, oldest first.
+    callers: BTreeMap<IpAddr, VecDeque<(Instant, oneshot::Sender<Turn>)>>,
+    /// Where the last turn went.
+    last: Bound<IpAddr>,
+}
+
+impl Waiting {
+    fn next(&mut self) -> Option<oneshot::Sender<Turn>> {
+        let (&address, _) = self.callers.range((self.last, Bound::Unbounded)).chain(&self.callers).next()?;
+        self.last = Bound::Excluded(address);
+        let callers = self.callers.get_mut(&address)?;
+        let oldest = callers.pop_front_if(|(since, _)| since.elapsed() < RUSH_AFTER);
+        let (_, next) = oldest.or_else(|| callers.pop_back())?;
+        if callers.is_empty() {
+            self.callers.remove(&address);
+        }
+        Some(next)
+    }
 }
 
 /// Dropping it gives the next caller a turn.
@@ -80,13 +116,18 @@ struct Turn(Option<Turns>);
 
 impl Turns {
     fn new(at_once: usize) -> Self {
-        Self(Arc::new(Mutex::new(Waiting { free: at_once, callers: VecDeque::new() })))
+        Self(Arc::new(Mutex::new(Waiting {
+            free: at_once,
+            callers: BTreeMap::new(),
+            last: Bound::Unbounded,
+        })))
     }
 
     /// Spends nothing on a caller that has hung up.
-    pub async fn handshake(
+    async fn handshake(
         &self,
         stream: TcpStream,
+        from: IpAddr,
         tls: impl FnOnce() -> Arc<ServerConfig>,
     ) -> io::Result<TlsStream> {
         let mut acceptor = LazyConfigAcceptor::new(Default::default(), Socket(stream));
@@ -96,7 +137,7 @@ impl Turns {
                 let turn = tokio::select! {
                     biased;
                     Ok(0) | Err(_) = hello.io.0.peek(&mut next) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                    turn = timeout(TURN_WITHIN, self.take()) => turn.map_err(|_| io::Error::other(CROWDED))?,
+                    turn = self.take(from) => turn,
                 };
                 // First come new arrivals, departures and the handshakes that are half done.
                 let pass_on = async move {
@@ -116,7 +157,7 @@ impl Turns {
         Err(cause)
     }
 
-    async fn take(&self) -> Turn {
+    async fn take(&self, from: IpAddr) -> Turn {
         let (sender, turn) = oneshot::channel();
         {
             let mut waiting = lock(&self.0);
@@ -124,8 +165,9 @@ impl Turns {
                 waiting.free = free;
                 return Turn(Some(self.clone()));
             }
-            while waiting.callers.pop_front_if(|(_, caller)| caller.is_closed()).is_some() {}
-            waiting.callers.push_back((Instant::now(), sender));
+            let callers = waiting.callers.entry(from).or_default();
+            while callers.pop_front_if(|(_, caller)| caller.is_closed()).is_some() {}
+            callers.push_back((Instant::now(), sender));
         }
         turn.await.expect("a caller leaves the queue only with a turn")
     }
@@ -135,8 +177,7 @@ impl Drop for Turn {
     fn drop(&mut self) {
         while let Some(turns) = self.0.take() {
             let mut waiting = lock(&turns.0);
-            let oldest = waiting.callers.pop_front_if(|(since, _)| since.elapsed() < RUSH_AFTER);
-            let Some((_, next)) = oldest.or_else(|| waiting.callers.pop_back()) else {
+            let Some(next) = waiting.next() else {
                 return waiting.free += 1;
             };
             drop(waiting);
@@ -146,7 +187,7 @@ impl Drop for Turn {
 }
 
 /// Has `runtime` watch the socket from now on, in place of the door.
-pub(crate) fn move_to(runtime: &Handle, stream: &mut TlsStream) -> io::Result<()> {
+fn move_to(runtime: &Handle, stream: &mut TlsStream) -> io::Result<()> {
     let (Socket(socket), _inside) = (stream.get_mut().0, runtime.enter());
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
@@ -156,13 +197,16 @@ pub(crate) fn move_to(runtime: &Handle, stream: &mut TlsStream) -> io::Result<()
 mod tests {
     use super::*;
 
-    /// Of four callers who wait this long for one thread. The third leaves.
-    async fn order_after(wait: Duration) -> Vec<u8> {
+    /// Of four callers at these addresses, who wait this long for one thread. The third leaves.
+    async fn order_after(wait: Duration, hosts: [u8; 4]) -> Vec<u8> {
         let (turns, order) = (Turns::new(1), Arc::new(Mutex::new(Vec::new())));
-        let first = turns.take().await;
+        let first = turns.take([127, 0, 0, 1].into()).await;
         let callers = [1, 2, 3, 4].map(|number| {
             let (turns, order) = (turns.clone(), order.clone());
-            tokio::spawn(async move { turns.take().await.0.iter().for_each(|_| lock(&order).push(number)) })
+            let from = [127, 0, 0, hosts[usize::from(number) - 1]].into();
+            tokio::spawn(
+                async move { turns.take(from).await.0.iter().for_each(|_| lock(&order).push(number)) },
+            )
         });
         tokio::time::sleep(wait).await;
         callers[2].abort();
@@ -176,7 +220,37 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_oldest_goes_first_except_in_a_rush() {
-        assert_eq!(order_after(RUSH_AFTER / 2).await, [1, 2, 4]);
-        assert_eq!(order_after(RUSH_AFTER * 2).await, [4, 2, 1]);
+        assert_eq!(order_after(RUSH_AFTER / 2, [1; 4]).await, [1, 2, 4]);
+        assert_eq!(order_after(RUSH_AFTER * 2, [1; 4]).await, [4, 2, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rush_from_one_address_does_not_bury_a_caller_from_another() {
+        assert_eq!(order_after(RUSH_AFTER * 2, [2, 1, 1, 1]).await, [4, 1, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_who_waits_long_for_its_turn_is_not_turned_away() {
+        let (ca, turns, from) =
+            (keybraid_tls::Authority::create("test").unwrap(), Turns::new(1), [127, 0, 0, 1].into());
+        let (trust, role) = (ca.trust().unwrap(), keybraid_tls::Role::Node);
+        let own = ca.issue(role, "a", &["127.0.0.1"]).unwrap().credentials().unwrap();
+        let listener = TcpListener::bind((from, 0)).await.unwrap();
+        let (busy, caller) =
+            (turns.take(from).await, TcpStream::connect(listener.local_addr().unwrap()).await);
+        let connector =
+            tokio_rustls::TlsConnector::from(keybraid_tls::api_client(&own, &trust, role).unwrap());
+        let tls = || keybraid_tls::api_server(&own, &trust).unwrap();
+        let (served, called, ()) = tokio::join!(
+            turns.handshake(listener.accept().await.unwrap().0, from, tls),
+            connector.connect(from.into(), caller.unwrap()),
+            async move {
+                for _ in 0..50 {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+                drop(busy);
+            }
+        );
+        assert!(served.is_ok() && called.is_ok(), "{:?}", served.err());
     }
 }

@@ -3,7 +3,7 @@
 //!
 //! | After the reply was written, the caller                          | Read?       |
 //! |------------------------------------------------------------------|-------------|
-//! | begins another request on that connection                        | Yes         |
+//! | begins another request there, with every byte acknowledged       | Yes         |
 //! | closes in order and promptly, with every byte acknowledged       | Yes         |
 //! | closes later, as on a timeout. A proxy may have taken the bytes. | No evidence |
 //! | resets the connection, as closing with bytes unread does         | No evidence |
@@ -81,6 +81,11 @@ pub(crate) fn observe(
         Poll::Pending => Caller::Waits,
     };
     (asked_at, caller)
+}
+
+/// Whether the caller's machine has acknowledged all that was sent. If not, the caller cannot have read it.
+pub(crate) fn has_taken_all(stream: &TlsStream) -> bool {
+    kernel::is_all_acknowledged(&stream.get_ref().0.0)
 }
 
 fn is_silent(tcp: &TcpStream) -> bool {

@@ -8,6 +8,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 /// Enough for a message with one key, so that most need one read.
 const FIRST_BUFFER_BYTES: usize = 384;
 const MAX_LINE_BYTES: usize = 16 << 10;
+/// The room that a body needs beyond its size, if it comes in chunks.
+pub const CHUNKING_ALLOWANCE: usize = 2 * MAX_LINE_BYTES + 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum InputError {
@@ -99,6 +101,11 @@ impl<S: AsyncRead + Unpin> Input<S> {
     pub async fn join_chunks(&mut self, start: usize, limit: usize) -> Result<(usize, usize), InputError> {
         let (mut body_end, mut at) = (start, start);
         loop {
+            // Or a body in chunks of one byte would take six times its size.
+            if at - body_end > MAX_LINE_BYTES {
+                self.buffer.expose_mut().copy_within(at..self.filled, body_end);
+                (self.filled, at) = (self.filled - (at - body_end), body_end);
+            }
             let data = self.line(at).await?;
             let line = &self.bytes()[at..data];
             let len = match httparse::parse_chunk_size(line) {

@@ -14,17 +14,21 @@ pub mod response;
 mod roster;
 mod server;
 mod socket;
+mod strangers;
 
+pub use door::{Door, Host};
 pub use evidence::Receipt;
 pub use http::{Method, StatusCode};
-pub use line::Backlog;
-pub use listen::listen;
+pub use line::{Backlog, Turn};
+pub use listen::{Port, listen};
 pub use request::{HttpRequest, Unreadable};
 pub use response::{HttpError, Response};
+pub use roster::Standing;
 pub use server::{ServeLimits, Server, has_hung_up};
 pub use socket::Socket;
+pub use strangers::{Stranger, Strangers};
 
-type TlsStream = tokio_rustls::server::TlsStream<Socket>;
+pub type TlsStream = tokio_rustls::server::TlsStream<Socket>;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)

@@ -3,8 +3,11 @@
 //! Left to the runtime, thousands of readable sockets would all be ahead of the program's other tasks, and
 //! nobody would know how long a request had waited. So a socket's wake-up joins this line instead, and a
 //! few leave it each time that the runtime has done its other work.
+//!
+//! The line is fair between callers, by work, however many connections each has. It is self-clocked fair queueing:
+//! each piece of work is due after the caller's earlier ones, and later the larger it is.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -14,21 +17,22 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use crate::lock;
 
-/// A millisecond or two of work.
-const REQUESTS_PER_ROUND: usize = 64;
+/// A millisecond or two. The unit of work is one small request.
+const WORK_PER_ROUND: u32 = 64;
+/// How far a unit of work moves the line's clock.
+const TICKS_PER_UNIT: u64 = 64;
 /// How fast [`Backlog::pressure`] rises for each second of waiting beyond the steady, and the most that it does.
 const PRESSURE_GAIN: f32 = 40.0;
 const FASTEST_RISE: f32 = 3.0;
 /// It falls at this rate while nobody waits.
 const FASTEST_FALL: f32 = PRESSURE_GAIN * Backlog::STEADY_WAIT.as_secs_f32();
 
-/// The state of the line when a request was read. One that came just as its connection was being served,
-/// and so did not wait, is treated like those that did.
+/// The state of the line, as a caller with one small request meets it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Backlog {
     pub waited: Duration,
@@ -54,11 +58,43 @@ pub(crate) struct Line {
     pub pace: OnceLock<Box<Pace>>,
 }
 
+/// When all of one caller's work is due, by the line's clock. It changes only under the line's lock.
+#[derive(Default)]
+pub(crate) struct Share(AtomicU64);
+
+/// When it is due, and then the order of joining.
+type Position = (u64, u64);
+
+struct Waiter {
+    since: Instant,
+    work: u32,
+    /// It is small, and the caller has no other. Only these show the backlog, since a flood delays only itself.
+    is_modest: bool,
+    call: Call,
+}
+
+enum Call {
+    ToRead(Arc<Place>),
+    ToWork(oneshot::Sender<()>),
+}
+
+impl Waiter {
+    fn call(self) {
+        match self.call {
+            Call::ToRead(place) => place.call(self.since.elapsed()),
+            Call::ToWork(worker) => _ = worker.send(()),
+        }
+    }
+}
+
 #[derive(Default)]
 struct State {
-    requests: VecDeque<(Instant, Arc<Place>)>,
-    /// How many have gone ahead in this round.
-    requests_passed: usize,
+    waiters: BTreeMap<Position, Waiter>,
+    /// When the last to leave was due.
+    clock: u64,
+    joined: u64,
+    /// How much has gone ahead in this round.
+    work_passed: u32,
     round_began: Option<Instant>,
     pressure: f32,
 }
@@ -81,7 +117,7 @@ impl Line {
             if called.is_empty() {
                 self.has_joiners.notified().await;
             } else {
-                called.drain(..).for_each(|place| place.call());
+                called.drain(..).for_each(Waiter::call);
                 tokio::task::yield_now().await;
                 // One round may be unfinished, so that other threads have work meanwhile.
                 let this_round = self.pace.get().map(|pace| pace());
@@ -92,73 +128,148 @@ impl Line {
         }
     }
 
-    pub fn backlog(&self) -> Option<Backlog> {
+    fn backlog(&self) -> Backlog {
         let [waited, relieved_at] = [&self.waited_us, &self.relieved_at_us]
             .map(|us| Duration::from_micros(us.load(Ordering::Relaxed)));
-        if waited.is_zero() && relieved_at.is_zero() {
-            return None;
-        }
-        let pressure = relieved_at.saturating_sub(self.epoch.elapsed()).as_secs_f32() * FASTEST_FALL;
-        Some(Backlog { waited, pressure })
+        let left = if relieved_at.is_zero() {
+            relieved_at
+        } else {
+            relieved_at.saturating_sub(self.epoch.elapsed())
+        };
+        Backlog { waited, pressure: left.as_secs_f32() * FASTEST_FALL }
     }
 
-    pub fn requests(self: &Arc<Self>) -> Ticket {
-        let task = Mutex::new(Waker::noop().clone());
-        let place = Arc::new(Place { line: self.clone(), task, is_waiting: false.into() });
+    pub fn ticket(self: &Arc<Self>, share: Arc<Share>) -> Ticket {
+        let (task, (is_waiting, has_turn, waited_us)) =
+            (Mutex::new(Waker::noop().clone()), Default::default());
+        let place = Arc::new(Place { line: self.clone(), share, task, is_waiting, has_turn, waited_us });
         Ticket { joins_line: place.clone().into(), place }
+    }
+
+    /// `None` if it need not wait, and then there will be no call.
+    fn join(&self, share: &Share, work: u32, ticks: u64, call: impl FnOnce() -> Call) -> Option<Position> {
+        let mut state = lock(&self.state);
+        if state.work_passed < WORK_PER_ROUND {
+            state.work_passed += work;
+            return None;
+        }
+        let earlier_work_due = share.0.load(Ordering::Relaxed);
+        let is_modest = work == 1 && earlier_work_due <= state.clock;
+        state.joined += 1;
+        let position = (earlier_work_due.max(state.clock) + ticks, state.joined);
+        share.0.store(position.0, Ordering::Relaxed);
+        state.waiters.insert(position, Waiter { since: Instant::now(), work, is_modest, call: call() });
+        drop(state);
+        self.has_joiners.notify_one();
+        Some(position)
     }
 }
 
 impl State {
-    fn begin_round(&mut self, called: &mut Vec<Arc<Place>>) -> Backlog {
+    fn begin_round(&mut self, called: &mut Vec<Waiter>) -> Backlog {
+        self.work_passed = 0;
+        while self.work_passed < WORK_PER_ROUND
+            && let Some(((due, _), waiter)) = self.waiters.pop_first()
+        {
+            (self.clock, self.work_passed) = (due, self.work_passed + waiter.work);
+            called.push(waiter);
+        }
+
         let now = Instant::now();
-        let waited = self.requests.front().map_or(Duration::ZERO, |(at, _)| now - *at);
+        let waited =
+            called.iter().find(|waiter| waiter.is_modest).map_or(Duration::ZERO, |first| now - first.since);
         let round = now - self.round_began.replace(now).unwrap_or(now);
         let (in_line, empty) = (waited.min(round), round.saturating_sub(waited));
         let rise = (PRESSURE_GAIN * waited.as_secs_f32() - FASTEST_FALL).min(FASTEST_RISE);
         let relieved = (self.pressure - FASTEST_FALL * empty.as_secs_f32()).max(0.0);
         self.pressure = (relieved + rise * in_line.as_secs_f32()).clamp(0.0, 1.0);
-
-        self.requests_passed = self.requests.len().min(REQUESTS_PER_ROUND);
-        let requests = self.requests.drain(..self.requests_passed);
-        called.extend(requests.map(|(_, place)| place));
         Backlog { waited, pressure: self.pressure }
-    }
-
-    /// Returns the place if it need not wait.
-    fn join(&mut self, place: Arc<Place>) -> Option<Arc<Place>> {
-        if self.requests_passed >= REQUESTS_PER_ROUND {
-            self.requests.push_back((Instant::now(), place));
-            return None;
-        }
-        self.requests_passed += 1;
-        Some(place)
     }
 }
 
 struct Place {
     line: Arc<Line>,
+    share: Arc<Share>,
     task: Mutex<Waker>,
     is_waiting: AtomicBool,
+    /// It has been called since its last request, after waiting this long.
+    has_turn: AtomicBool,
+    waited_us: AtomicU64,
 }
 
 impl Place {
-    fn call(&self) {
+    fn call(&self, waited: Duration) {
+        self.waited_us.store(waited.as_micros() as u64, Ordering::SeqCst);
+        self.has_turn.store(true, Ordering::SeqCst);
         self.is_waiting.store(false, Ordering::SeqCst);
         lock(&self.task).wake_by_ref();
+    }
+
+    /// Returns how long it waited.
+    async fn wait_to_do(&self, work: u32, weight: u32) -> Duration {
+        let (ticks, mut called) = (u64::from(work) * TICKS_PER_UNIT / u64::from(weight), None);
+        let call = || {
+            let (sender, receiver) = oneshot::channel();
+            called = Some(receiver);
+            Call::ToWork(sender)
+        };
+        let Some((position, called)) = self.line.join(&self.share, work, ticks, call).zip(called) else {
+            return Duration::ZERO;
+        };
+        let (since, _leaving) = (Instant::now(), Leaving { place: self, position, ticks });
+        let _ = called.await;
+        since.elapsed()
+    }
+}
+
+/// Work that is given up is taken out of the line, and not charged for.
+struct Leaving<'a> {
+    place: &'a Place,
+    position: Position,
+    ticks: u64,
+}
+
+impl Drop for Leaving<'_> {
+    fn drop(&mut self) {
+        let mut state = lock(&self.place.line.state);
+        if state.waiters.remove(&self.position).is_some() {
+            self.place.share.0.fetch_sub(self.ticks, Ordering::Relaxed);
+        }
     }
 }
 
 impl Wake for Place {
     fn wake(self: Arc<Self>) {
-        if self.is_waiting.swap(true, Ordering::SeqCst) {
-            return;
+        if !self.is_waiting.swap(true, Ordering::SeqCst)
+            && self.line.join(&self.share, 1, TICKS_PER_UNIT, || Call::ToRead(self.clone())).is_none()
+        {
+            self.call(Duration::ZERO);
         }
-        let passed = lock(&self.line.state).join(self.clone());
-        match passed {
-            Some(place) => place.call(),
-            None => self.line.has_joiners.notify_one(),
+    }
+}
+
+/// A request's passage through the line. It is good for a small one's work.
+#[derive(Clone, Default)]
+pub struct Turn {
+    pub backlog: Backlog,
+    /// This request's own wait, which is longer if it is large or its caller has others.
+    pub waited: Duration,
+    place: Option<Arc<Place>>,
+}
+
+impl Turn {
+    /// Waits until it is fair to do as much work as this many small requests take. With a greater `weight`, the
+    /// caller gets that many times its share.
+    pub async fn extend(&mut self, work: u32, weight: u32) {
+        if let Some(place) = &self.place {
+            self.waited += place.wait_to_do(work, weight).await;
         }
+    }
+}
+
+impl std::fmt::Debug for Turn {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "a turn after {:?}, with {:?}", self.waited, self.backlog)
     }
 }
 
@@ -175,8 +286,15 @@ impl Ticket {
         Context::from_waker(&self.joins_line)
     }
 
-    pub fn take_backlog(&self) -> Option<Backlog> {
-        self.place.line.backlog()
+    /// Being called to read is good for one small request. One that was sent ahead, or is large, waits again.
+    pub async fn take_turn(&self, work: u32) -> Turn {
+        let place = &self.place;
+        let unpaid = work - u32::from(place.has_turn.swap(false, Ordering::SeqCst));
+        let mut waited = Duration::from_micros(place.waited_us.swap(0, Ordering::SeqCst));
+        if unpaid > 0 {
+            waited += place.wait_to_do(unpaid, 1).await;
+        }
+        Turn { backlog: place.line.backlog(), waited, place: Some(place.clone()) }
     }
 
     pub fn queue<S>(&self, stream: S) -> Queued<'_, S> {

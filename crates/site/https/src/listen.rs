@@ -9,28 +9,45 @@ use tokio::net::{TcpListener, TcpSocket};
 /// Every caller may reconnect at once after a restart.
 const BACKLOG: u32 = 4096;
 
-/// `[::]` stands for every address that the machine has, whether of IPv4, IPv6 or both. An error
-/// names the address.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let bind = || {
-        let (socket, address) = match address {
-            SocketAddr::V4(_) => (TcpSocket::new_v4()?, address),
-            SocketAddr::V6(_) => match TcpSocket::new_v6() {
-                Err(_) if address.ip().is_unspecified() => {
-                    (TcpSocket::new_v4()?, (Ipv4Addr::UNSPECIFIED, address.port()).into())
-                }
-                socket => {
-                    let socket = socket?;
-                    SockRef::from(&socket).set_only_v6(false)?;
-                    (socket, address)
-                }
-            },
+/// An address that is bound, and refuses connections until it is opened.
+pub struct Port(TcpSocket);
+
+impl Port {
+    /// `[::]` stands for every address that the machine has, whether of IPv4, IPv6 or both. An error
+    /// names the address.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let bind = || {
+            let (socket, address) = match address {
+                SocketAddr::V4(_) => (TcpSocket::new_v4()?, address),
+                SocketAddr::V6(_) => match TcpSocket::new_v6() {
+                    Err(_) if address.ip().is_unspecified() => {
+                        (TcpSocket::new_v4()?, (Ipv4Addr::UNSPECIFIED, address.port()).into())
+                    }
+                    socket => {
+                        let socket = socket?;
+                        SockRef::from(&socket).set_only_v6(false)?;
+                        (socket, address)
+                    }
+                },
+            };
+            socket.set_reuseaddr(true)?;
+            socket.bind(address).map(|()| Self(socket))
         };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().map_err(|cause| io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}")))
+        bind().map_err(|cause| naming(address, cause))
+    }
+
+    pub fn open(self) -> io::Result<TcpListener> {
+        let address = self.0.local_addr()?;
+        self.0.listen(BACKLOG).map_err(|cause| naming(address, cause))
+    }
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    Port::bind(address)?.open()
+}
+
+fn naming(address: SocketAddr, cause: io::Error) -> io::Error {
+    io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}"))
 }
 
 #[cfg(test)]

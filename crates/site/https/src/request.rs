@@ -8,7 +8,7 @@ use keybraid_types::Secret;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::input::{Input, InputError};
-use crate::{Backlog, HttpError};
+use crate::{HttpError, Turn};
 
 const MAX_HEADERS: usize = 100;
 
@@ -17,8 +17,7 @@ pub struct HttpRequest {
     head: Head,
     bytes: Secret,
     body_end: usize,
-    /// If it had to wait before it was read.
-    pub backlog: Option<Backlog>,
+    pub turn: Turn,
 }
 
 /// What is to become of the connection after the reply.
@@ -93,7 +92,7 @@ impl HttpRequest {
             InputError::Io(_) => InputError::Malformed("the body is incomplete"),
             other => other,
         })?;
-        Ok(Self { head, bytes: input.take(end), body_end, backlog: None })
+        Ok(Self { head, bytes: input.take(end), body_end, turn: Turn::default() })
     }
 
     pub fn method(&self) -> &Method {

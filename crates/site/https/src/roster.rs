@@ -6,46 +6,60 @@ use std::sync::{Arc, Mutex};
 use keybraid_tls::{Identity, Role};
 use tokio::sync::oneshot;
 
+use crate::line::Share;
 use crate::lock;
 
-/// A role and name, or `None` for everyone still in a handshake.
-type Group = Option<(Role, Arc<str>)>;
+/// What a caller's certificate is worth now, which may be less than when its handshake began.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// With the name by which its connections and its work are counted.
+    Good(Arc<str>),
+    /// The handler will refuse it, and say why. It takes nothing from the name's rightful holder.
+    Revoked,
+    /// Its handshake would now fail.
+    Untrusted,
+}
 
-struct Occupant {
-    caller: Option<Arc<Identity>>,
-    /// Dropping this closes the connection.
-    _keep_open: oneshot::Sender<()>,
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Caller {
+    role: Role,
+    name: Arc<str>,
+    /// The holder of a revoked certificate is not the one who now has its name.
+    is_in_good_standing: bool,
+}
+
+#[derive(Default)]
+struct Group {
+    /// Oldest first. Dropping a sender closes that connection.
+    connections: BTreeMap<u64, (Arc<Identity>, oneshot::Sender<()>)>,
+    share: Arc<Share>,
 }
 
 #[derive(Default)]
 struct Seats {
-    /// Each group's connections, oldest first.
-    groups: HashMap<Group, BTreeMap<u64, Occupant>>,
-    authenticated: usize,
+    groups: HashMap<Caller, Group>,
+    taken: usize,
     next_number: u64,
 }
 
 impl Seats {
-    fn vacate(&mut self, group: &Group, number: u64) {
-        let Some(occupants) = self.groups.get_mut(group) else { return };
-        if occupants.remove(&number).is_some() && group.is_some() {
-            self.authenticated -= 1;
-        }
-        if occupants.is_empty() {
-            self.groups.remove(group);
+    fn vacate(&mut self, caller: &Caller, number: u64) {
+        let Some(Group { connections, .. }) = self.groups.get_mut(caller) else { return };
+        self.taken -= usize::from(connections.remove(&number).is_some());
+        if connections.is_empty() {
+            self.groups.remove(caller);
         }
     }
 
-    fn vacate_oldest(&mut self, group: &Group) {
-        if let Some(&oldest) = self.groups.get(group).and_then(|occupants| occupants.keys().next()) {
-            self.vacate(group, oldest);
+    fn vacate_oldest(&mut self, caller: &Caller) {
+        if let Some(&oldest) = self.groups.get(caller).and_then(|group| group.connections.keys().next()) {
+            self.vacate(caller, oldest);
         }
     }
 }
 
 /// As in [`ServeLimits`](crate::ServeLimits).
 pub(crate) struct SeatLimits {
-    pub handshakes: usize,
     pub connections_per_identity: usize,
     pub connections: usize,
 }
@@ -60,52 +74,56 @@ impl Roster {
         Self { seats: Mutex::default(), limits }
     }
 
-    pub fn seat(&self, caller: Option<Arc<Identity>>) -> Seat<'_> {
-        let group = caller.as_ref().map(|caller| (caller.role, caller.name.clone()));
-        let limit =
-            if group.is_some() { self.limits.connections_per_identity } else { self.limits.handshakes };
+    pub fn seat(&self, identity: Arc<Identity>, standing: &Standing) -> Seat<'_> {
+        let (name, is_in_good_standing) = match standing {
+            Standing::Good(name) => (name.clone(), true),
+            Standing::Revoked | Standing::Untrusted => (identity.name.clone(), false),
+        };
+        let caller = Caller { role: identity.role, name, is_in_good_standing };
         let mut seats = lock(&self.seats);
-        if seats.groups.get(&group).is_some_and(|occupants| occupants.len() >= limit) {
-            seats.vacate_oldest(&group);
-        } else if group.is_some() && seats.authenticated >= self.limits.connections {
-            let callers = seats.groups.iter().filter(|(group, _)| group.is_some());
-            if let Some(greediest) =
-                callers.max_by_key(|(_, held)| held.len()).map(|(group, _)| group.clone())
-            {
+        let held = seats.groups.get(&caller).map_or(0, |group| group.connections.len());
+        if held >= self.limits.connections_per_identity {
+            seats.vacate_oldest(&caller);
+        } else if seats.taken >= self.limits.connections {
+            let groups = seats.groups.iter();
+            let greediest =
+                groups.max_by_key(|(caller, group)| (!caller.is_in_good_standing, group.connections.len()));
+            if let Some(greediest) = greediest.map(|(caller, _)| caller.clone()) {
                 seats.vacate_oldest(&greediest);
             }
         }
 
-        let (_keep_open, closed) = oneshot::channel();
-        let number = seats.next_number;
+        let ((keep_open, closed), number) = (oneshot::channel(), seats.next_number);
         seats.next_number += 1;
-        seats.authenticated += usize::from(group.is_some());
-        seats.groups.entry(group.clone()).or_default().insert(number, Occupant { caller, _keep_open });
-        Seat { roster: self, group, number, closed }
+        seats.taken += 1;
+        let group = seats.groups.entry(caller.clone()).or_default();
+        group.connections.insert(number, (identity, keep_open));
+        Seat { roster: self, share: group.share.clone(), caller, number, closed }
     }
 
+    /// Nobody waits for a seat while `unwanted` runs.
     pub fn close_where(&self, unwanted: impl Fn(&Identity) -> bool) {
-        let mut seats = lock(&self.seats);
-        let mut doomed = Vec::new();
-        for (group, occupants) in &seats.groups {
-            let theirs =
-                occupants.iter().filter(|(_, occupant)| occupant.caller.as_deref().is_some_and(&unwanted));
-            doomed.extend(theirs.map(|(&number, _)| (group.clone(), number)));
+        let mut open = Vec::new();
+        for (caller, group) in &lock(&self.seats).groups {
+            let theirs = group.connections.iter();
+            open.extend(theirs.map(|(number, (identity, _))| (caller.clone(), *number, identity.clone())));
         }
-        for (group, number) in doomed {
-            seats.vacate(&group, number);
+        for (caller, number, _) in open.iter().filter(|(.., identity)| unwanted(identity)) {
+            lock(&self.seats).vacate(caller, *number);
         }
     }
 
     pub fn connections(&self) -> usize {
-        lock(&self.seats).authenticated
+        lock(&self.seats).taken
     }
 }
 
 /// A connection's place, given up when dropped.
 pub(crate) struct Seat<'a> {
     roster: &'a Roster,
-    group: Group,
+    /// That of all the caller's connections.
+    pub share: Arc<Share>,
+    caller: Caller,
     number: u64,
     closed: oneshot::Receiver<()>,
 }
@@ -119,6 +137,6 @@ impl Seat<'_> {
 
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
-        lock(&self.roster.seats).vacate(&self.group, self.number);
+        lock(&self.roster.seats).vacate(&self.caller, self.number);
     }
 }

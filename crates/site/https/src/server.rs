@@ -2,20 +2,19 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use keybraid_tls::{Identity, Role, ServerConfig};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use crate::connection::Connection;
-use crate::door::{self, Door, Turns};
+use crate::connection::{Connection, Terms};
 use crate::line::Line;
-use crate::roster::{Roster, SeatLimits};
-use crate::{HttpRequest, Response, TlsStream, lock};
+use crate::roster::{Roster, SeatLimits, Standing};
+use crate::{Door, Host, HttpRequest, Response, TlsStream, lock};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServeLimits {
@@ -26,7 +25,7 @@ pub struct ServeLimits {
     pub operator_body_bytes: usize,
     /// The time allowed for a handshake, for a request once it has begun, and for reading a reply.
     pub patience: Duration,
-    /// Past this, the oldest unfinished handshake is dropped, so stalled ones cannot keep others out.
+    /// Past this, the address that has the most unfinished handshakes loses its oldest.
     pub handshakes: usize,
     /// Past this, the caller's oldest connection is closed, so a flood hurts only its sender.
     pub connections_per_identity: usize,
@@ -60,18 +59,19 @@ struct Shared {
     last_warning: Mutex<Option<Instant>>,
     on_refusal: OnceLock<Box<RefusalHandler>>,
     on_caller: OnceLock<Box<CallerHandler>>,
+    judge: OnceLock<Box<Judge>>,
+    /// How often the judge may have changed its mind.
+    reviews: AtomicU64,
 }
 
-/// How long a refused caller has to read its alert and close.
-pub(crate) const LINGER: Duration = Duration::from_secs(1);
-
+type Judge = dyn Fn(&Identity) -> Standing + Send + Sync;
 type CallerHandler = dyn Fn(&Identity) + Send + Sync;
 type RefusalHandler = dyn Fn(IpAddr, &io::Error) + Send + Sync;
 
 impl Server {
     pub fn new(tls: Arc<ServerConfig>, limits: ServeLimits) -> Self {
-        let ServeLimits { handshakes, connections_per_identity, connections, .. } = limits;
-        let roster = Roster::new(SeatLimits { handshakes, connections_per_identity, connections });
+        let ServeLimits { connections_per_identity, connections, .. } = limits;
+        let roster = Roster::new(SeatLimits { connections_per_identity, connections });
         Self(Arc::new(Shared {
             limits,
             tls: Mutex::new(tls),
@@ -80,6 +80,8 @@ impl Server {
             last_warning: Mutex::default(),
             on_refusal: OnceLock::new(),
             on_caller: OnceLock::new(),
+            judge: OnceLock::new(),
+            reviews: AtomicU64::new(0),
         }))
     }
 
@@ -107,6 +109,32 @@ impl Server {
         *lock(&self.0.tls) = tls;
     }
 
+    /// Has `judge` asked about each caller after its handshake, and again before its first request after a
+    /// [`review`](Self::review). There can be only one.
+    pub fn judge_by(&self, judge: impl Fn(&Identity) -> Standing + Send + Sync + 'static) {
+        self.0.judge.get_or_init(|| Box::new(judge));
+    }
+
+    /// Call it once the judge may have changed its mind. That holds from each caller's next request. The result
+    /// closes the connections of those who are no longer in good standing, which may take a while.
+    pub fn review(&self) -> impl FnOnce() + Send + use<> {
+        self.0.reviews.fetch_add(1, Ordering::SeqCst);
+        let server = self.clone();
+        move || server.close_where(|caller| !server.judge(caller).is_good())
+    }
+
+    fn judge(&self, caller: &Identity) -> Verdict {
+        let review = self.0.reviews.load(Ordering::SeqCst);
+        Verdict {
+            review,
+            standing: self
+                .0
+                .judge
+                .get()
+                .map_or_else(|| Standing::Good(caller.name.clone()), |judge| judge(caller)),
+        }
+    }
+
     /// Ends the open connections of these callers. The handler must refuse their new ones.
     pub fn close_where(&self, unwanted: impl Fn(&Identity) -> bool) {
         self.0.roster.close_where(unwanted);
@@ -125,63 +153,8 @@ impl Server {
     {
         // Open connections need it even once no more are accepted.
         tokio::spawn(self.0.line.clone().run());
-        let (door, listener) =
-            Door::open(listener).expect("the system has a thread and a few files to spare");
-        let (turns, inside) = (door.turns.clone(), Handle::current());
-        let accepting = door.handle().spawn(async move {
-            loop {
-                let stream = self.accept(&listener).await;
-                let (server, turns, inside, handler) =
-                    (self.clone(), turns.clone(), inside.clone(), handler.clone());
-                tokio::spawn(async move {
-                    if let Some(admitted) = server.admit(stream, &turns, &inside).await {
-                        inside.spawn(server.connection(admitted, handler));
-                    }
-                });
-            }
-        });
-        accepting.await.expect("the door stays open")
-    }
-
-    /// The next connection. Failures, such as running out of files, are logged and waited out.
-    async fn accept(&self, listener: &TcpListener) -> TcpStream {
-        loop {
-            match listener.accept().await {
-                Ok((stream, _)) => return stream,
-                Err(cause) => {
-                    self.warn(format_args!("cannot accept a connection: {cause}"));
-                    tokio::time::sleep(Duration::from_millis(20)).await;
-                }
-            }
-        }
-    }
-
-    async fn admit(
-        &self,
-        stream: TcpStream,
-        turns: &Turns,
-        inside: &Handle,
-    ) -> Option<Box<(TlsStream, Identity)>> {
-        let (address, mut seat) = (stream.peer_addr().ok()?, self.0.roster.seat(None));
-        let handshake = async {
-            stream.set_nodelay(true)?;
-            // Idle connections have no time limit, so let the kernel find those whose far end is gone.
-            let probes = socket2::TcpKeepalive::new().with_time(Duration::from_secs(120));
-            socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
-            let mut stream = turns.handshake(stream, || lock(&self.0.tls).clone()).await?;
-            door::move_to(inside, &mut stream)?;
-            let caller = Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
-            Ok(Box::new((stream, caller)))
-        };
-        let admitted = tokio::select! {
-            ended = tokio::time::timeout(self.0.limits.patience, handshake) => ended.unwrap_or_else(|late| Err(late.into())),
-            () = seat.lost() => Err(io::Error::other(door::CROWDED)),
-        };
-        if let Some(cause) = admitted.as_ref().err().filter(|cause| !has_hung_up(cause)) {
-            self.0.on_refusal.get().inspect(|handler| handler(address.ip(), cause));
-            self.warn(format_args!("no TLS session with {address}: {cause}"));
-        }
-        admitted.ok()
+        let door = Door { handshakes: self.0.limits.handshakes, patience: self.0.limits.patience };
+        door.open(listener, Reception { server: self, inside: Handle::current(), handler }).await
     }
 
     /// Serves one connection to its end.
@@ -189,19 +162,28 @@ impl Server {
         self,
         // Boxed, or the task would keep room for a second copy.
         admitted: Box<(TlsStream, Identity)>,
+        mut verdict: Verdict,
         handler: impl Fn(Arc<Identity>, HttpRequest) -> F,
     ) {
         let (stream, caller) = *admitted;
         self.0.on_caller.get().inspect(|handler| handler(&caller));
         let caller = Arc::new(caller);
-        let mut seat = self.0.roster.seat(Some(caller.clone()));
+        let mut seat = self.0.roster.seat(caller.clone(), &verdict.standing);
 
         let limits = self.0.limits;
-        let body_bytes =
-            if caller.role == Role::Operator { limits.operator_body_bytes } else { limits.body_bytes };
-        let ticket = self.0.line.requests();
-        let mut connection = Connection::new(stream, &ticket, ServeLimits { body_bytes, ..limits });
-        let served = connection.serve(|request| handler(caller.clone(), request));
+        let terms = || {
+            if verdict.review != self.0.reviews.load(Ordering::SeqCst) {
+                verdict = self.judge(&caller);
+            }
+            let is_operator = caller.role == Role::Operator && verdict.is_good();
+            Terms {
+                is_trusted: verdict.standing != Standing::Untrusted,
+                body_bytes: if is_operator { limits.operator_body_bytes } else { limits.body_bytes },
+            }
+        };
+        let ticket = self.0.line.ticket(seat.share.clone());
+        let mut connection = Connection::new(stream, &ticket, limits);
+        let served = connection.serve(terms, |request| handler(caller.clone(), request));
         tokio::select! {
             biased;
             () = seat.lost() => {}
@@ -219,11 +201,51 @@ impl Server {
     }
 }
 
-/// A caller goes on sending until it hears that it is refused. Closing with that unread would reset the
-/// connection, and the caller would not get the alert or reply that says why.
-pub(crate) async fn drain(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u64> {
-    stream.shutdown().await?;
-    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+struct Verdict {
+    review: u64,
+    standing: Standing,
+}
+
+impl Verdict {
+    fn is_good(&self) -> bool {
+        matches!(self.standing, Standing::Good(_))
+    }
+}
+
+#[derive(Clone)]
+struct Reception<H> {
+    server: Server,
+    inside: Handle,
+    handler: H,
+}
+
+impl<H, F> Host for Reception<H>
+where
+    H: Fn(Arc<Identity>, HttpRequest) -> F + Clone + Send + Sync + 'static,
+    F: Future<Output = Response> + Send + 'static,
+{
+    fn tls(&self) -> Arc<ServerConfig> {
+        lock(&self.server.0.tls).clone()
+    }
+
+    fn receive(&self, address: SocketAddr, handshake: io::Result<TlsStream>) {
+        let Self { server, inside, handler } = self;
+        let admitted = handshake.and_then(|stream| {
+            let caller = Identity::of_peer(stream.get_ref().1).map_err(io::Error::other)?;
+            Ok(Box::new((stream, caller)))
+        });
+        match admitted {
+            Ok(admitted) => {
+                let verdict = server.judge(&admitted.1);
+                inside.spawn(server.clone().connection(admitted, verdict, handler.clone()));
+            }
+            Err(cause) if has_hung_up(&cause) => {}
+            Err(cause) => {
+                server.0.on_refusal.get().inspect(|handler| handler(address.ip(), &cause));
+                server.warn(format_args!("no TLS session with {address}: {cause}"));
+            }
+        }
+    }
 }
 
 /// Whether a handshake ended because the caller left, as a health probe does, and not because it was refused.

@@ -190,6 +190,39 @@ async fn closing_with_the_reply_unread_is_none() {
     }
 }
 
+/// As OpenSSL does, to give its caller one byte or only to shut down.
+#[tokio::test]
+async fn closing_after_taking_only_the_first_record_is_none() {
+    let takes_a_record = async |stream: Raw| {
+        let (mut tcp, mut head) = (stream.into_inner().0, [0; 5]);
+        tcp.read_exact(&mut head).await.unwrap();
+        tcp.read_exact(&mut vec![0; u16::from_be_bytes([head[3], head[4]]).into()]).await.unwrap();
+        closing(tcp)
+    };
+    let after_a_first_reply =
+        async |stream| takes_a_record(then_sending(having_read(stream).await, ASK).await?).await;
+    assert_eq!(fate(ASK_OTHER, after_a_first_reply).await, Fate::Written);
+}
+
+#[tokio::test]
+async fn a_request_that_comes_before_the_reply_has_arrived_is_none() {
+    let (report, mut reports) = mpsc::unbounded_channel();
+    let site = Site::start(ServeLimits::default(), move |_, _| {
+        // The server's socket takes it all, and the caller's does not.
+        let mut response = response::bytes(StatusCode::OK, "text/plain", vec![0; 12_000]);
+        response.receipt = Some(Box::new(Reporter(Fate::Unsent, report.clone())));
+        async { response }
+    })
+    .await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1024).unwrap();
+    let stream = site.raw_over(socket.connect(site.address).await.unwrap(), "a").await;
+    let stream = then_sending(stream, ASK).await.unwrap();
+    tokio::time::sleep(TOO_LATE).await;
+    let _open = then_sending(stream, ASK).await;
+    assert_eq!(tokio::time::timeout(HANG, reports.recv()).await.unwrap(), Some(Fate::Written));
+}
+
 #[tokio::test]
 async fn closing_before_the_reply_is_none() {
     assert_ne!(fate(ASK_SLOW, async |stream| closing(stream)).await, Fate::Read);

@@ -2,12 +2,12 @@
 
 mod common;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use common::*;
-use keybraid_https::{ServeLimits, StatusCode, response};
+use keybraid_https::{Backlog, HttpRequest, ServeLimits, StatusCode, response};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const CALLERS: usize = 250;
@@ -24,12 +24,12 @@ async fn rush() -> (Site, Vec<Raw>, Arc<Counts>) {
     let counted = counts.clone();
     let site = Site::start(ServeLimits::default(), move |_, request| {
         counted.handled.fetch_add(1, Relaxed);
-        counted.knew_of_backlog.fetch_add(request.backlog.is_some().into(), Relaxed);
+        counted.knew_of_backlog.fetch_add((request.turn.backlog != Backlog::default()).into(), Relaxed);
         async { response::json(StatusCode::OK, &()) }
     })
     .await;
-    for _ in 0..CALLERS {
-        callers.push(site.raw().await);
+    for number in 0..CALLERS {
+        callers.push(site.raw_as(&format!("caller-{number}")).await);
     }
     while site.server.connections() < CALLERS {
         tokio::task::yield_now().await;
@@ -68,5 +68,54 @@ async fn requests_are_not_read_faster_than_the_handlers_queue_takes_them() {
     release.send_replace(true);
     for caller in &mut callers {
         assert_eq!(caller.read_u8().await.unwrap(), b'H');
+    }
+}
+
+/// One caller sends `flood` on each of its connections, and then another sends one small request. Returns how
+/// many of the first's requests went ahead of that.
+async fn served_before_a_modest_caller(connections: usize, flood: &str) -> usize {
+    let order = Arc::new(Mutex::new(Vec::new()));
+    let served = order.clone();
+    let site = Site::start(ServeLimits::default(), move |caller, mut request: HttpRequest| {
+        let served = served.clone();
+        async move {
+            if request.path() == "/large" {
+                request.turn.extend(100, 1).await;
+            }
+            served.lock().unwrap().push(caller.name.clone());
+            response::json(StatusCode::OK, &())
+        }
+    })
+    .await;
+    let (mut greedy, mut modest) = (Vec::new(), site.raw_as("modest").await);
+    for _ in 0..connections {
+        greedy.push(site.raw_as("greedy").await);
+    }
+    while site.server.connections() <= connections {
+        tokio::task::yield_now().await;
+    }
+    for caller in &mut greedy {
+        tokio::task::unconstrained(caller.write_all(flood.as_bytes())).await.unwrap();
+    }
+    tokio::task::unconstrained(modest.write_all(b"GET / HTTP/1.1\r\n\r\n")).await.unwrap();
+    assert_eq!(modest.read_u8().await.unwrap(), b'H');
+    order.lock().unwrap().iter().position(|name| &**name == "modest").unwrap()
+}
+
+#[tokio::test]
+async fn many_connections_or_requests_sent_ahead_give_a_caller_no_more_turns() {
+    for (connections, requests) in [(CALLERS, 1), (20, 300)] {
+        let ahead =
+            served_before_a_modest_caller(connections, &"GET / HTTP/1.1\r\n\r\n".repeat(requests)).await;
+        assert!(ahead <= 130, "{ahead} requests on {connections} connections went first");
+    }
+}
+
+#[tokio::test]
+async fn large_bodies_and_large_answers_wait_for_small_ones() {
+    let large_body = format!("POST / HTTP/1.1\r\nContent-Length: 30000\r\n\r\n{}", " ".repeat(30_000));
+    for flood in [&large_body, "GET /large HTTP/1.1\r\n\r\n"] {
+        let ahead = served_before_a_modest_caller(40, flood).await;
+        assert!(ahead <= 10, "{ahead} large requests went first");
     }
 }

@@ -2,13 +2,15 @@
 
 mod common;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use common::{HANG, Site};
 use keybraid_etsi::{Connection, Reply, Request};
 use keybraid_https::*;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 async fn greeter(limits: ServeLimits) -> Site {
     Site::start(limits, |caller, _| async move { response::json(StatusCode::OK, &caller.name) }).await
@@ -180,4 +182,90 @@ async fn each_way_of_framing_a_request_is_understood_or_refused() {
     assert_eq!(&go_ahead, b"HTTP/1.1 100 Continue\r\n\r\n");
     stream.write_all(b"{}").await.unwrap();
     assert_eq!(Reply::read(&mut stream).await.unwrap().body(), b"/  {}");
+}
+
+#[tokio::test]
+async fn a_caller_that_loses_its_standing_gets_nothing_more_before_any_connection_is_closed() {
+    let (site, is_trusted) = (greeter(ServeLimits::default()).await, Arc::new(AtomicBool::new(true)));
+    let trusts = is_trusted.clone();
+    site.server.judge_by(move |caller| match trusts.load(Ordering::SeqCst) {
+        true => Standing::Good(caller.name.clone()),
+        false => Standing::Untrusted,
+    });
+    let mut open = greeted(&site, "alice").await;
+    is_trusted.store(false, Ordering::SeqCst);
+    let _closing = site.server.review();
+    // Its handshake passes, as one that began before the change would.
+    let mut straddling = site.endpoint("alice").connect().await.unwrap();
+    for connection in [&mut open, &mut straddling] {
+        assert_eq!(connection.send(&Request::get("/")).await.unwrap().status, 401);
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_operator_has_neither_an_operators_bodies_nor_the_seats_of_its_name() {
+    let site = greeter(ServeLimits { connections_per_identity: 2, ..ServeLimits::default() }).await;
+    let [leaked, renewed] = [(); 2]
+        .map(|()| site.ca.issue(keybraid_tls::Role::Operator, "ann", &[]).unwrap().credentials().unwrap());
+    let revoked = leaked.identity.key_id.clone();
+    site.server.judge_by(move |caller| match caller.key_id == revoked {
+        true => Standing::Revoked,
+        false => Standing::Good(caller.name.clone()),
+    });
+    let connect = async |own| {
+        let tls = keybraid_tls::api_client(own, &site.ca.trust().unwrap(), keybraid_tls::Role::Node).unwrap();
+        keybraid_etsi::Endpoint::new(&format!("https://{}", site.address), tls)
+            .unwrap()
+            .connect()
+            .await
+            .unwrap()
+    };
+    let (large, mut real) = (Request::post("/", vec![b' '; 100_000]), connect(&renewed).await);
+    assert_eq!(real.send(&large).await.unwrap().status, 200);
+    let mut thieves = Vec::new();
+    for _ in 0..4 {
+        thieves.push(connect(&leaked).await);
+        assert!(is_served(thieves.last_mut().unwrap()).await);
+    }
+    assert_eq!(thieves[3].send(&large).await.unwrap().status, 413);
+    assert!(is_served(&mut real).await);
+}
+
+#[tokio::test]
+async fn stalled_handshakes_from_one_address_do_not_end_one_from_another() {
+    let site = greeter(ServeLimits { handshakes: 4, patience: HANG * 2, ..ServeLimits::default() }).await;
+    let (slow_but_honest, mut stalled) = (TcpStream::connect(site.address).await.unwrap(), Vec::new());
+    for _ in 0..10 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        stalled.push(socket.connect(site.address).await.unwrap());
+    }
+    until_closed(&mut stalled[5]).await;
+    let mut stream = site.raw_over(slow_but_honest, "alice").await;
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    assert_eq!(Reply::read(&mut stream).await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn a_last_reply_arrives_whole_although_its_caller_sends_more() {
+    let large = |_, _| async { response::bytes(StatusCode::OK, "text/plain", vec![0; 300_000]) };
+    let mut stream = Site::start(ServeLimits::default(), large).await.raw().await;
+    stream.write_all(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    stream.write_all(b"\r\n").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(Reply::read(&mut stream).await.unwrap().body().len(), 300_000);
+}
+
+#[tokio::test]
+async fn a_whole_body_may_come_in_chunks_of_one_byte() {
+    let echo = |_, request: HttpRequest| async move {
+        response::bytes(StatusCode::OK, "text/plain", request.body().to_vec())
+    };
+    let mut stream = Site::start(ServeLimits::default(), echo).await.raw().await;
+    let body: String = ('a'..='z').cycle().take(65_536).collect();
+    let chunks: String = body.chars().map(|byte| format!("1\r\n{byte}\r\n")).collect();
+    let request = format!("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}0\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    assert_eq!(Reply::read(&mut stream).await.unwrap().body(), body.as_bytes());
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use arrayvec::ArrayVec;
 use keybraid_core::MachineId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -13,9 +14,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::config::{Current, Edition, Loaded, Refused, SharedFile, Update};
 use crate::framing::CATCH_UP_PROTOCOL;
-use crate::listener::within;
 use crate::logging::explain;
-use crate::peers::{Stream, dial_for, receive, send};
+use crate::peers::{Stream, dial_for, receive, send, within};
 use crate::reconfigure::Reconfigurer;
 
 /// A starting node serves nobody until its contacts have answered or failed, or this long has passed.
@@ -29,6 +29,11 @@ const RETRY_EVERY: Duration = Duration::from_secs(2);
 const COMPARE_EVERY: Duration = Duration::from_secs(60);
 const EXCHANGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_EXCHANGES: usize = 32;
+/// A node has one, and one for each side of a race.
+const MAX_EDITIONS: usize = 64;
+/// For a list of IDs or digests, and for editions or files.
+const MAX_LIST_BYTES: u32 = 64 << 10;
+const MAX_CONTENT_BYTES: u32 = 64 << 20;
 
 #[derive(Clone)]
 pub struct CatchUp {
@@ -114,32 +119,34 @@ impl CatchUp {
         // A node that lacks files claims to have nothing, so that it is offered everything.
         let is_behind = config.is_behind();
         send(stream, if is_behind { &[][..] } else { &config.revision.editions }).await?;
-        let mut editions: Vec<Edition> = receive(stream).await?;
-        editions.retain(|edition| config.editions.is_news(edition));
+        let offered: ArrayVec<Edition, MAX_EDITIONS> = receive(stream, MAX_CONTENT_BYTES).await?;
+        let editions = Vec::from_iter(offered.into_iter().filter(|edition| config.editions.is_news(edition)));
         drop(config);
 
         let mut wanted = BTreeMap::new();
         if is_behind || !editions.is_empty() {
-            match self.reconfigurer.apply(Update::shared(editions, []), &by).await {
+            match self.reconfigurer.clone().apply(Update::shared(editions, []), by.clone()).await {
                 Err(Refused::Lacks(files)) => wanted = files,
                 Err(Refused::Disk(cause)) => return Err(cause),
                 _ => {}
             }
         }
         send(stream, &wanted).await?;
-        let files: BTreeMap<SharedFile, String> = receive(stream).await?;
+        let files: BTreeMap<SharedFile, String> =
+            receive(stream, if wanted.is_empty() { MAX_LIST_BYTES } else { MAX_CONTENT_BYTES }).await?;
         if !files.is_empty() {
-            self.reconfigurer.apply(Update::shared(Vec::new(), files), &by).await?;
+            self.reconfigurer.clone().apply(Update::shared(Vec::new(), files), by).await?;
         }
         Ok(())
     }
 
     async fn give(&self, stream: &mut Stream) -> Result<()> {
-        let held: BTreeSet<String> = receive(stream).await?;
+        let held: BTreeSet<String> = receive(stream, MAX_LIST_BYTES).await?;
         let mut editions: Vec<Edition> = self.current().editions.all().cloned().collect();
         editions.retain(|edition| !held.contains(edition.id()));
+        editions.truncate(MAX_EDITIONS);
         send(stream, &editions).await?;
-        let wanted = receive(stream).await?;
+        let wanted = receive(stream, MAX_LIST_BYTES).await?;
         send(stream, &self.reconfigurer.signed_files(wanted).await).await
     }
 

@@ -8,9 +8,10 @@ use anyhow::Context;
 /// The system's allocator is slow to free on one thread what another allocated, as a busy node does.
 /// This one also returns memory to the kernel on a thread of its own, where no request waits for it.
 pub use tikv_jemallocator::Jemalloc as Allocator;
+use tracing::dispatcher::{Dispatch, with_default};
 use tracing::level_filters::LevelFilter;
 
-use crate::DiskFailure;
+use crate::{DiskFailure, logging};
 
 /// The exit code of a command that could not run. A run that found a violation or a miss returns 1.
 pub const COULD_NOT_RUN: u8 = 2;
@@ -39,16 +40,24 @@ enum LogFormat {
 impl Process {
     /// Sets up the process, runs the command, and reports its error.
     pub fn run(self, command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+        let (writer, flush) = logging::writer();
+        let mut flush_when_dropped = Some(flush);
         let log = tracing_subscriber::fmt()
             .with_max_level(self.log)
             .with_target(false)
             .log_internal_errors(false)
-            .with_writer(std::io::stderr);
+            .with_writer(writer);
         match self.log_format {
             LogFormat::Text => log.init(),
             LogFormat::Json => {
                 log.json().flatten_event(true).init();
-                std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+                // The process ends at once, so this line cannot wait in the queue.
+                let direct = tracing_subscriber::fmt().with_max_level(self.log).with_target(false);
+                let direct =
+                    Dispatch::new(direct.with_writer(std::io::stderr).json().flatten_event(true).finish());
+                std::panic::set_hook(Box::new(move |panic| {
+                    with_default(&direct, || tracing::error!("{panic}"))
+                }));
             }
         }
         // Every application holds a connection, and the usual soft limit is only 1,024 files.
@@ -56,7 +65,10 @@ impl Process {
         raised.and_then(|_| command()).unwrap_or_else(|error| {
             match self.log_format {
                 LogFormat::Json if self.log != LevelFilter::OFF => tracing::error!("{error:#}"),
-                _ => eprintln!("error: {error:#}"),
+                _ => {
+                    drop(flush_when_dropped.take());
+                    eprintln!("error: {error:#}");
+                }
             }
             if error.is::<DiskFailure>() { ExitCode::FAILURE } else { ExitCode::from(COULD_NOT_RUN) }
         })

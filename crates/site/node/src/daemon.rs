@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keybraid_https::listen;
+use keybraid_https::{Port, Strangers, listen};
 use keybraid_store::{Records, Store};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,6 +18,7 @@ use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Loaded, Refused, Revision, finish_replacing};
 use crate::crowding;
+use crate::descriptors::Allowance;
 use crate::engine::Engine;
 use crate::framing::{CATCH_UP_PROTOCOL, TRAIL_PROTOCOL};
 use crate::peers::{accept_peers, connect_ahead};
@@ -98,8 +99,9 @@ async fn serve(
         [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
     let (mut terminate, mut interrupt, mut hangup) = (terminate?, interrupt?, hangup?);
     let settings = &config.settings;
-    let (api_listener, peer_listener) = (listen(settings.api_listen)?, listen(settings.peer_listen)?);
-    let monitor_listener = settings.monitor_listen.map(listen).transpose()?;
+    let (api_port, peer_listener) = (Port::bind(settings.api_listen)?, listen(settings.peer_listen)?);
+    let (monitor_port, allowance) =
+        (settings.monitor_listen.map(Port::bind).transpose()?, Allowance::of(&config)?);
     tracing::info!(
         "node {:?} serves https://{}, with {} stored records",
         settings.name,
@@ -116,20 +118,31 @@ async fn serve(
     Refill::new(inlets.config.clone(), audit.clone(), data).start(inlets.role, trail_readers);
     tokio::spawn(accept_peers(
         peer_listener,
+        allowance.peer_handshakes,
         inlets.config.clone(),
         inlets.peer_events,
         [(CATCH_UP_PROTOCOL, callers), (TRAIL_PROTOCOL, readers)],
         audit.clone(),
     ));
-    let api =
-        Api::new(inlets.engine.clone(), inlets.config.clone(), audit, settings_path, trail, has_new_disk);
+    let api = Api::new(
+        inlets.engine.clone(),
+        inlets.config.clone(),
+        audit,
+        settings_path,
+        trail,
+        has_new_disk,
+        allowance,
+    );
     // Before the first application is served, since it may have been revoked while the node was down.
+    // Until then a caller is refused its connection, and not left to wait.
     CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }.start(catch_up_callers).await;
-    let accepting = tokio::spawn(api.clone().serve(api_listener));
-    if let Some(listener) = monitor_listener {
-        tokio::spawn(api.clone().serve_monitor(listener));
+    let accepting = tokio::spawn(api.clone().serve(api_port.open()?));
+    if let Some(port) = monitor_port {
+        tokio::spawn(api.clone().serve_monitor(Strangers::new(port.open()?, allowance.scrapers)));
     }
-    let reload = || drop(tokio::spawn(report_reload(api.reconfigurer.apply(Update::default(), "SIGHUP"))));
+    let reload = || {
+        drop(tokio::spawn(report_reload(api.reconfigurer.clone().apply(Update::default(), "SIGHUP".into()))))
+    };
     if let Err(cause) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!("cannot tell systemd that the node is ready: {cause}");
     }

@@ -17,6 +17,8 @@ const OVERLAP_S: i64 = 15;
 const LOG_EVERY_S: i64 = 3600;
 /// A caller that has been silent this long no longer counts as in use.
 const FORGET_AFTER_S: i64 = 86_400;
+/// A certificate that was used beside its renewal counts as in use until it has been silent this long.
+const REPLACED_AFTER_S: i64 = 600;
 const MAX_CALLERS_NAMED: usize = 10;
 
 /// A handover needs the partner's connection, which ends with the certificate, and by the partner's clock.
@@ -44,9 +46,25 @@ impl Sweeps {
     }
 }
 
-type Callers = HashMap<(Role, Arc<str>), (Arc<Identity>, i64)>;
+/// A caller's certificate that is due.
+struct Due {
+    caller: Arc<Identity>,
+    seen_unix_s: i64,
+    /// The caller's latest request came with one that is not due.
+    is_renewed: bool,
+    /// It has been used since such a request, as by a second instance of an application.
+    is_shared: bool,
+}
 
-/// The callers whose latest request came with a certificate that is due, and when.
+impl Due {
+    fn is_in_use(&self, now_unix_s: i64) -> bool {
+        !self.is_renewed || self.is_shared && now_unix_s - self.seen_unix_s < REPLACED_AFTER_S
+    }
+}
+
+type Callers = HashMap<(Role, Arc<str>), Due>;
+
+/// The callers that use a certificate that is due.
 #[derive(Default)]
 pub struct DueCallers {
     callers: Mutex<Callers>,
@@ -55,13 +73,21 @@ pub struct DueCallers {
 }
 
 impl DueCallers {
-    pub fn note(&self, caller: &Arc<Identity>) {
+    pub fn note(&self, caller: &Arc<Identity>, config: &Current) {
         let now = now_unix_s();
         let is_due = caller.due_certificate(now).is_some();
         if is_due || self.has_any.load(Ordering::Relaxed) {
+            let who = (caller.role, config.borrow().name_of(caller).clone());
             let mut due = self.callers.lock().expect("never poisoned");
-            let who = (caller.role, caller.name.clone());
-            _ = if is_due { due.insert(who, (caller.clone(), now)) } else { due.remove(&who) };
+            if is_due {
+                let is_shared = due.get(&who).is_some_and(|earlier| earlier.is_renewed || earlier.is_shared);
+                due.insert(
+                    who,
+                    Due { caller: caller.clone(), seen_unix_s: now, is_renewed: false, is_shared },
+                );
+            } else if let Some(earlier) = due.get_mut(&who) {
+                earlier.is_renewed = true;
+            }
             self.has_any.store(!due.is_empty(), Ordering::Relaxed);
         }
     }
@@ -76,18 +102,18 @@ impl DueCallers {
 
         let mut callers: Vec<_> = {
             let mut due = self.callers.lock().expect("never poisoned");
-            due.retain(|_, (caller, seen)| {
+            due.retain(|_, Due { caller, seen_unix_s, .. }| {
                 let is_welcome =
                     config.admit_application(caller).is_ok() || config.admit_reader(caller).is_ok();
                 // It may show a CA's old certificate, which a renewed one here stands in for.
                 let is_due = config.trust.first_to_expire(caller).warning(now).is_some();
-                is_welcome && is_due && now - *seen < FORGET_AFTER_S
+                is_welcome && is_due && now - *seen_unix_s < FORGET_AFTER_S
             });
-            due.values().cloned().collect()
+            due.values().filter(|due| due.is_in_use(now)).map(|due| due.caller.clone()).collect()
         };
-        callers.sort_by(|(a, _), (b, _)| (a.not_after_unix_s, &a.name).cmp(&(b.not_after_unix_s, &b.name)));
+        callers.sort_by(|a, b| (a.not_after_unix_s, &a.name).cmp(&(b.not_after_unix_s, &b.name)));
         let named = callers.iter().take(MAX_CALLERS_NAMED);
-        lines.extend(named.filter_map(|(caller, _)| config.trust.first_to_expire(caller).warning(now)));
+        lines.extend(named.filter_map(|caller| config.trust.first_to_expire(caller).warning(now)));
         let more = callers.len().saturating_sub(MAX_CALLERS_NAMED);
         let more =
             (more > 0).then(|| format!("{more} more callers of {:?} expire soon", config.settings.name));

@@ -1,14 +1,30 @@
-//! Warnings that name their cause and cannot flood the log.
+//! The log, which nothing waits for, and warnings that name their cause and cannot flood it.
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use tokio_rustls::rustls::{AlertDescription, CertificateError, Error as TlsError};
+use tracing_appender::non_blocking::{ErrorCounter, NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 const PERIOD: Duration = Duration::from_secs(30);
 const MAX_LINES_PER_PERIOD: usize = 64;
+const MAX_QUEUED_LINES: usize = 4096;
+
+static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
+
+/// Standard error, written by a thread of its own. If its reader stalls, lines are lost, and not calls.
+pub fn writer() -> (NonBlocking, WorkerGuard) {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINES).thread_name("log");
+    let (writer, guard) = queue.finish(io::stderr());
+    DROPPED.get_or_init(|| writer.error_counter());
+    (writer, guard)
+}
+
+pub fn dropped_lines() -> usize {
+    DROPPED.get().map_or(0, ErrorCounter::dropped_lines)
+}
 
 /// Logs each distinct warning once a period, and only so many of them.
 #[derive(Default)]

@@ -41,6 +41,8 @@ pub fn render(report: &StatusReport) -> String {
         );
     }
     page.single("ready", "Whether the node can issue keys.", u8::from(status.ready));
+    let help = "Lines that were not logged, since nothing read standard error.";
+    page.single("log_lines_dropped_total", help, crate::logging::dropped_lines());
     page.single("has_applications", "0 for a node that only relays.", u8::from(report.has_applications));
     page.single(
         "new_disk",

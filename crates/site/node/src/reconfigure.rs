@@ -1,25 +1,44 @@
-//! Puts a change of configuration in force: on disk, in the audit trail, and then in the running node.
+//! Puts a change of configuration in force. What it revokes holds first, before any disk is touched. The rest
+//! is written, then put in force, and then entered in the audit trail.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keybraid_https::Server;
-use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
+use tokio::task::{JoinError, spawn_blocking};
 
 use crate::change_trail::ChangeTrail;
-use crate::config::{Current, Refused, Revision, SharedFile, Update, change};
+use crate::config::{
+    Current, Loaded, Refused, Revision, SharedFile, Update, change, revoked_by, save_editions,
+};
 use crate::engine::EngineHandle;
 use crate::logging::Throttle;
+
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// A change for the audit trail. Dropping it says that it has been entered.
+struct Entry {
+    old: Arc<Loaded>,
+    new: Arc<Loaded>,
+    from: String,
+    _entered: oneshot::Sender<()>,
+}
 
 pub struct Reconfigurer {
     settings_path: PathBuf,
     config: Current,
     engine: EngineHandle,
     server: Server,
-    /// Locked for the length of a change, so that two cannot interleave.
-    trail: Arc<Mutex<ChangeTrail>>,
+    /// Locked to replace the configuration in force. Nothing that holds it waits for a disk.
+    memory: Arc<Mutex<()>>,
+    /// Locked to change the node's files.
+    files: Arc<Mutex<()>>,
+    /// An edition may be in memory alone.
+    unsaved: Notify,
+    trail: mpsc::UnboundedSender<Entry>,
     log: Throttle,
 }
 
@@ -31,53 +50,116 @@ impl Reconfigurer {
         server: Server,
         trail: ChangeTrail,
     ) -> Arc<Self> {
-        let trail = Arc::new(trail.into());
-        Arc::new(Self { settings_path, config, engine, server, trail, log: Throttle::default() })
-    }
-
-    /// `from` is whoever brought the update. It runs in a task of its own, so that a caller who hangs
-    /// up cannot leave it half done.
-    pub fn apply(
-        self: &Arc<Self>,
-        update: Update,
-        from: &str,
-    ) -> impl Future<Output = Result<Revision, Refused>> + use<> {
-        let task = tokio::spawn(self.clone().apply_in_turn(update, from.into()));
-        async { task.await.map_err(|cause| Refused::Disk(cause.into()))? }
-    }
-
-    async fn apply_in_turn(self: Arc<Self>, update: Update, from: String) -> Result<Revision, Refused> {
-        let mut trail = self.trail.clone().lock_owned().await;
-        let (this, old) = (self.clone(), self.config.borrow().clone());
-        let (old_revision, old_trust) = (old.revision.clone(), old.trust_digest.clone());
-        let written = spawn_blocking(move || {
-            let (new, answer) = change(&this.settings_path, &old, update);
-            new.iter().for_each(|new| trail.record(Some((&old, &from)), new));
-            match &answer {
-                // Another node offers the edition first, and the files when it is asked for them.
-                Err(Refused::Lacks(_)) if from.starts_with("node ") => {}
-                Err(refused) => this.log.warn(format!("refused a change from {from}: {refused}")),
-                Ok(()) => {}
-            }
-            (trail, from, new.map(Arc::new), answer)
+        let (entries, unentered) = mpsc::unbounded_channel();
+        tokio::spawn(enter(trail, unentered));
+        let (memory, files, unsaved, log) = Default::default();
+        let this = Arc::new(Self {
+            settings_path,
+            config,
+            engine,
+            server,
+            memory,
+            files,
+            unsaved,
+            trail: entries,
+            log,
         });
-        let (_turn, from, new, answer) = written.await.map_err(|cause| Refused::Disk(cause.into()))?;
-        let Some(new) = new else { return answer.map(|()| old_revision) };
+        tokio::spawn(this.clone().keep_saved());
+        this
+    }
 
-        self.server.set_tls(new.api_tls.clone());
-        self.engine.reconfigure(new.clone()).await;
-        let (revision, server) = (new.revision.clone(), self.server.clone());
-        if answer.is_ok() {
+    /// `from` is whoever brought the update. Each step runs in a task of its own once its turn has come, so a
+    /// caller who hangs up leaves nothing half done, and nothing waiting.
+    pub async fn apply(self: Arc<Self>, update: Update, from: String) -> Result<Revision, Refused> {
+        let apply = async {
+            let turn = self.memory.clone().lock_owned().await;
+            let update = tokio::spawn(self.clone().revoke(turn, update)).await??;
+            let turn = self.files.clone().lock_owned().await;
+            tokio::spawn(self.clone().write(turn, update, from.clone())).await?
+        };
+        apply.await.inspect_err(|refused| match refused {
+            // Another node offers the edition first, and the files when it is asked for them.
+            Refused::Lacks(_) if from.starts_with("node ") => {}
+            _ => self.log.warn(format!("refused a change from {from}: {refused}")),
+        })
+    }
+
+    async fn revoke(
+        self: Arc<Self>,
+        _memory: OwnedMutexGuard<()>,
+        update: Update,
+    ) -> Result<Update, Refused> {
+        let old = self.current();
+        let (new, update) = spawn_blocking(move || (revoked_by(&update.editions, &old), update)).await?;
+        if let Some(new) = new? {
+            self.put_in_force(new.into()).await;
+            self.unsaved.notify_one();
+        }
+        Ok(update)
+    }
+
+    async fn write(
+        self: Arc<Self>,
+        files: OwnedMutexGuard<()>,
+        update: Update,
+        from: String,
+    ) -> Result<Revision, Refused> {
+        let (this, old) = (self.clone(), self.current());
+        let (old, (new, answer)) = spawn_blocking(move || {
+            let changed = change(&this.settings_path, &old, update);
+            (old, changed)
+        })
+        .await?;
+        if let Err(Refused::Disk(_)) = answer {
+            self.unsaved.notify_one();
+        }
+        let Some(new) = new else { return answer.map(|()| old.revision.clone()) };
+
+        let memory = self.memory.lock().await;
+        let current = self.current();
+        let new = match Arc::ptr_eq(&current, &old) {
+            true => new,
+            false => {
+                spawn_blocking(move || new.with_editions_of(&current)).await?.map_err(Refused::Invalid)?
+            }
+        };
+        let (new, (_entered, entered)) = (Arc::new(new), oneshot::channel());
+        self.put_in_force(new.clone()).await;
+        let revision = new.revision.clone();
+        if answer.is_ok() && !new.is_dismissed() {
             tracing::info!("{from} changed the configuration: edition {} is in force", revision.edition);
         }
-        let closing = spawn_blocking(move || {
-            server.close_where(|caller| {
-                let admitted = new.admit_application(caller).is_ok() || new.admit_reader(caller).is_ok();
-                !admitted || (new.trust_digest != old_trust && !new.trust.accepts(caller))
-            })
-        });
-        let _ = closing.await;
+        let _ = self.trail.send(Entry { old, new, from, _entered });
+        drop((memory, files));
+        let _ = entered.await;
         answer.map(|()| revision)
+    }
+
+    async fn put_in_force(&self, new: Arc<Loaded>) {
+        if new.is_dismissed() && !self.current().is_dismissed() {
+            tracing::warn!("this machine has been revoked, retired or removed, and serves no more");
+        }
+        self.server.set_tls(new.api_tls.clone());
+        self.engine.reconfigure(new).await;
+        let _ = spawn_blocking(self.server.review()).await;
+    }
+
+    /// Tries until the disk has each revocation, so that a restart cannot undo it.
+    async fn keep_saved(self: Arc<Self>) {
+        loop {
+            self.unsaved.notified().await;
+            tokio::time::sleep(SAVE_AGAIN_AFTER).await;
+            let (this, _turn) = (self.clone(), self.files.lock().await);
+            let save = move || save_editions(&this.settings_path, &this.current().editions);
+            if let Ok(Err(cause)) = spawn_blocking(save).await {
+                self.log.warn(format!("a restart would undo a revocation: {cause:#}"));
+                self.unsaved.notify_one();
+            }
+        }
+    }
+
+    fn current(&self) -> Arc<Loaded> {
+        self.config.borrow().clone()
     }
 
     /// Where `keybraid request` leaves a key that waits for its certificate.
@@ -92,11 +174,30 @@ impl Reconfigurer {
         if wanted.is_empty() {
             return BTreeMap::new();
         }
-        let (path, config) = (self.settings_path.clone(), self.config.borrow().clone());
+        let (path, config) = (self.settings_path.clone(), self.current());
         let read = move |(file, digest): (_, String)| {
             config.editions.in_force.as_ref().filter(|edition| edition.digest(file) == digest)?;
             Some((file, config.shared_file(&path, file, &digest)?))
         };
         spawn_blocking(move || wanted.into_iter().filter_map(read).collect()).await.unwrap_or_default()
+    }
+}
+
+/// In order. A data disk that hangs holds up only the answers.
+async fn enter(mut trail: ChangeTrail, mut entries: mpsc::UnboundedReceiver<Entry>) -> Result<(), JoinError> {
+    while let Some(entry) = entries.recv().await {
+        let record = move || {
+            trail.record(Some((&entry.old, &entry.from)), &entry.new);
+            drop(entry);
+            trail
+        };
+        trail = spawn_blocking(record).await?;
+    }
+    Ok(())
+}
+
+impl From<JoinError> for Refused {
+    fn from(stopping: JoinError) -> Self {
+        Self::Disk(stopping.into())
     }
 }

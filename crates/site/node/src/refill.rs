@@ -16,9 +16,8 @@ use tokio::time::sleep;
 
 use crate::config::Current;
 use crate::framing::TRAIL_PROTOCOL;
-use crate::listener::within;
 use crate::logging::explain;
-use crate::peers::{Stream, dial_for, receive, send};
+use crate::peers::{Stream, dial_for, receive, send, within};
 
 /// Holds the time until which the trail is whole. It is in the data folder, so that it is as old as the
 /// trail is. If it lags or is lost, more is compared.
@@ -31,6 +30,8 @@ const CLOCK_SLACK_MS: u64 = 60_000;
 const SETTLE: Duration = Duration::from_millis(300);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 const PAGE_LIMIT: Duration = Duration::from_secs(60);
+const MAX_ASK_BYTES: u32 = 256;
+const MAX_PAGE_BYTES: u32 = 64 << 20;
 
 /// A time, and the number of the first entry to consider.
 type Ask = (Range<u64>, u64);
@@ -65,7 +66,8 @@ impl Refill {
     async fn give(self, mut stream: Stream) -> Result<()> {
         let caller = Identity::of_peer(stream.get_ref().1)?;
         loop {
-            let ((time_ms, from), audit): (Ask, _) = (receive(&mut stream).await?, self.audit.clone());
+            let ((time_ms, from), audit): (Ask, _) =
+                (receive(&mut stream, MAX_ASK_BYTES).await?, self.audit.clone());
             // The connection may outlast the caller's certificate, or its place in the map.
             let config = self.config.borrow().clone();
             config.admit_node(&caller)?;
@@ -121,7 +123,7 @@ impl Refill {
         while let Some(from) = next {
             send(&mut stream, &(time_ms.clone(), from)).await?;
             let ((keys, after), audit): (Page, _) =
-                (within(PAGE_LIMIT, receive(&mut stream)).await?, self.audit.clone());
+                (within(PAGE_LIMIT, receive(&mut stream, MAX_PAGE_BYTES)).await?, self.audit.clone());
             if !keys.is_empty() {
                 sleep(SETTLE).await;
                 added += spawn_blocking(move || audit.merge(keys)).await??;

@@ -5,6 +5,7 @@ mod bank;
 mod in_use;
 mod outside;
 mod rollout;
+mod standing;
 mod trusted;
 
 use keybraid_cluster::{IdentityFiles, Issuer, Options};

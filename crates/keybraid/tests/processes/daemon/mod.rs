@@ -6,6 +6,8 @@ mod delivery;
 mod disk;
 mod keys;
 mod peers;
+mod revocation;
+mod service;
 
 use keybraid_cluster::IdentityFiles;
 use keybraid_etsi::{KeyContainer, Reply, Request, StatusCode};

@@ -16,7 +16,7 @@ async fn dial_west(net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
     dial_west_for(None, net, caller).await
 }
 
-async fn dial_west_for(protocol: Option<&[u8]>, net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
+pub async fn dial_west_for(protocol: Option<&[u8]>, net: &Net, caller: &Credentials) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(net.cluster.settings("west").unwrap().peer_listen).await.unwrap();
     let mut tls = peer_client(caller, &trust(net), "west").unwrap();
     Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.map(Vec::from));
@@ -89,7 +89,7 @@ async fn a_revoked_standby_can_read_no_more_of_the_trail() {
     let stolen = authority(&net).issue(Role::Node, "west.standby", &[]).unwrap().credentials().unwrap();
     let read_page = async |stream: &mut TlsStream<TcpStream>| {
         send_json(stream, &(0..u64::MAX, 0)).await?;
-        receive_json::<serde_json::Value>(stream).await
+        receive_json::<serde_json::Value>(stream, u32::MAX).await
     };
     let mut stream = eventually(async || {
         let mut stream = dial_west_for(Some(TRAIL_PROTOCOL), &net, &stolen).await;

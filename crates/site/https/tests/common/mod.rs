@@ -44,9 +44,16 @@ impl Site {
     }
 
     pub async fn raw(&self) -> Raw {
-        let tcp = TcpStream::connect(self.address).await.unwrap();
+        self.raw_as("raw").await
+    }
+
+    pub async fn raw_as(&self, name: &str) -> Raw {
+        self.raw_over(TcpStream::connect(self.address).await.unwrap(), name).await
+    }
+
+    pub async fn raw_over(&self, tcp: TcpStream, name: &str) -> Raw {
         tcp.set_nodelay(true).unwrap();
-        let connector = tokio_rustls::TlsConnector::from(self.client_tls("raw"));
+        let connector = tokio_rustls::TlsConnector::from(self.client_tls(name));
         connector.connect(self.address.ip().into(), tcp).await.unwrap()
     }
 

@@ -1,17 +1,13 @@
 //! What every adapter between HTTP and the key service needs.
 
 use keybraid_etsi::ApiError;
-use keybraid_https::{Backlog, HttpRequest, Response};
+use keybraid_https::{HttpRequest, Response};
 
 use crate::key_service::{Receipt, Rejection};
 
 /// Takes the request, since nothing else in it is needed while the call waits.
 pub fn retry_name(request: HttpRequest) -> Option<Vec<u8>> {
     request.header("idempotency-key").filter(|header| !header.is_empty()).map(Vec::from)
-}
-
-pub fn backlog(request: &HttpRequest) -> Backlog {
-    request.backlog.unwrap_or_default()
 }
 
 pub fn api_error(rejection: Rejection) -> ApiError {

@@ -63,7 +63,7 @@ impl Api {
             }
             (&Method::POST, CONFIGURATION_PATH) => {
                 let update = blocking(move || json_body(&request)).await?;
-                let revision = self.reconfigurer.apply(update, &caller.to_string()).await;
+                let revision = self.reconfigurer.clone().apply(update, caller.to_string()).await;
                 // Being asked for the files is a step of every change.
                 if let Err(refused @ (Refused::Invalid(_) | Refused::Stale(_))) = &revision {
                     note_refusal(refused);

@@ -5,7 +5,7 @@ use keybraid_etsi::{Action, ApiError, ContainerExtension, KeyLimits, Status, ext
 use keybraid_https::{HttpRequest, Response};
 use keybraid_tls::Identity;
 
-use super::adapter::{api_error, backlog, retry_name, with_receipt};
+use super::adapter::{api_error, retry_name, with_receipt};
 use crate::key_service::{Answer, Ask, Call, KeyService, Supply};
 
 const LIMITS: KeyLimits = KeyLimits::NODE;
@@ -30,7 +30,7 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
         caller: caller.clone(),
         peer: peer.as_str().into(),
         ask,
-        backlog: backlog(&request),
+        turn: request.turn.clone(),
         retry: retry_name(request),
         shows_marks: true,
     };

@@ -18,6 +18,7 @@ use tokio::net::TcpListener;
 use crate::callers::Callers;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Current, Loaded};
+use crate::descriptors::Allowance;
 use crate::engine::EngineHandle;
 use crate::expiry::DueCallers;
 use crate::key_service::KeyService;
@@ -43,10 +44,12 @@ impl Api {
         settings_path: PathBuf,
         trail: ChangeTrail,
         has_new_disk: bool,
+        allowance: Allowance,
     ) -> Arc<Self> {
         let loaded = config.borrow().clone();
         let limits = ServeLimits {
-            connections: loaded.settings.server.connections,
+            handshakes: allowance.handshakes,
+            connections: allowance.connections,
             connections_per_identity: loaded.settings.server.connections_per_application,
             ..ServeLimits::default()
         };
@@ -56,6 +59,11 @@ impl Api {
         let callers = Arc::<Callers>::default();
         let (noted, current) = (callers.clone(), config.clone());
         server.on_caller(move |caller| noted.note(caller, &Arc::clone(&current.borrow())));
+        let current = config.clone();
+        server.judge_by(move |caller| {
+            let config: Arc<Loaded> = current.borrow().clone();
+            config.standing(caller)
+        });
         let pacer = engine.clone();
         server.pace_by(move || pacer.taken());
         let keys = KeyService::new(engine.clone(), config.clone(), audit.clone());
@@ -81,7 +89,7 @@ impl Api {
     }
 
     async fn route(self: Arc<Self>, caller: Arc<Identity>, request: HttpRequest) -> Response {
-        self.due_callers.note(&caller);
+        self.due_callers.note(&caller, &self.config);
         // A base URL that ends in a slash doubles the first one. The rarer calls are boxed, so that the
         // future of a request for keys stays small.
         match request.path().split('/').find(|part| !part.is_empty()) {

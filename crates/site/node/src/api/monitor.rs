@@ -10,17 +10,14 @@ use hyper::header::CONTENT_TYPE;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use keybraid_core::{Alarm, AlarmKind, AlarmSubject, Refusal};
-use keybraid_https::{HttpError, StatusCode};
-use tokio::net::{TcpListener, TcpStream};
+use keybraid_https::{HttpError, StatusCode, Strangers};
+use tokio::net::TcpStream;
 
 use super::Api;
 use crate::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, StatusReport};
-use crate::listener::{Strangers, accept};
-use crate::logging::Throttle;
 use crate::{expiry, metrics};
 
 pub const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
-const MAX_SCRAPERS: usize = 32;
 const SCRAPE_LIMIT: Duration = Duration::from_secs(10);
 const MAX_HEAD_BYTES: usize = 8 << 10;
 
@@ -61,11 +58,10 @@ impl Api {
         })
     }
 
-    pub async fn serve_monitor(self: Arc<Self>, listener: TcpListener) {
-        let (log, scrapers) = (Throttle::default(), Strangers::new(MAX_SCRAPERS, SCRAPE_LIMIT));
+    pub async fn serve_monitor(self: Arc<Self>, mut scrapers: Strangers) {
         loop {
-            let (socket, _) = accept(&listener, &log).await;
-            tokio::spawn(scrapers.admit(self.clone().serve_scraper(socket)));
+            let (socket, scraper) = scrapers.accept().await;
+            tokio::spawn(scraper.allow(SCRAPE_LIMIT, self.clone().serve_scraper(socket)));
         }
     }
 

@@ -12,7 +12,7 @@ use rand::TryRngCore;
 use rand::rngs::OsRng;
 use serde_json::json;
 
-use super::adapter::{api_error, backlog, retry_name, with_receipt};
+use super::adapter::{api_error, retry_name, with_receipt};
 use crate::key_service::{Answer, Ask, Call, KeyService};
 use crate::skip::{Request, entropy_reply, key_reply};
 
@@ -37,7 +37,7 @@ async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> R
         caller,
         peer: peer.into(),
         ask,
-        backlog: backlog(&request),
+        turn: request.turn.clone(),
         retry: retry_name(request),
         shows_marks: false,
     };

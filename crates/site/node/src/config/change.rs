@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use super::edition::{Edition, FORMAT, SharedFile};
 use super::editions::Editions;
 use super::loaded::Loaded;
+use super::map::NetworkMap;
 use super::replace::{Replacement, finish_replacing, replace_files};
 use super::update::Update;
 
@@ -32,42 +33,72 @@ fn names(files: &BTreeMap<SharedFile, String>) -> String {
     files.keys().map(|file| file.name()).collect::<Vec<_>>().join(" or ")
 }
 
-/// Returns the configuration to put in force, which is already on disk, and the answer for the sender.
-/// A refusal can come with a new configuration, since a signed edition's revocations hold regardless.
+/// The same files with these editions' revocations in force too, unless they have none that is new. It touches no disk.
+pub fn revoked_by(offered: &[Edition], old: &Loaded) -> Result<Option<Loaded>, Refused> {
+    let editions = gather(old, &Editions::default(), offered)?;
+    let revokes = editions.all().any(|edition| old.lacks_any_of(&edition.revocations));
+    revokes.then(|| old.clone().under(editions)).transpose().map_err(Refused::Invalid)
+}
+
+/// Returns the configuration to put in force, and the answer for the sender. A refusal can come with a new
+/// configuration, since a signed edition's revocations hold regardless. All else is already on disk.
 pub fn change(settings_path: &Path, old: &Loaded, update: Update) -> (Option<Loaded>, Result<(), Refused>) {
-    let folder = settings_path.with_file_name("");
     // An earlier change may have failed half way, as on a full disk.
     let finished = finish_replacing(settings_path).map_err(Refused::Disk);
-    let editions = match finished.and_then(|()| gather(&folder, old, &update.editions)) {
+    // A damaged copy is written again from memory.
+    let on_disk = Editions::read(&settings_path.with_file_name("")).unwrap_or_default();
+    let mut editions = match gather(old, &on_disk, &update.editions) {
         Ok(editions) => editions,
         Err(refused) => return (None, Err(refused)),
     };
+    let dropping = map_without_machine(old, &editions, &update);
     let has_own_files = update.has_own_files();
-    let written = advance(settings_path, old, editions.clone(), update).and_then(|(new, files)| {
-        replace_files(settings_path, &files).map_err(Refused::Disk)?;
-        Ok(new)
-    });
-    match written {
-        Ok(new) => (Some(new), Ok(())),
-        // The operator sees the mistake, and the edition still arrives from other nodes.
-        Err(refused @ Refused::Invalid(_)) if has_own_files => (None, Err(refused)),
-        Err(refused) if editions.ids() == old.revision.editions => (None, Err(refused)),
-        Err(refused) => {
-            // Even a full disk does not keep a revocation from holding while the node runs.
-            let written = replace_files(settings_path, &editions.replacements(&folder));
-            let refused = written.map_or_else(Refused::Disk, |()| refused);
-            match old.clone().under(editions) {
-                Ok(new) => (Some(new), Err(refused)),
-                Err(cause) => (None, Err(Refused::Invalid(cause))),
-            }
-        }
+    let written = finished.and_then(|()| advance(settings_path, old, editions.clone(), update));
+    let refused = match written.map(|(new, files)| (new, replace_files(settings_path, &files))) {
+        Ok((new, Ok(()))) => return (Some(new), Ok(())),
+        Ok((_, Err(cause))) => Refused::Disk(cause),
+        Err(refused) => refused,
+    };
+    if has_own_files && matches!(refused, Refused::Invalid(_)) {
+        // The operator sees the mistake, and the edition still arrives from other nodes. What it revokes is in `old`.
+        editions = old.editions.clone();
     }
+    let mut saved = save_editions(settings_path, &editions);
+    if editions.ids() == old.revision.editions && dropping.is_none() && !old.is_dismissed() {
+        return (None, Err(saved.map_or_else(Refused::Disk, |()| refused)));
+    }
+    let mut new = match old.clone().under(editions) {
+        Ok(new) => new,
+        Err(cause) => return (None, Err(Refused::Invalid(cause))),
+    };
+    if let Some(map) = dropping {
+        // With this map it will not start again.
+        let file = Replacement::new(settings_path.with_file_name("").join(&old.settings.map), &map);
+        (new.is_dropped, saved) = (true, saved.and(replace_files(settings_path, file.as_slice())));
+    }
+    // A machine that is dismissed has done all that is asked of it, although it cannot take the files.
+    let answer = if new.is_dismissed() { Ok(()) } else { Err(refused) };
+    (Some(new), saved.map_err(Refused::Disk).and(answer))
+}
+
+/// Adds to the node's files any of these editions that they lack, so that their revocations outlast a restart.
+pub fn save_editions(settings_path: &Path, editions: &Editions) -> Result<()> {
+    let folder = settings_path.with_file_name("");
+    let mut on_disk = Editions::read(&folder).unwrap_or_else(|_| editions.clone());
+    editions.all().for_each(|edition| on_disk.set_aside(edition.clone()));
+    replace_files(settings_path, &on_disk.replacements(&folder))
+}
+
+/// The update's map, if it is that of a later edition and does not have this machine.
+fn map_without_machine(old: &Loaded, editions: &Editions, update: &Update) -> Option<String> {
+    let text =
+        update.map.as_ref().filter(|text| editions.later().any(|later| later.has(SharedFile::Map, text)))?;
+    let map = NetworkMap::parse(text).ok()?;
+    map.machines().all(|machine| map.machine_name(machine) != old.settings.name).then(|| text.clone())
 }
 
 /// The editions that the node holds, with any news on its disk or on offer set aside.
-fn gather(folder: &Path, old: &Loaded, offered: &[Edition]) -> Result<Editions, Refused> {
-    // A damaged copy is written again from memory.
-    let on_disk = Editions::read(folder).unwrap_or_default();
+fn gather(old: &Loaded, on_disk: &Editions, offered: &[Edition]) -> Result<Editions, Refused> {
     let news = on_disk.all().chain(offered).filter(|edition| old.editions.is_news(edition));
     let news: Vec<&Edition> = news.filter(|edition| old.believes(edition)).collect();
     let mut editions = old.editions.clone();

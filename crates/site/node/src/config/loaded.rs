@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::{AlarmKind, AppName, MachineId, Machines, NodeId, Side};
+use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 use tokio::sync::watch;
 
@@ -45,6 +46,8 @@ pub struct Loaded {
     pub(super) listed: Revocations,
     /// By the files, or by any of the editions.
     revoked: Revocations,
+    /// A later edition has a map without this machine.
+    pub(super) is_dropped: bool,
 }
 
 impl Loaded {
@@ -173,6 +176,7 @@ impl Loaded {
             machines,
             editions: Editions::default(),
             revoked: listed.clone(),
+            is_dropped: false,
             listed,
             settings,
             directory,
@@ -203,6 +207,24 @@ impl Loaded {
         self.revision.edition = editions.in_force.as_ref().map_or(0, Edition::number);
         self.revision.editions = editions.ids();
         Ok(Self { editions, ..self })
+    }
+
+    /// The same files, with the revocations of `other`'s editions in force too.
+    pub(crate) fn with_editions_of(self, other: &Self) -> Result<Self> {
+        let mut editions = self.editions.clone();
+        other.editions.all().for_each(|edition| editions.set_aside(edition.clone()));
+        self.under(editions)
+    }
+
+    pub(super) fn lacks_any_of(&self, revocations: &Revocations) -> bool {
+        revocations.missing_from(&self.revoked).next().is_some()
+    }
+
+    /// Whether an operator has revoked, retired or removed this machine, so that it must serve no more.
+    pub fn is_dismissed(&self) -> bool {
+        self.is_dropped
+            || self.credentials.identity.is_revoked(&self.revoked.certs)
+            || self.revoked.nodes.contains(self.name(self.core.id))
     }
 
     /// Whether the signer is an operator in good standing.
@@ -295,6 +317,37 @@ impl Loaded {
         Some(self.settings.dial.get(&node.machine_name(machine.side)).map_or(address, String::as_str))
     }
 
+    /// A caller in good standing may still have no business here, as when it has moved.
+    pub fn standing(&self, identity: &Identity) -> Standing {
+        let name = self.name_of(identity);
+        let is_revoked_application = || match self.directory.find(name) {
+            Some(enrolment) => !self.directory.accepts_certificate(enrolment, &identity.fingerprint),
+            None => self.revoked.applications.contains_key(&**name),
+        };
+        match identity.role {
+            _ if identity.is_revoked(&self.revoked.certs) => Standing::Revoked,
+            _ if !self.trust.accepts(identity) => Standing::Untrusted,
+            Role::Application if is_revoked_application() => Standing::Revoked,
+            _ => Standing::Good(name.clone()),
+        }
+    }
+
+    /// The name that a certificate stands for. An application's is its common name if that has ever been enrolled,
+    /// and otherwise the one alternative name that has. So revoking one of its names does not give it another.
+    pub fn name_of<'a>(&self, identity: &'a Identity) -> &'a Arc<str> {
+        let is_listed = |name: &&Arc<str>| {
+            self.directory.find(name).is_some() || self.revoked.applications.contains_key(&***name)
+        };
+        if identity.role != Role::Application || is_listed(&&identity.name) {
+            return &identity.name;
+        }
+        let mut alternatives = identity.alternative_names.iter().filter(is_listed);
+        alternatives
+            .next()
+            .filter(|first| alternatives.all(|other| other == *first))
+            .unwrap_or(&identity.name)
+    }
+
     pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
         ensure!(identity.role == role, "{identity} is not allowed here: this needs the {role} role");
         ensure!(!identity.is_revoked(&self.revoked.certs), "the certificate of {identity} is revoked");
@@ -315,23 +368,19 @@ impl Loaded {
         self.admit(identity, if identity.role == Role::Auditor { Role::Auditor } else { Role::Operator })
     }
 
-    /// The SAE ID that a certificate stands for: its common name if that is enrolled, and otherwise
-    /// the one alternative name that is.
+    /// The SAE ID that a certificate stands for.
     pub fn admit_application(&self, identity: &Identity) -> Result<AppName> {
         self.admit(identity, Role::Application)?;
-        let enrolled = |name: &Arc<str>| Some((AppName::new(name), self.directory.find(name)?));
-        let mut alternatives = identity.alternative_names.iter().filter_map(enrolled);
-        let found = enrolled(&identity.name).or_else(|| {
-            alternatives.next().filter(|(first, _)| alternatives.all(|(other, _)| other == *first))
-        });
-        let (name, enrolment) = found.filter(|(_, found)| found.node == self.core.id).with_context(|| {
-            let several = identity.alternative_names.len() > 1;
-            let or = if several { ", or its certificate names several applications" } else { "" };
-            format!("{identity} is not enrolled at this node{or}")
-        })?;
+        let name = self.name_of(identity);
+        let enrolment =
+            self.directory.find(name).filter(|found| found.node == self.core.id).with_context(|| {
+                let several = identity.alternative_names.len() > 1;
+                let or = if several { ", or its certificate names several applications" } else { "" };
+                format!("{identity} is not enrolled at this node{or}")
+            })?;
         let accepted = self.directory.accepts_certificate(enrolment, &identity.fingerprint);
         ensure!(accepted, "the certificate of {identity} is revoked");
-        Ok(name)
+        Ok(AppName::new(name))
     }
 }
 

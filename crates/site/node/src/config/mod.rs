@@ -15,7 +15,7 @@ mod settings;
 mod text;
 mod update;
 
-pub use change::{Refused, change};
+pub use change::{Refused, change, revoked_by, save_editions};
 pub use directory::{Application, FormerHome, directory_text, parse_directory};
 pub use edition::{Change, Edition, FORMAT, SharedFile};
 pub use editions::{ASIDE_FILE, EDITION_FILE, Editions};

@@ -28,7 +28,8 @@ pub struct Calls {
 }
 
 impl Calls {
-    /// Returns the input for the core, unless the call is refused.
+    /// Returns the input for the core, unless the call is refused. Slaves meet only a `limit` of 0, which refuses
+    /// all: their keys are spent already, and connections bound their calls.
     pub fn start(
         &mut self,
         now: Micros,
@@ -36,15 +37,15 @@ impl Calls {
         caller: oneshot::Sender<Answer>,
         limit: usize,
     ) -> Option<Input> {
-        if self.waiting.len() >= limit {
+        let collects = matches!(call, KeyRequest::Collect(_));
+        if limit == 0 || !collects && self.waiting.len() >= limit {
             self.overloaded += 1;
             let _ = caller.send(Err(OVERLOADED));
             return None;
         }
         self.started += 1;
         let id = RequestId(self.started);
-        self.waiting
-            .insert(id, Waiting { since: now, collects: matches!(call, KeyRequest::Collect(_)), caller });
+        self.waiting.insert(id, Waiting { since: now, collects, caller });
         Some(match call {
             KeyRequest::Issue(request) => Input::Issue(id, request),
             KeyRequest::Collect(request) => Input::Collect(id, request),
@@ -80,7 +81,7 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
-    use keybraid_core::{CollectRequest, Progress};
+    use keybraid_core::{CollectRequest, Grade, IssueRequest, NodeId, Progress};
     use tokio::sync::mpsc;
 
     use super::*;
@@ -102,11 +103,26 @@ mod tests {
     }
 
     #[test]
-    fn a_call_past_the_limit_is_refused() {
+    fn past_the_limit_a_master_is_refused_and_a_slave_is_not() {
         let mut calls = Calls::default();
         let _first = collect(&mut calls, 0);
-        let (input, mut second) = collect(&mut calls, 0);
+        let request = IssueRequest {
+            master: "a".into(),
+            slave: "b".into(),
+            slave_node: NodeId(1),
+            grade: Grade::default(),
+            count: 1,
+            key_bytes: 32,
+            refuse_single_path: false,
+            retry: None,
+            max_bits_per_s: None,
+            waited: 0,
+            revoked: Default::default(),
+        };
+        let (caller, mut second) = oneshot::channel();
+        let input = calls.start(0, KeyRequest::Issue(request), caller, 1);
         assert!(input.is_none() && matches!(second.try_recv(), Ok(Err(OVERLOADED))));
+        assert!(collect(&mut calls, 0).0.is_some());
     }
 
     #[test]

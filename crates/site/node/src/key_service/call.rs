@@ -1,7 +1,7 @@
 //! A call and its answer. All of it is plain data, so that one machine can answer for another.
 
 use keybraid_core::{AppName, KeyId, Refusal, RetryToken, Served};
-use keybraid_https::Backlog;
+use keybraid_https::Turn;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -18,7 +18,7 @@ pub struct Call {
     pub shows_marks: bool,
     /// What it met at this machine before it was read.
     #[serde(skip)]
-    pub backlog: Backlog,
+    pub turn: Turn,
 }
 
 /// The adapter has checked that counts and sizes are within what the core takes.

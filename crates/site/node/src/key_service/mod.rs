@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES, Refusal};
+use keybraid_https::{Backlog, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::Identity;
@@ -96,7 +97,7 @@ impl KeyService {
     async fn decide(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let config: Arc<Loaded> = self.config.borrow().clone();
         let retry = call.retry_token();
-        let Call { caller, peer, ask, shows_marks, backlog, .. } = call;
+        let Call { caller, peer, ask, shows_marks, mut turn, .. } = call;
         let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
         let own =
             own.ok_or_else(|| Rejection::Forbidden(format!("{caller:?} is not enrolled at this node")))?;
@@ -172,13 +173,16 @@ impl KeyService {
             }),
         };
         let has_partner = config.has_standby(own.node);
-        if backlog != Default::default() && (is_slave || has_partner) {
-            self.engine.report_backlog(ends[0].node, backlog);
+        if turn.backlog != Default::default() && (is_slave || has_partner) {
+            self.engine.report_backlog(ends[0].node, turn.backlog);
         }
         let at = |node| self.engine.busy_nodes.backlog_at(node, Instant::now);
-        let is_shed =
-            || shedding::is_shed([backlog, at(own.node), at(other.node)], own.priority, has_partner);
-        let answer = if !is_slave && is_shed() {
+        let is_shed = |turn: &Turn| {
+            let here = Backlog { waited: turn.waited.max(turn.backlog.waited), ..turn.backlog };
+            shedding::is_shed([here, at(own.node), at(other.node)], own.priority, has_partner)
+        };
+        shedding::wait_if_large(&mut turn, &request, own.priority).await;
+        let answer = if !is_slave && is_shed(&turn) {
             self.shed.fetch_add(1, Ordering::Relaxed);
             Err(Denied::Refused(Refusal::Overloaded))
         } else {

@@ -8,7 +8,10 @@
 use std::time::Duration;
 
 use keybraid_core::Priority;
-use keybraid_https::Backlog;
+use keybraid_https::{Backlog, Turn};
+use tokio::time::timeout;
+
+use crate::engine::KeyRequest;
 
 /// A burst may wait this long, and raise the pressure this far, before any call is refused.
 const BURST_MS: f32 = 90.0;
@@ -24,6 +27,29 @@ const SHARP_MS: f32 = 30.0;
 const BULK_BAND: f32 = 0.25;
 /// Bulk, normal and critical calls are refused between these times spent waiting for a core.
 const FOR_CORE_MS: [f32; 4] = [12.0, 21.0, 45.0, 150.0];
+
+/// A key costs as much work as this many of its bytes do, and a whole small call as this many.
+const BYTES_PER_KEY: u32 = 512;
+const BYTES_PER_CALL: u32 = 1536;
+/// A large call waits no longer for its turn. A slave's then goes ahead, and a master's is refused.
+const LARGE_WAIT_MS: [f32; 2] = [100.0, LIMITS_MS[1]];
+
+/// Or a few large calls would take the time of very many small ones, before any wait showed.
+pub(super) async fn wait_if_large(turn: &mut Turn, request: &KeyRequest, priority: Priority) {
+    let (bytes, limit_ms) = match request {
+        KeyRequest::Collect(asked) => (asked.ids.len() as u32 * BYTES_PER_KEY, LARGE_WAIT_MS[0]),
+        KeyRequest::Issue(asked) => (asked.count * (asked.key_bytes + BYTES_PER_KEY), LARGE_WAIT_MS[1]),
+    };
+    let weight = match priority {
+        Priority::Bulk => 1,
+        Priority::Normal => 4,
+        Priority::Critical => 16,
+    };
+    let (work, limit) = (bytes / BYTES_PER_CALL, Duration::from_secs_f32(limit_ms / 1e3));
+    if work > 1 && timeout(limit.saturating_sub(turn.waited), turn.extend(work, weight)).await.is_err() {
+        turn.waited = turn.waited.max(limit) + Duration::from_millis(1);
+    }
+}
 
 /// `backlogs` are this machine's, its partner's, and that at the slave's node.
 pub(super) fn is_shed(backlogs: [Backlog; 3], priority: Priority, has_partner: bool) -> bool {

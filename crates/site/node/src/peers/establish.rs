@@ -1,25 +1,26 @@
 //! Dials and accepts connections between nodes, and authenticates them.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keybraid_core::MachineId;
-use keybraid_https::Socket;
+use keybraid_https::{Door, Host, Socket};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
-use keybraid_tls::{Identity, ServerName, peer_client};
+use keybraid_tls::{Identity, ServerConfig, ServerName, peer_client};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::connection::{self, Drain};
 use super::names::Names;
 use super::{PeerEvent, PeerEvents};
 use crate::config::{Current, Loaded};
 use crate::framing::agree_version;
-use crate::listener::{Strangers, accept, within};
 use crate::logging::{Throttle, explain};
 
 /// The kernel drops a connection whose data goes unacknowledged this long. Left alone it would back
@@ -31,7 +32,6 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// Dialling afresh is quicker than the kernel's second try, which comes after a second.
 const CONNECT_LIMIT: Duration = Duration::from_millis(800);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
-const MAX_HANDSHAKES: usize = 1024;
 /// A refused connection costs almost nothing, and a restarted peer should be reached at once.
 const RETRY_UNREACHABLE: Duration = Duration::from_millis(50);
 const RETRY_REJECTED: Duration = Duration::from_millis(500);
@@ -75,45 +75,79 @@ pub async fn dial_for(protocol: &[u8], config: Arc<Loaded>, peer: MachineId) -> 
     Ok(stream)
 }
 
+pub async fn within<T>(limit: Duration, exchange: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(limit, exchange).await.ok().with_context(|| format!("it stalled for {limit:?}"))?
+}
+
+/// With at most this many `handshakes` unfinished.
 pub async fn accept_peers(
     listener: TcpListener,
+    handshakes: usize,
     config: Current,
     events: PeerEvents,
     others: [Callers; 2],
     audit: AuditReader,
 ) {
-    let (log, handshakes) = (Arc::new(Throttle::default()), Strangers::new(MAX_HANDSHAKES, HANDSHAKE_LIMIT));
-    loop {
-        let (socket, address) = accept(&listener, &log).await;
-        let (config, events, log) = (config.borrow().clone(), events.clone(), log.clone());
+    let reception =
+        Reception { config, events, others, audit, log: Arc::default(), inside: Handle::current() };
+    Door { handshakes, patience: HANDSHAKE_LIMIT }.open(listener, reception).await;
+}
+
+#[derive(Clone)]
+struct Reception {
+    config: Current,
+    events: PeerEvents,
+    others: [Callers; 2],
+    audit: AuditReader,
+    log: Arc<Throttle>,
+    inside: Handle,
+}
+
+impl Host for Reception {
+    fn tls(&self) -> Arc<ServerConfig> {
+        let mut tls = self.config.borrow().peer_tls.clone();
+        Arc::make_mut(&mut tls).alpn_protocols.extend(self.others.iter().map(|(name, _)| name.to_vec()));
+        tls
+    }
+
+    fn receive(&self, address: SocketAddr, handshake: std::io::Result<keybraid_https::TlsStream>) {
+        match handshake {
+            Ok(stream) => drop(self.inside.spawn(self.clone().serve(address, stream.into()))),
+            Err(cause) => self.refuse(address, &cause.into()),
+        }
+    }
+}
+
+impl Reception {
+    async fn serve(self, address: SocketAddr, stream: Stream) {
+        let config = self.config.borrow().clone();
         let own_node = config.core.id;
-        let handshake = Box::pin(handshakes.admit(handshake_in(
-            socket,
-            config,
-            others.each_ref().map(|(name, _)| *name),
-        )));
-        let (others, audit) = (others.clone(), audit.clone());
-        tokio::spawn(async move {
-            match handshake.await {
-                Ok((stream, peer, _)) if protocol_of(&stream).is_some() => {
-                    if let Some((_, callers)) =
-                        others.iter().find(|(name, _)| protocol_of(&stream) == Some(name))
-                    {
-                        let _ = callers.try_send((peer, stream));
-                    }
-                }
-                Ok((stream, peer, identity)) => {
-                    let drain = Drain::new(peer.node == own_node);
-                    connection::run(stream, peer, identity, drain, false, events).await;
-                }
-                Err(error) if error.downcast_ref().is_some_and(keybraid_https::has_hung_up) => {}
-                Err(error) => {
-                    let why = explain(&error);
-                    audit.refused(Caller::Stranger(address.ip()), format!("as a node: {why}"));
-                    log.warn(format!("refused a peer at {}: {why}", address.ip()));
+        let greeting = async move {
+            tune(&stream.get_ref().0.0)?;
+            greet(stream, &config).await
+        };
+        match Box::pin(within(HANDSHAKE_LIMIT, greeting)).await {
+            Ok((stream, peer, _)) if protocol_of(&stream).is_some() => {
+                if let Some((_, callers)) =
+                    self.others.iter().find(|(name, _)| protocol_of(&stream) == Some(name))
+                {
+                    let _ = callers.try_send((peer, stream));
                 }
             }
-        });
+            Ok((stream, peer, identity)) => {
+                let drain = Drain::new(peer.node == own_node);
+                connection::run(stream, peer, identity, drain, false, self.events).await;
+            }
+            Err(error) => self.refuse(address, &error),
+        }
+    }
+
+    fn refuse(&self, address: SocketAddr, error: &anyhow::Error) {
+        if !error.downcast_ref().is_some_and(keybraid_https::has_hung_up) {
+            let why = explain(error);
+            self.audit.refused(Caller::Stranger(address.ip()), format!("as a node: {why}"));
+            self.log.warn(format!("refused a peer at {}: {why}", address.ip()));
+        }
     }
 }
 
@@ -146,13 +180,6 @@ async fn handshake_out(
     // The certificate is checked against the node's name, so the host's does not matter.
     let host = ServerName::from(socket.peer_addr()?.ip());
     greet(connector.connect(host, Socket(socket)).await?.into(), &config).await
-}
-
-async fn handshake_in(socket: TcpStream, config: Arc<Loaded>, protocols: [&[u8]; 2]) -> Result<Established> {
-    tune(&socket)?;
-    let mut tls = config.peer_tls.clone();
-    Arc::make_mut(&mut tls).alpn_protocols.extend(protocols.map(Vec::from));
-    greet(TlsAcceptor::from(tls).accept(Socket(socket)).await?.into(), &config).await
 }
 
 async fn greet(mut stream: Stream, config: &Loaded) -> Result<Established> {

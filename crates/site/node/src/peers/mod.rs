@@ -17,7 +17,7 @@ use tokio::time::Instant;
 pub use ahead::connect_ahead;
 pub use connection::Connection;
 use connection::{Drain, Outbox};
-pub use establish::{Stream, accept_peers, dial_for};
+pub use establish::{Stream, accept_peers, dial_for, within};
 pub use json::{receive, send};
 use names::Names;
 
@@ -165,7 +165,10 @@ impl Peers {
             peer.dialling = None;
         }
         // The configuration may have changed during the handshake.
-        config.admit_node(&connection.identity).ok()?;
+        config
+            .admit_node(&connection.identity)
+            .and(config.trust.check(&connection.identity).map_err(Into::into))
+            .ok()?;
         // The peer's dial has finished before ours, so nothing need wait for ours.
         if let Some(waiting) = &peer.dialling {
             waiting.divert_to(&connection.outbox);

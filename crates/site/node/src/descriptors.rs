@@ -1,0 +1,49 @@
+//! Shares out the files that the process may open, so that callers cannot take those that the store needs.
+
+use anyhow::{Result, ensure};
+use keybraid_https::ServeLimits;
+
+use crate::config::Loaded;
+
+/// For the store, the configuration, the log and the runtimes.
+const OWN: usize = 64;
+/// For each machine that this one talks to, and each device.
+const FOR_EACH_PEER: usize = 4;
+const MAX_PEER_HANDSHAKES: usize = 4096;
+const MAX_SCRAPERS: usize = 4096;
+const LEAST_FOR_CALLERS: usize = 64;
+
+/// How many connections each listener may hold.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Allowance {
+    pub connections: usize,
+    pub handshakes: usize,
+    pub peer_handshakes: usize,
+    pub scrapers: usize,
+}
+
+impl Allowance {
+    pub fn of(config: &Loaded) -> Result<Self> {
+        let limit = usize::try_from(rlimit::Resource::NOFILE.get_soft()?).unwrap_or(usize::MAX);
+        // Any node may become a peer, but a low limit is no reason to refuse one that has few.
+        let for_peers = (FOR_EACH_PEER * (config.names().len() + config.devices.len())).min(limit / 2);
+        let spare = limit.saturating_sub(OWN + for_peers);
+        ensure!(spare >= LEAST_FOR_CALLERS, "a limit of {limit} open files is too low: allow at least 256");
+        let wanted = config.settings.server.connections;
+        let allowance = Self::within(spare, wanted);
+        if allowance.connections < wanted {
+            tracing::info!(
+                "a limit of {limit} open files allows {} connections, not {wanted}",
+                allowance.connections
+            );
+        }
+        Ok(allowance)
+    }
+
+    fn within(spare: usize, connections: usize) -> Self {
+        let handshakes = ServeLimits::default().handshakes.min(spare / 4);
+        let (peer_handshakes, scrapers) = (MAX_PEER_HANDSHAKES.min(spare / 16), MAX_SCRAPERS.min(spare / 16));
+        let connections = connections.min(spare - handshakes - peer_handshakes - scrapers);
+        Self { connections, handshakes, peer_handshakes, scrapers }
+    }
+}
