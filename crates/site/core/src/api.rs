@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::ids::StockId;
-use crate::wire::BlockId;
 use crate::{Grade, KeyId, LinkEnds, Moves, NodeId, Path, Revocations, Topology, Tuning};
 
 /// No message between nodes is longer.
@@ -86,7 +85,7 @@ pub enum Input {
     /// not answer.
     Drawn { peer: NodeId, device: DeviceState, keys: Vec<DeviceKey> },
     /// Answers [`Output::Fetch`] with the keys joined in the order asked, or `None` on any failure.
-    Fetched { peer: NodeId, device: u8, block: BlockId, bytes: Option<Secret> },
+    Fetched { peer: NodeId, device: u8, block: u64, bytes: Option<Secret> },
     /// `enc_keys`.
     Issue(RequestId, IssueRequest),
     /// `dec_keys`.
@@ -142,7 +141,7 @@ pub enum Output {
     Fetch {
         peer: NodeId,
         device: u8,
-        block: BlockId,
+        block: u64,
         ids: Vec<DeviceKeyId>,
     },
     Reply(RequestId, Result<Served, Denied>),

@@ -4,20 +4,19 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-
-use crate::{AppName, Revoked};
+use smol_str::SmolStr;
 
 /// Only the names that ever were. A name that is missing says nothing more than that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocations(pub BTreeMap<AppName, u32>);
+pub struct Revocations(pub BTreeMap<SmolStr, u32>);
 
 impl Revocations {
-    pub fn of(&self, master: &str, slave: &str) -> Revoked {
+    pub fn of(&self, master: &str, slave: &str) -> [u32; 2] {
         [master, slave].map(|name| self.0.get(name).copied().unwrap_or(0))
     }
 
     /// Whether either of the pair has been revoked since it had these counts.
-    pub fn since(&self, master: &str, slave: &str, then: Revoked) -> bool {
+    pub fn since(&self, master: &str, slave: &str, then: [u32; 2]) -> bool {
         self.of(master, slave).into_iter().zip(then).any(|(now, then)| now > then)
     }
 }

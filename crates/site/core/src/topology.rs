@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::wire::PathGenerations;
 use crate::{LinkEnds, NodeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +55,7 @@ impl Topology {
         Some(self.links[self.link_index(a, b)?].generation)
     }
 
-    pub(crate) fn generations_along(&self, path: &[NodeId]) -> PathGenerations {
+    pub(crate) fn generations_along(&self, path: &[NodeId]) -> Vec<u32> {
         let mut all = Vec::from_iter(path.windows(2).map(|hop| self.generation(hop[0], hop[1]).unwrap_or(0)));
         while all.pop_if(|last| *last == 0).is_some() {}
         all
