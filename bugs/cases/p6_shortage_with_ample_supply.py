@@ -69,7 +69,7 @@ def after_dry_links_are_healed() -> Faults:
         yield from refusals(load)
 
 
-@bug("P6", "open", "shortage", seconds=52)
+@bug("P6", "by-timing", "shortage", seconds=52)
 def after_an_empty_disk() -> Faults:
     """Bob has collected every key under an Idempotency-Key."""
     with up(diamond()) as net, steady(net, with_tokens=True) as load:
