@@ -1,5 +1,7 @@
 //! Client programs against a running cluster: ours, the example stream, and other people's.
 
+mod firewall;
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
