@@ -46,7 +46,7 @@ async fn callers_cannot_take_the_files_that_the_node_needs() {
     let mut operator = operator(&net, "west").endpoint.connect().await.unwrap();
     let (settings, mut callers) = (net.cluster.settings("west").unwrap(), Vec::new());
     for address in [settings.api_listen, settings.monitor_listen.unwrap()] {
-        for _ in 0..150 {
+        for _ in 0..300 {
             callers.push(TcpStream::connect(address).await.unwrap());
         }
     }
