@@ -1,0 +1,11 @@
+# P4: large bulk calls make critical ones miss
+
+**Found by** a model testing the node under stress.
+
+**How it showed.** 600 bulk calls for 128 keys of 8,192 bits were all let in, and a critical pair beside them was late.
+
+**Cause.** The line counted calls, so seconds of work passed before any wait showed.
+
+**Fix.** A large call waits in the line of [A13](A13.md) for its size, with a weight of 1, 4 or 16 by class, and is then shed by its own wait. A slave's goes ahead after 100 ms.
+
+**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`.
