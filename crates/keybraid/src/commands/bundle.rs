@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         list.display()
     );
     println!("The rest of {} holds private keys, and stays with the operator.", setup.dir.display());
+    network.exposure().and_then(|it| it.warning_of_hosts()).into_iter().for_each(|line| println!("{line}"));
     super::certificates::mention_requests(&deployment);
     Ok(ExitCode::SUCCESS)
 }

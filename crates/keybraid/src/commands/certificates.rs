@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Renewal};
-use keybraid_tls::{Certificate, Role, date, replace_file};
+use keybraid_tls::{Certificate, Role, date};
 
 use super::setup::OwnAuthority;
 
@@ -95,8 +95,12 @@ impl Change {
         matches!(self, Self::InstallCert { .. } | Self::TrustCa { .. } | Self::DropOldCas { .. })
     }
 
-    /// Returns what to tell the operator once the change is saved.
-    pub fn make(self, deployment: &mut Deployment) -> Result<Vec<String>> {
+    /// Returns what to tell the operator once the change is saved. `signed` gets a certificate to write then.
+    pub fn make(
+        self,
+        deployment: &mut Deployment,
+        signed: &mut Option<(PathBuf, String)>,
+    ) -> Result<Vec<String>> {
         let each = |verb, cas: Vec<Certificate>| cas.iter().map(|ca| format!("{verb} {ca}.")).collect();
         let is_sure = matches!(
             self,
@@ -119,7 +123,9 @@ impl Change {
             }
             Self::Sign { request, role, out } => {
                 ensure!(!out.exists(), "{} is already there", out.display());
-                replace_file(&std::path::absolute(&out)?, &deployment.sign_request(&request, role)?)?;
+                let path = std::path::absolute(&out)?;
+                ensure!(path.with_file_name("").is_dir(), "{} is in no folder that exists", out.display());
+                *signed = Some((path, deployment.sign_request(&request, role)?));
                 vec![format!("Certificate: {}", out.display())]
             }
             Self::AddAuditor { name } => {

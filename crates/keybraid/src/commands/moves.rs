@@ -3,10 +3,18 @@
 use anyhow::Result;
 use keybraid_cluster::{Deployment, OpenStay, Operator};
 use keybraid_core::{NodeId, Unsettled};
+use keybraid_node::config::Application;
 
 /// Saves the ceilings that can be found, and returns whether all were. `stopped` names an application
 /// whose old node, on the operator's word, has stopped.
 pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<&str>) -> Result<bool> {
+    let mut has_homes = true;
+    for Application { name, node, .. } in deployment.homeless() {
+        eprintln!(
+            "not finished: {name:?} is at {node:?}, which is retired, and gets no key until you `move` it"
+        );
+        has_homes = false;
+    }
     let stays = deployment.open_stays();
     if stays.is_empty() || offline {
         for OpenStay { application, .. } in &stays {
@@ -14,7 +22,7 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<
                 "{application:?} gets no key as a master until `admin sync` has reached the running nodes."
             );
         }
-        return Ok(true);
+        return Ok(has_homes);
     }
     let operator = Operator::open(deployment.layout().root())?;
     let name = |node: &NodeId| &operator.map.nodes[node.index()].name;
@@ -52,5 +60,5 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<
     if findings.iter().any(|finding| finding.ceiling.is_ok()) {
         deployment.save()?;
     }
-    Ok(findings.iter().all(|finding| finding.ceiling.is_ok()))
+    Ok(has_homes && findings.iter().all(|finding| finding.ceiling.is_ok()))
 }

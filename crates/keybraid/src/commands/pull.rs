@@ -25,8 +25,17 @@ pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<
     Ok(survey)
 }
 
-pub async fn run(dir: &Path) -> Result<Deployment> {
-    let (deployment, pulled) = pull(Deployment::open(dir)?).await?;
+/// False, with a warning, if nodes were asked whether the directory is current and none answered.
+pub fn has_been_told(survey: &Survey) -> bool {
+    if survey.is_unanswered() {
+        eprintln!("warning: no node answers, so this directory may have missed changes. --offline asks none");
+    }
+    !survey.is_unanswered()
+}
+
+/// The directory comes back unsaved, if there was a race to settle.
+pub async fn run(dir: &Path, force: bool) -> Result<(Deployment, Survey)> {
+    let (deployment, pulled, survey) = pull(Deployment::open(dir)?, force).await?;
     for (heading, changes) in [
         ("Took these changes from the nodes", &pulled.taken),
         ("These lost a race. Their revocations hold; make the rest again", &pulled.lost),
@@ -36,11 +45,14 @@ pub async fn run(dir: &Path) -> Result<Deployment> {
             print!("{heading}:\n{}", list(changes));
         }
     }
+    if let kept @ [_, ..] = deployment.kept_from_race() {
+        let kept = Vec::from_iter(kept.iter().map(|line| printable(line)));
+        print!("Of those, these are kept, since keys may depend on them:\n{}", first_lines(&kept, "  "));
+    }
     for key in &pulled.superseded_keys {
         println!("Another directory has a newer key in place of the one now at {}.", key.display());
     }
-    deployment.edition().into_iter().for_each(|edition| println!("The directory has {edition}."));
-    Ok(deployment)
+    Ok((deployment, survey))
 }
 
 fn list(changes: &[Change]) -> String {

@@ -31,11 +31,9 @@ pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     }
     let (mut bytes, mut nodes) = (0, 0);
     for (machine, run) in frozen {
-        match operator
-            .call_machine(machine, &Request::post(THAW_PATH, serde_json::to_vec(&Thaw { run, discard })?))
-            .await
-        {
-            Ok(reply) => (bytes, nodes) = (bytes + reply.json::<u64>()?, nodes + 1),
+        let request = Request::post(THAW_PATH, serde_json::to_vec(&Thaw { run, discard })?);
+        match operator.call_machine(machine, &request).await.and_then(|reply| Ok(reply.json::<u64>()?)) {
+            Ok(thawed) => (bytes, nodes) = (bytes + thawed, nodes + 1),
             Err(cause) => failures.push(cause),
         }
     }

@@ -22,6 +22,7 @@ mod hosts;
 mod monitoring;
 mod moves;
 mod planning;
+mod races;
 mod recovery;
 mod relay;
 mod skip;

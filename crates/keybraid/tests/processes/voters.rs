@@ -3,7 +3,7 @@
 use keybraid_core::{MachineId, Role};
 
 use crate::certificates::access::expiring;
-use crate::harness::{Net, SMALL, eventually, keybraid, ring, until};
+use crate::harness::{Net, SMALL, Scratch, chain, eventually, keybraid, ring, run_in, until};
 use crate::standbys::{client, covered, paired};
 
 #[tokio::test]
@@ -83,4 +83,47 @@ async fn a_machine_whose_certificate_runs_out_hands_over_and_is_not_ready() {
     until("it is not ready", async || !is_ready().await).await;
     assert!(status().await.ready && status().await.machine.takeovers == 1);
     client(&net, "alice", "west").new_key("bob").await.unwrap();
+}
+
+fn witnesses(net: &Net, node: &str) -> Vec<String> {
+    net.cluster.settings(node).unwrap().witnesses
+}
+
+#[test]
+fn every_arbiter_votes_and_a_retired_witness_is_replaced() {
+    let net = Net::prepare(&chain(2, 20.0).replace("name =", "standby = true\nname ="), Default::default());
+    for name in ["x", "y", "z"] {
+        net.run(&format!("admin --offline add-node {name}")).succeeds();
+    }
+    assert_eq!(witnesses(&net, "n0"), ["x", "y", "z"]);
+    net.run("admin --offline retire-node x").succeeds();
+    assert_eq!(witnesses(&net, "n0"), ["y", "z", "n1"]);
+
+    let net = Net::prepare(&ring(7, 20.0), Default::default());
+    net.run("admin --offline retire-node n1").succeeds();
+    assert_eq!(witnesses(&net, "n0"), ["n6", "n5", "n4", "n3", "n2"]);
+}
+
+#[test]
+fn a_node_gets_witnesses_with_its_first_link() {
+    let net = Net::prepare(SMALL, Default::default());
+    for change in ["add-node centre", "add-link centre north --kbps 20"] {
+        net.run(&format!("admin --offline {change}")).succeeds();
+    }
+    assert_eq!(witnesses(&net, "centre"), ["north", "west", "east"]);
+}
+
+#[test]
+fn voters_are_chosen_apart_from_a_sites_hosts_or_bundle_warns() {
+    let scratch = Scratch::new();
+    let file = scratch.path().join("network.toml");
+    std::fs::write(&file, SMALL).unwrap();
+    let bundle = |hosts: &str| {
+        let words = format!("bundle {} --standbys --hosts {hosts}", file.display());
+        run_in(&scratch.path().join(hosts), &words).succeeds().stdout
+    };
+    assert!(bundle("a,b").contains("it takes 1 machine to stop one"));
+    assert!(!bundle("a,b,c").contains("1 machine"));
+    let east = std::fs::read_to_string(scratch.path().join("a,b,c/nodes/east/node.toml")).unwrap();
+    assert!(east.contains("witnesses = [\"south\"]"), "{east}");
 }

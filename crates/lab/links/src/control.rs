@@ -26,6 +26,7 @@ pub(crate) enum Command {
     SetLinks { links: Vec<LinkConfig> },
     Revoke { certs: BTreeSet<String> },
     SetTls { cert: String, key: Zeroizing<String>, ca: String },
+    SetCas { ca: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +76,11 @@ impl Control {
     /// Replaces the simulator's certificate and trusted CAs, also in its files.
     pub async fn set_tls(&self, own: Pem, ca_pem: &str) -> Result<()> {
         self.send(Command::SetTls { cert: own.cert, key: own.key, ca: ca_pem.into() }).await
+    }
+
+    /// The same for the CAs alone, from an operator who does not have its key.
+    pub async fn set_cas(&self, ca_pem: &str) -> Result<()> {
+        self.send(Command::SetCas { ca: ca_pem.into() }).await
     }
 
     /// Adds to the callers that it refuses, also in the simulator's file.

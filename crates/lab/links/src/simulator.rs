@@ -223,7 +223,8 @@ impl State {
             Command::Heal { ends } => self.links(&ends, now_s)?.into_iter().for_each(|link| link.heal(now_s)),
             Command::SetLinks { links } => self.set_links(links)?,
             Command::Revoke { certs } => self.revoke(&certs)?,
-            Command::SetTls { cert, key, ca } => self.set_tls(&Pem { cert, key }, &ca)?,
+            Command::SetTls { cert, key, ca } => self.set_tls(Some(&Pem { cert, key }), &ca)?,
+            Command::SetCas { ca } => self.set_tls(None, &ca)?,
         }
         Ok(Value::Null)
     }
@@ -276,13 +277,14 @@ impl State {
         }
     }
 
-    fn set_tls(&mut self, own: &Pem, ca_pem: &str) -> Result<()> {
-        let (credentials, trust) =
-            (own.credentials()?, Trust::from_pem(ca_pem)?.without(&self.config.revoked_certs)?);
+    fn set_tls(&mut self, own: Option<&Pem>, ca_pem: &str) -> Result<()> {
+        let credentials = own.map_or_else(|| Ok(self.own.clone()), Pem::credentials)?;
+        let trust = Trust::from_pem(ca_pem)?.without(&self.config.revoked_certs)?;
         ensure!(credentials.identity.role == Role::Device, "that certificate is not a device's");
         trust.check(&credentials.identity)?;
         let folder = self.config_path.with_file_name("");
-        own.write(&folder.join(&self.config.cert), &folder.join(&self.config.key))?;
+        own.map(|own| own.write(&folder.join(&self.config.cert), &folder.join(&self.config.key)))
+            .transpose()?;
         replace_file(&folder.join(&self.config.ca), ca_pem)?;
         self.own = credentials;
         self.adopt_trust(trust)

@@ -31,7 +31,8 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     let applications = deployment.applications.iter().map(|app| deployment.layout.application(&app.name));
     // An application's files may have been moved to its own machine.
     let optional = applications.flat_map(|IdentityFiles { cert, key }| [cert, key]);
-    let optional = optional.chain([deployment.layout.edition_folder().join(ASIDE_FILE)]);
+    let optional =
+        optional.chain([deployment.layout.edition_folder().join(ASIDE_FILE), deployment.layout.losers()]);
     let auditors =
         deployment.inventory.auditors.iter().map(|name| deployment.layout.of_auditor(name).auditor());
     let waiting = [deployment.layout.requests(), root.join("pending")].map(fs::read_dir);
@@ -99,6 +100,7 @@ pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let restored = unpack(backup, &restoring).and_then(|()| open_whole(&restoring));
     let restored = restored.with_context(|| format!("{} is not a whole backup", from.display()));
     let moved = restored.and_then(|mut deployment| {
+        deployment.expect_empty_disks();
         deployment.save()?;
         let mut change = Transaction::default();
         link_all(&restoring, root, &mut change)?;

@@ -5,7 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::{MachineId, Side};
-use keybraid_node::config::Fingerprint;
+use keybraid_model::Hosts;
+use keybraid_node::config::{Fingerprint, MapNode, NetworkMap};
 use keybraid_tls::{Identity, Roles, ServerName};
 use serde::{Deserialize, Serialize};
 
@@ -92,9 +93,17 @@ pub(crate) struct MachineRecord {
     /// That list names their keys. This tells apart those of one key.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub fingerprints: BTreeSet<Fingerprint>,
+    /// The keys that it may have been given by changes that lost a race.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub raced: BTreeSet<Fingerprint>,
 }
 
 impl MachineRecord {
+    /// Every key that the present machine may hold.
+    pub fn keys(&self) -> impl Iterator<Item = &Fingerprint> {
+        self.certificates.iter().chain(&self.raced)
+    }
+
     pub fn has_had(&self, certificate: &Identity) -> bool {
         certificate.certificate().is_among(&self.certificates.iter().cloned().collect())
     }
@@ -115,6 +124,17 @@ impl Inventory {
         let inventory: Self = files::read_json(&layout.inventory())?;
         inventory.check(layout).with_context(|| layout.inventory().display().to_string())?;
         Ok(inventory)
+    }
+
+    /// Checks that each of the map's machines has a record.
+    pub fn check_covers(&self, map: &NetworkMap) -> Result<()> {
+        let (known, listed) = (self.nodes.len(), map.nodes.len());
+        ensure!(known == listed, "inventory.json has {known} nodes but map.json has {listed}");
+        for (node, record) in map.nodes.iter().zip(&self.nodes) {
+            let is_known = node.standby.is_none() || record.standby.is_some();
+            ensure!(is_known, "map.json gives {:?} a standby that inventory.json lacks", node.name);
+        }
+        Ok(())
     }
 
     /// A second machine must have a record.
@@ -148,6 +168,14 @@ impl Inventory {
             Ok(())
         })
     }
+}
+
+/// As the map's URLs have them. Under [`Placement::Loopback`], each process stands for a machine of its own.
+pub(crate) fn hosts_of(node: &MapNode) -> Hosts {
+    [Side::First, Side::Second].map(|side| {
+        let (host, _port) = node.url_of(side)?.strip_prefix("https://")?.rsplit_once(':')?;
+        (host != LOCALHOST).then(|| host.into())
+    })
 }
 
 pub(crate) fn check_host(host: &str) -> Result<()> {

@@ -42,6 +42,11 @@ impl Layout {
         Ok(Self { root })
     }
 
+    /// Gives paths within any directory.
+    pub(crate) fn relative() -> Self {
+        Self { root: PathBuf::new() }
+    }
+
     pub fn root(&self) -> &Path {
         &self.root
     }
@@ -65,6 +70,11 @@ impl Layout {
         self.root.join("edition")
     }
 
+    /// What the editions that lost a race held, from when `pull` takes the winner until they are merged.
+    pub(crate) fn losers(&self) -> PathBuf {
+        self.edition_folder().join("losers.json")
+    }
+
     /// A shared file as it was last saved, from whichever copy is sound.
     pub(crate) fn saved_file(&self, edition: Option<&Edition>, file: SharedFile) -> Option<String> {
         let copies = [self.edition_folder(), self.root.clone()].map(|folder| folder.join(file.name()));
@@ -75,6 +85,11 @@ impl Layout {
     /// Holds the path of the network file that was last applied, which means nothing on another machine.
     pub(crate) fn applied_from(&self) -> PathBuf {
         self.root.join("applied-from.json")
+    }
+
+    /// The export of a machine's audit trail, made as this edition removed it.
+    pub fn trail(&self, machine: &str, edition: u64) -> PathBuf {
+        self.root.join(format!("trail-{}-{edition}.jsonl", stem(machine)))
     }
 
     pub fn cluster_file(&self) -> PathBuf {

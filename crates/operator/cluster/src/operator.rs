@@ -23,6 +23,11 @@ use crate::{Layout, Placement, files, transaction};
 const CALL_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) const NODES_AT_ONCE: usize = 128;
 
+/// Marks an error that came after something had been changed.
+#[derive(Debug, thiserror::Error)]
+#[error("this was begun, but is not finished")]
+pub struct Begun;
+
 /// Knows the network as it was when opened. Open another once [`Layout::last_edit`] has changed.
 pub struct Operator {
     pub layout: Layout,
@@ -42,13 +47,18 @@ impl Operator {
     pub fn open(dir: &Path) -> Result<Self> {
         let layout = Layout::new(dir)?;
         transaction::settle(layout.root())?;
+        Self::with_map(dir, files::parse(&layout.map(), NetworkMap::parse)?)
+    }
+
+    /// For the machines of another map than the directory's, even if it has since revoked them.
+    pub(crate) fn with_map(dir: &Path, map: NetworkMap) -> Result<Self> {
+        let layout = Layout::new(dir)?;
         let (own, simulators, is_local) = if layout.auditor().cert.exists() {
             (layout.auditor(), Default::default(), false)
         } else {
             let inventory = Inventory::read(&layout)?;
             (layout.operator(), inventory.simulators, inventory.placement == Placement::Loopback)
         };
-        let map = files::parse(&layout.map(), NetworkMap::parse)?;
         let own = Credentials::load(&own.cert, &own.key)?;
         let cas = Trust::load([layout.ca()])?;
         let trust = cas.without(&map.revoked_certs)?;

@@ -1,28 +1,27 @@
 //! Brings a directory up to date from the nodes, and settles a race between two operators.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use keybraid_etsi::Request;
-use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
-use keybraid_node::config::{
-    ASIDE_FILE, Change, EDITION_FILE, Edition, FORMAT, NetworkMap, Revocations, SharedFile,
-};
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+use keybraid_model::first_few;
+use keybraid_node::config::{ASIDE_FILE, Change, EDITION_FILE, Edition, NetworkMap, Revocations, SharedFile};
 use keybraid_tls::Pem;
 
-use crate::deployment::Records;
-use crate::files;
+use crate::deployment::{Loser, Records};
+use crate::race::{self, Side};
+use crate::snapshot::{Files, Snapshot};
 use crate::transaction::Transaction;
-use crate::{Deployment, Layout, Operator, Survey};
+use crate::{Begun, Deployment, Layout, Operator, Survey, files};
 
-type Files = BTreeMap<SharedFile, String>;
+const NAMES_SHOWN: usize = 8;
 
 /// Changes come oldest first.
 #[derive(Default)]
 pub struct Pulled {
     pub taken: Vec<Change>,
-    /// They lost a race. Only their revocations hold.
+    /// They lost a race. Their revocations hold, and what [`Deployment::kept_from_race`] lists.
     pub lost: Vec<Change>,
     /// Their signer is revoked, so nothing of them holds.
     pub overruled: Vec<Change>,
@@ -30,52 +29,114 @@ pub struct Pulled {
     pub superseded_keys: Vec<PathBuf>,
 }
 
-/// Takes the edition that most nodes have. If others raced with it, signs one that follows them all.
-pub async fn pull(mut deployment: Deployment) -> Result<(Deployment, Pulled)> {
+/// Takes the side that most nodes are on, in one commit. If others raced with it, the directory comes back
+/// with them merged in, and its next save signs an edition that follows them all.
+///
+/// Unless `force`, it refuses to settle a race that silent nodes could decide.
+pub async fn pull(deployment: Deployment, force: bool) -> Result<(Deployment, Pulled, Survey)> {
     let operator = Operator::open(deployment.layout.root())?;
     let mut survey = operator.survey(false).await?;
-    if survey.silent.len() == operator.map.machines().count() {
+    if survey.is_unanswered() {
         return Err(survey.silent.pop().context("there is no node")?.context("no node answers"));
     }
     let own = deployment.edition().cloned();
-    let mut rivals = survey.missed.clone();
-    rivals.extend(own.clone().filter(|own| !survey.missed.iter().any(|missed| missed.supersedes(own))));
+    let mut tips = survey.missed.clone();
+    tips.extend(own.clone().filter(|own| !survey.missed.iter().any(|missed| missed.supersedes(own))));
     let is_own = |edition: &Edition| own.as_ref().is_some_and(|own| own.id() == edition.id());
-    let holders = |edition: &Edition| survey.holders.get(edition.id()).map_or(0, Vec::len);
-    rivals.sort_by_key(|edition| (holders(edition), is_own(edition), edition.number()));
-    let winner = rivals.pop_if(|last| own.is_some() || holders(last) > 0);
+    let mut rivals = race::sides(&tips, own.as_ref(), &survey);
+    let winner = rivals.pop_if(|last| own.is_some() || !last.nodes.is_empty());
 
+    let mut files = None;
+    if let Some(Side { tip, .. }) = winner.as_ref().filter(|winner| !is_own(&winner.tip)) {
+        files = Some(operator.fetch(&survey, tip.id()).await.with_context(|| format!("cannot fetch {tip}"))?);
+    }
+    let won = files.as_ref().map(Snapshot::of).transpose()?;
+    let mut held = Vec::new();
+    for rival in &rivals {
+        held.push(match &rival.held {
+            _ if is_own(&rival.tip) => deployment.last_saved_snapshot()?,
+            Some(id) => {
+                Some(Snapshot::of(&operator.fetch(&survey, id).await.context("cannot fetch a rival")?)?)
+            }
+            None => None,
+        });
+    }
+    let maps = Vec::from_iter(won.iter().chain(held.iter().flatten()).map(|side| &side.map));
+    let silent = silent_nodes(&operator, &survey, &maps);
+    if let Some((winner, second)) = winner.as_ref().zip(rivals.last()).filter(|_| !force) {
+        let names = first_few(&silent, NAMES_SHOWN);
+        let remedy = "Bring them back, or if they are dead, add --force";
+        ensure!(
+            second.nodes.len() + silent.len() <= winner.nodes.len(),
+            "nothing was changed, since the race stands at {} nodes to {}, and these could decide it but do not \
+             answer: {names}. {remedy}",
+            winner.nodes.len(),
+            second.nodes.len()
+        );
+        ensure!(
+            silent.is_empty() || held.iter().all(Option::is_some),
+            "nothing was changed, since only nodes that do not answer can have one side of the race: {names}. {remedy}"
+        );
+    }
+    let mut losers = deployment.losers()?;
+    for (rival, held) in rivals.iter().zip(held) {
+        let was_in_force = !rival.nodes.is_empty() || !silent.is_empty();
+        losers.extend(held.map(|held| Loser { held, was_in_force }));
+    }
+
+    let (winner, mut rivals) = (winner.map(|it| it.tip), Vec::from_iter(rivals.into_iter().map(|it| it.tip)));
     let mut pulled = Pulled {
         taken: changes_beyond(winner.as_slice(), own.as_ref()),
         lost: changes_beyond(&rivals, winner.as_ref()),
         overruled: changes_beyond(&survey.overruled, winner.as_ref()),
         ..Pulled::default()
     };
-    let mut rival_maps = Vec::new();
-    for rival in rivals.iter().filter(|rival| holders(rival) > 0) {
-        rival_maps.push(NetworkMap::parse(&fetch(&operator, &survey, rival).await?[&SharedFile::Map])?);
-    }
     let mut change = Transaction::default();
-    if let Some(winner) = winner.as_ref().filter(|winner| !is_own(winner)) {
+    if let (Some(winner), Some(files), Some(won)) = (&winner, &files, &won) {
         // Revocations that were never signed, as by release 0.1.0, are kept like those of a rival.
         let listed = Revocations::of(&deployment.map, &deployment.applications);
         if own.is_none() && listed.check_kept_by(&winner.revocations).is_err() {
             let (signer, what) = (deployment.operator_credentials(&change)?, "keep unsigned revocations");
             rivals.push(Edition::sign(&signer, &[], vec![what.into()], &Files::new(), listed)?);
         }
-        let files = fetch(&operator, &survey, winner).await?;
-        pulled.superseded_keys = adopt(&deployment.layout, winner, &files, &mut change)?;
+        pulled.superseded_keys = adopt(&deployment.layout, winner, files, &mut change)?;
+        pulled.superseded_keys.extend(set_storage_keys_aside(&deployment, won, &mut change));
     }
     rivals.extend(survey.overruled.iter().chain(&deployment.editions.aside).cloned());
     if !rivals.is_empty() {
         change.update(deployment.layout.edition_folder().join(ASIDE_FILE), &serde_json::to_string(&rivals)?);
+        change.update(deployment.layout.losers(), &serde_json::to_string(&losers)?);
     }
     change.commit(deployment.layout.root())?;
+    Ok((deployment.reopen().context(Begun)?, pulled, survey))
+}
 
-    deployment = deployment.reopen()?;
-    rival_maps.iter().try_for_each(|map| deployment.give_up_numbers_of(map))?;
-    deployment.save()?;
-    Ok((deployment, pulled))
+/// Their names. One that only some sides have added has no say, since the others' are not asked.
+fn silent_nodes(operator: &Operator, survey: &Survey, maps: &[&NetworkMap]) -> Vec<String> {
+    let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
+    let name = |node: NodeId| &operator.map.nodes[node.index()].name;
+    let is_in_all = |node: &NodeId| {
+        maps.iter()
+            .all(|map| map.nodes.get(node.index()).is_some_and(|it| it.name == *name(*node) && !it.is_gone()))
+    };
+    operator
+        .node_ids()
+        .filter(|node| !answered.contains(node))
+        .filter(is_in_all)
+        .map(|node| name(node).clone())
+        .collect()
+}
+
+/// Those of the machines that another directory has replaced. Copied to the new one, such a key would lock its disk.
+fn set_storage_keys_aside(deployment: &Deployment, won: &Snapshot, change: &mut Transaction) -> Vec<PathBuf> {
+    let theirs = BTreeSet::from_iter(won.map.machines());
+    let replaced = deployment.map.machines().filter(|machine| {
+        let ours = deployment.inventory.machine(*machine);
+        theirs.contains(machine)
+            && won.inventory.machine(*machine).replacements > ours.replacements
+            && ours.keys().any(|key| won.map.revoked_certs.contains(key))
+    });
+    replaced.filter_map(|machine| change.set_aside(&deployment.bundle(machine).storage_key())).collect()
 }
 
 /// The part of [`pull`] that needs no node: puts an edition's files in place of the directory's.
@@ -93,32 +154,6 @@ pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Chan
     let mut changes: Vec<Change> = beyond.map(|(_, change)| change.clone()).collect();
     changes.sort_by_key(|change| change.number);
     changes
-}
-
-async fn fetch(operator: &Operator, survey: &Survey, edition: &Edition) -> Result<Files> {
-    ensure!(edition.format <= FORMAT, "{edition} needs a later release of Keybraid");
-    let mut failure = anyhow!("no node that answers has it in force");
-    for &machine in survey.holders.get(edition.id()).into_iter().flatten() {
-        let fetched =
-            operator.call_machine(machine, &Request::get(CONFIGURATION_PATH)).await.and_then(|reply| {
-                let mut held: Update = reply.json()?;
-                let signed = |file: SharedFile| {
-                    let text = held.file_mut(file).take().filter(|text| edition.has(file, text));
-                    Ok((
-                        file,
-                        text.with_context(|| {
-                            format!("{} lacks {}", operator.describe(machine), file.name())
-                        })?,
-                    ))
-                };
-                SharedFile::ALL.into_iter().map(signed).collect()
-            });
-        match fetched {
-            Ok(files) => return Ok(files),
-            Err(cause) => failure = cause,
-        }
-    }
-    Err(failure.context(format!("cannot fetch {edition}")))
 }
 
 /// Stages the edition's files in place of the directory's. Returns the keys that it sets aside.

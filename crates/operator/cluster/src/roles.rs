@@ -3,22 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use keybraid_core::{MachineId, NodeId, NodeStatus, Role, Voters};
+use keybraid_core::{MachineId, NodeId, Role, Side, Voters};
 use keybraid_etsi::Request;
 use keybraid_model::Exposure;
-use keybraid_node::admin_api::{HAND_OVER_PATH, STOP_PATH, TAKE_OVER_PATH};
+use keybraid_node::admin_api::{HAND_OVER_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
 use tokio::time::{Instant, sleep};
 
-use crate::Operator;
+use crate::inventory::hosts_of;
 use crate::operator::NODES_AT_ONCE;
+use crate::{Begun, Operator};
 
 /// A change of role takes a fraction of a second, and a standby that is catching up a little longer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A machine tries its missing connections once a minute.
 const CONNECTING: Duration = Duration::from_secs(80);
+/// A long trail takes more, and the command is then run again.
+const COPYING: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 impl Operator {
@@ -28,17 +31,25 @@ impl Operator {
         if self.machine_status(to).await?.status.machine.role == Role::Active {
             return Ok(());
         }
-        self.wait_for(to, "in step", |status| status.machine.role == Role::Standby).await?;
+        self.wait_for(to, "in step", |report| report.status.machine.role == Role::Standby).await?;
         self.wait_until_connected(to).await?;
+        self.order(to.partner(), HAND_OVER_PATH).await?;
+        self.finish_hand_over(to).await.context(Begun)
+    }
+
+    async fn finish_hand_over(&self, to: MachineId) -> Result<()> {
         // The active machine ignores the order until it, too, knows that they are in step.
         let deadline = Instant::now() + PATIENCE;
-        while self.machine_status(to.partner()).await?.status.machine.role == Role::Active {
+        loop {
+            sleep(10 * POLL_INTERVAL).await;
+            if self.machine_status(to.partner()).await?.status.machine.role != Role::Active {
+                break;
+            }
             ensure!(Instant::now() < deadline, "{} has not given way", self.describe(to.partner()));
             self.order(to.partner(), HAND_OVER_PATH).await?;
-            sleep(10 * POLL_INTERVAL).await;
         }
         self.wait_for(to, "active", is_serving).await?;
-        self.wait_for(to.partner(), "in step", |status| status.machine.role == Role::Standby).await
+        self.wait_for(to.partner(), "in step", |report| report.status.machine.role == Role::Standby).await
     }
 
     /// The operator's word that this machine's partner has stopped, and will stay so or start afresh.
@@ -58,7 +69,8 @@ impl Operator {
         self.vouch_for(machine).await
     }
 
-    /// The same for every machine that waits and whose partner does not answer. Returns how each fared.
+    /// The same for every machine that waits and whose partner does not answer. Returns how each fared,
+    /// with a failure for each site of which neither machine answers.
     pub async fn take_over_all(&self) -> Vec<(MachineId, Result<()>)> {
         let reports = self.statuses().await.into_iter();
         let roles: BTreeMap<_, _> =
@@ -66,7 +78,14 @@ impl Operator {
         let waiting = roles.iter().filter(|(machine, status)| {
             status.has_standby && status.role == Role::Waiting && !roles.contains_key(&machine.partner())
         });
-        join_all(waiting.map(async |(machine, _)| (*machine, self.vouch_for(*machine).await))).await
+        let mut outcomes = join_all(waiting.map(async |(it, _)| (*it, self.vouch_for(*it).await))).await;
+        for standby in self.map.machines().filter(|machine| machine.side == Side::Second) {
+            if !roles.contains_key(&standby) && !roles.contains_key(&standby.partner()) {
+                let name = self.map.machine_name(standby.partner());
+                outcomes.push((standby.partner(), Err(anyhow!("neither machine of {name:?} answers"))));
+            }
+        }
+        outcomes
     }
 
     /// What it would take to stop a site, with the voters that are in force. Also the sites that have yet
@@ -86,28 +105,26 @@ impl Operator {
             lists.insert(site, in_force);
             changing.extend(is_changing.then(|| name(site)));
         }
-        (Exposure::of(&lists, has_standby, name), changing)
+        let hosts = Vec::from_iter(self.map.nodes.iter().map(hosts_of));
+        (Exposure::of(&lists, has_standby, |node| &hosts[node.index()], name), changing)
     }
 
     async fn vouch_for(&self, machine: MachineId) -> Result<()> {
         self.order(machine, TAKE_OVER_PATH).await?;
-        self.wait_for(machine, "active", |status| status.machine.role == Role::Active).await
+        self.wait_for(machine, "active", |report| report.status.machine.role == Role::Active)
+            .await
+            .context(Begun)
     }
 
-    /// Returns once the first machine serves on its own. Were the second still running when the first
-    /// forgot it, each would take the other for dead.
-    pub async fn stop_standby(&self, node: NodeId) -> Result<()> {
-        let (first, second) = (MachineId::first(node), MachineId::first(node).partner());
-        let name = self.map.machine_name(first);
-        self.machine_status(first)
-            .await
-            .with_context(|| format!("{name:?} must run, so `replace` it first"))?;
-        if self.machine_status(second).await.is_ok() {
-            self.hand_over(first).await?;
-            self.order(second, STOP_PATH).await?;
-        }
-        let is_alone = |status: &NodeStatus| status.machine.role == Role::Active && !status.machine.covered;
-        self.wait_for(first, "serving on its own", is_alone).await?;
+    /// Returns once the machine has copied every audit entry that only its partner had.
+    pub(crate) async fn wait_for_trail(&self, machine: MachineId) -> Result<()> {
+        let is_whole = |report: &StatusReport| !report.is_copying_trail;
+        self.wait_up_to(COPYING, machine, "done copying its partner's audit trail", is_whole).await
+    }
+
+    /// Returns once a second machine no longer answers.
+    pub(crate) async fn stop(&self, second: MachineId) -> Result<()> {
+        self.order(second, STOP_PATH).await?;
         let deadline = Instant::now() + PATIENCE;
         while self.machine_status(second).await.is_ok() {
             ensure!(Instant::now() < deadline, "{} has not stopped", self.describe(second));
@@ -142,20 +159,22 @@ impl Operator {
         self.call_machine(machine, &Request::post(path, Vec::new())).await.map(drop)
     }
 
-    async fn wait_for(&self, machine: MachineId, state: &str, holds: fn(&NodeStatus) -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
-        while !holds(&self.machine_status(machine).await?.status) {
-            ensure!(
-                Instant::now() < deadline,
-                "{} is not {state} after {PATIENCE:?}",
-                self.describe(machine)
-            );
+    pub(crate) async fn wait_for(&self, machine: MachineId, state: &str, holds: Test) -> Result<()> {
+        self.wait_up_to(PATIENCE, machine, state, holds).await
+    }
+
+    async fn wait_up_to(&self, limit: Duration, machine: MachineId, state: &str, holds: Test) -> Result<()> {
+        let deadline = Instant::now() + limit;
+        while !holds(&self.machine_status(machine).await?) {
+            ensure!(Instant::now() < deadline, "{} is not {state} after {limit:?}", self.describe(machine));
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
     }
 }
 
-fn is_serving(status: &NodeStatus) -> bool {
-    status.machine.role == Role::Active && status.ready
+type Test = fn(&StatusReport) -> bool;
+
+fn is_serving(report: &StatusReport) -> bool {
+    report.status.machine.role == Role::Active && report.status.ready
 }

@@ -27,8 +27,16 @@ pub struct Survey {
     pub(crate) certificates: BTreeMap<MachineId, String>,
     /// The digest of the settings of each.
     pub(crate) settings: BTreeMap<MachineId, String>,
+    pub(crate) nodes_asked: usize,
     /// Why each node that did not answer did not.
     pub silent: Vec<anyhow::Error>,
+}
+
+impl Survey {
+    /// Whether nodes were asked, and none answered.
+    pub fn is_unanswered(&self) -> bool {
+        self.certificates.is_empty() && !self.silent.is_empty()
+    }
 }
 
 impl Operator {
@@ -44,6 +52,7 @@ impl Operator {
             }
         }
         let reports = if offline { Vec::new() } else { self.statuses().await };
+        survey.nodes_asked = self.node_ids().count();
         let mut known: HashSet<String> =
             own.in_force.iter().flat_map(Edition::changes).map(|(id, _)| id.into()).collect();
         for (machine, report) in reports {

@@ -1,11 +1,11 @@
 //! Bringing running processes into line with their bundles. Doing it twice does no harm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
 use keybraid_core::MachineId;
@@ -16,7 +16,7 @@ use keybraid_tls::{Identity, Role};
 
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
-use crate::{Layout, Operator, files};
+use crate::{Layout, Operator, Survey, files};
 
 /// Bounds the memory that copies of a large application directory take.
 const NODES_AT_ONCE: usize = 16;
@@ -56,10 +56,14 @@ impl Shared {
 
 impl Operator {
     /// Gives one outcome for each process, leaving out the machines named in `except`.
-    pub async fn sync(&self, except: &[String]) -> Result<Vec<Result<()>>> {
+    pub async fn sync(&self, except: &[String], survey: &Survey) -> Result<Vec<Result<()>>> {
+        // A simulator knows no edition, so the nodes must show that this directory has missed none.
+        let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
+        let is_current = 2 * answered.len() >= survey.nodes_asked;
         let shared = Shared::read(&self.layout)?;
         let (_, ca) = &shared.files[&SharedFile::Ca];
-        let simulators = stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca));
+        let simulators =
+            stream::iter(&self.simulators).map(|simulator| self.update_simulator(simulator, ca, is_current));
         let mut simulators = pin!(maybe_done(simulators.buffered(NODES_AT_ONCE).collect::<Vec<_>>()));
         let _ = tokio::time::timeout(SIMULATORS_LEAD, &mut simulators).await;
 
@@ -74,6 +78,15 @@ impl Operator {
         Ok(self.update_machines(machines.iter().copied(), &Shared::read(&self.layout)?).await)
     }
 
+    /// Sends the last edition to a machine that it revokes. That holds no secret.
+    pub(crate) async fn tell_revoked(&self, machine: MachineId) -> Result<()> {
+        let mut update = Update::default();
+        Shared::read(&self.layout)?.add_to(&mut update, &Revision::default());
+        self.call_machine(machine, &Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update)?))
+            .await
+            .map(drop)
+    }
+
     async fn update_machines(
         &self,
         machines: impl Iterator<Item = MachineId>,
@@ -86,16 +99,23 @@ impl Operator {
         updates.buffer_unordered(NODES_AT_ONCE).collect().await
     }
 
-    async fn update_simulator(&self, simulator: &RemoteSimulator, ca: &str) -> Result<()> {
+    async fn update_simulator(&self, simulator: &RemoteSimulator, ca: &str, is_current: bool) -> Result<()> {
         let bundle = self.layout.simulator(&simulator.host);
+        if !is_current {
+            simulator.control.revoke(self.map.revoked_certs.clone()).await?;
+            bail!(
+                "the link simulator on {:?} has only the revocations, since most nodes do not answer",
+                simulator.host
+            );
+        }
         simulator.control.set_links(keybraid_links::Config::load(&bundle.config())?.links).await?;
         let own = bundle.identity();
-        if own.key.exists() && own.cert.exists() {
-            let own = own.read()?;
+        match (own.key.exists() && own.cert.exists()).then(|| own.read()).transpose()? {
             // A revoked one stays in the bundle until an outside CA sends the next.
-            if !Identity::from_pem(&own.cert)?.is_revoked(&self.map.revoked_certs) {
-                simulator.control.set_tls(own, ca).await?;
+            Some(own) if !Identity::from_pem(&own.cert)?.is_revoked(&self.map.revoked_certs) => {
+                simulator.control.set_tls(own, ca).await?
             }
+            _ => simulator.control.set_cas(ca).await?,
         }
         simulator.control.revoke(self.map.revoked_certs.clone()).await
     }

@@ -254,6 +254,7 @@ impl NodeView {
         let rate = |counter: fn(&StatusReport) -> u64| {
             both.iter().filter_map(Readings::window).fold(0.0, |sum, span| sum + span.rate(counter))
         };
+        let is_copying = both.iter().filter_map(Readings::latest).any(|report| report.is_copying_trail);
         let stocks = status.into_iter().flat_map(|status| &status.stocks);
         Self {
             name: node.name.clone(),
@@ -274,7 +275,7 @@ impl NodeView {
             frozen_bytes: status.map_or(0, |status| status.frozen_bytes),
             silent_witnesses: status.map_or(Vec::new(), |status| status.silent_witnesses.clone()),
             machines: node.sides().zip(both).filter(|_| is_paired).map(machine).collect(),
-            covered: is_paired.then(|| status.is_some_and(|status| status.machine.covered)),
+            covered: is_paired.then(|| status.is_some_and(|status| status.machine.covered) && !is_copying),
             uncollected_keys: status.map_or(0, |status| status.uncollected_keys),
         }
     }

@@ -23,7 +23,7 @@ mod write;
 
 pub use builtin::scenario_names as builtin_scenarios;
 pub use device::{Device, DeviceEnd, DeviceSizes};
-pub use exposure::{Exposure, listed};
+pub use exposure::{Exposure, Hosts, listed};
 pub use fault::{Disk, Fault, FaultKind, LinkFault, Target};
 pub use link_yield::LinkYield;
 pub use lists::{first_few, first_lines};

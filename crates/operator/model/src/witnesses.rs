@@ -1,18 +1,22 @@
 //! Chooses each node's witnesses: the nodes that vouch for its disk, and vote on which of its machines serves.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
+use keybraid_core::quorum::half;
 use keybraid_core::{NodeId, Topology};
 
 use crate::Network;
+use crate::exposure::{Hosts, fewest_hosts};
 
 /// Enough that two can fail at once, few enough that noting a write stays cheap.
 const MOST: usize = 5;
 
 /// What the choice needs to know of a node.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Candidate {
     pub at_km: [f64; 2],
+    pub hosts: Hosts,
     pub has_standby: bool,
     /// It will not come back.
     pub is_gone: bool,
@@ -28,8 +32,12 @@ pub struct Candidates {
 
 impl Network {
     pub fn candidates(&self) -> Candidates {
-        let candidate =
-            |node: &crate::Node| Candidate { at_km: node.at_km, has_standby: node.standby, is_gone: false };
+        let candidate = |node: &crate::Node| Candidate {
+            at_km: node.at_km,
+            hosts: node.hosts(),
+            has_standby: node.standby,
+            is_gone: false,
+        };
         Candidates::new(self.topology(), self.nodes.iter().map(candidate).collect())
     }
 }
@@ -45,18 +53,36 @@ impl Candidates {
 
     /// A node without a standby gets those fewest hops away, which a partition is least likely to part
     /// from it. One with a standby gets the nearest that have none, since the others may lose a machine
-    /// just when it does.
+    /// just when it does. It passes over those that share a host, if it then takes more hosts to stop it.
     pub fn witnesses(&self, node: NodeId) -> Vec<NodeId> {
-        let mut chosen: Vec<_> = if self.has_standby(node) {
-            let single = self.nearest_without_standby(node);
-            // Two outvote a third. One cannot, and must not be the only witness of a whole network.
-            let places = [MOST, MOST, 3].get(single.len()).map_or(single.len(), |places| *places);
-            let paired = self.by_hops(node).filter(|other| self.has_standby(*other));
-            single.into_iter().chain(paired).take(places).collect()
-        } else {
-            self.by_hops(node).take(MOST).collect()
-        };
-        // A majority of four is no easier to find than one of three, nor of two than of one.
+        if !self.has_standby(node) {
+            return self.without_a_tie(node, self.by_hops(node).take(MOST).collect());
+        }
+        let plain = self.voters(node, |_| true);
+        if self.hosts_to_stop(node, &plain) > half(plain.len()) {
+            return plain;
+        }
+        let own = self.nodes[node.index()].hosts.iter().flatten().collect();
+        let apart = [BTreeSet::new(), own].map(|mut taken| {
+            self.voters(node, |other| {
+                self.nodes[other.index()].hosts[0].as_ref().is_none_or(|it| taken.insert(it))
+            })
+        });
+        let choices = [plain].into_iter().chain(apart);
+        choices.min_by_key(|list| Reverse(self.hosts_to_stop(node, list))).unwrap_or_default()
+    }
+
+    /// `accepts` is asked about each node once, best first.
+    fn voters(&self, node: NodeId, mut accepts: impl FnMut(NodeId) -> bool) -> Vec<NodeId> {
+        let single = self.nearest_without_standby(node, &mut accepts);
+        // Two outvote a third. One cannot, and must not be the only witness of a whole network.
+        let places = [MOST, MOST, 3].get(single.len()).map_or(single.len(), |places| *places);
+        let paired = self.by_hops(node).filter(|other| self.has_standby(*other) && accepts(*other));
+        self.without_a_tie(node, single.into_iter().chain(paired).take(places).collect())
+    }
+
+    /// A majority of four is no easier to find than one of three, nor of two than of one.
+    fn without_a_tie(&self, node: NodeId, mut chosen: Vec<NodeId>) -> Vec<NodeId> {
         let is_tied = chosen.len() == 2 && self.has_standby(node) && self.count_paired(&chosen) == 1;
         if chosen.len() == 4 || is_tied {
             chosen.pop();
@@ -67,14 +93,18 @@ impl Candidates {
     /// Whether [`witnesses`](Self::witnesses) would serve the node better than those that it has.
     pub fn can_improve(&self, node: NodeId, witnesses: &[NodeId]) -> bool {
         let single = |list: &[NodeId]| list.len() - self.count_paired(list);
-        let is_better = || {
-            let chosen = self.witnesses(node);
-            single(&chosen) > single(witnesses) || self.count_paired(&chosen) == 0 && !chosen.is_empty()
+        let chosen = self.witnesses(node);
+        let has_better_voters = || {
+            single(&chosen) > single(witnesses)
+                || self.count_paired(&chosen) == 0 && self.count_paired(witnesses) > 0
+                || self.hosts_to_stop(node, &chosen) > self.hosts_to_stop(node, witnesses)
         };
         witnesses.iter().any(|witness| self.nodes[witness.index()].is_gone)
-            || self.has_standby(node)
-                && (self.count_paired(witnesses) > 0 || witnesses.is_empty())
-                && is_better()
+            || !chosen.is_empty() && (witnesses.is_empty() || self.has_standby(node) && has_better_voters())
+    }
+
+    fn hosts_to_stop(&self, site: NodeId, voters: &[NodeId]) -> usize {
+        fewest_hosts(site, voters, |node| &self.nodes[node.index()].hosts, |_| String::new()).len()
     }
 
     fn has_standby(&self, node: NodeId) -> bool {
@@ -85,8 +115,9 @@ impl Candidates {
         list.iter().filter(|node| self.has_standby(**node)).count()
     }
 
-    fn nearest_without_standby(&self, node: NodeId) -> Vec<NodeId> {
-        let mut found = Vec::from_iter(self.by_hops(node).filter(|it| !self.has_standby(*it)).take(MOST));
+    fn nearest_without_standby(&self, node: NodeId, mut accepts: impl FnMut(NodeId) -> bool) -> Vec<NodeId> {
+        let linked = self.by_hops(node).filter(|it| !self.has_standby(*it) && accepts(*it));
+        let mut found = Vec::from_iter(linked.take(MOST));
         if !self.arbiters.is_empty() {
             // No hops lead to an arbiter, so distance decides.
             let [x, y] = self.nodes[node.index()].at_km;
@@ -94,7 +125,7 @@ impl Candidates {
                 let [other_x, other_y] = self.nodes[other.index()].at_km;
                 (other_x - x).hypot(other_y - y)
             };
-            found.extend(&self.arbiters);
+            found.extend(self.arbiters.iter().filter(|arbiter| accepts(**arbiter)));
             found.sort_by(|a, b| km(a).total_cmp(&km(b)));
             found.truncate(MOST);
         }
@@ -150,10 +181,25 @@ mod tests {
     }
 
     #[test]
-    fn a_list_is_kept_unless_it_has_standbys_that_could_be_avoided() {
+    fn a_list_is_kept_unless_another_would_survive_more() {
         let candidates = line("sssrrrrrr");
         assert!(candidates.can_improve(NodeId(0), &[1, 2, 3, 4, 5].map(NodeId)));
-        assert!(!candidates.can_improve(NodeId(0), &[8, 7, 6].map(NodeId)));
+        assert!(candidates.can_improve(NodeId(0), &[8, 7, 6].map(NodeId)));
+        assert!(!candidates.can_improve(NodeId(0), &[8, 7, 6, 5, 4].map(NodeId)));
         assert!(!candidates.can_improve(NodeId(3), &[0, 1, 2].map(NodeId)));
+        assert!(candidates.can_improve(NodeId(3), &[]));
+        assert!(line("ssaaa").can_improve(NodeId(0), &[NodeId(2)]));
+    }
+
+    #[test]
+    fn voters_that_would_fail_with_one_of_the_sites_machines_are_passed_over() {
+        let mut candidates = line("srrrrrr");
+        for (node, host) in candidates.nodes.iter_mut().zip("AAAABCD".chars()) {
+            node.hosts[0] = Some(host.into());
+        }
+        candidates.nodes[0].hosts[1] = Some("E".into());
+        assert_eq!(candidates.witnesses(NodeId(0)), [4, 5, 6].map(NodeId));
+        assert!(candidates.can_improve(NodeId(0), &[1, 2, 3, 4, 5].map(NodeId)));
+        assert!(!candidates.can_improve(NodeId(0), &[4, 5, 6].map(NodeId)));
     }
 }

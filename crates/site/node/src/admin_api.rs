@@ -118,6 +118,9 @@ pub struct StatusReport {
     /// This process started with nothing stored.
     #[serde(default)]
     pub has_new_disk: bool,
+    /// It has yet to copy the audit entries that only its partner may have.
+    #[serde(default)]
+    pub is_copying_trail: bool,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have

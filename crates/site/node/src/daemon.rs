@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use zeroize::Zeroizing;
 
 use crate::admin_api::Update;
-use crate::api::Api;
+use crate::api::{Api, Disk};
 use crate::catch_up::CatchUp;
 use crate::change_trail::ChangeTrail;
 use crate::config::{Loaded, Refused, Revision, finish_replacing};
@@ -115,7 +115,8 @@ async fn serve(
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
     let (readers, trail_readers) = tokio::sync::mpsc::channel(1);
-    Refill::new(inlets.config.clone(), audit.clone(), data).start(inlets.role, trail_readers);
+    let refill = Refill::new(inlets.config.clone(), audit.clone(), data);
+    refill.clone().start(inlets.role, trail_readers);
     tokio::spawn(accept_peers(
         peer_listener,
         allowance.peer_handshakes,
@@ -130,7 +131,7 @@ async fn serve(
         audit,
         settings_path,
         trail,
-        has_new_disk,
+        Disk { is_new: has_new_disk, refill },
         allowance,
     );
     // Before the first application is served, since it may have been revoked while the node was down.

@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -42,11 +44,17 @@ pub struct Refill {
     config: Current,
     audit: AuditReader,
     path: PathBuf,
+    is_copying: Arc<AtomicBool>,
 }
 
 impl Refill {
     pub fn new(config: Current, audit: AuditReader, data: &Path) -> Self {
-        Self { config, audit, path: data.join(WHOLE_FILE) }
+        Self { config, audit, path: data.join(WHOLE_FILE), is_copying: Arc::new(true.into()) }
+    }
+
+    /// Whether the partner may have entries that this machine has yet to copy.
+    pub fn is_copying(&self) -> bool {
+        self.is_copying.load(Ordering::SeqCst) && self.has_partner()
     }
 
     pub fn start(self, role: watch::Receiver<Role>, callers: mpsc::Receiver<(MachineId, Stream)>) {
@@ -85,6 +93,7 @@ impl Refill {
                 _ = role.changed() => {}
                 () = self.keep_whole() => {}
             }
+            self.is_copying.store(true, Ordering::SeqCst);
         }
     }
 
@@ -103,6 +112,7 @@ impl Refill {
                 return;
             }
         }
+        self.is_copying.store(false, Ordering::SeqCst);
         // It notes a time only well after it, since a machine that was paused learns late that it is behind.
         while self.has_partner() {
             sleep(NOTE_EVERY).await;

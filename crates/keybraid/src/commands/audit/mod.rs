@@ -78,9 +78,18 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn export(dir: &Path, node: &str, from: u64, out: &mut impl Write) -> Result<()> {
-    let (operator, query) = (Operator::open(dir)?, ExportQuery { from, ..ExportQuery::default() });
+    let operator = Operator::open(dir)?;
+    write_export(&operator, operator.map.machine_named(node)?, from, out).await
+}
+
+pub async fn write_export(
+    operator: &Operator,
+    machine: MachineId,
+    from: u64,
+    out: &mut impl Write,
+) -> Result<()> {
     let print = |block| Ok(writeln!(out, "{}", serde_json::to_string(&block)?)?);
-    fetch_export(&operator, operator.map.machine_named(node)?, query, print).await?
+    fetch_export(operator, machine, ExportQuery { from, ..ExportQuery::default() }, print).await?
 }
 
 /// The outer error is `visit`'s, and the inner one the machine's.

@@ -2,6 +2,7 @@
 
 mod application;
 mod deployed;
+mod fleet;
 mod program;
 
 use std::fmt::Debug;
@@ -15,6 +16,7 @@ use tempfile::TempDir;
 
 pub use application::{App, Pair};
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
+pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
 
 /// Long enough for a machine that is busy with other work.

@@ -142,6 +142,9 @@ impl Deployment {
         let present = self.certificate_of(holder)?.map(|own| own.key_id);
         let earlier = self.record_of(holder).map(std::mem::take).unwrap_or_default();
         self.map.revoked_certs.extend(earlier.into_iter().chain(present));
+        if let Holder::Node(machine) = holder {
+            self.map.revoked_certs.append(&mut self.inventory.machine_mut(*machine).raced);
+        }
         Ok(())
     }
 

@@ -1,13 +1,10 @@
-//! What the last edition holds, and merging editions that raced.
+//! What the directory's last edition holds.
 
 use anyhow::Result;
-use keybraid_core::NodeId;
-use keybraid_node::config::{
-    Application, Edition, MapNode, NetworkMap, Revocations, SharedFile, parse_directory,
-};
+use keybraid_node::config::{Application, Edition, NetworkMap, SharedFile, parse_directory};
 
 use super::{Deployment, Records};
-use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
+use crate::snapshot::{Files, Snapshot};
 
 impl Deployment {
     /// The last edition that this directory signed or took from the nodes.
@@ -34,64 +31,9 @@ impl Deployment {
         Ok(self.last_saved(SharedFile::Records).map(|text| serde_json::from_str(&text)).transpose()?)
     }
 
-    /// Revokes all that the editions set aside did, unless their signer is revoked.
-    pub(super) fn merge_revocations(&mut self) -> Result<()> {
-        let mut all = Revocations::default();
-        self.editions.all().for_each(|edition| all.add(&edition.revocations));
-        let believed = self.editions.aside.iter().filter(|edition| !edition.has_signer_in(&all));
-        for edition in believed.cloned().collect::<Vec<_>>() {
-            let Revocations { certs, nodes, applications } = &edition.revocations;
-            self.map.revoked_certs.extend(certs.iter().cloned());
-            for name in nodes {
-                match self.node_ids.get(name) {
-                    Some(node) => self.retire_with_applications(*node)?,
-                    None => self.list_as_retired(name),
-                }
-            }
-            for (name, &times) in applications {
-                let next = self.applications.len();
-                let place = *self.application_places.entry(name.clone()).or_insert(next);
-                if place == next {
-                    let node = self.name(NodeId(0)).to_owned();
-                    self.applications.push(Application { name: name.clone(), node, ..Default::default() });
-                }
-                let app = &mut self.applications[place];
-                if app.times_revoked() < times {
-                    (app.revoked, app.revoked_before) = (true, times - 1);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// A node's number is in the ID of every key that it issues. So a number that some nodes have given
-    /// to a node of their own is never used again, even by the node that has it here.
-    pub(crate) fn give_up_numbers_of(&mut self, other: &NetworkMap) -> Result<()> {
-        for (theirs, place) in other.nodes.iter().zip(0..) {
-            match self.map.nodes.get(usize::from(place)) {
-                Some(ours) if ours.name == theirs.name => {}
-                Some(_) => self.retire_with_applications(NodeId(place))?,
-                None => self.list_as_retired(&format!("{} (lost as number {place})", theirs.name)),
-            }
-        }
-        Ok(())
-    }
-
-    fn retire_with_applications(&mut self, node: NodeId) -> Result<()> {
-        let MapNode { name, retired: false, .. } = self.map.nodes[node.index()].clone() else {
-            return Ok(());
-        };
-        self.applications.iter_mut().filter(|app| app.node == name).for_each(|app| app.revoked = true);
-        self.retire_node(node)
-    }
-
-    fn list_as_retired(&mut self, name: &str) {
-        self.node_ids.insert(name.into(), self.next_node_id());
-        let url = format!("https://{LOCALHOST}");
-        self.map.nodes.push(MapNode { name: name.into(), url, retired: true, ..MapNode::default() });
-        self.inventory.nodes.push(NodeRecord {
-            first: MachineRecord { host: LOCALHOST.into(), ..Default::default() },
-            ..Default::default()
-        });
+    /// `None` before the first edition.
+    pub(crate) fn last_saved_snapshot(&self) -> Result<Option<Snapshot>> {
+        let files = SharedFile::ALL.into_iter().map(|file| Some((file, self.last_saved(file)?)));
+        files.collect::<Option<Files>>().map(|files| Snapshot::of(&files)).transpose()
     }
 }

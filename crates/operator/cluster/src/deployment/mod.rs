@@ -13,6 +13,7 @@ mod history;
 mod holder;
 mod in_use;
 mod links;
+mod merge;
 mod moves;
 mod nodes;
 mod records;
@@ -42,6 +43,7 @@ use crate::{Bundle, Layout, Placement, files, transaction};
 pub use authorities::Issuer;
 pub use certificates::{Renewal, Standing};
 use holder::Holder;
+pub(crate) use merge::Loser;
 pub use moves::OpenStay;
 pub(crate) use records::Records;
 pub use save::Staged;
@@ -129,6 +131,10 @@ struct Unsaved {
     strays: Vec<PathBuf>,
     /// Bundles whose data and storage key belong to a machine that is gone.
     shut_out: Vec<crate::Bundle>,
+    /// Machines that are to start with an empty disk.
+    new_disks: BTreeSet<MachineId>,
+    /// What has been kept of changes that lost a race.
+    kept: Vec<String>,
     trust: Option<Trust>,
     renewed_in_place: BTreeMap<MachineId, Identity>,
     /// What the machines said, if they were asked.
@@ -202,12 +208,7 @@ impl Deployment {
     fn read(layout: Layout, lock: File) -> Result<Self> {
         let inventory = Inventory::read(&layout)?;
         let map = files::parse(&layout.map(), NetworkMap::parse_known)?;
-        let (known, listed) = (inventory.nodes.len(), map.nodes.len());
-        anyhow::ensure!(known == listed, "inventory.json has {known} nodes but map.json has {listed}");
-        for (node, record) in map.nodes.iter().zip(&inventory.nodes) {
-            let is_known = node.standby.is_none() || record.standby.is_some();
-            anyhow::ensure!(is_known, "map.json gives {:?} a standby that inventory.json lacks", node.name);
-        }
+        inventory.check_covers(&map)?;
         let directory = files::read(&layout.applications())?;
         let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();
         let applications = applications.with_context(|| layout.applications().display().to_string())?;
@@ -220,7 +221,8 @@ impl Deployment {
         if let Ok(Some(own)) = deployment.certificate_of(&Holder::Operator) {
             deployment.inventory.operators.insert(own.key_id.clone(), own.to_pem());
         }
-        deployment.take_hand_edits(&directory).map(|()| deployment)
+        deployment.take_hand_edits(&directory)?;
+        deployment.merge_losers().map(|()| deployment)
     }
 
     fn assemble(
@@ -279,7 +281,7 @@ impl Deployment {
         self.map.machines().map(machine).collect()
     }
 
-    fn name(&self, node: NodeId) -> &str {
+    pub(crate) fn name(&self, node: NodeId) -> &str {
         &self.map.nodes[node.index()].name
     }
 

@@ -45,6 +45,20 @@ impl Deployment {
         Ok(name.into())
     }
 
+    /// Whether the name's present holder is at this node, or has been.
+    pub(crate) fn has_lived_at(&self, name: &str, node: NodeId) -> bool {
+        let (node, application) = (self.name(node), self.place(name).map(|place| &self.applications[place]));
+        application.is_ok_and(|app| {
+            !app.revoked
+                && (app.node == node || app.moved_from.iter().any(|stay| stay.node == node && !stay.revoked))
+        })
+    }
+
+    /// Those whose node a race has retired. They get no key until they are moved.
+    pub fn homeless(&self) -> impl Iterator<Item = &Application> {
+        self.applications.iter().filter(|app| !app.revoked && self.node_id(&app.node).is_err())
+    }
+
     pub fn open_stays(&self) -> Vec<OpenStay> {
         let mut stays = Vec::new();
         for application in self.applications.iter().filter(|application| !application.revoked) {

@@ -89,6 +89,7 @@ impl Deployment {
             devices: Vec::new(),
         };
         self.unsaved.settings.insert(machine, settings);
+        self.unsaved.new_disks.insert(machine);
         self.certify(&[Holder::Node(machine)])
     }
 
@@ -155,6 +156,7 @@ impl Deployment {
         }
         self.map.nodes[machine.node.index()].gone = false;
         self.shut_out(machine)?;
+        self.unsaved.new_disks.insert(machine);
         self.certify(&[Holder::Node(machine)])?;
         if self.has_only_a_simulator(&old_host) {
             self.retire_simulator(&old_host)?;
@@ -167,11 +169,24 @@ impl Deployment {
         Ok((self.inventory.placement != Placement::Loopback).then(|| self.layout.simulator(&old_host).folder))
     }
 
+    /// Gives every bundle a new storage key.
+    pub(crate) fn expect_empty_disks(&mut self) {
+        self.unsaved.new_disks.extend(self.map.machines());
+    }
+
     /// Removes the node's links too. Its name and number are never used again.
     pub fn retire_node(&mut self, node: NodeId) -> Result<()> {
         let name = self.name(node).to_owned();
         if let Some(app) = self.applications.iter().find(|app| app.node == name && !app.revoked) {
             bail!("{name:?} still serves {:?}; move or revoke its applications first", app.name);
+        }
+        self.take_out_of_service(node)
+    }
+
+    /// The same, but any applications there are left without a home until they are moved.
+    pub(super) fn take_out_of_service(&mut self, node: NodeId) -> Result<()> {
+        if self.map.nodes[node.index()].retired {
+            return Ok(());
         }
         for &(peer, _) in self.map.topology()?.neighbours(node) {
             self.retire_link(node, peer)?;

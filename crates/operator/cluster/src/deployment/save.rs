@@ -22,7 +22,8 @@ use crate::{ClusterFile, files};
 /// A change that has passed every check, and of which nothing is on disk yet.
 pub struct Staged {
     change: Transaction,
-    edition: Option<Edition>,
+    /// `None` if the last one stands.
+    pub(crate) edition: Option<Edition>,
 }
 
 impl Deployment {
@@ -34,7 +35,6 @@ impl Deployment {
 
     /// The first half of [`save`](Self::save). No edit may come between it and [`commit`](Self::commit).
     pub fn stage(&mut self) -> Result<Staged> {
-        self.merge_revocations()?;
         self.limit_earlier_cas()?;
         let directory = directory_text(&self.applications);
         let stage = || {
@@ -54,6 +54,7 @@ impl Deployment {
         if let Some(edition) = &edition {
             change.update(signed.join(EDITION_FILE), &edition.to_text());
             change.remove(signed.join(ASIDE_FILE));
+            change.remove(self.layout.losers());
         }
         self.complete_bundles(&mut change)?;
         Ok(Staged { change, edition })
@@ -236,7 +237,7 @@ impl Deployment {
         Ok(paths)
     }
 
-    /// Gives each bundle the files that they all share, and each machine a storage key if it has none.
+    /// Gives each bundle the files that they all share, and each new machine a storage key.
     fn complete_bundles(&self, change: &mut Transaction) -> Result<()> {
         let (signed, machines) = (self.layout.edition_folder(), Vec::from_iter(self.map.machines()));
         let share = |change: &mut Transaction, names: &[&str], folder: &Path| {
@@ -245,11 +246,10 @@ impl Deployment {
         let mut of_nodes = SharedFile::ALL.map(SharedFile::name).to_vec();
         of_nodes.extend(change.will_exist(&signed.join(EDITION_FILE)).then_some(EDITION_FILE));
         let nodes = machines.iter().map(|machine| (self.host(*machine), self.bundle(*machine)));
-        for (_, bundle) in nodes.clone() {
-            share(change, &of_nodes, &bundle.folder);
-            if !change.will_exist(&bundle.storage_key()) {
-                change.write(bundle.storage_key(), hex::encode(rand::random::<[u8; 32]>()));
-            }
+        nodes.clone().for_each(|(_, bundle)| share(change, &of_nodes, &bundle.folder));
+        // Any other machine has a key already, which a new one must not be copied over.
+        for machine in machines.iter().filter(|machine| self.unsaved.new_disks.contains(machine)) {
+            change.write(self.bundle(*machine).storage_key(), hex::encode(rand::random::<[u8; 32]>()));
         }
         let auditors = self.inventory.auditors.iter().map(|name| self.layout.of_auditor(name).root().into());
         for folder in auditors.chain([self.layout.load_kit()]) {

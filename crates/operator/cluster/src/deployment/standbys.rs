@@ -32,7 +32,7 @@ impl Deployment {
         self.place_machine(standby_of(node), host)
     }
 
-    /// The standby must have stopped before this is saved: see [`Operator::stop_standby`](crate::Operator::stop_standby).
+    /// On a running network, its [`Departures`](crate::Departures) must be made safe before this is saved.
     pub fn remove_standby(&mut self, node: NodeId) -> Result<()> {
         ensure!(self.has_standby(node), "{:?} has no standby", self.name(node));
         let standby = standby_of(node);
@@ -63,12 +63,6 @@ impl Deployment {
             .filter(|machine| machine.side == Side::Second)
             .map(|standby| standby.node)
             .collect()
-    }
-
-    /// Those of `nodes` that carry on without a standby.
-    pub fn unpaired(&self, nodes: &[NodeId]) -> Vec<NodeId> {
-        let carries_on = |node: &&NodeId| !self.map.nodes[node.index()].retired && !self.has_standby(**node);
-        nodes.iter().filter(carries_on).copied().collect()
     }
 
     /// A standby must act as its node would, so all but its name, addresses and files follow the node's.

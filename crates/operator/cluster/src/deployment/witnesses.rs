@@ -3,9 +3,10 @@
 use anyhow::Result;
 use keybraid_core::NodeId;
 use keybraid_model::{Candidate, Candidates};
-use keybraid_node::config::MapNode;
+use keybraid_node::config::{MapNode, NetworkMap};
 
 use super::Deployment;
+use crate::inventory::hosts_of;
 
 impl Deployment {
     pub(super) fn choose_witnesses(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<()> {
@@ -13,8 +14,8 @@ impl Deployment {
         nodes.into_iter().try_for_each(|node| self.set_witnesses(node, &candidates).map(drop))
     }
 
-    /// Records that the nodes named will not come back, and chooses afresh for every node with a witness
-    /// that is gone, or that has a standby where one without could be had. Returns a line for each.
+    /// Records that the nodes named will not come back, and chooses afresh for every node with no
+    /// witnesses, one that is gone, or poorer voters than could be had. Returns a line for each.
     pub fn replace_witnesses(&mut self, gone: &[String]) -> Result<Vec<String>> {
         for name in gone {
             let node = self.node_id(name)?;
@@ -23,15 +24,26 @@ impl Deployment {
         self.improve_witnesses(self.nodes_in_service())
     }
 
-    /// For after a node or a standby has been added or removed.
-    pub fn improve_voters(&mut self) -> Result<Vec<String>> {
-        self.improve_witnesses(self.paired_nodes())
+    /// The same, if the edits so far change which nodes could serve as witnesses. Other edits leave alone a
+    /// list that was chosen by hand.
+    pub fn review_witnesses(&mut self) -> Result<Vec<String>> {
+        let shape = |map: &NetworkMap| {
+            let node = |node: &MapNode| (node.is_gone(), node.standby.is_some(), hosts_of(node));
+            (
+                Vec::from_iter(map.nodes.iter().map(node)),
+                Vec::from_iter(map.links.iter().map(|link| link.ends.clone())),
+            )
+        };
+        if shape(&self.last_saved_map()?) == shape(&self.map) {
+            return Ok(Vec::new());
+        }
+        self.improve_witnesses(self.nodes_in_service())
     }
 
     fn improve_witnesses(&mut self, nodes: Vec<NodeId>) -> Result<Vec<String>> {
         let (candidates, mut lines) = (self.candidates()?, Vec::new());
         for node in nodes {
-            let names = self.settings(node)?.witnesses.clone();
+            let names = self.read_settings(node.into())?.witnesses;
             let witnesses = Vec::from_iter(names.iter().filter_map(|name| self.node_ids.get(name).copied()));
             if candidates.can_improve(node, &witnesses) {
                 let names = self.set_witnesses(node, &candidates)?;
@@ -50,6 +62,7 @@ impl Deployment {
     fn candidates(&self) -> Result<Candidates> {
         let candidate = |node: &MapNode| Candidate {
             at_km: node.at_km,
+            hosts: hosts_of(node),
             has_standby: node.standby.is_some(),
             is_gone: node.is_gone(),
         };

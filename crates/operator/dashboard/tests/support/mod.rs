@@ -105,6 +105,7 @@ impl Ring {
             refused: Default::default(),
             has_applications: true,
             has_new_disk: false,
+            is_copying_trail: false,
             peer_connections: 0,
             unconnected: Vec::new(),
         }

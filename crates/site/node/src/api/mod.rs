@@ -23,6 +23,13 @@ use crate::engine::EngineHandle;
 use crate::expiry::DueCallers;
 use crate::key_service::KeyService;
 use crate::reconfigure::Reconfigurer;
+use crate::refill::Refill;
+
+/// What a status says of the data folder.
+pub struct Disk {
+    pub is_new: bool,
+    pub refill: Refill,
+}
 
 pub struct Api {
     engine: EngineHandle,
@@ -32,7 +39,7 @@ pub struct Api {
     callers: Arc<Callers>,
     due_callers: Arc<DueCallers>,
     audit: AuditReader,
-    has_new_disk: bool,
+    disk: Disk,
     pub reconfigurer: Arc<Reconfigurer>,
 }
 
@@ -43,7 +50,7 @@ impl Api {
         audit: AuditReader,
         settings_path: PathBuf,
         trail: ChangeTrail,
-        has_new_disk: bool,
+        disk: Disk,
         allowance: Allowance,
     ) -> Arc<Self> {
         let loaded = config.borrow().clone();
@@ -71,17 +78,7 @@ impl Api {
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();
         tokio::spawn(due_callers.clone().watch(server.clone(), config.clone()));
-        Arc::new(Self {
-            callers,
-            due_callers,
-            engine,
-            config,
-            keys,
-            server,
-            audit,
-            has_new_disk,
-            reconfigurer,
-        })
+        Arc::new(Self { callers, due_callers, engine, config, keys, server, audit, disk, reconfigurer })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {

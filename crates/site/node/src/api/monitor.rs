@@ -28,6 +28,8 @@ impl Api {
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
         report.status.ready &= keybraid_tls::now_unix_s() <= expiry::own(&self.config());
+        let is_copying_trail = self.disk.refill.is_copying();
+        report.status.machine.covered &= !is_copying_trail;
         let expiring = self.due_callers.warnings(&self.config());
         if !expiring.is_empty() {
             report.status.alarms.push(Alarm { kind: AlarmKind::CertificateExpiring, about });
@@ -43,7 +45,8 @@ impl Api {
             api_connections: self.server.connections(),
             expiring,
             refused,
-            has_new_disk: self.has_new_disk,
+            has_new_disk: self.disk.is_new,
+            is_copying_trail,
             ..report
         })
     }

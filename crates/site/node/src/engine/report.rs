@@ -47,6 +47,7 @@ impl Engine {
             refused: Default::default(),
             has_applications: config.directory.applications_here > 0,
             has_new_disk: false,
+            is_copying_trail: false,
             peer_connections: self.peers.connection_count(),
         }
     }

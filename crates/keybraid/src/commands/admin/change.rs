@@ -1,92 +1,20 @@
+//! The `admin` commands that edit the directory.
+
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Deployment, Operator, Unfinished, backup};
+use keybraid_cluster::{Departures, Deployment};
 use keybraid_core::Priority;
 use keybraid_model::{App, Device, Link, Node};
+use keybraid_tls::replace_file;
 
-use super::{apply, certificates, help, moves, pull};
-
-/// How `--help` groups the commands.
-const HEADINGS: &[(&str, &str)] = &[
-    ("The whole network", "apply export sync pull"),
-    ("Applications", "enrol move revoke restrict unrestrict cap uncap"),
-    ("Nodes and links", "add-node retire-node drain undrain add-link retire-link"),
-    ("Standbys", "add-standby remove-standby set-balancer hand-over take-over"),
-    ("Certificates", "certs renew install-cert sign revoke-cert add-auditor"),
-    ("CAs", "add-ca trust-ca drop-old-cas"),
-    ("Recovery", "replace replace-witnesses retire-simulator thaw backup restore"),
-];
-
-/// Change a network while it runs
-///
-/// Each change is signed and saved in the directory, and then sent to every node and link simulator.
-/// The exit code is 1 if any of them did not take it; `sync` sends it again.
-#[derive(clap::Args)]
-#[command(help_template = help::template::<Action>(HEADINGS))]
-pub struct Args {
-    /// The network's directory, from `up` or `bundle`
-    #[arg(long, global = true, env = "KEYBRAID_DIR")]
-    dir: Option<PathBuf>,
-
-    /// Only change the directory, because the network is not running
-    #[arg(long, global = true)]
-    offline: bool,
-
-    #[command(subcommand)]
-    action: Action,
-}
+use super::Manner;
+use super::publish::{Publication, send};
+use crate::commands::{apply, certificates, pull};
 
 #[derive(clap::Subcommand)]
-enum Action {
-    #[command(flatten)]
-    Change(Change),
-    /// Bring the directory up to date from the nodes, and settle a race with another operator
-    Pull,
-    /// Swap the roles of a node's two machines, and wait until both are in step again
-    HandOver {
-        node: String,
-        /// The machine that is to be active, NODE or NODE.standby [default: the one that is not]
-        #[arg(long, value_name = "MACHINE")]
-        to: Option<String>,
-    },
-    /// Vouch that a machine's partner has stopped, so that it serves without the witnesses' vote
-    ///
-    /// Switch the other machine off first. If it is in fact serving, IDs can fall and keys can be lost.
-    TakeOver {
-        /// The one that is to serve: NODE, or NODE.standby
-        #[arg(required_unless_present = "all")]
-        machine: Option<String>,
-        /// Do so for every machine that waits and whose partner does not answer, as after a blackout
-        #[arg(long, conflicts_with = "machine")]
-        all: bool,
-    },
-    /// Print the network as a file for `apply`. It holds no secret
-    Export,
-    /// Release key that is frozen because the nodes cannot tell their disks from restored copies
-    ///
-    /// Without --discard, you vouch that no node's disk is a restored copy. If one is, key is used twice.
-    Thaw {
-        /// Drop the frozen key instead. This is always safe: use it after a restore, or if unsure
-        #[arg(long)]
-        discard: bool,
-    },
-    /// List the directory's certificates. Exits with 1 if one expires soon, is invalid or is awaited
-    Certs {
-        /// Print one JSON array
-        #[arg(long)]
-        json: bool,
-    },
-    /// Save the configuration and identities, without key material or storage keys, in a tar file
-    Backup { file: PathBuf },
-    /// Recreate the directory, which must be empty, from a backup. Nothing is sent to the nodes
-    Restore { file: PathBuf },
-}
-
-#[derive(clap::Subcommand)]
-enum Change {
+pub enum Change {
     /// Make the network what a network file says, in one change
     Apply(apply::Args),
     /// Give an application an identity at a node
@@ -218,140 +146,61 @@ enum Change {
     Sync,
 }
 
-#[tokio::main]
-pub async fn run(args: Args) -> Result<ExitCode> {
-    let Args { dir, offline, action } = args;
-    let dir = dir.context("name the network's directory with --dir or KEYBRAID_DIR")?;
-    match action {
-        Action::Change(change) => return make(change, &dir, offline).await,
-        Action::Pull => {
-            ensure!(!offline, "`pull` takes the configuration from running nodes");
-            let deployment = pull::run(&dir).await?;
-            return Ok(ExitCode::from(u8::from(!send(&deployment, &[]).await?)));
-        }
-        Action::HandOver { node, to } => {
-            let operator = Operator::open(&dir)?;
-            let node = operator.node_id(&node)?;
-            let to = match to {
-                Some(name) => operator.map.machine_named(&name)?,
-                None => operator.active(node).await?.partner(),
-            };
-            ensure!(to.node == node, "--to must name one of that node's own machines");
-            operator.hand_over(to).await?;
-            println!("{:?} is active.", operator.map.machine_name(to));
-        }
-        Action::TakeOver { machine: None, .. } => {
-            let operator = Operator::open(&dir)?;
-            let outcomes = operator.take_over_all().await;
-            for (machine, outcome) in &outcomes {
-                match outcome {
-                    Ok(()) => println!("{:?} is active.", operator.map.machine_name(*machine)),
-                    Err(cause) => eprintln!("not taken over: {cause:#}"),
-                }
-            }
-            if outcomes.is_empty() {
-                println!("No machine waits for a partner that does not answer.");
-            }
-            return Ok(ExitCode::from(u8::from(outcomes.iter().any(|(_, outcome)| outcome.is_err()))));
-        }
-        Action::TakeOver { machine: Some(machine), .. } => {
-            let operator = Operator::open(&dir)?;
-            operator.take_over(operator.map.machine_named(&machine)?).await?;
-            println!("{machine:?} is active.");
-        }
-        Action::Export => {
-            let deployment = Deployment::open(&dir)?;
-            pull::check_is_current(&deployment, offline).await?;
-            print!("{}", deployment.export()?.to_toml());
-        }
-        Action::Thaw { discard } => {
-            ensure!(!offline, "`thaw` speaks to running nodes");
-            return super::thaw::run(&dir, discard).await;
-        }
-        Action::Certs { json } => return certificates::list(&dir, json),
-        Action::Backup { file } => {
-            let count = backup::back_up(&Deployment::open(&dir)?, &file)?;
-            println!("Saved {count} files in {}. It holds the CA's key, so keep it safe.", file.display());
-        }
-        Action::Restore { file } => {
-            backup::restore(&file, &dir)?;
-            println!("Restored {}.", dir.display());
-        }
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-async fn make(change: Change, dir: &Path, offline: bool) -> Result<ExitCode> {
-    let mut deployment = Deployment::open(dir)?;
+/// Returns whether the change is whole, and in force everywhere.
+pub async fn make(change: Change, dir: &Path, manner: Manner) -> Result<bool> {
+    let (mut deployment, offline) = (Deployment::open(dir)?, manner.offline);
     let survey = pull::check_is_current(&deployment, offline).await?;
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
         args.edit(&mut deployment)?;
-        return deployment.check_moves(&survey).map(|()| ExitCode::SUCCESS);
+        deployment.check_moves(&survey)?;
+        deployment.stage()?;
+        return Ok(pull::has_been_told(&survey));
     }
     let mut notes = deployment.take_renewals(&survey).await?;
     if !offline && matches!(&change, Change::Certificates(change) if change.may_cut_off()) {
         deployment.ask_what_is_in_use().await?;
     }
     if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
+        let is_calm = Departures::find(&deployment, None, &survey).await?.is_empty();
+        ensure!(is_calm, "nothing was changed, since a machine has yet to leave. Run `sync` first");
         ensure!(
-            send(&deployment, &[]).await?,
+            send(&deployment, &[], &survey).await?,
             "nothing was changed, since a change of CA must reach every node"
         );
     }
-    // Installing a certificate may start a node under `up`, and that one must be sent it too.
-    let machines = (!matches!(change, Change::Certificates(_))).then(|| deployment.machines());
-    let applied = if let Change::Apply(args) = &change { Some(args.network.clone()) } else { None };
-    let enrolled = if let Change::Enrol { name, .. } = &change {
-        Some(deployment.layout().application(name))
-    } else {
-        None
-    };
-
-    let stopped =
-        if let Change::Move { name, stopped: true, .. } = &change { Some(name.clone()) } else { None };
-
-    let (simulators, paired) = (deployment.simulator_folders(), deployment.paired_nodes());
-    let nodes = deployment.next_node_id();
+    let mut publication = Publication::begin(&deployment, manner);
+    let (mut applied, mut enrolled, mut signed) = (None, None, None);
+    match &change {
+        Change::Apply(args) => applied = Some(args.network.clone()),
+        Change::Enrol { name, .. } => enrolled = Some(deployment.layout().application(name)),
+        Change::Move { name, stopped: true, .. } => publication.stopped = Some(name.clone()),
+        // Installing a certificate may start a node under `up`, and that one must be sent it too.
+        Change::Certificates(_) => publication.machines = None,
+        _ => {}
+    }
     let may_move = matches!(change, Change::Apply(_) | Change::Move { .. });
-    notes.extend(edit(&mut deployment, change)?);
+    notes.extend(edit(&mut deployment, change, &mut signed)?);
     if may_move {
         deployment.check_moves(&survey)?;
     }
-    if (nodes, &paired) != (deployment.next_node_id(), &deployment.paired_nodes()) {
-        notes.extend(deployment.improve_voters()?);
-    }
-    for node in deployment.unpaired(&paired).into_iter().filter(|_| !offline) {
-        Operator::open(dir)?.stop_standby(node).await.context("nothing was changed")?;
-    }
-    match deployment.save() {
-        Err(error) if error.is::<Unfinished>() => {
-            eprintln!("not updated: {error:#}");
-            return Ok(ExitCode::FAILURE);
+    let announce = |deployment: &Deployment| {
+        notes.iter().for_each(|note| println!("{note}"));
+        certificates::mention_requests(deployment);
+        if let Some(files) = enrolled.filter(|files| files.cert.exists()) {
+            println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
         }
-        saved => saved?,
-    }
-    applied.iter().try_for_each(|file| deployment.remember_applied(file))?;
-    notes.iter().for_each(|note| println!("{note}"));
-    certificates::mention_requests(&deployment);
-    if let Some(files) = enrolled.filter(|files| files.cert.exists()) {
-        println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
-    }
-    let is_new = |machine: &_| machines.as_ref().is_some_and(|before| !before.contains(machine));
-    let newcomers: Vec<String> =
-        deployment.machines().into_iter().filter(is_new).map(|(name, _)| name).collect();
-    for name in &newcomers {
-        println!("Bundle: {}", deployment.layout().node(name).folder.display());
-    }
-    for folder in deployment.simulator_folders().difference(&simulators) {
-        println!("Bundle of a new link simulator: {}", folder.display());
-    }
-    let is_settled = moves::settle(&mut deployment, offline, stopped.as_deref()).await?;
-    let everywhere = offline || send(&deployment, &newcomers).await?;
-    Ok(if everywhere && is_settled { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        signed.iter().try_for_each(|(path, cert): &(PathBuf, String)| replace_file(path, cert))?;
+        applied.iter().try_for_each(|file| deployment.remember_applied(file))
+    };
+    publication.publish(&mut deployment, &survey, announce).await
 }
 
-/// Returns what to tell the operator once the change is saved.
-fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
+/// Returns what to tell the operator once the change is saved. `signed` gets a certificate to write then.
+fn edit(
+    deployment: &mut Deployment,
+    change: Change,
+    signed: &mut Option<(PathBuf, String)>,
+) -> Result<Vec<String>> {
     match change {
         Change::Enrol {
             name,
@@ -417,27 +266,10 @@ fn edit(deployment: &mut Deployment, change: Change) -> Result<Vec<String>> {
             };
             return Ok(remade.into_iter().map(note).collect());
         }
-        Change::Certificates(change) => return change.make(deployment),
+        Change::Certificates(change) => return change.make(deployment, signed),
         Change::Sync => Ok(()),
     }?;
     Ok(Vec::new())
-}
-
-/// Whether every process now agrees with the directory. `newcomers` are not running yet.
-async fn send(deployment: &Deployment, newcomers: &[String]) -> Result<bool> {
-    let outcomes = Operator::open(deployment.layout().root())?.sync(newcomers).await?;
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    for failure in &failures {
-        eprintln!("not updated: {failure:#}");
-    }
-    println!("In force on {} of {} processes.", outcomes.len() - failures.len(), outcomes.len());
-    if !failures.is_empty() {
-        println!(
-            "Run `keybraid admin --dir {} sync` when the rest are back.",
-            deployment.layout().root().display()
-        );
-    }
-    Ok(failures.is_empty())
 }
 
 fn parse_priority(text: &str) -> Result<Priority> {

@@ -1,0 +1,106 @@
+//! The one way in which an edited directory is saved and sent. Up to the save, a failure changes nothing.
+//! From there on, every step is tried whatever has failed.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use keybraid_cluster::{Begun, Departures, Deployment, Operator, Survey, Unfinished};
+use keybraid_node::config::Edition;
+
+use super::Manner;
+use super::trails::Trails;
+use crate::commands::moves;
+
+/// How things stood before an edit, to tell what it adds.
+pub struct Publication {
+    manner: Manner,
+    /// `None` if every machine is to be sent the change, even a new one.
+    pub machines: Option<BTreeSet<(String, u32)>>,
+    simulators: BTreeSet<PathBuf>,
+    /// An application whose old node has stopped, on the operator's word.
+    pub stopped: Option<String>,
+}
+
+impl Publication {
+    pub fn begin(deployment: &Deployment, manner: Manner) -> Self {
+        let (machines, simulators) = (Some(deployment.machines()), deployment.simulator_folders());
+        Self { manner, machines, simulators, stopped: None }
+    }
+
+    /// Returns whether the change is whole, and in force everywhere. `announce` runs once it is saved.
+    pub async fn publish(
+        &self,
+        deployment: &mut Deployment,
+        survey: &Survey,
+        announce: impl FnOnce(&Deployment) -> Result<()>,
+    ) -> Result<bool> {
+        let Manner { offline, force } = self.manner;
+        let witnesses = deployment.review_witnesses()?;
+        let staged = deployment.stage()?;
+        let departures = match offline {
+            true => Departures::default(),
+            false => Departures::find(deployment, Some(&staged), survey).await?,
+        };
+        let warnings = departures.make_safe(deployment, force).await?;
+        let saved = async {
+            let layout = deployment.layout();
+            let trails = if force { Trails::default() } else { Trails::export(&departures, layout).await? };
+            let has_stopped_any = departures.stop_those_in_place().await?;
+            let saved = deployment.commit(staged);
+            if has_stopped_any { saved.context(Begun) } else { saved }.map(|()| trails)
+        };
+        let trails = match saved.await {
+            Err(cause) if cause.is::<Unfinished>() => return Err(cause),
+            Err(cause) => return Err(departures.call_off(cause).await),
+            Ok(trails) => trails,
+        };
+
+        let mut failures = Vec::new();
+        match trails.keep(deployment.layout(), deployment.edition().map_or(0, Edition::number)) {
+            Ok(kept) => kept.iter().for_each(|path| println!("Audit trail: {}", path.display())),
+            Err(cause) => failures.push(cause),
+        }
+        failures.extend(departures.dismiss().await);
+        failures.extend(announce(deployment).err());
+        witnesses.iter().for_each(|line| println!("{line}"));
+        let newcomers = self.mention_bundles(deployment);
+        let settled = moves::settle(deployment, offline, self.stopped.as_deref()).await;
+        let is_settled = settled.map_err(|cause| failures.push(cause)).unwrap_or(false);
+        let sent = if offline { Ok(true) } else { send(deployment, &newcomers, survey).await };
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
+        Ok(sent.context(Begun)? && is_settled && failures.is_empty() && (force || warnings.is_empty()))
+    }
+
+    /// Returns the names of the machines that are yet to be installed.
+    fn mention_bundles(&self, deployment: &Deployment) -> Vec<String> {
+        let is_new = |machine: &_| self.machines.as_ref().is_some_and(|before| !before.contains(machine));
+        let newcomers =
+            Vec::from_iter(deployment.machines().into_iter().filter(is_new).map(|(name, _)| name));
+        for name in &newcomers {
+            println!("Bundle: {}", deployment.layout().node(name).folder.display());
+        }
+        for folder in deployment.simulator_folders().difference(&self.simulators) {
+            println!("Bundle of a new link simulator: {}", folder.display());
+        }
+        newcomers
+    }
+}
+
+/// Whether every process now agrees with the directory. `newcomers` are not running yet.
+pub async fn send(deployment: &Deployment, newcomers: &[String], survey: &Survey) -> Result<bool> {
+    let outcomes = Operator::open(deployment.layout().root())?.sync(newcomers, survey).await?;
+    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    for failure in &failures {
+        eprintln!("not updated: {failure:#}");
+    }
+    println!("In force on {} of {} processes.", outcomes.len() - failures.len(), outcomes.len());
+    if !failures.is_empty() {
+        println!(
+            "Run `keybraid admin --dir {} sync` when the rest are back.",
+            deployment.layout().root().display()
+        );
+    }
+    Ok(failures.is_empty())
+}

@@ -1,0 +1,44 @@
+//! Keeps the audit trail of a running machine that leaves, when no partner has it.
+
+use std::io::BufWriter;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use keybraid_cluster::{Departures, Layout};
+use tempfile::NamedTempFile;
+
+use crate::commands::audit::write_export;
+
+/// Exports that are on the disk but have no name yet, so that a refusal leaves nothing behind.
+#[derive(Default)]
+pub struct Trails(Vec<(String, NamedTempFile)>);
+
+impl Trails {
+    pub async fn export(departures: &Departures, layout: &Layout) -> Result<Self> {
+        let mut trails = Self::default();
+        for (operator, machine) in departures.with_only_trails() {
+            let (name, file) = (operator.map.machine_name(machine), NamedTempFile::new_in(layout.root())?);
+            let export = async {
+                let mut out = BufWriter::new(file.as_file());
+                write_export(operator, machine, 0, &mut out).await?;
+                anyhow::Ok(out.into_inner().map_err(|full| full.into_error())?.sync_all()?)
+            };
+            export
+                .await
+                .with_context(|| format!("cannot keep the audit trail of {name:?}; --force gives it up"))?;
+            trails.0.push((name, file));
+        }
+        Ok(trails)
+    }
+
+    /// Names each after its machine and the edition that removes it.
+    pub fn keep(self, layout: &Layout, edition: u64) -> Result<Vec<PathBuf>> {
+        let keep = |(name, file): (String, NamedTempFile)| {
+            let path = layout.trail(&name, edition);
+            file.persist(&path)?;
+            std::fs::File::open(layout.root())?.sync_all()?;
+            Ok(path)
+        };
+        self.0.into_iter().map(keep).collect()
+    }
+}

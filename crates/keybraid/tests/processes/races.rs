@@ -1,0 +1,153 @@
+//! `pull` settles a race between two operators without losing a key, lowering an ID or reviving a machine.
+
+use std::path::{Path, PathBuf};
+
+use keybraid_cluster::{Deployment, Operator, pull};
+use keybraid_tls::Identity;
+
+use crate::harness::*;
+
+const NODES: [&str; 5] = ["n0", "n1", "n2", "n3", "n4"];
+
+fn read(path: PathBuf) -> String {
+    std::fs::read_to_string(path).unwrap()
+}
+
+fn home(dir: &Path, name: &str) -> Option<String> {
+    let all = Operator::open(dir).unwrap().applications().unwrap().unwrap();
+    all.into_iter().find(|app| app.name == name).map(|app| app.node)
+}
+
+/// `alice` is at `n0` and `bob` at `n2`. Returns a second copy of the directory too.
+async fn with_two_operators() -> (Fleet, PathBuf) {
+    let chords = "[[link]]\nends = ['n0', 'n2']\nkbps = 80.0\n[[link]]\nends = ['n1', 'n3']\nkbps = 80.0\n";
+    let fleet = Fleet::start(&(ring(5, 80.0) + chords)).await;
+    let copy = fleet.copy();
+    (fleet, copy)
+}
+
+/// The first `count` nodes get the first operator's changes, and the rest the second's.
+async fn split(fleet: &mut Fleet, count: usize, first: &[&str], (copy, second): (&Path, &[&str])) {
+    let (ours, theirs) = NODES.split_at(count);
+    let dir = fleet.dir.clone();
+    for (dir, changes, reached, absent) in [(&*dir, first, ours, theirs), (copy, second, theirs, ours)] {
+        fleet.kill(absent);
+        fleet.revive_and_wait(reached).await;
+        changes.iter().for_each(|change| run_in(dir, &format!("admin {change}")).fails(1, "not updated"));
+    }
+    fleet.revive_and_wait(ours).await;
+}
+
+#[tokio::test]
+async fn a_side_counts_every_node_that_has_one_of_its_editions() {
+    let (mut fleet, copy) = with_two_operators().await;
+    split(&mut fleet, 4, &["drain n1"], (&copy, &["drain n3"])).await;
+    fleet.admin("--offline cap bob 100000").succeeds();
+    fleet.admin("pull").succeeds();
+    assert_eq!(
+        Vec::from_iter(fleet.operator().map.nodes.iter().map(|node| node.drained)),
+        [false, true, false, false, false]
+    );
+}
+
+#[tokio::test]
+async fn a_race_is_not_settled_while_silent_nodes_could_decide_it() {
+    let (mut fleet, copy) = with_two_operators().await;
+    split(&mut fleet, 3, &["drain n1"], (&copy, &["drain n3"])).await;
+    fleet.kill(&["n0", "n1"]);
+    let before = read(fleet.dir.join("edition/edition.json"));
+    fleet.admin("pull").fails(2, "could decide it");
+    assert_eq!(read(fleet.dir.join("edition/edition.json")), before);
+    fleet.admin("pull --force").fails(1, "node \"n0\"");
+    assert!(fleet.operator().map.nodes[3].drained);
+}
+
+#[tokio::test]
+async fn a_lost_move_off_a_retired_node_is_kept_and_nobody_is_revoked() {
+    let (fleet, copy) = with_two_operators().await;
+    let key = client_in(&fleet.dir, "bob").new_key("alice").await.unwrap();
+    for change in ["move alice --node n1", "retire-node n0"] {
+        fleet.admin(&format!("--offline {change}")).succeeds();
+    }
+    run_in(&copy, "admin enrol carol --node n0").succeeds();
+    fleet.admin("pull").fails(1, "\"carol\" is at \"n0\", which is retired");
+    assert_eq!(client_in(&fleet.dir, "alice").collect_key("bob", key.id).await.unwrap(), key);
+
+    fleet.admin("move carol --node n3").succeeds();
+    run_in(&copy, "admin pull").succeeds();
+    client_in(&copy, "carol").new_key("bob").await.unwrap();
+}
+
+#[tokio::test]
+async fn what_the_losing_side_has_issued_keys_under_is_kept() {
+    let (mut fleet, copy) = with_two_operators().await;
+    split(&mut fleet, 2, &["enrol dave --node n1", "move alice --node n1"], (&copy, &["drain n3"])).await;
+    let key = client_in(&fleet.dir, "alice").new_key("dave").await.unwrap();
+
+    assert!(run_in(&copy, "admin pull").stdout.contains("these are kept"));
+    until("the move is finished", async || run_in(&copy, "admin sync").code == Some(0)).await;
+    fleet.admin("pull").succeeds();
+    assert_eq!(home(&fleet.dir, "alice").as_deref(), Some("n1"));
+    assert_eq!(client_in(&fleet.dir, "dave").collect_key("alice", key.id).await.unwrap(), key);
+    assert!(client_in(&fleet.dir, "alice").new_key("dave").await.unwrap().id > key.id);
+}
+
+#[tokio::test]
+async fn a_pull_that_is_cut_short_is_finished_by_the_next_command() {
+    let (mut fleet, copy) = with_two_operators().await;
+    let add = format!("add-node centre --host {}", fleet.new_host());
+    split(&mut fleet, 2, &[&add], (&copy, &["drain n3"])).await;
+    drop(pull(Deployment::open(&fleet.dir).unwrap(), false).await.unwrap());
+    fleet.admin("sync").succeeds();
+    assert!(fleet.operator().map.nodes[NODES.len()].retired);
+}
+
+#[tokio::test]
+async fn a_certificate_from_a_lost_renewal_is_revoked_with_its_machine() {
+    let (mut fleet, copy) = with_two_operators().await;
+    split(&mut fleet, 1, &["renew --node n0"], (&copy, &["drain n3"])).await;
+    let shown = Identity::from_pem(&read(fleet.folder("n0").join("node.pem"))).unwrap();
+    run_in(&copy, "admin pull").succeeds();
+    fleet.kill(&["n0"]);
+    run_in(&copy, "admin replace n0").succeeds();
+    assert!(shown.is_revoked(&Operator::open(&copy).unwrap().map.revoked_certs));
+}
+
+#[tokio::test]
+async fn a_pulled_bundle_has_no_storage_key_but_its_machines_own() {
+    let (mut fleet, copy) = with_two_operators().await;
+    let (add, dir) = (format!("add-node centre --host {}", fleet.new_host()), fleet.dir.clone());
+    fleet.kill(&["n1"]);
+    for (change, machine) in [("replace n1", "n1"), (&*add, "centre")] {
+        fleet.admin(change);
+        fleet.install(&dir, machine);
+        fleet.report(machine).await;
+    }
+    for change in ["pull", "renew"] {
+        run_in(&copy, &format!("admin {change}")).succeeds();
+    }
+    let key = |machine: &str| copy.join("nodes").join(machine).join("storage.key");
+    assert!(!key("n1").exists() && !key("centre").exists());
+    assert_eq!(read(key("n0")), read(fleet.folder("n0").join("storage.key")));
+}
+
+#[tokio::test]
+async fn a_copy_that_cannot_tell_whether_it_is_current_leaves_the_link_simulator_alone() {
+    let (mut fleet, copy) = with_two_operators().await;
+    fleet.admin("add-link n2 n4 --kbps 20").succeeds();
+    let config = fleet.folder(SIMULATOR).join("links.toml");
+    let before = read(config.clone());
+    fleet.kill(&NODES);
+    run_in(&copy, "admin sync").fails(1, "link simulator");
+    assert_eq!(read(config), before);
+    run_in(&copy, "admin export").fails(1, "no node answers");
+}
+
+#[tokio::test]
+async fn a_copy_without_the_link_simulators_key_can_change_the_ca() {
+    let (fleet, copy) = with_two_operators().await;
+    fleet.admin("renew").succeeds();
+    for change in ["pull", "add-ca", "renew", "drop-old-cas --yes"] {
+        run_in(&copy, &format!("admin {change}")).succeeds();
+    }
+}

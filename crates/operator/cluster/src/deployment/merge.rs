@@ -1,0 +1,273 @@
+//! Merges the editions that lost a race into the one that won.
+//!
+//! Their revocations hold. So does whatever keys and IDs have come to depend on: where each application has
+//! lived, which numbers nodes have used, and which machines are in service.
+
+use anyhow::{Context, Result};
+use keybraid_core::{MachineId, NodeId, Side};
+use keybraid_model::normal_name;
+use keybraid_node::config::{Application, MapNode, NetworkMap, NodeSettings, Revocations};
+use serde::{Deserialize, Serialize};
+
+use super::Deployment;
+use super::apply::home_of;
+use super::holder::Holder;
+use super::moves::relocate;
+use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
+use crate::snapshot::Snapshot;
+use crate::{Bundle, files};
+
+/// One side of a race that another has won.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Loser {
+    pub held: Snapshot,
+    /// Some node has had it in force, or may have.
+    pub was_in_force: bool,
+}
+
+impl Deployment {
+    /// Those that a `pull` has left for the next save.
+    pub(crate) fn losers(&self) -> Result<Vec<Loser>> {
+        let path = self.layout.losers();
+        let losers: Vec<Loser> = if path.exists() { files::read_json(&path)? } else { Vec::new() };
+        losers.iter().try_for_each(|Loser { held, .. }| held.inventory.check_covers(&held.map))?;
+        Ok(losers)
+    }
+
+    /// A line for each change that lost a race and holds nonetheless, other than a revocation.
+    pub fn kept_from_race(&self) -> &[String] {
+        &self.unsaved.kept
+    }
+
+    pub(super) fn merge_losers(&mut self) -> Result<()> {
+        let losers = self.losers()?;
+        for Loser { held, was_in_force } in &losers {
+            self.merge_machines(held)?;
+            if *was_in_force {
+                self.give_up_numbers_of(&held.map)?;
+            }
+        }
+        self.merge_revocations()?;
+        losers.iter().try_for_each(|loser| self.merge_applications(loser))
+    }
+
+    /// Revokes all that the editions set aside did, unless their signer is revoked.
+    fn merge_revocations(&mut self) -> Result<()> {
+        let mut all = Revocations::default();
+        self.editions.all().for_each(|edition| all.add(&edition.revocations));
+        let believed = self.editions.aside.iter().filter(|edition| !edition.has_signer_in(&all));
+        for edition in believed.cloned().collect::<Vec<_>>() {
+            let Revocations { certs, nodes, applications } = &edition.revocations;
+            self.map.revoked_certs.extend(certs.iter().cloned());
+            for name in nodes {
+                match self.node_ids.get(name) {
+                    Some(node) => self.take_out_of_service(*node)?,
+                    None => self.list_as_retired(name),
+                }
+            }
+            for (name, &times) in applications {
+                let next = self.applications.len();
+                let place = *self.application_places.entry(name.clone()).or_insert(next);
+                if place == next {
+                    let node = self.name(NodeId(0)).to_owned();
+                    self.applications.push(Application { name: name.clone(), node, ..Default::default() });
+                }
+                let app = &mut self.applications[place];
+                if app.times_revoked() < times {
+                    (app.revoked, app.revoked_before) = (true, times - 1);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A machine that either side has shut out, or that the winner lacks, loses the keys that both gave it.
+    fn merge_machines(&mut self, theirs: &Snapshot) -> Result<()> {
+        let has = |map: &NetworkMap, MachineId { node, side }, name: &str| {
+            map.nodes.get(node.index()).is_some_and(|node: &MapNode| {
+                node.name == name && !node.retired && (side == Side::First || node.standby.is_some())
+            })
+        };
+        let has_shut_out = |map: &NetworkMap, own: &MachineRecord, other: &MachineRecord| {
+            own.replacements > other.replacements && other.keys().any(|key| map.revoked_certs.contains(key))
+        };
+        for machine in theirs.map.machines() {
+            let record = theirs.inventory.machine(machine);
+            let keys = record.keys().cloned().chain(theirs.certificate(machine).map(|own| own.key_id));
+            if !has(&self.map, machine, &theirs.map.nodes[machine.node.index()].name) {
+                self.map.revoked_certs.extend(keys);
+                continue;
+            }
+            let ours = self.inventory.machine(machine);
+            if has_shut_out(&theirs.map, record, ours) {
+                self.take_machine(machine, theirs)?;
+            } else if has_shut_out(&self.map, ours, record) || ours.host != record.host {
+                self.map.revoked_certs.extend(keys);
+            } else {
+                let unknown = Vec::from_iter(keys.filter(|key| !ours.certificates.contains(key)));
+                self.inventory.machine_mut(machine).raced.extend(unknown);
+            }
+        }
+        for standby in self.paired_nodes().into_iter().map(|node| MachineId::first(node).partner()) {
+            let name = self.name(standby.node);
+            let is_dropped = has(&theirs.map, standby.partner(), name) && !has(&theirs.map, standby, name);
+            let record =
+                theirs.inventory.nodes.get(standby.node.index()).and_then(|node| node.standby.as_ref());
+            if is_dropped
+                && record.is_some_and(|it| has_shut_out(&theirs.map, it, self.inventory.machine(standby)))
+            {
+                self.unsaved.kept.push(format!("remove the standby of {name:?}"));
+                self.remove_standby(standby.node)?;
+            }
+        }
+        for (host, keys) in &theirs.inventory.simulator_certificates {
+            match self.inventory.simulator_certificates.get_mut(host) {
+                Some(ours) => {
+                    ours.extend(Vec::from_iter(keys.iter().filter(|key| !ours.contains(key)).cloned()))
+                }
+                None if self.inventory.simulators.contains_key(host) => {}
+                None => self.map.revoked_certs.extend(keys.iter().cloned()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the machine by which the other side replaced ours in its place.
+    fn take_machine(&mut self, machine: MachineId, theirs: &Snapshot) -> Result<()> {
+        self.revoke_machine(&Holder::Node(machine))?;
+        let (record, node) = (theirs.inventory.machine(machine), &theirs.map.nodes[machine.node.index()]);
+        if record.host != self.host(machine) {
+            self.forget_dialling(machine)?;
+            let ports = self.inventory.ports.entry(record.host.clone()).or_default();
+            ports.extend(theirs.inventory.ports.get(&record.host).into_iter().flatten());
+            ports.sort();
+            ports.dedup();
+            let new =
+                NodeSettings::parse(theirs.file(machine, Bundle::config).context("a bundle is missing")?)?;
+            let own = self.machine_settings(machine)?;
+            (own.api_listen, own.peer_listen, own.monitor_listen) =
+                (new.api_listen, new.peer_listen, new.monitor_listen);
+            let (address, url) = self.addresses_mut(machine);
+            *address = node.address_of(machine.side).unwrap_or_default().into();
+            *url = node.url_of(machine.side).unwrap_or_default().into();
+        }
+        *self.inventory.machine_mut(machine) = record.clone();
+        if let Some(cert) = theirs.file(machine, |bundle| bundle.identity().cert) {
+            let (bundle, new) = (self.bundle(machine), theirs.certificate(machine));
+            let identity = bundle.identity();
+            // What this directory holds may be the old machine's.
+            self.unsaved
+                .strays
+                .extend([identity.key, bundle.storage_key()].into_iter().filter(|path| path.exists()));
+            self.unsaved.files.push((identity.cert, cert.clone().into()));
+            self.unsaved.renewed_in_place.extend(new.map(|new| (machine, new)));
+        }
+        self.unsaved.kept.push(format!("replace machine {:?}", self.map.machine_name(machine)));
+        Ok(())
+    }
+
+    fn merge_applications(&mut self, Loser { held, was_in_force }: &Loser) -> Result<()> {
+        let numbers = held.map.ids()?;
+        for mut theirs in held.applications()? {
+            // A node that has given up its number is known by that number.
+            let homes = theirs.moved_from.iter_mut().map(|stay| &mut stay.node).chain([&mut theirs.node]);
+            for home in homes.filter(|_| *was_in_force) {
+                *home = self.name(*numbers.get(home).context("an application is at an unknown node")?).into();
+            }
+            let name = theirs.name.clone();
+            let Some(&place) = self.application_places.get(&name) else {
+                if *was_in_force && !self.lookalike_places.contains_key(&normal_name(&name)) {
+                    self.unsaved.kept.push(format!("enrol application {name:?} at {:?}", theirs.node));
+                    self.application_places.insert(name.clone(), self.applications.len());
+                    self.lookalike_places.insert(normal_name(&name), self.applications.len());
+                    self.applications.push(theirs);
+                }
+                continue;
+            };
+            let ours = &self.applications[place];
+            let merged = merged(ours.clone(), theirs, *was_in_force, |node| self.node_id(node).is_ok());
+            if !merged.revoked && (ours.revoked || ours.node != merged.node) {
+                let (verb, to) = if ours.revoked { ("enrol", "at") } else { ("move", "to") };
+                self.unsaved.kept.push(format!("{verb} application {name:?} {to} {:?}", merged.node));
+                self.set_by_command(home_of(&name), true);
+            }
+            self.applications[place] = merged;
+        }
+        Ok(())
+    }
+
+    /// A node's number is in the ID of every key that it issues. So a number that some nodes have given
+    /// to a node of their own is never used again, even by the node that has it here.
+    fn give_up_numbers_of(&mut self, other: &NetworkMap) -> Result<()> {
+        for (theirs, place) in other.nodes.iter().zip(0..) {
+            match self.map.nodes.get(usize::from(place)) {
+                Some(ours) if ours.name == theirs.name => {}
+                Some(_) => self.take_out_of_service(NodeId(place))?,
+                None => self.list_as_retired(&format!("{} (lost as number {place})", theirs.name)),
+            }
+        }
+        Ok(())
+    }
+
+    fn list_as_retired(&mut self, name: &str) {
+        self.node_ids.insert(name.into(), self.next_node_id());
+        let url = format!("https://{LOCALHOST}");
+        self.map.nodes.push(MapNode { name: name.into(), url, retired: true, ..MapNode::default() });
+        self.inventory.nodes.push(NodeRecord {
+            first: MachineRecord { host: LOCALHOST.into(), ..Default::default() },
+            ..Default::default()
+        });
+    }
+}
+
+/// Every node that has served the application on either side becomes a stay, so that its IDs go on rising
+/// and its keys are found. It ends where the loser put it only if the winner has not moved it, or cannot serve it.
+fn merged(
+    mut ours: Application,
+    theirs: Application,
+    was_in_force: bool,
+    is_in_service: impl Fn(&str) -> bool,
+) -> Application {
+    let homes = |app: &Application| {
+        Vec::from_iter(app.moved_from.iter().map(|stay| stay.node.clone()).chain([app.node.clone()]))
+    };
+    let (our_homes, their_homes) = (homes(&ours), homes(&theirs));
+    let shared = our_homes.iter().zip(&their_homes).take_while(|(a, b)| a == b).count();
+    let is_outdated = theirs.times_revoked() < ours.times_revoked();
+    let is_enrolled_again = was_in_force && ours.revoked && !theirs.revoked && !is_outdated;
+    let follows = was_in_force && shared == our_homes.len() && !is_outdated;
+    let goes = (follows || is_enrolled_again || !is_in_service(&ours.node)) && is_in_service(&theirs.node);
+    let home =
+        if goes && (is_enrolled_again || shared < their_homes.len()) { &theirs.node } else { &ours.node }
+            .clone();
+    if was_in_force {
+        for (node, place) in their_homes.into_iter().zip(0..).skip(shared) {
+            relocate(&mut ours, node);
+            let is_revoked = is_outdated || place > 0 && theirs.moved_from[place - 1].revoked;
+            ours.moved_from
+                .iter_mut()
+                .skip(our_homes.len())
+                .last()
+                .into_iter()
+                .for_each(|it| it.revoked = is_revoked);
+        }
+        // A stay that both sides have, and that ended in the same way, has the ceiling that either found.
+        let same = if follows { theirs.moved_from.len() } else { shared.saturating_sub(1) };
+        for (stay, other) in ours.moved_from.iter_mut().zip(&theirs.moved_from).take(same) {
+            (stay.ceiling, stay.revoked) = (stay.ceiling.max(other.ceiling), stay.revoked || other.revoked);
+        }
+    }
+    let visited = ours.moved_from.len();
+    relocate(&mut ours, home);
+    if visited >= our_homes.len() {
+        ours.moved_from[visited..].iter_mut().for_each(|stay| stay.revoked = is_outdated);
+    }
+    if !is_enrolled_again {
+        return ours;
+    }
+    // Only the stays of the name's new holder are its own.
+    let is_new_holders =
+        |node: &String| theirs.moved_from.iter().any(|stay| stay.node == *node && !stay.revoked);
+    ours.moved_from.iter_mut().for_each(|stay| stay.revoked |= !is_new_holders(&stay.node));
+    Application { node: ours.node, moved_from: ours.moved_from, ..theirs }
+}

@@ -1,0 +1,80 @@
+//! What one edition says of the machines and applications, for an edition other than the directory's own.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use keybraid_core::MachineId;
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
+use keybraid_node::config::{Application, FORMAT, NetworkMap, SharedFile, parse_directory};
+use keybraid_tls::Identity;
+use serde::{Deserialize, Serialize};
+
+use crate::deployment::Records;
+use crate::inventory::Inventory;
+use crate::{Bundle, Layout, Operator, Survey};
+
+pub(crate) type Files = BTreeMap<SharedFile, String>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub map: NetworkMap,
+    pub inventory: Inventory,
+    records: Records,
+    directory: String,
+}
+
+impl Snapshot {
+    pub fn of(files: &Files) -> Result<Self> {
+        let map = NetworkMap::parse(&files[&SharedFile::Map])?;
+        let records: Records = serde_json::from_str(&files[&SharedFile::Records])?;
+        let inventory =
+            records.get(Layout::relative().inventory().as_path()).context("it has no inventory")?;
+        let inventory: Inventory = serde_json::from_str(inventory)?;
+        inventory.check_covers(&map)?;
+        Ok(Self { map, inventory, records, directory: files[&SharedFile::Directory].clone() })
+    }
+
+    pub fn applications(&self) -> Result<Vec<Application>> {
+        parse_directory(&self.directory).map(|line| Ok(line?.1)).collect()
+    }
+
+    /// One file of a machine's bundle.
+    pub fn file(&self, machine: MachineId, path: fn(&Bundle) -> PathBuf) -> Option<&String> {
+        self.records.get(&path(&Layout::relative().node(&self.map.machine_name(machine))))
+    }
+
+    pub fn certificate(&self, machine: MachineId) -> Option<Identity> {
+        Identity::from_pem(self.file(machine, |bundle| bundle.identity().cert)?).ok()
+    }
+}
+
+impl Operator {
+    /// The files of the edition with this ID, from any machine that has it in force.
+    pub(crate) async fn fetch(&self, survey: &Survey, id: &str) -> Result<Files> {
+        let mut failure = anyhow!("no node that answers has it in force");
+        for &machine in
+            survey.holders.get(id).into_iter().flatten().filter(|it| self.machines.contains_key(it))
+        {
+            match self.fetch_from(machine, id).await.with_context(|| self.describe(machine)) {
+                Ok(files) => return Ok(files),
+                Err(cause) => failure = cause,
+            }
+        }
+        Err(failure)
+    }
+
+    /// An ID is a digest of the edition, which has those of the files. So the machine need not be believed.
+    async fn fetch_from(&self, machine: MachineId, id: &str) -> Result<Files> {
+        let mut held: Update = self.call_machine(machine, &Request::get(CONFIGURATION_PATH)).await?.json()?;
+        let edition =
+            held.editions.first().filter(|edition| edition.id() == id).context("it has moved on")?.clone();
+        ensure!(edition.format <= FORMAT, "{edition} needs a later release of Keybraid");
+        let signed = |file: SharedFile| {
+            let text = held.file_mut(file).take().filter(|text| edition.has(file, text));
+            Ok((file, text.with_context(|| format!("it lacks {}", file.name()))?))
+        };
+        SharedFile::ALL.into_iter().map(signed).collect()
+    }
+}
