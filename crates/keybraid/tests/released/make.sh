@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Records what a release leaves on disk, for tests/processes/upgrade.rs. Run it once for each release:
 #
-#   make.sh PATH/TO/RELEASED/keybraid format-3
+#   make.sh PATH/TO/RELEASED/keybraid format-4
 #
 # The keys in the result protect nothing. Its certificates, reserves and trail last for 100 years.
 set -euo pipefail
@@ -13,10 +13,11 @@ trap 'jobs -p | xargs -r kill -9; rm -rf "$scratch"' EXIT
 cd "$scratch"
 
 # The map is signed, so the tests cannot move it. These addresses are unlikely to be in use.
-host=127.0.43.1
+# Give each release its own, so that their tests can run together.
+host=127.0.44.1
 nodes=(west north south east east.standby)
 declare -A pid url=([west]=https://$host:9400 [north]=https://$host:9403 [south]=https://$host:9406
-    [east]=https://$host:9409 [east.standby]=https://127.0.43.2:9400)
+    [east]=https://$host:9409 [east.standby]=https://127.0.44.2:9400)
 admin() { "$keybraid" admin --dir operator "$@"; }
 start() {
     "$keybraid" node --config "machines/$1/node.toml" "${@:2}" 2>>log &
@@ -49,7 +50,7 @@ rekey() {
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 36600 -subj /CN=fixture \
     -addext keyUsage=critical,keyCertSign,cRLSign -keyout ca.key -out ca.pem
 # Slow links keep the reserves, and so the archive, small.
-sed -E 's/kbps = [0-9.]+/kbps = 2.0/; s/\["bob"\]/&, standby = true, standby_host = "127.0.43.2"/' \
+sed -E 's/kbps = [0-9.]+/kbps = 2.0/; s/\["bob"\]/&, standby = true, standby_host = "127.0.44.2"/' \
     "$here/../../../../examples/small.toml" >network.toml
 "$keybraid" bundle network.toml --dir operator --hosts $host --base-port 9400 \
     --ca-cert ca.pem --ca-key ca.key --days 36500
@@ -70,6 +71,10 @@ admin enrol mallory --node east
 mkdir revoked
 cp operator/apps/mallory.* revoked
 admin revoke mallory
+admin enrol frank --node east
+cp operator/apps/frank.* revoked
+admin revoke frank
+admin enrol frank --node east
 cp operator/apps/bob.* revoked
 admin renew --app bob
 admin revoke-cert revoked/bob.pem
@@ -84,6 +89,9 @@ sleep 35
     issue alice west bob 'number=2&size=512' -H 'Idempotency-Key: waiting'
     issue alice west carol number=1
     issue dave east alice number=2
+    issue alice west frank number=2 -H 'Idempotency-Key: enrolled-again'
+    issue frank east alice number=2
+    issue frank east bob 'number=1&size=2048'
 } >waiting.jsonl
 # A stock gets a reserve only after steady demand, on links that have key to spare.
 until status west | jq -e 'any(.stocks[]; .reserve_bytes > 0)' >/dev/null; do rekey && sleep 0.7; done
