@@ -48,7 +48,6 @@ fn offer(block: BlockId, device_key: u128) -> Message {
         hidden_digest: [0; _],
         has_secret: false,
         device: 0,
-        store_bytes: 0,
     }))
 }
 

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keybraid_core::{Input, NodeId, Secret};
-use keybraid_device::{Device, DeviceLimits, Feed};
+use keybraid_core::Secret;
+use keybraid_device::{Device, DeviceLimits, DeviceName};
 use keybraid_etsi::{Endpoint, Request};
 use keybraid_links::record::{self, Event};
 use keybraid_links::{Config, Control, LinkConfig, Simulator};
@@ -62,8 +62,9 @@ impl Lab {
     }
 
     fn ends(&self, a: &str, b: &str) -> [Device; 2] {
-        [(a, b), (b, a)]
-            .map(|(own, peer)| Device::new(self.endpoint(Role::Node, own), peer, 0, DeviceLimits::default()))
+        [(a, b), (b, a)].map(|(own, peer)| {
+            Device::new(self.endpoint(Role::Node, own), peer, DeviceName::default(), DeviceLimits::default())
+        })
     }
 }
 
@@ -159,7 +160,7 @@ async fn tampering_shows_at_the_ends_and_passes() {
     let alarm_becomes = async |leader: &mut Device, wanted| {
         eventually(async || {
             leader.draw(u32::MAX).await;
-            (leader.state().eavesdropping == wanted).then_some(())
+            (leader.state(1).eavesdropping == wanted).then_some(())
         })
         .await
     };
@@ -171,20 +172,16 @@ async fn tampering_shows_at_the_ends_and_passes() {
 }
 
 #[tokio::test]
-async fn an_awkward_devices_tiny_store_is_drained_between_draws() {
+async fn an_awkward_devices_tiny_store_yields_more_than_it_holds_if_it_is_drawn_as_often_as_it_asks() {
     let lab = Lab::start(40.0, Config { awkward: true, ..Config::default() });
-    let [leader, mut follower] = lab.ends("a", "b");
-    let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
-    let mut feed = Feed::new(NodeId(1), move |input| answer.send(input).unwrap());
-    feed.insert(leader, 5000);
-
-    let keys = eventually(async || {
-        sleep(Duration::from_secs(1)).await;
-        feed.draw(1 << 20);
-        let Some(Input::Drawn { keys, .. }) = answers.recv().await else { panic!("a draw is answered") };
-        (keys.len() > 120).then_some(keys)
-    });
-    let keys = keys.await;
+    let [mut leader, mut follower] = lab.ends("a", "b");
+    let mut keys = Vec::new();
+    while keys.len() <= 120 {
+        keys.extend(leader.draw(1 << 20).await);
+        let every = leader.state(5000).draw_every.expect("its store is small");
+        assert!(every <= 200_000);
+        sleep(Duration::from_micros(every)).await;
+    }
     let fetched = follower.fetch(&keys.iter().map(|key| key.id.clone()).collect::<Vec<_>>()).await.unwrap();
     assert!(fetched.expose().chunks(32).eq(keys.iter().map(|key| key.bytes.expose())));
 }

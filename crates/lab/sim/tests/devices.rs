@@ -1,8 +1,12 @@
 //! Devices that repeat key, are slow or yield nothing, in virtual time.
 
+#[path = "devices/habits.rs"]
+mod habits;
 #[allow(dead_code, reason = "the other scripts use the rest")]
 #[path = "scripted/net.rs"]
 mod net;
+#[path = "devices/replaced.rs"]
+mod replaced;
 
 use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
 use keybraid_model::{DeviceSizes, Link, Network, Node, Scenario};

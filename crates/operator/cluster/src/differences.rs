@@ -51,8 +51,11 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
     let retired = old_links.keys().filter(|link| !new_links.contains_key(*link));
     found.extend(retired.map(|link| Difference::removal(format!("retire {link}"))));
     for (subject, link) in &new_links {
+        if old_links.get(subject).is_some_and(|was| was.generation != link.generation) {
+            found.push(Difference::removal(format!("replace the devices of {subject}, and erase their key")));
+        }
         found.extend(match old_links.get(subject) {
-            Some(was) => of_members(subject, &MapLink { ends: link.ends.clone(), ..(*was).clone() }, link),
+            Some(was) => of_members(subject, &MapLink { kbps: was.kbps, ..(*link).clone() }, link),
             None => Some(Difference::new(format!("add {subject} at {} kbit/s", link.kbps))),
         });
     }

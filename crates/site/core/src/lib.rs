@@ -56,6 +56,7 @@ mod channel;
 mod decay;
 mod encoding;
 mod env;
+mod generations;
 #[cfg(test)]
 mod golden;
 mod ids;

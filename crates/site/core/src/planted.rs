@@ -23,6 +23,8 @@ pub enum Bug {
     MoveOnAtOnce,
     /// Remember only a few of the device keys in each block.
     ForgetDeviceKeys,
+    /// Go on using key that came from a device that has left its link.
+    KeepOldDevicesKey,
     /// Reply without the standby's confirmation.
     ReplyUnconfirmed,
     /// Count a commit as durable before the standby has it.

@@ -224,7 +224,6 @@ pub struct Offer {
     pub has_secret: bool,
     /// The number of the device that the keys came from.
     pub device: u8,
-    pub store_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

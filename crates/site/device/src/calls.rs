@@ -48,10 +48,10 @@ impl Calls {
         self.post = Post::Doubted(0);
     }
 
-    /// The inner error is a device that answers, but has no usable status.
-    pub async fn status(&mut self) -> Result<Result<Status, ClientError>, ClientError> {
+    pub async fn status(&mut self) -> Result<Status, ClientError> {
         let reply = self.send(&Request::status(&self.peer)).await?;
-        Ok(served(&reply).and_then(|()| reply.json()))
+        served(&reply)?;
+        reply.json()
     }
 
     pub async fn enc_keys(&mut self, count: u32, key_bytes: u32) -> Result<Vec<DeviceKey>, ClientError> {

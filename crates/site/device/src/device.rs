@@ -1,7 +1,8 @@
-//! Draws and fetches key at one device. A refused batch is halved until one key is refused, and
-//! that means "no key now".
+//! Draws and fetches key at one device. A batch that is refused or comes back empty is halved until one key is,
+//! and that means "no key now".
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -24,37 +25,54 @@ const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Dura
 const STATUS_AGE_FLOWING: Duration = Duration::from_secs(5);
 const STATUS_AGE_DRY: Duration = Duration::from_millis(500);
 const STATUS_AGE_FETCHING: Duration = Duration::from_secs(60);
+/// While a store has a backlog, only its count shows whether the device still makes key.
+const STATUS_AGE_BACKLOG: Duration = Duration::from_secs(1);
+/// A store that lasts longer than this needs no more draws than the link does.
+const ROOMY_STORE: Duration = Duration::from_secs(10);
+/// The limits on how often a small store is emptied. One of unknown size gets the first.
+const DRAIN_PERIODS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(20));
 /// Refusals are normal between bursts. They are logged once they have lasted this long.
 const QUIET_REFUSALS: Duration = Duration::from_secs(15);
 const LOG_INTERVAL: Duration = Duration::from_secs(30);
 
+/// What tells a device from others. The members are as in [`DeviceState`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeviceName {
+    pub number: u8,
+    pub generation: u32,
+    pub series: u64,
+}
+
 pub struct Device {
     calls: Calls,
-    number: u8,
+    name: DeviceName,
     limits: DeviceLimits,
     profile: Option<(Profile, Instant)>,
     last_key: Instant,
     /// After the last draw.
     has_more: bool,
+    /// What its status counted before the last draw.
+    last_count: Option<u64>,
     /// By what failed.
     last_complaints: HashMap<&'static str, Instant>,
 }
 
 impl Device {
-    /// `number` tells it from the link's other devices.
-    pub fn new(endpoint: Endpoint, peer_sae_id: &str, number: u8, limits: DeviceLimits) -> Self {
+    pub fn new(endpoint: Endpoint, peer_sae_id: &str, name: DeviceName, limits: DeviceLimits) -> Self {
         Self {
             calls: Calls::new(endpoint, peer_sae_id),
-            number,
+            name,
             limits,
             profile: None,
             last_key: Instant::now(),
             has_more: false,
+            last_count: None,
             last_complaints: HashMap::new(),
         }
     }
 
-    /// Takes what the device has, up to `max_bytes` or one key. Failures are logged.
+    /// Takes what the device has, up to `max_bytes` or one key. For 0 bytes it only reads the status.
+    /// Failures are logged.
     pub async fn draw(&mut self, max_bytes: u32) -> Vec<DeviceKey> {
         let mut keys = Vec::new();
         self.has_more = false;
@@ -79,19 +97,23 @@ impl Device {
         Some(bytes)
     }
 
-    /// As of its last status.
-    pub fn state(&self) -> DeviceState {
-        let profile = self.known_profile();
+    /// As of its last status and draw, on a link whose nominal rate is `bytes_per_s`.
+    pub fn state(&self, bytes_per_s: u64) -> DeviceState {
+        let (DeviceName { number, generation, series }, profile) = (self.name, self.known_profile());
+        let drain_period = profile.and_then(|profile| drain_period(profile.store_bytes, bytes_per_s));
         DeviceState {
-            number: self.number,
+            number,
+            generation,
+            series,
             store_bytes: profile.map_or(0, |profile| profile.largest_claim_bytes),
+            stored_bytes: profile.and_then(|profile| profile.stored_bytes),
+            draw_every: drain_period.map(|period| period.as_micros() as u64),
             eavesdropping: profile.is_some_and(|profile| profile.eavesdropping),
             has_more: self.has_more,
-            ..DeviceState::default()
         }
     }
 
-    pub(crate) fn known_profile(&self) -> Option<Profile> {
+    fn known_profile(&self) -> Option<Profile> {
         self.profile.map(|(profile, _)| profile)
     }
 
@@ -100,8 +122,12 @@ impl Device {
     }
 
     async fn draw_into(&mut self, keys: &mut Vec<DeviceKey>, max_bytes: u64) -> Result<(), ClientError> {
+        if max_bytes == 0 {
+            return self.profile(STATUS_AGE_DRY).await.map(drop);
+        }
         let max_age = match self.known_profile() {
             Some(known) if known.eavesdropping => STATUS_AGE_DRY,
+            Some(known) if known.serves_partial && known.stored_bytes > Some(0) => STATUS_AGE_BACKLOG,
             Some(known) if known.serves_partial || known.stored_bytes.is_none() => STATUS_AGE_FLOWING,
             _ => Duration::ZERO,
         };
@@ -109,7 +135,7 @@ impl Device {
         let outcome = if profile.serves_partial {
             let (count, key_bytes) = profile.batch(max_bytes, profile.max_keys);
             let served = self.calls.enc_up_to(count, key_bytes).await;
-            served.and_then(|batch| take(batch, count, 1..=key_bytes, keys)).map(drop)
+            served.and_then(|batch| self.take(batch, count, 1..=key_bytes, keys)).map(drop)
         } else {
             self.draw_in_batches(profile, keys, max_bytes).await
         };
@@ -125,32 +151,44 @@ impl Device {
         keys: &mut Vec<DeviceKey>,
         max_bytes: u64,
     ) -> Result<(), ClientError> {
-        // An empty or full store is not taken at its word: some devices never count, and some stop
-        // counting at their batch limit.
-        let credible = profile.stored_bytes.filter(|stored| (1..profile.store_bytes).contains(stored));
-        let mut wanted = credible.unwrap_or(max_bytes).min(max_bytes);
+        // No count is taken at its word: some devices never count, and some stop at a number of their own.
+        // So a count that is the same as last time is read again, once that much has been drawn.
+        let (mut wanted, mut counted) = (max_bytes, profile.counted_bytes());
+        let is_stuck = std::mem::replace(&mut self.last_count, counted) == counted;
         let mut batch_bytes = profile.stored_bytes.unwrap_or(wanted);
         let started = Instant::now();
         // The bytes of the last refused batch that smaller ones have not yet made up.
         let mut refused = None;
         loop {
             let max_keys = self.calls.at_most(profile.max_keys);
-            let (count, key_bytes) = profile.batch(batch_bytes.min(wanted), max_keys);
+            let (count, key_bytes) =
+                profile.batch(batch_bytes.min(wanted).min(counted.unwrap_or(wanted)), max_keys);
             let asked = u64::from(count) * u64::from(key_bytes);
             let served = self.calls.enc_keys(count, key_bytes).await;
-            match served.and_then(|batch| take(batch, count, key_bytes..=key_bytes, keys)) {
-                Ok(got) if got < count => return Ok(()),
-                Ok(_) => {
-                    wanted = wanted.saturating_sub(asked);
-                    refused = refused.map(|bytes: u64| bytes.saturating_sub(asked));
+            match served.and_then(|batch| self.take(batch, count, key_bytes..=key_bytes, keys)) {
+                Ok(0) | Err(ClientError::Api(_)) if asked > profile.unit_bytes.into() => {
+                    (batch_bytes, refused) = (asked / 2, Some(asked));
+                }
+                Ok(0) => return Ok(()),
+                Err(cause) => return Err(cause),
+                // A short reply may be all that one holds, so it does not show that the store is empty.
+                Ok(got) => {
+                    let got_bytes = u64::from(got) * u64::from(key_bytes);
+                    wanted = wanted.saturating_sub(got_bytes);
+                    counted = counted.map(|bytes| bytes.saturating_sub(got_bytes));
+                    refused = refused.map(|bytes: u64| bytes.saturating_sub(got_bytes));
                     if refused == Some(0) {
                         self.learn_batch_limit(count);
                     }
                 }
-                Err(ClientError::Api(_)) if asked > profile.unit_bytes.into() => {
-                    (batch_bytes, refused) = (asked / 2, Some(asked));
+            }
+            if counted.is_some_and(|left| left < profile.unit_bytes.into())
+                && wanted >= profile.unit_bytes.into()
+            {
+                if !is_stuck || self.profile(Duration::ZERO).await?.stored_bytes < profile.stored_bytes {
+                    return Ok(());
                 }
-                Err(cause) => return Err(cause),
+                counted = None;
             }
             let out_of_time = started.elapsed() > if keys.is_empty() { DRY_DRAW_TIME } else { DRAW_TIME };
             let is_done = wanted < profile.unit_bytes.into();
@@ -212,12 +250,19 @@ impl Device {
         if let Some((profile, _)) = self.profile.filter(|(_, read_at)| read_at.elapsed() < max_age) {
             return Ok(profile);
         }
-        // A device with no usable status may still serve keys.
-        let status = self.calls.status().await?.unwrap_or_else(|cause| {
-            self.complain("status", &cause);
-            Status::default()
-        });
-        Ok(self.profile.insert((Profile::new(&status, self.limits), Instant::now())).0)
+        let profile = match self.calls.status().await {
+            Ok(status) => Profile::new(&status, self.limits),
+            Err(ClientError::Io(silence)) if silence.kind() == ErrorKind::TimedOut => {
+                return Err(silence.into());
+            }
+            // A device with no usable status may still serve keys. That withdraws no alarm.
+            Err(cause) => {
+                self.complain("status", &cause);
+                let eavesdropping = self.known_profile().is_some_and(|known| known.eavesdropping);
+                Profile { eavesdropping, ..Profile::new(&Status::default(), self.limits) }
+            }
+        };
+        Ok(self.profile.insert((profile, Instant::now())).0)
     }
 
     fn give_up(&mut self, action: &'static str, cause: &ClientError) {
@@ -236,23 +281,37 @@ impl Device {
         }
         is_due
     }
+
+    /// Checks a reply against its request, adds its keys, and returns how many came.
+    fn take(
+        &mut self,
+        batch: Vec<DeviceKey>,
+        count: u32,
+        sizes: RangeInclusive<u32>,
+        keys: &mut Vec<DeviceKey>,
+    ) -> Result<u32, ClientError> {
+        if let Some(odd) = batch.iter().find(|key| !sizes.contains(&(key.bytes.len() as u32))) {
+            let (got, asked) = (odd.bytes.len() * 8, sizes.end() * 8);
+            return Err(ClientError::Malformed(format!("a key has {got} bits, not {asked}; set key_bits")));
+        }
+        if let Some((Profile { stored_bytes: Some(stored), .. }, _)) = &mut self.profile {
+            *stored = stored.saturating_sub(batch.iter().map(|key| key.bytes.len() as u64).sum());
+        }
+        if batch.len() > count as usize {
+            return Err(ClientError::Malformed("it has more keys than were asked for".into()));
+        }
+        let got = batch.len() as u32;
+        keys.extend(batch);
+        Ok(got)
+    }
 }
 
-/// Checks a reply against its request, adds its keys, and returns how many came.
-fn take(
-    batch: Vec<DeviceKey>,
-    count: u32,
-    sizes: RangeInclusive<u32>,
-    keys: &mut Vec<DeviceKey>,
-) -> Result<u32, ClientError> {
-    if let Some(odd) = batch.iter().find(|key| !sizes.contains(&(key.bytes.len() as u32))) {
-        let (got, asked) = (odd.bytes.len() * 8, sizes.end() * 8);
-        return Err(ClientError::Malformed(format!("a key has {got} bits, not {asked}; set key_bits")));
+/// A third of the time in which a store fills, if that is short.
+fn drain_period(store_bytes: u64, bytes_per_s: u64) -> Option<Duration> {
+    let (unknown, shortest) = DRAIN_PERIODS;
+    let fills_in = Duration::from_millis(store_bytes.saturating_mul(1000) / bytes_per_s.max(1));
+    match store_bytes {
+        0 => Some(unknown),
+        _ => (fills_in < ROOMY_STORE).then(|| (fills_in / 3).max(shortest)),
     }
-    if batch.len() > count as usize {
-        return Err(ClientError::Malformed("it has more keys than were asked for".into()));
-    }
-    let got = batch.len() as u32;
-    keys.extend(batch);
-    Ok(got)
 }

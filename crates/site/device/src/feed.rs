@@ -1,62 +1,70 @@
 //! The devices that feed one link: [`Output::Draw`] and [`Output::Fetch`] in, their answers out.
 //!
-//! Every device is asked at once, and each answer serves one draw. So a slow or dead device holds up
-//! no other, and each block comes from one device.
+//! Each device has a task of its own, so a slow or dead one holds up no other. None acts without an order.
 //!
 //! [`Output::Draw`]: keybraid_core::Output::Draw
 //! [`Output::Fetch`]: keybraid_core::Output::Fetch
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, Input, NodeId};
+use keybraid_core::wire::BlockId;
+use keybraid_core::{DeviceKeyId, Input, NodeId};
 use keybraid_etsi::Endpoint;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use crate::Device;
-use crate::task::{Answer, Order};
 
-/// A link has one block under way at a time. So while it has other devices, one that has failed a
-/// fetch is passed over for this many times as long as that took.
-const REST: u32 = 4;
-
-/// A device that is replaced, removed or dropped still answers the order that it has.
+/// A device that is replaced, removed or dropped still answers the orders that it has.
 pub struct Feed {
-    devices: BTreeMap<u8, mpsc::UnboundedSender<Order>>,
-    desk: Arc<Mutex<Desk>>,
+    peer: NodeId,
+    tasks: BTreeMap<u8, Task>,
+    give: Arc<dyn Fn(Input) + Send + Sync>,
 }
 
-/// Where the devices' answers meet the core's orders.
-struct Desk {
-    peer: NodeId,
-    give: Box<dyn Fn(Input) + Send>,
-    is_draw_open: bool,
-    /// Devices whose answer to a draw the core has not yet had.
-    asked: BTreeSet<u8>,
-    drawn: VecDeque<(DeviceState, Vec<DeviceKey>)>,
-    resting_until: BTreeMap<u8, Instant>,
+struct Task {
+    orders: mpsc::UnboundedSender<Order>,
+    is_drawing: Arc<AtomicBool>,
+}
+
+enum Order {
+    Draw(u32),
+    Fetch(BlockId, Vec<DeviceKeyId>),
+    Redirect(Endpoint),
 }
 
 impl Feed {
-    /// Each order gets exactly one answer, through `give`.
-    pub fn new(peer: NodeId, give: impl Fn(Input) + Send + 'static) -> Self {
-        let (asked, drawn, resting_until) = Default::default();
-        let desk = Desk { peer, give: Box::new(give), is_draw_open: false, asked, drawn, resting_until };
-        Self { devices: BTreeMap::new(), desk: Arc::new(Mutex::new(desk)) }
+    /// The answers go to `give`.
+    pub fn new(peer: NodeId, give: impl Fn(Input) + Send + Sync + 'static) -> Self {
+        Self { peer, tasks: BTreeMap::new(), give: Arc::new(give) }
     }
 
     /// Starts a task for the device, which replaces any with its number. `bytes_per_s` is the link's
     /// nominal rate.
-    pub fn insert(&mut self, device: Device, bytes_per_s: u64) {
-        let ((sender, orders), desk) = (mpsc::unbounded_channel(), self.desk.clone());
-        let number = device.state().number;
-        self.devices.insert(number, sender);
-        tokio::spawn(device.run(bytes_per_s, orders, move |answer| lock(&desk).take(number, answer)));
+    pub fn insert(&mut self, mut device: Device, bytes_per_s: u64) {
+        let (peer, give, number) = (self.peer, self.give.clone(), device.state(bytes_per_s).number);
+        let ((sender, mut orders), is_drawing) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
+        self.tasks.insert(number, Task { orders: sender, is_drawing: is_drawing.clone() });
+        tokio::spawn(async move {
+            while let Some(order) = orders.recv().await {
+                match order {
+                    Order::Draw(max_bytes) => {
+                        let keys = device.draw(max_bytes).await;
+                        is_drawing.store(false, Ordering::SeqCst);
+                        give(Input::Drawn { peer, device: device.state(bytes_per_s), keys });
+                    }
+                    Order::Fetch(block, ids) => {
+                        give(Input::Fetched { peer, device: number, block, bytes: device.fetch(&ids).await })
+                    }
+                    Order::Redirect(endpoint) => device.redirect(endpoint),
+                }
+            }
+        });
     }
 
     pub fn remove(&mut self, number: u8) {
-        self.devices.remove(&number);
+        self.tasks.remove(&number);
     }
 
     /// Uses a new address or certificate from the next request on.
@@ -64,59 +72,22 @@ impl Feed {
         self.order(number, Order::Redirect(endpoint));
     }
 
-    pub fn draw(&self, max_bytes: u32) {
-        let mut desk = lock(&self.desk);
-        for &number in self.devices.keys() {
-            if desk.asked.insert(number) {
-                self.order(number, Order::Draw(max_bytes));
+    pub fn draw(&self, max_bytes: u32, skip: &[u8]) {
+        for (number, task) in &self.tasks {
+            if !skip.contains(number) && !task.is_drawing.swap(true, Ordering::SeqCst) {
+                self.order(*number, Order::Draw(max_bytes));
             }
         }
-        if desk.asked.is_empty() {
-            desk.drawn.push_back(Default::default());
-        }
-        desk.is_draw_open = true;
-        desk.close_draw();
     }
 
-    pub fn fetch(&self, number: u8, ids: Vec<DeviceKeyId>) {
-        let desk = lock(&self.desk);
-        let rests = |until: &Instant| self.devices.len() > 1 && Instant::now() < *until;
-        if desk.resting_until.get(&number).is_some_and(rests) || !self.order(number, Order::Fetch(ids)) {
-            (desk.give)(Input::Fetched { peer: desk.peer, device: number, block: 0, bytes: None });
+    pub fn fetch(&self, device: u8, block: BlockId, ids: Vec<DeviceKeyId>) {
+        if !self.order(device, Order::Fetch(block, ids)) {
+            (self.give)(Input::Fetched { peer: self.peer, device, block, bytes: None });
         }
     }
 
     /// Returns whether there is such a device.
     fn order(&self, number: u8, order: Order) -> bool {
-        self.devices.get(&number).is_some_and(|device| device.send(order).is_ok())
+        self.tasks.get(&number).is_some_and(|task| task.orders.send(order).is_ok())
     }
-}
-
-impl Desk {
-    fn take(&mut self, number: u8, answer: Answer) {
-        match answer {
-            Answer::Drawn(device, keys) => {
-                self.drawn.push_back((device, keys));
-                self.close_draw();
-            }
-            Answer::Fetched(bytes, took) => {
-                if bytes.is_none() {
-                    self.resting_until.insert(number, Instant::now() + REST * took);
-                }
-                (self.give)(Input::Fetched { peer: self.peer, device: number, block: 0, bytes });
-            }
-        }
-    }
-
-    fn close_draw(&mut self) {
-        if let Some((device, keys)) = self.drawn.pop_front_if(|_| self.is_draw_open) {
-            self.is_draw_open = false;
-            self.asked.remove(&device.number);
-            (self.give)(Input::Drawn { peer: self.peer, device, keys });
-        }
-    }
-}
-
-fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {
-    desk.lock().expect("never poisoned")
 }

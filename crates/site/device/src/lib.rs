@@ -8,8 +8,7 @@ mod calls;
 mod device;
 mod feed;
 mod limits;
-mod task;
 
-pub use device::Device;
+pub use device::{Device, DeviceName};
 pub use feed::Feed;
 pub use limits::DeviceLimits;

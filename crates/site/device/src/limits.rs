@@ -30,7 +30,7 @@ pub(crate) struct Profile {
     pub max_keys: u32,
     /// What it can hold, or 0 if its status cannot be believed.
     pub store_bytes: u64,
-    /// The most that it could hold by any reading of its status.
+    /// The most that it could hold by any reading of its status, or 0 if that cannot be believed.
     pub largest_claim_bytes: u64,
     /// What it holds now, if its status can be believed.
     pub stored_bytes: Option<u64>,
@@ -61,15 +61,19 @@ impl Profile {
             },
             largest_claim_bytes: match limits.store_keys {
                 Some(keys) => u64::from(keys) * u64::from(unit_bytes),
-                None => {
-                    let keys = status.max_key_count.max(status.stored_key_count);
-                    bytes_of(keys).max(u64::from(keys) * u64::from(unit_bytes))
-                }
+                None if consistent => bytes_of(status.max_key_count)
+                    .max(u64::from(status.max_key_count) * u64::from(unit_bytes)),
+                None => 0,
             },
             stored_bytes: consistent.then(|| bytes_of(status.stored_key_count)),
             serves_partial: any_size && status.flag(extension::PARTIAL),
             eavesdropping: status.flag(extension::EAVESDROPPING),
         }
+    }
+
+    /// What it holds now, unless it says that it is empty or full.
+    pub fn counted_bytes(&self) -> Option<u64> {
+        self.stored_bytes.filter(|stored| (1..self.store_bytes).contains(stored))
     }
 
     /// The count and size of the fewest keys that come close to `bytes`, and at least one key.

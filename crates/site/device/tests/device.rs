@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use common::Site;
 use keybraid_core::{Input, NodeId, Secret};
-use keybraid_device::{Device, DeviceLimits, Feed};
+use keybraid_device::{Device, DeviceLimits, DeviceName, Feed};
 use keybraid_etsi::*;
 use keybraid_https::{HttpRequest, Response, ServeLimits};
 use uuid::Uuid;
@@ -21,6 +21,10 @@ struct Script {
     /// Serve keys of this size, whatever is asked.
     only_key_bytes: Option<u32>,
     gives_fewer_when_short: bool,
+    /// A reply holds no more than this, whatever is asked.
+    most_per_reply: Option<u32>,
+    /// A batch that it cannot fill gets no keys, and no error.
+    never_refuses: bool,
     only_get: bool,
     /// The far end refuses this many requests before it has the keys.
     late_by_requests: u32,
@@ -56,9 +60,13 @@ impl Script {
             Action::EncKeys(asked) => {
                 let len = self.only_key_bytes.unwrap_or(asked.key_bytes);
                 let count = asked.count.min(self.stored_bytes / len);
+                if count < asked.count && self.never_refuses {
+                    return Ok(response::keys(std::iter::empty().map(key), ContainerExtension::default()));
+                }
                 if count == 0 || (count < asked.count && !self.gives_fewer_when_short) {
                     return Err(ApiError::new(StatusCode::NOT_FOUND, "none"));
                 }
+                let count = count.min(self.most_per_reply.unwrap_or(count));
                 self.stored_bytes -= count * len;
                 let first = self.served;
                 self.served += count;
@@ -84,7 +92,11 @@ impl Bench {
             std::future::ready(shared.lock().unwrap().answer(&request).unwrap_or_else(response::error))
         };
         let site = Site::start(ServeLimits::default(), answer).await;
-        Self { script, ends: ["a", "b"].map(|name| Device::new(site.endpoint(name), "other", 0, limits)) }
+        Self {
+            script,
+            ends: ["a", "b"]
+                .map(|name| Device::new(site.endpoint(name), "other", DeviceName::default(), limits)),
+        }
     }
 
     /// Draws at one end, checks that the other gets the same, and returns the bytes and the requests drawing took.
@@ -96,6 +108,15 @@ impl Bench {
         let drawn = Secret::concat(&keys.iter().map(|key| key.bytes.expose()).collect::<Vec<_>>());
         assert_eq!(self.ends[1].fetch(&ids).await.as_ref(), Some(&drawn));
         (drawn.len(), requests)
+    }
+
+    /// One draw, unless a slow machine cuts it short.
+    async fn draw_while_it_has_more(&mut self) -> usize {
+        let mut total = self.draw(1 << 20).await.0;
+        while self.ends[0].state(1).has_more {
+            total += self.draw(1 << 20).await.0;
+        }
+        total
     }
 
     /// Draws until the device is empty. A draw may stop early on a slow machine.
@@ -155,6 +176,53 @@ async fn devices_whose_status_is_wrong_are_emptied_all_the_same() {
 }
 
 #[tokio::test]
+async fn a_short_reply_an_empty_one_or_a_stuck_count_does_not_end_a_draw() {
+    let truthful = status(256, [256, 256], 30, 1000, 100);
+    let usual = Script { status: truthful, stored_bytes: 30 * 32, max_per_request: 100, ..Script::default() };
+    for script in [
+        Script { most_per_reply: Some(10), ..usual.clone() },
+        Script { most_per_reply: Some(1), ..usual.clone() },
+        Script { status: status(256, [256, 256], 96_000, 100, 100), never_refuses: true, ..usual.clone() },
+    ] {
+        let mut bench = Bench::new(script, DeviceLimits::default()).await;
+        assert_eq!(bench.draw_while_it_has_more().await, 30 * 32);
+    }
+    let script = Script { status: status(256, [256, 256], 10, 1000, 100), stored_bytes: 3200, ..usual };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    assert_eq!([bench.draw_while_it_has_more().await, bench.draw_while_it_has_more().await], [320, 2880]);
+}
+
+#[tokio::test]
+async fn only_a_status_that_can_be_believed_gives_the_size_of_the_store() {
+    for (status, store_bytes, is_hurried) in [
+        (status(256, [256, 256], 5, 100_000, 10), 3_200_000, false),
+        (status(256, [256, 256], 5, 100, 10), 3200, true),
+        (status(256, [256, 256], 96_000, 10, 10), 0, true),
+        (status(256, [256, 256], 0, 0, 10), 0, true),
+    ] {
+        let mut bench = Bench::new(Script { status, ..Script::default() }, DeviceLimits::default()).await;
+        assert_eq!(bench.draw(0).await, (0, 1), "a draw of nothing reads only the status");
+        let state = bench.ends[0].state(5000);
+        assert_eq!((state.store_bytes, state.draw_every.is_some()), (store_bytes, is_hurried));
+    }
+}
+
+#[tokio::test]
+async fn a_small_store_is_drawn_from_only_on_an_order() {
+    let status = status(256, [256, 256], 50, 100, 10);
+    let script = Script { status, stored_bytes: 1 << 20, max_per_request: 10, ..Script::default() };
+    let Bench { script, ends: [device, _] } = Bench::new(script, DeviceLimits::default()).await;
+    let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    let mut feed = Feed::new(NodeId(1), move |input| answer.send(input).unwrap());
+    feed.insert(device, 100_000);
+    feed.draw(3200, &[]);
+    let Some(Input::Drawn { keys, .. }) = answers.recv().await else { panic!("no answer") };
+    feed.draw(3200, &[0]);
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    assert_eq!(script.lock().unwrap().served as usize, keys.len());
+}
+
+#[tokio::test]
 async fn keys_of_the_wrong_size_are_dropped_until_the_operator_says_which_size() {
     let status = status(256, [256, 256], 8, 100, 10);
     let script = Script {
@@ -179,7 +247,7 @@ async fn a_count_that_stops_at_the_batch_limit_does_not_end_a_draw() {
 #[tokio::test]
 async fn a_device_that_never_answers_yields_nothing_rather_than_hanging() {
     let site = Site::start(ServeLimits::default(), |_, _| std::future::pending()).await;
-    let mut device = Device::new(site.endpoint("a"), "b", 0, DeviceLimits::default());
+    let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
     tokio::time::pause();
     let started = tokio::time::Instant::now();
     assert!(device.draw(1000).await.is_empty());
@@ -220,7 +288,8 @@ async fn an_id_of_any_form_goes_back_exactly_as_it_came() {
         let status = if is_known { StatusCode::OK } else { StatusCode::NOT_FOUND };
         std::future::ready(keybraid_https::response::json(status, &keys))
     });
-    let mut device = Device::new(site.await.endpoint("a"), "b", 0, DeviceLimits::default());
+    let mut device =
+        Device::new(site.await.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
     let key = device.draw(32).await.remove(0);
     assert_eq!(&*key.id, id);
     assert_eq!(device.fetch(&[key.id]).await, Some(key.bytes));
@@ -235,13 +304,21 @@ async fn a_device_that_hangs_does_not_hold_up_another_on_its_link() {
     let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
     let mut feed = Feed::new(NodeId(1), move |input| answer.send(input).unwrap());
     feed.insert(working, 1000);
-    feed.insert(Device::new(hung.endpoint("a"), "b", 1, DeviceLimits::default()), 1000);
+    feed.insert(
+        Device::new(
+            hung.endpoint("a"),
+            "b",
+            DeviceName { number: 1, ..DeviceName::default() },
+            DeviceLimits::default(),
+        ),
+        1000,
+    );
     for _ in 0..5 {
-        feed.draw(64);
+        feed.draw(64, &[]);
         let Some(Input::Drawn { device, keys, .. }) = answers.recv().await else { panic!("no answer") };
         assert_eq!((device.number, keys.len()), (0, 2));
     }
-    feed.fetch(2, vec!["id".into()]);
+    feed.fetch(2, 1, vec!["id".into()]);
     assert!(matches!(answers.recv().await, Some(Input::Fetched { bytes: None, .. })), "there is no device 2");
     assert!(answers.is_empty());
 }

@@ -26,6 +26,9 @@ const SMALL_KEY_BYTES: u64 = 16;
 const MAX_SMALL_KEYS: usize = 100;
 const REPEATED_KEYS: usize = 8;
 const REPEATS_FROM_LAST: usize = 4096;
+const SMALL_STORE_PERIOD: Micros = 200 * MILLISECOND;
+/// The number of a link's second device.
+const TWIN: u8 = u8::MAX;
 
 /// How a link's devices differ from ideal ones.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,14 +39,27 @@ pub struct DeviceHabits {
     pub far_end_refuses: bool,
     /// The link has a second device, which never has key.
     pub has_dry_twin: bool,
+    /// The link has a second device, whose far end takes 10 s to fail.
+    pub has_hung_twin: bool,
+    /// Each end holds only this much. The far one drops the oldest.
+    pub small_store_bytes: Option<u64>,
+    /// Its IDs count from 1.
+    pub counts_ids: bool,
+    /// Only the follower's end reports an eavesdropper.
+    pub only_far_end_alarms: bool,
+    /// As the nodes' settings give them.
+    pub number: u8,
+    pub series: u64,
 }
 
 pub(super) struct Device {
     habits: DeviceHabits,
     sizes: Option<DeviceSizes>,
-    /// What it may serve again, with the far end's copies.
-    served: VecDeque<(DeviceKey, Secret)>,
-    is_twins_turn: bool,
+    /// What it may serve again.
+    served: VecDeque<Served>,
+    keys_served: u128,
+    /// Those of `unfetched`, oldest first, while the store is small.
+    unfetched_ids: VecDeque<DeviceKeyId>,
     link: LinkEnds,
     source: LinkYield,
     capacity: u64,
@@ -62,6 +78,13 @@ pub struct LinkKey {
     pub bytes: Secret,
 }
 
+struct Served {
+    key: DeviceKey,
+    far_copy: Secret,
+    /// By the leader, and by the follower.
+    is_remembered: [bool; 2],
+}
+
 struct Stored {
     bytes: u64,
     diverged: bool,
@@ -75,7 +98,8 @@ impl Device {
             habits: DeviceHabits::default(),
             sizes: scenario.devices,
             served: VecDeque::new(),
-            is_twins_turn: false,
+            keys_served: 0,
+            unfetched_ids: VecDeque::new(),
             link: link.link_ends(),
             source: scenario.link_yield(index),
             capacity: store_bytes.ceil() as u64,
@@ -89,7 +113,7 @@ impl Device {
 
     fn generate(&mut self, now: Micros, notices: &mut VecDeque<Notice>) {
         let made = self.source.release(seconds(now));
-        let kept = made.min(self.capacity - self.stored_bytes());
+        let kept = made.min(self.capacity().saturating_sub(self.stored_bytes()));
         if made > 0 && !self.diverging {
             notices.push_back(Notice::Generated { link: self.link, bytes: made });
             notices.extend((kept < made).then_some(Notice::Dropped { link: self.link, bytes: made - kept }));
@@ -98,6 +122,22 @@ impl Device {
             Some(last) if last.diverged == self.diverging => last.bytes += kept,
             _ if kept > 0 => self.store.push_back(Stored { bytes: kept, diverged: self.diverging }),
             _ => {}
+        }
+    }
+
+    fn capacity(&self) -> u64 {
+        self.habits.small_store_bytes.unwrap_or(self.capacity)
+    }
+
+    fn keep_for_far_end(&mut self, id: DeviceKeyId, copy: Secret) {
+        self.unfetched.insert(id.clone(), copy);
+        if let Some(most) = self.habits.small_store_bytes {
+            self.unfetched_ids.push_back(id);
+            while self.unfetched.values().map(|key| key.len() as u64).sum::<u64>() > most
+                && let Some(oldest) = self.unfetched_ids.pop_front()
+            {
+                self.unfetched.remove(&oldest);
+            }
         }
     }
 
@@ -139,7 +179,7 @@ impl Device {
         let older = (!self.served.is_empty()).then(|| &self.served[rng.random_range(0..self.served.len())]);
         let again = self.served.iter().rev().take(REPEATED_KEYS).chain(older);
         again
-            .map(|(key, far_copy)| {
+            .map(|Served { key, far_copy, .. }| {
                 self.unfetched.insert(key.id.clone(), far_copy.clone());
                 key.clone()
             })
@@ -159,12 +199,28 @@ impl World {
         &mut self.devices[link].habits
     }
 
-    /// Keeps to the stated limit: a node cannot know a key that it took on a disk that it has lost.
+    /// Moves the devices of one link to another, with the keys that they may serve again.
+    pub fn move_devices(&mut self, from: usize, to: usize) {
+        self.devices[to].served = std::mem::take(&mut self.devices[from].served);
+        self.devices[to].habits = std::mem::take(&mut self.devices[from].habits);
+    }
+
+    /// This node may have lost its record of the keys that it has taken. Devices go on repeating each one until both
+    /// ends of their link have, when nothing could know it again.
     pub(super) fn excuse_repeats(&mut self, node: NodeId) {
-        self.devices
-            .iter_mut()
-            .filter(|device| device.link.leader == node)
-            .for_each(|device| device.served.clear());
+        for Device { link, served, unfetched, .. } in &mut self.devices {
+            let Some(end) = [link.leader, link.follower].iter().position(|end| *end == node) else {
+                continue;
+            };
+            served.retain_mut(|served| {
+                served.is_remembered[end] = false;
+                let is_known = served.is_remembered.contains(&true);
+                if !is_known {
+                    unfetched.remove(&served.key.id);
+                }
+                is_known
+            });
+        }
     }
 
     /// Gives notice of the key that devices have made since they were last asked.
@@ -192,29 +248,51 @@ impl World {
         }
     }
 
-    pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32, _skip: &[u8]) {
+    pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32, skip: &[u8]) {
         // Neither copy of a node knows what the other has taken.
-        if self.second_copy(process.node).is_some() {
-            self.excuse_repeats(process.node);
+        for end in [process.node, peer] {
+            if self.second_copy(end).is_some() {
+                self.excuse_repeats(end);
+            }
         }
-        let Some(index) = self.topology.link_index(process.node, peer).filter(|_| process.node < peer) else {
+        let leads = process.node < peer;
+        let Some(index) = self.topology.link_index(process.node, peer).filter(|_| leads || max_bytes == 0)
+        else {
             return self
                 .misbehaved(process.node, format!("it drew from a link to {peer:?} that it does not lead"));
         };
+        let generation = self.hosts[process.host].config.topology.generation(process.node, peer).unwrap_or(0);
         let device = &mut self.devices[index];
         device.generate(self.now, &mut self.notices);
-        device.is_twins_turn = device.habits.has_dry_twin && !device.is_twins_turn;
-        if device.is_twins_turn {
-            let device = DeviceState { number: 1, ..DeviceState::default() };
-            return self.give(2 * LOCAL_DELAY, process, Input::Drawn { peer, device, keys: Vec::new() });
+        let DeviceHabits { number, series, has_dry_twin, has_hung_twin, .. } = device.habits;
+        let alarmed = device.eavesdropped_since.is_some_and(|since| self.now >= since + ALARM_DELAY);
+        let eavesdropping = alarmed && !device.down && !(leads && device.habits.only_far_end_alarms);
+        let state = DeviceState { number, generation, series, eavesdropping, ..DeviceState::default() };
+        if !leads {
+            return self.give(
+                2 * LOCAL_DELAY,
+                process,
+                Input::Drawn { peer, device: state, keys: Vec::new() },
+            );
         }
+        if (has_dry_twin || has_hung_twin) && !skip.contains(&TWIN) {
+            let key = || DeviceKey { id: format!("twin {}", self.now).into(), bytes: Secret::zeroed(256) };
+            let (device, keys) =
+                (DeviceState { number: TWIN, ..state }, Vec::from_iter(has_hung_twin.then(key)));
+            self.give(LOCAL_DELAY, process, Input::Drawn { peer, device, keys });
+        }
+        if skip.contains(&number) {
+            return;
+        }
+        let device = &mut self.devices[index];
         let (mut keys, mut wanted) = (device.repeat(&mut self.rng), u64::from(max_bytes));
         while keys.len() < MAX_KEYS_PER_DRAW
             && let Some((taken, diverged)) = device.take_key(keys.len(), wanted)
         {
             wanted = wanted.saturating_sub(taken);
-            let mut key =
-                LinkKey { id: Uuid::from_u128(self.rng.random()), bytes: Secret::zeroed(taken as usize) };
+            device.keys_served += 1;
+            let id = if device.habits.counts_ids { device.keys_served } else { self.rng.random() };
+            let mut key = LinkKey { id: Uuid::from_u128(id), bytes: Secret::zeroed(taken as usize) };
             self.rng.fill_bytes(key.bytes.expose_mut());
             let mut far_copy = key.bytes.clone();
             if diverged {
@@ -222,22 +300,22 @@ impl World {
             }
             let id = DeviceKeyId::from(key.id.to_string());
             let served = DeviceKey { id: id.clone(), bytes: key.bytes.clone() };
-            device.served.extend(device.habits.repeats_keys.then(|| (served.clone(), far_copy.clone())));
-            device.unfetched.insert(id, far_copy);
+            let again =
+                || Served { key: served.clone(), far_copy: far_copy.clone(), is_remembered: [true; 2] };
+            device.served.extend(device.habits.repeats_keys.then(again));
+            device.keep_for_far_end(id, far_copy);
             keys.push(served);
             self.notices.push_back(Notice::Drawn { link: device.link, key, diverged });
         }
-        let alarmed = device.eavesdropped_since.is_some_and(|since| self.now >= since + ALARM_DELAY);
-        let has_more = keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 && !device.store.is_empty();
-        let (delay, eavesdropping) = (device.time_for(keys.len()), alarmed && !device.down);
-        let device = DeviceState {
-            number: 0,
-            store_bytes: device.capacity,
-            eavesdropping,
-            has_more,
-            ..Default::default()
+        let state = DeviceState {
+            store_bytes: device.capacity(),
+            stored_bytes: Some(device.stored_bytes()),
+            draw_every: device.habits.small_store_bytes.map(|_| SMALL_STORE_PERIOD),
+            has_more: keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 && !device.store.is_empty(),
+            ..state
         };
-        self.give(delay, process, Input::Drawn { peer, device, keys });
+        let delay = device.time_for(keys.len());
+        self.give(delay, process, Input::Drawn { peer, device: state, keys });
     }
 
     pub(super) fn fetch(
@@ -254,6 +332,9 @@ impl World {
                 format!("it fetched from a link to {peer:?} that it does not follow"),
             );
         };
+        if device == TWIN {
+            return self.give(10 * SECOND, process, Input::Fetched { peer, device, block, bytes: None });
+        }
         let keys: Option<Vec<_>> = ids.iter().map(|id| self.devices[index].unfetched.remove(id)).collect();
         let bytes = keys.map(|keys| Secret::concat(&keys.iter().map(Secret::expose).collect::<Vec<_>>()));
         let DeviceHabits { far_delay, far_end_refuses, .. } = self.devices[index].habits;

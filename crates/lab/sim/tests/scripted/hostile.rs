@@ -181,11 +181,20 @@ fn a_block_of_pad_cannot_be_passed_off_as_a_seed() {
             _ => None,
         })
     };
-    // The next offer is due 2 s after this one, and only the attacker will see it.
-    overhear(&mut net, offer_in);
-    net.wait(1900 * MILLISECOND);
-    net.begin(Fault::Partition(Partition::of(vec![R1])));
+    let naming = overhear(&mut net, |sent| {
+        sent.packet.messages().iter().find_map(|message| match message {
+            Message::Link(LinkMessage::Name(naming)) if is_to_r1(sent) => Some(naming.clone()),
+            _ => None,
+        })
+    });
+    // The follower gets ready for the digest, and only the attacker will see that.
+    overhear(&mut net, |sent| {
+        let is_it = |message: &Message| matches!(message, Message::Link(LinkMessage::Recorded(it)) if it.block == naming.block);
+        sent.packet.messages().iter().any(is_it).then_some(())
+    });
+    net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![A]) }));
     let offer = overhear(&mut net, offer_in);
+    net.world().inject(A, R1, Packet::SeedNamed(naming).encode());
     net.world().inject(A, R1, Packet::Seed(offer.clone()).encode());
     let refused = overhear(&mut net, |sent| match &sent.packet {
         Packet::SeedRefused { block, .. } => Some(*block == offer.block),

@@ -141,9 +141,16 @@ impl Deployment {
                 None if self.leaves(self.retirement_of(a, b), false, "add-link", unseen) => {}
                 None => self.add_link(&link)?,
                 Some(old) if devices_of(&old)? != devices_of(&link)? => {
+                    let all_stay = identities_of(&link)?.starts_with(&identities_of(&old)?);
+                    let kept = self.generation(&link).filter(|_| all_stay);
                     self.retire_link(a, b)?;
-                    self.add_link(&link)?;
-                    unseen.push(Difference::removal(format!("replace the devices of {subject}")));
+                    match kept {
+                        Some(generation) => {
+                            self.add_link_in(&link, generation)?;
+                            unseen.push(Difference::new(format!("change the devices of {subject}")));
+                        }
+                        None => self.add_link(&link)?,
+                    }
                 }
                 Some(old) => {
                     let rates =
@@ -223,4 +230,13 @@ fn devices_of(link: &Link) -> Result<Vec<Option<Device>>> {
         Ok(Some(device))
     };
     link.parts().iter().map(comparable).collect()
+}
+
+/// The same, less what can change while a device stays the one that it was: its limits, and how nodes log in to it.
+fn identities_of(link: &Link) -> Result<Vec<Option<Device>>> {
+    let identity = |Device { ca, mut ends, .. }| {
+        ends.iter_mut().for_each(|end| end.cert.clear());
+        Device { ca, ends, key_bits: None, max_keys_per_request: None, store_keys: None, id_series: None }
+    };
+    Ok(devices_of(link)?.into_iter().map(|device| device.map(identity)).collect())
 }

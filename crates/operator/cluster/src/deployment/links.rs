@@ -1,5 +1,6 @@
 //! Adding and retiring links, with their devices or their place in a link simulator.
 
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Error, Result, ensure};
@@ -15,10 +16,26 @@ use crate::layout::{CA, stem};
 impl Deployment {
     /// If the nodes have a link already, the new devices feed that one, and its rate grows.
     pub fn add_link(&mut self, link: &Link) -> Result<()> {
-        link.parts().iter().try_for_each(|part| self.add_devices(part))
+        // Nodes may still hold key from an earlier link between the two. A number that is drawn needs no record of
+        // that link, and differs between two operators' copies.
+        let is_new_network = !self.layout.map().exists();
+        let fresh = if is_new_network { 0 } else { rand::random::<NonZeroU32>().get() };
+        self.add_link_in(link, self.generation(link).unwrap_or(fresh))
     }
 
-    fn add_devices(&mut self, link: &Link) -> Result<()> {
+    pub(super) fn add_link_in(&mut self, link: &Link, generation: u32) -> Result<()> {
+        link.parts().iter().try_for_each(|part| self.add_devices(part, generation))
+    }
+
+    /// `None` if its ends have no link yet.
+    pub(super) fn generation(&self, link: &Link) -> Option<u32> {
+        let is_it = |known: &&MapLink| {
+            link.ends.iter().all(|end| known.ends.iter().any(|name| name == self.name(*end)))
+        };
+        self.map.links.iter().find(is_it).map(|known| known.generation)
+    }
+
+    fn add_devices(&mut self, link: &Link, generation: u32) -> Result<()> {
         link.check().map_err(Error::msg)?;
         let ends = link.ends.map(|end| self.name(end).to_owned());
         let mut number = 0;
@@ -47,11 +64,11 @@ impl Deployment {
             }
         };
         for (node, device) in link.ends.into_iter().zip(devices) {
-            self.settings(node)?.devices.push(device);
+            self.settings(node)?.devices.push(DeviceSettings { generation, ..device });
         }
         match self.map.links.get_mut(place) {
             Some(known) => known.kbps += link.kbps,
-            None => self.map.links.push(MapLink { ends, kbps: link.kbps, generation: 0 }),
+            None => self.map.links.push(MapLink { ends, kbps: link.kbps, generation }),
         }
         Ok(())
     }

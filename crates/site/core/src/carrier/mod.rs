@@ -4,14 +4,18 @@
 //! nothing of what the bytes are for.
 
 mod link;
+mod spent;
 
 use std::collections::BTreeMap;
 
-use link::{Encrypted, Incoming, Link, SpentKeys};
+use link::{Encrypted, Incoming, Link};
+use spent::SpentKeys;
 
 use crate::env::Env;
 use crate::levels::{FarNews, Levels, News};
-use crate::wire::{Booking, Envelope, Frame, LinkReport, Manifest, Packet, RelayMessage, Ticket};
+use crate::wire::{
+    Booking, Envelope, Frame, LinkReport, Manifest, Packet, PathGenerations, RelayMessage, Ticket,
+};
 use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
 /// What the carrier has for this node's own stocks.
@@ -24,8 +28,7 @@ pub(crate) enum CarrierEvent {
 
 pub(crate) struct Carrier {
     links: BTreeMap<NodeId, Link>,
-    /// A retired link may come back with the same devices, so what was taken from them is kept.
-    spent_on_retired: BTreeMap<NodeId, SpentKeys>,
+    pub spent: SpentKeys,
     levels: Levels,
     far_news: FarNews,
     events: Vec<CarrierEvent>,
@@ -34,8 +37,8 @@ pub(crate) struct Carrier {
 impl Carrier {
     pub fn new(env: &mut Env) -> Self {
         let levels = Levels::new(env.config.topology.clone());
-        let (links, spent_on_retired, far_news, events) = Default::default();
-        let mut carrier = Self { links, spent_on_retired, levels, far_news, events };
+        let (links, spent, far_news, events) = Default::default();
+        let mut carrier = Self { links, spent, levels, far_news, events };
         carrier.reconfigure(env);
         carrier
     }
@@ -45,14 +48,11 @@ impl Carrier {
         let mut retired = std::mem::take(&mut self.links);
         for &(peer, index) in topology.neighbours(env.me()) {
             let spec = topology.links()[index];
-            let mut link = retired.remove(&peer).unwrap_or_else(|| {
-                let spent = self.spent_on_retired.remove(&peer).unwrap_or_else(|| SpentKeys::new(peer));
-                Link::new(env, spec, spent)
-            });
-            link.spec = spec;
+            let mut link = retired.remove(&peer).unwrap_or_else(|| Link::new(env, spec));
+            link.respecify(spec);
             self.links.insert(peer, link);
         }
-        self.spent_on_retired.extend(retired.into_iter().map(|(peer, link)| (peer, link.retire(env))));
+        retired.into_values().for_each(|link| link.retire(env));
         self.levels.reconfigure(topology);
         // Reports about a new link may have come before this node knew of it.
         self.links.values_mut().for_each(Link::ask_for_gossip);
@@ -65,11 +65,11 @@ impl Carrier {
         Some(link)
     }
 
-    pub fn spent_keys(&mut self, peer: NodeId) -> &mut SpentKeys {
-        match self.links.get_mut(&peer) {
-            Some(link) => link.spent_keys(),
-            None => self.spent_on_retired.entry(peer).or_insert_with(|| SpentKeys::new(peer)),
-        }
+    /// Erases all the key of each link that `has_changed` devices, and starts that link afresh.
+    pub fn renew(&mut self, env: &mut Env, has_changed: impl Fn(&[NodeId]) -> bool) {
+        let me = env.me();
+        self.links.extract_if(.., |peer, _| has_changed(&[me, *peer])).for_each(|(_, link)| link.retire(env));
+        self.reconfigure(env);
     }
 
     pub fn levels(&self) -> &Levels {
@@ -156,7 +156,7 @@ impl Carrier {
                 if let Some(plain) = plain
                     && before(env.me(), &frame.path) == Some(from)
                 {
-                    self.forward(env, frame.ticket, frame.path, frame.manifest, plain);
+                    self.forward(env, frame.ticket, (frame.path, frame.generations), frame.manifest, plain);
                 }
             }
         }
@@ -168,7 +168,8 @@ impl Carrier {
             let Booking { ticket, levels, path, .. } = booking;
             return env.send(path[0], &Packet::Booked { ticket, levels });
         };
-        let link = self.links.get_mut(&next).filter(|link| link.is_usable(env.now));
+        let is_agreed = is_next_link_agreed(env, &booking.path, &booking.generations);
+        let link = self.links.get_mut(&next).filter(|link| is_agreed && link.is_usable(env.now));
         let level = link.as_ref().map_or(0, |link| link.level(env));
         let admits = |left: &u32| {
             self.levels
@@ -215,23 +216,30 @@ impl Carrier {
         }
     }
 
+    /// Sends a lane of this node's own.
+    pub fn launch(&mut self, env: &Env, ticket: Ticket, path: Path, manifest: Manifest, plain: Secret) {
+        let generations = env.config.topology.generations_along(&path);
+        self.forward(env, ticket, (path, generations), manifest, plain);
+    }
+
     /// Sends a lane's bytes over the next hop, or hands them over if this is the last node.
-    pub fn forward(&mut self, env: &Env, ticket: Ticket, path: Path, manifest: Manifest, plain: Secret) {
+    fn forward(
+        &mut self,
+        env: &Env,
+        ticket: Ticket,
+        (path, generations): (Path, PathGenerations),
+        manifest: Manifest,
+        plain: Secret,
+    ) {
         let Some(next) = after(env.me(), &path) else {
             return self.events.push(CarrierEvent::Landed(ticket, manifest, plain));
         };
-        if let Some(link) = self.link(next)
+        if is_next_link_agreed(env, &path, &generations)
+            && let Some(link) = self.link(next)
             && let Some(Encrypted { pad, ciphertext }) = link.encrypt(env.now, ticket, &plain)
         {
             link.strain.on_carried(env.now, manifest.stock.grade.priority, ciphertext.len());
-            link.send(RelayMessage::Frame(Frame {
-                ticket,
-                path,
-                manifest,
-                pad,
-                ciphertext,
-                generations: Vec::new(),
-            }));
+            link.send(RelayMessage::Frame(Frame { ticket, path, manifest, pad, ciphertext, generations }));
         }
     }
 
@@ -256,7 +264,7 @@ impl Carrier {
             link.is_active = false;
             let lapsed = link.settle_bookings(env);
             let unanswered = link.chase_bookings(env);
-            link.advance(env);
+            link.advance(env, &mut self.spent);
             let reading = link.reading(env, &self.levels);
             let news = reading.and_then(|reading| self.levels.observe_own(env, peer, reading));
             has_briefed |= link.brief(env.now, &self.levels);
@@ -278,6 +286,13 @@ impl Carrier {
             .for_each(|(news, except)| self.spread(news, except));
         std::mem::take(&mut self.events)
     }
+}
+
+/// Whether this node and the path's first mean the same devices by the link onward from here.
+fn is_next_link_agreed(env: &Env, path: &[NodeId], generations: &[u32]) -> bool {
+    path.windows(2).enumerate().find(|(_, hop)| hop[0] == env.me()).is_some_and(|(place, hop)| {
+        env.config.topology.generation(hop[0], hop[1]) == Some(generations.get(place).copied().unwrap_or(0))
+    })
 }
 
 fn before(node: NodeId, path: &[NodeId]) -> Option<NodeId> {

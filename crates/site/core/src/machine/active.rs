@@ -288,7 +288,6 @@ impl Active {
             }
             follower.flush(&mut parts.port, None);
         }
-        parts.devices.on_node_stopped();
         parts.directory.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
     }
 
@@ -420,9 +419,6 @@ impl Active {
             Output::Reply(id, reply) => {
                 self.follower.iter_mut().for_each(|follower| follower.needed_at = Some(parts.port.time()));
                 self.fence.hold_reply(self.follower.as_mut(), id, reply)
-            }
-            Output::Draw { peer, .. } | Output::Fetch { peer, .. } => {
-                parts.devices.give(&mut parts.port, peer, output)
             }
             other => parts.port.out.push(Action::Node(other)),
         }

@@ -16,7 +16,7 @@ impl Machine {
     }
 
     pub(super) fn on_input(&mut self, input: Input) {
-        let Parts { port, disk, directory, canvass, calls, devices, .. } = &mut self.parts;
+        let Parts { port, disk, directory, canvass, calls, .. } = &mut self.parts;
         match Call::of(input) {
             Ok(call) => {
                 calls.note(port.time(), &call);
@@ -27,11 +27,6 @@ impl Machine {
                 }
             }
             Err(Input::Synced) => disk.on_synced(),
-            Err(input @ (Input::Drawn { peer, .. } | Input::Fetched { peer, .. })) => {
-                if devices.on_answer(port, peer) {
-                    self.give(input);
-                }
-            }
             Err(Input::Reconfigure(config)) => {
                 if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
                     canvass.on_new_witnesses(port, directory, disk.is_shared(port));

@@ -10,7 +10,6 @@ mod api;
 mod calls;
 mod canvass;
 mod changeover;
-mod devices;
 mod directory;
 mod disk;
 mod fence;
@@ -74,7 +73,7 @@ impl Machine {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, reach, votes, calls, devices, replaced, latest) = Default::default();
+        let (directory, reach, votes, calls, replaced, latest) = Default::default();
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
         let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses));
         let (life, entropy) = (port.random(), Box::new(entropy));
@@ -87,7 +86,6 @@ impl Machine {
             reach,
             votes,
             calls,
-            devices,
             replaced,
             entropy,
             life,

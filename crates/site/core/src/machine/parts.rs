@@ -4,7 +4,6 @@ use rand::CryptoRng;
 
 use super::calls::Calls;
 use super::canvass::Canvass;
-use super::devices::DeviceOrders;
 use super::directory::Directory;
 use super::disk::Disk;
 use super::port::Port;
@@ -26,7 +25,6 @@ pub(super) struct Parts {
     /// This process's own votes for other nodes. `None` while it may be a second copy, which would vote twice.
     pub votes: Option<Votes>,
     pub calls: Calls,
-    pub devices: DeviceOrders,
     pub replaced: Replaced,
     pub entropy: Entropy,
     /// See [`Candidate::life`](super::messages::Candidate::life).

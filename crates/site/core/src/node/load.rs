@@ -14,9 +14,8 @@ impl Node {
         match record {
             Record::OwnNote => self.witnesses.load(&mut self.stocks.common.serials, journal::decode(value)?),
             Record::WitnessNote(node) => self.notes_for_others.load(node, journal::decode(value)?),
-            Record::Intake { peer, .. } | Record::Taken { peer, .. } => {
-                self.carrier.spent_keys(peer).load(record, value)?
-            }
+            Record::Intake { .. } | Record::Taken { .. } => self.carrier.spent.load(record, value)?,
+            Record::Generations => self.generations = journal::decode(value)?,
             Record::Secrets(ChannelId::Link(ends))
             | Record::Reserve(ChannelId::Link(ends), _)
             | Record::Frozen(ChannelId::Link(ends)) => {
@@ -30,11 +29,7 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::Generations
-            | Record::Position
-            | Record::Terms(_)
-            | Record::Debts
-            | Record::BlindSlaves => {}
+            Record::Position | Record::Terms(_) | Record::Debts | Record::BlindSlaves => {}
         }
         Some(())
     }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use crate::carrier::Carrier;
 use crate::env::Env;
-use crate::journal;
+use crate::generations::Generations;
+use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::service::{Masters, Slaves};
 use crate::stock::{Stocks, Unissued};
@@ -33,6 +34,9 @@ pub struct Node {
     slaves: Slaves,
     witnesses: Witnesses,
     notes_for_others: NotesForOthers,
+    /// As they are stored, and as they were on the disk that this run started from.
+    generations: Generations,
+    first_generations: Generations,
     next_tick: Micros,
     next_expiry: Micros,
     /// A sync has finished or a witness has spoken, so whatever waits for those should look again.
@@ -55,6 +59,8 @@ impl Node {
             slaves: Slaves::default(),
             witnesses: Witnesses::new(&mut env),
             notes_for_others: NotesForOthers::new(env.random()),
+            generations: Generations::default(),
+            first_generations: Generations::default(),
             env,
             next_tick: now.micros,
             next_expiry: now.micros,
@@ -66,6 +72,7 @@ impl Node {
                 .ok_or(DamagedRecord(key))?;
         }
         node.stocks.on_loaded(&node.env);
+        node.first_generations = node.follow_links();
         Ok(node)
     }
 
@@ -86,9 +93,9 @@ impl Node {
                     link.on_drawn(env, device, keys);
                 }
             }
-            Input::Fetched { peer, bytes, .. } => {
+            Input::Fetched { peer, device, block, bytes } => {
                 if let Some(link) = carrier.link(peer) {
-                    link.on_fetched(env, bytes);
+                    link.on_fetched(env, device, block, bytes);
                 }
             }
             Input::Issue(id, request) => self.masters.submit(env.now, id, request),
@@ -109,6 +116,7 @@ impl Node {
                 stocks.follow_moves(env, &before.moves);
                 self.progress = true;
                 carrier.reconfigure(env);
+                self.follow_links();
             }
         }
     }
@@ -143,6 +151,25 @@ impl Node {
     pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {
         self.witnesses.is_heir = is_heir;
         self.stocks.inherit(&mut self.env, unissued);
+        if self.first_generations != self.generations {
+            let (first, topology) = (&self.first_generations, self.env.config.topology.clone());
+            self.stocks
+                .discard_by_path(&mut self.env, &mut self.carrier, |path| first.has_changed(&topology, path));
+        }
+    }
+
+    /// Erases the unissued key that came from, or crossed, a link whose devices have changed since the generations
+    /// were stored. Returns those generations.
+    fn follow_links(&mut self) -> Generations {
+        let (env, topology) = (&mut self.env, self.carrier.levels().topology.clone());
+        let before = std::mem::replace(&mut self.generations, Generations::of(&topology));
+        if before != self.generations {
+            let has_changed = |path: &[NodeId]| before.has_changed(&topology, path);
+            self.carrier.renew(env, has_changed);
+            self.stocks.discard_by_path(env, &mut self.carrier, has_changed);
+            env.journal.put(Record::Generations, &self.generations);
+        }
+        before
     }
 
     /// When to call [`poll`](Self::poll) again if no input comes first.

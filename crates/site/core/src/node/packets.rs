@@ -30,11 +30,9 @@ impl Node {
             packet => {
                 let Some(link) = carrier.link(from) else { return };
                 match packet {
-                    Ok(Packet::Hello(hello)) if is_link(hello.channel) => link.on_hello(env, &hello),
-                    Ok(Packet::Seed(offer)) => link.on_seed(offer),
-                    Ok(Packet::SeedRefused { diverged, .. }) => link.on_seed_refused(env, diverged),
+                    Ok(packet) => link.on_unsealed(env, packet),
                     // No node sends this, so it was altered on the way.
-                    _ => link.quarantine(env),
+                    Err(_) => link.quarantine(env),
                 }
             }
         }

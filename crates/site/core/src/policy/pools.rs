@@ -19,6 +19,7 @@ const WORTHWHILE_DRAW: u32 = 1024;
 const REFILL: u64 = 20;
 
 /// How much the leader should draw, and how long after the last draw.
+#[derive(Clone, Copy)]
 pub(crate) struct Appetite {
     pub max_bytes: u32,
     pub pause: Micros,

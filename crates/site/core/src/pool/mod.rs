@@ -177,6 +177,17 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
         self.discard(env, channel, over.flat_map(|shelf| shelf.oldest(shelf.bytes - bytes)).collect());
     }
 
+    /// Leader only: discards the pieces of the reserve whose label `is_doomed`, and every grant under way.
+    pub fn discard_where(
+        &mut self,
+        env: &mut Env,
+        channel: &mut Channel,
+        is_doomed: impl Fn(&Label) -> bool,
+    ) {
+        let doomed = self.reserve.pieces().filter(|(_, piece)| piece.has_label(&is_doomed));
+        self.discard(env, channel, doomed.map(|(span, _)| span).chain(&self.grants.spans).copied().collect());
+    }
+
     /// Discards key past the age limit. A follower does so only while it has no session, since the
     /// leader will.
     pub fn expire(&mut self, env: &mut Env, channel: &mut Channel) {
@@ -237,7 +248,9 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     }
 
     fn store(&mut self, env: &mut Env, span: Span, label: Option<Label>) {
-        if let Some(bytes) = self.working.take(&[span]) {
+        if Reserve::<Label>::can_hold(span)
+            && let Some(bytes) = self.working.take(&[span])
+        {
             self.reserve.store(
                 env,
                 span,
@@ -259,7 +272,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
         }
     }
 
-    fn discard(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {
+    pub fn discard(&mut self, env: &mut Env, channel: &mut Channel, spans: Vec<Span>) {
         if !spans.is_empty() {
             self.forget(env, &spans);
             channel.send(Message::Pool(PoolMessage::Discard(spans)));

@@ -41,6 +41,16 @@ pub(super) enum Piece<Label> {
     },
 }
 
+impl<Label: DeserializeOwned> Piece<Label> {
+    pub fn has_label(&self, is_it: impl Fn(&Label) -> bool) -> bool {
+        match self {
+            Self::New(piece) => piece.label.as_ref().is_some_and(is_it),
+            Self::Loaded { record, .. } => journal::decode::<Shelved<Label, Length>>(record.expose())
+                .is_some_and(|piece| piece.label.as_ref().is_some_and(is_it)),
+        }
+    }
+}
+
 impl<Label> Piece<Label> {
     pub fn shelved_unix_ms(&self) -> u64 {
         match self {
@@ -116,8 +126,13 @@ impl<Label: Serialize + DeserializeOwned> Reserve<Label> {
     pub fn load(&mut self, span: Span, record: Arc<Secret>) -> Option<()> {
         let Shelved::<Label, _> { bytes: Length(len), shelved_unix_ms, .. } =
             journal::decode(record.expose())?;
-        (len == span.len as usize && span.end() < u32::MAX)
+        (len == span.len as usize && (len == 0 || Self::can_hold(span)))
             .then(|| self.frozen.insert(span, Piece::Loaded { shelved_unix_ms, record }))
+    }
+
+    /// Nothing else is stored, since a peer chooses the span and a record that cannot be loaded stops the node.
+    pub fn can_hold(span: Span) -> bool {
+        span.len > 0 && span.end() < u32::MAX
     }
 
     pub fn load_list(&mut self, frozen: BTreeSet<Span>) {

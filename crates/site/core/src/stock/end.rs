@@ -16,7 +16,7 @@ use crate::journal::{self, Record};
 use crate::wire::{
     Envelope, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
-use crate::{AlarmKind, AlarmSubject, KeyId, Micros, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
@@ -230,6 +230,11 @@ impl End {
         if let (Some(source), Some(held)) = (&mut self.source, ledger.get(self.shared.id, id)) {
             source.ready.inherit(now, id, &held.stored);
         }
+    }
+
+    /// Returns whether this is the source, which alone knows the paths.
+    pub fn discard_by_path(&mut self, cx: &mut Context, is_doomed: &impl Fn(&[NodeId]) -> bool) -> bool {
+        self.source.as_mut().map(|source| source.discard_by_path(cx, &mut self.shared, is_doomed)).is_some()
     }
 
     pub fn frozen_bytes(&self) -> u64 {

@@ -53,6 +53,14 @@ impl Lots {
         }
     }
 
+    /// Removes these lots, and returns what was left of them.
+    pub fn remove_where(&mut self, is_doomed: impl Fn(&Lot) -> bool) -> Vec<Span> {
+        let (doomed, kept): (VecDeque<_>, _) = self.lots.drain(..).partition(is_doomed);
+        self.lots = kept;
+        self.bytes -= doomed.iter().map(Lot::len).sum::<u32>();
+        doomed.iter().flat_map(|lot| [lot.first, lot.second]).filter(|span| span.len > 0).collect()
+    }
+
     /// Cuts all of the keys or none.
     pub fn cut_batch(&mut self, count: u32, len: u32, allow_single: bool) -> Option<Vec<CutKey>> {
         if self.bytes < count * len {

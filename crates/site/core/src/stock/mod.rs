@@ -199,6 +199,17 @@ impl Stocks {
         }
     }
 
+    /// Discards all the unissued key that took such a path.
+    pub fn discard_by_path(
+        &mut self,
+        env: &mut Env,
+        carrier: &mut Carrier,
+        is_doomed: impl Fn(&[NodeId]) -> bool,
+    ) {
+        let mut cx = Context { env, carrier, common: &mut self.common };
+        self.table.each(|end| end.discard_by_path(&mut cx, &is_doomed));
+    }
+
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
         self.table.each(|end| {
             end.shared.pool.apply(env, &mut end.shared.channel, ruling);

@@ -146,7 +146,7 @@ impl Shipment {
         self.receipt = payload.receipt();
         let shares = payload.into_lanes(env, self.lanes[0].bytes);
         for ((ticket, lane), share) in self.tickets().zip(&self.lanes).zip(shares) {
-            carrier.forward(env, ticket, lane.path.clone(), self.manifest, share);
+            carrier.launch(env, ticket, lane.path.clone(), self.manifest, share);
         }
         self.lanes.iter().map(|lane| (lane.path.clone(), lane.bytes)).collect()
     }
@@ -308,6 +308,11 @@ impl Shipping {
         let is_it =
             |shipment: &Shipment| shipment.launched && shipment.span() == span && shipment.receipt == receipt;
         self.remove_if(carrier, is_it).pop()
+    }
+
+    /// Gives up each shipment that has a lane on such a path. If it arrives after all, it is discarded.
+    pub fn abandon_where(&mut self, carrier: &mut Carrier, is_doomed: impl Fn(&[NodeId]) -> bool) {
+        self.remove_if(carrier, |shipment| shipment.lanes.iter().any(|lane| is_doomed(&lane.path)));
     }
 
     /// The other node has restarted, so what was sent to it is probably lost.

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use keybraid_core::{DeviceKeyId, NodeId};
-use keybraid_device::{Device, Feed};
+use keybraid_core::wire::BlockId;
+use keybraid_core::{DeviceKeyId, LinkSpec, NodeId};
+use keybraid_device::{Device, DeviceName, Feed};
 
 use super::handle::EngineHandle;
 use crate::config::{DeviceSettings, Loaded};
@@ -33,11 +34,16 @@ impl Devices {
         let mut old = std::mem::take(&mut self.clients);
         let topology = &config.core.topology;
         for &(peer, link) in topology.neighbours(config.core.id) {
-            let bytes_per_s = topology.links()[link].bytes_per_s;
-            let mut devices = config.devices.range((peer, 0)..=(peer, u8::MAX)).peekable();
+            let LinkSpec { bytes_per_s, generation, .. } = topology.links()[link];
+            let devices = config.devices.range((peer, 0)..=(peer, u8::MAX));
+            let mut devices =
+                devices.filter(|(_, device)| device.settings.generation == generation).peekable();
             // Only a warning, since a shared map may gain a link before this node is told its device.
             if devices.peek().is_none() {
-                tracing::warn!("the link to {:?} has no [[device]], so it yields no key", config.name(peer));
+                tracing::warn!(
+                    "the link to {:?} has no [[device]] of generation {generation}, so it yields no key",
+                    config.name(peer)
+                );
             }
             for (&(_, number), device) in devices {
                 let (settings, endpoint) = (device.settings.clone(), device.endpoint.clone());
@@ -49,7 +55,8 @@ impl Devices {
                     }
                     _ => {
                         let peer_sae_id = settings.peer_sae_id.as_ref().unwrap_or(&settings.peer);
-                        let device = Device::new(endpoint, peer_sae_id, number, settings.limits());
+                        let name = DeviceName { number, generation, series: settings.series() };
+                        let device = Device::new(endpoint, peer_sae_id, name, settings.limits());
                         self.feed(peer).insert(device, bytes_per_s.into());
                     }
                 }
@@ -60,12 +67,12 @@ impl Devices {
         old.into_keys().for_each(|(peer, number)| self.feed(peer).remove(number));
     }
 
-    pub fn draw(&mut self, peer: NodeId, max_bytes: u32, _skip: &[u8]) {
-        self.feed(peer).draw(max_bytes);
+    pub fn draw(&mut self, peer: NodeId, max_bytes: u32, skip: &[u8]) {
+        self.feed(peer).draw(max_bytes, skip);
     }
 
-    pub fn fetch(&mut self, peer: NodeId, device: u8, _block: u64, ids: Vec<DeviceKeyId>) {
-        self.feed(peer).fetch(device, ids);
+    pub fn fetch(&mut self, peer: NodeId, device: u8, block: BlockId, ids: Vec<DeviceKeyId>) {
+        self.feed(peer).fetch(device, block, ids);
     }
 
     fn feed(&mut self, peer: NodeId) -> &mut Feed {

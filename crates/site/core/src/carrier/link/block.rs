@@ -4,7 +4,7 @@ use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 use crate::wire::{BlockId, DIGEST_BYTES, HMAC_SECRET_BYTES, Offer, Span};
-use crate::{DeviceKeyId, DeviceState, Secret};
+use crate::{DeviceKey, DeviceKeyId, Secret};
 
 /// The smallest block: a digest's mask and a secret.
 pub(super) const HEADER_BYTES: u32 = DIGEST_BYTES + HMAC_SECRET_BYTES;
@@ -27,23 +27,18 @@ pub(super) struct Block {
 pub(super) struct Pad {
     pub span: Span,
     pub bytes: Secret,
-    /// The number of the device that it came from.
-    pub device: u8,
 }
 
 impl Block {
-    /// The leader's copy of a block, with an offer that describes it.
-    pub fn new(
-        kind: Kind,
-        id: BlockId,
-        device: DeviceState,
-        device_ids: Vec<DeviceKeyId>,
-        bytes: Secret,
-    ) -> Self {
-        let hidden_digest = hidden_digest(kind, id, &bytes);
-        let (has_secret, DeviceState { number, store_bytes, .. }) = (kind == Kind::Seed, device);
-        let offer = Offer { block: id, device_ids, hidden_digest, has_secret, device: number, store_bytes };
-        Self { kind, offer, bytes }
+    /// The leader's copy of a block, with an offer that describes it. `None` if the keys are too few.
+    pub fn new(kind: Kind, id: BlockId, device: u8, keys: &[DeviceKey]) -> Option<Self> {
+        if bytes_in(keys) < HEADER_BYTES as usize {
+            return None;
+        }
+        let bytes = Secret::concat(&Vec::from_iter(keys.iter().map(|key| key.bytes.expose())));
+        let (hidden_digest, has_secret) = (hidden_digest(kind, id, &bytes), kind == Kind::Seed);
+        let offer = Offer { block: id, device_ids: ids_of(keys), hidden_digest, has_secret, device };
+        Some(Self { kind, offer, bytes })
     }
 
     pub fn id(&self) -> BlockId {
@@ -61,12 +56,16 @@ impl Block {
     pub fn pad(&self) -> Pad {
         let offset = if self.offer.has_secret { HEADER_BYTES } else { DIGEST_BYTES };
         let bytes = Secret::copy_of(&self.bytes.expose()[offset as usize..]);
-        Pad {
-            span: Span { block: self.id(), offset, len: bytes.len() as u32 },
-            bytes,
-            device: self.offer.device,
-        }
+        Pad { span: Span { block: self.id(), offset, len: bytes.len() as u32 }, bytes }
     }
+}
+
+pub(super) fn bytes_in(keys: &[DeviceKey]) -> usize {
+    keys.iter().map(|key| key.bytes.len()).sum()
+}
+
+pub(super) fn ids_of(keys: &[DeviceKey]) -> Vec<DeviceKeyId> {
+    keys.iter().map(|key| key.id.clone()).collect()
 }
 
 /// A digest of the block, under its own first bytes as a one-time pad. It covers `kind`, so that

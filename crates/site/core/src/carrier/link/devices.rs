@@ -1,52 +1,114 @@
-//! What a link's leader knows of each device that feeds the link, and the alarms that follow.
+//! What one end of a link knows of each device that feeds the link, and the alarms that follow.
 
 use std::collections::BTreeMap;
 
+use super::block::{HEADER_BYTES, bytes_in};
 use super::cadence::Cadence;
-use crate::{DeviceKey, DeviceState, Micros, SECOND};
+use crate::decay::Fading;
+use crate::{DeviceKey, DeviceState, MAX_KEYS_PER_DRAW, Micros, SECOND};
 
 /// Even a dead device answers a draw, with no keys. One that has not for this long was removed.
 const REMOVED_AFTER: Micros = 120 * SECOND;
+/// A device raises `repeated-ids` once it has lost more than one part in this many to repeats, for this long.
+const REPEATS_PART: f64 = 4.0;
+const REPEATS_ALARM_S: u64 = 5;
 
-struct Device {
-    eavesdropping: bool,
+pub(super) struct Device {
+    pub state: DeviceState,
     last_answer: Micros,
-    cadence: Cadence,
-    /// Keys that are too few to make a block yet.
-    gathered: Vec<DeviceKey>,
+    /// When its key becomes pad.
+    confirmed: Cadence,
+    /// When it makes key. A backlog in its store goes on being drawn long after the fibre is cut.
+    made: Cadence,
+    repeated_bytes: Fading<REPEATS_ALARM_S>,
+    pad_bytes: Fading<REPEATS_ALARM_S>,
+    repeating_since: Option<Micros>,
+    /// Keys that are in no block yet.
+    pub gathered: Vec<DeviceKey>,
+    /// When a block of its keys was last begun.
+    pub last_block: Option<Micros>,
+}
+
+impl Device {
+    pub fn has_block(&self) -> bool {
+        bytes_in(&self.gathered) >= HEADER_BYTES as usize
+    }
+
+    /// Whether it has as much waiting as one block should hold.
+    pub fn is_backed_up(&self, max_bytes: u32) -> bool {
+        self.gathered.len() >= MAX_KEYS_PER_DRAW || bytes_in(&self.gathered) >= max_bytes as usize
+    }
+
+    pub fn on_repeats(&mut self, now: Micros, bytes: usize) {
+        self.repeated_bytes.add(now, bytes as u32);
+    }
+
+    pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
+        self.confirmed.on_block(now, bytes, bytes_per_s);
+        self.pad_bytes.add(now, bytes);
+    }
+
+    fn is_repeating(&mut self, now: Micros) -> bool {
+        let (repeated, pad) = (self.repeated_bytes.per_second(now), self.pad_bytes.per_second(now));
+        let is_losing = repeated >= 1.0 && REPEATS_PART * repeated > repeated + pad;
+        self.repeating_since = is_losing.then(|| self.repeating_since.unwrap_or(now));
+        self.repeating_since.is_some_and(|since| now >= since + REPEATS_ALARM_S * SECOND)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Devices(BTreeMap<u8, Device>);
 
 impl Devices {
-    /// Returns all that has been gathered from this device.
-    pub fn on_drawn(&mut self, now: Micros, state: DeviceState, keys: Vec<DeviceKey>) -> &mut Vec<DeviceKey> {
-        self.0.retain(|&number, device| number == state.number || now < device.last_answer + REMOVED_AFTER);
+    pub fn on_drawn(&mut self, now: Micros, state: DeviceState, keys: Vec<DeviceKey>, bytes_per_s: u32) {
         let device = self.0.entry(state.number).or_insert_with(|| Device {
-            eavesdropping: false,
+            state: DeviceState::default(),
             last_answer: now,
-            cadence: Cadence::new(now),
+            confirmed: Cadence::new(now),
+            made: Cadence::new(now),
+            repeated_bytes: Fading::default(),
+            pad_bytes: Fading::default(),
+            repeating_since: None,
             gathered: Vec::new(),
+            last_block: None,
         });
-        (device.eavesdropping, device.last_answer) = (state.eavesdropping, now);
+        let drawn = bytes_in(&keys) as u64;
+        let made = match (device.state.stored_bytes, state.stored_bytes) {
+            (Some(before), Some(after)) => after.saturating_add(drawn).saturating_sub(before),
+            _ => drawn,
+        };
+        if made > 0 {
+            device.made.on_block(now, u32::try_from(made).unwrap_or(u32::MAX), bytes_per_s);
+        }
+        (device.state, device.last_answer) = (state, now);
         device.gathered.extend(keys);
-        &mut device.gathered
+        self.0.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
     }
 
-    pub fn cadence(&mut self, number: u8) -> Option<&mut Cadence> {
-        self.0.get_mut(&number).map(|device| &mut device.cadence)
+    pub fn get(&mut self, number: u8) -> Option<&mut Device> {
+        self.0.get_mut(&number)
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = &mut Device> {
+        self.0.values_mut()
     }
 
     pub fn excuse_silence(&mut self, now: Micros) {
-        self.0.values_mut().for_each(|device| device.cadence.excuse_silence(now));
+        for device in self.0.values_mut() {
+            device.confirmed.excuse_silence(now);
+            device.made.excuse_silence(now);
+        }
     }
 
     pub fn is_any_overdue(&self, now: Micros) -> bool {
-        self.0.values().any(|device| device.cadence.is_overdue(now))
+        self.0.values().any(|device| device.confirmed.is_overdue(now) || device.made.is_overdue(now))
+    }
+
+    pub fn is_any_repeating(&mut self, now: Micros) -> bool {
+        self.all().fold(false, |any, device| device.is_repeating(now) | any)
     }
 
     pub fn is_any_eavesdropped(&self) -> bool {
-        self.0.values().any(|device| device.eavesdropping)
+        self.0.values().any(|device| device.state.eavesdropping)
     }
 }

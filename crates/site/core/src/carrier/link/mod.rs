@@ -12,7 +12,6 @@ mod devices;
 mod health;
 mod intake;
 mod outbound;
-mod spent;
 
 use std::sync::Arc;
 
@@ -22,15 +21,17 @@ pub(crate) use carry::Encrypted;
 use health::Health;
 use intake::Intake;
 use outbound::Outbound;
-pub(crate) use spent::SpentKeys;
 
+use super::spent::SpentKeys;
 use crate::channel::{Channel, Received};
 use crate::decay::Fading;
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::Strain;
 use crate::pool::{Pool, Ruling};
-use crate::wire::{Beat, ChannelId, Envelope, Hello, LinkMessage, LinkReport, Message, Offer, RelayMessage};
+use crate::wire::{
+    Beat, BlockId, ChannelId, Envelope, LinkMessage, LinkReport, Message, Packet, RelayMessage,
+};
 use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, MILLISECOND, Micros, Secret};
 
 /// A direction's working pool follows what it has sent over about this long.
@@ -43,7 +44,7 @@ pub(crate) enum Incoming {
 }
 
 pub(crate) struct Link {
-    pub spec: LinkSpec,
+    spec: LinkSpec,
     /// Something has happened that [`advance`](Self::advance) should look at.
     pub(super) is_active: bool,
     pub(super) strain: Strain,
@@ -64,13 +65,13 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(env: &mut Env, spec: LinkSpec, spent: SpentKeys) -> Self {
+    pub fn new(env: &mut Env, spec: LinkSpec) -> Self {
         let channel = Channel::new(env, ChannelId::Link(spec.ends));
         Self {
             spec,
             is_active: true,
             strain: Strain::default(),
-            intake: Intake::new(spec.ends, spent, env.now),
+            intake: Intake::new(spec, env.now),
             channel,
             pool: Pool::new(ChannelId::Link(spec.ends)),
             outbound: Outbound::default(),
@@ -95,16 +96,16 @@ impl Link {
         Some(())
     }
 
-    pub fn spent_keys(&mut self) -> &mut SpentKeys {
-        &mut self.intake.spent
+    /// Takes a new rate.
+    pub fn respecify(&mut self, spec: LinkSpec) {
+        (self.spec, self.intake.spec) = (spec, spec);
     }
 
-    /// Erases all the key of a link that has been retired.
-    pub fn retire(mut self, env: &mut Env) -> SpentKeys {
+    /// Erases all the key of a link that has been retired, or that a device has left.
+    pub fn retire(mut self, env: &mut Env) {
         self.pool.trim(env, &mut self.channel, 0);
         env.journal.delete(Record::Secrets(self.channel.id));
         self.clear_alarms(env);
-        self.intake.spent
     }
 
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
@@ -131,30 +132,30 @@ impl Link {
         }
     }
 
-    pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
-        self.channel.on_hello(env, hello);
-        self.intake.on_hello(env.now, hello.run);
-    }
-
-    pub fn on_seed(&mut self, offer: Offer) {
-        if !self.leads() {
-            self.intake.on_offer(offer, Kind::Seed);
-        }
-    }
-
-    pub fn on_seed_refused(&mut self, env: &mut Env, diverged: bool) {
-        self.intake.on_seed_refused();
-        if diverged && self.channel.needs_seed(env.now) {
-            self.intake.on_diverged(env);
+    /// Takes a packet that belongs to no session.
+    pub fn on_unsealed(&mut self, env: &mut Env, packet: Packet) {
+        let Self { intake, channel, .. } = self;
+        match packet {
+            Packet::Hello(hello) if hello.channel == channel.id => {
+                channel.on_hello(env, &hello);
+                intake.on_hello(env.now);
+            }
+            Packet::SeedNamed(naming) if !channel.leads => intake.on_named(Kind::Seed, naming),
+            Packet::SeedRecorded(recorded) => intake.on_recorded(env, channel, Kind::Seed, recorded),
+            Packet::Seed(offer) if !channel.leads => _ = intake.on_offer(env, channel, Kind::Seed, offer),
+            Packet::SeedRefused { diverged, .. } => intake.on_seed_refused(env, channel, diverged),
+            Packet::SeedNamed(_) | Packet::Seed(_) => {}
+            // No node sends this, so it was altered on the way.
+            _ => self.quarantine(env),
         }
     }
 
     pub fn on_drawn(&mut self, env: &mut Env, device: DeviceState, keys: Vec<DeviceKey>) {
-        self.intake.on_drawn(env, &self.channel, device, keys);
+        self.intake.on_drawn(env, device, keys);
     }
 
-    pub fn on_fetched(&mut self, env: &mut Env, bytes: Option<Secret>) {
-        self.intake.on_fetched(env, &mut self.channel, bytes);
+    pub fn on_fetched(&mut self, env: &mut Env, device: u8, block: BlockId, bytes: Option<Secret>) {
+        self.intake.on_fetched(env, &mut self.channel, device, block, bytes);
     }
 
     pub fn on_envelope(&mut self, env: &mut Env, envelope: Envelope, sealed: &[u8]) -> Vec<Incoming> {
@@ -176,6 +177,9 @@ impl Link {
         self.outbound.expire(env.now);
         self.keep_alive(env);
         self.review_alarms(env);
+        if !self.leads() {
+            self.intake.inspect(env, &self.channel);
+        }
     }
 
     pub fn expire(&mut self, env: &mut Env) {
@@ -187,16 +191,14 @@ impl Link {
         self.is_active |= self.pool.is_waiting() || self.intake.is_waiting() || self.health.is_chasing;
     }
 
-    pub fn advance(&mut self, env: &mut Env) {
-        if let Some(pad) = self.intake.advance(env, &mut self.channel) {
-            self.take_in(env, pad);
-        }
+    pub fn advance(&mut self, env: &mut Env, spent: &mut SpentKeys) {
+        self.intake.advance(env, &mut self.channel, spent);
         if self.pool.has_compared() {
             self.balance(env);
         }
         self.pool.advance(env, &mut self.channel);
         if self.leads() {
-            self.draw(env);
+            self.draw(env, spent);
         }
     }
 
@@ -239,12 +241,20 @@ impl Link {
                     (period_ms > 0).then(|| Micros::from(period_ms) * MILLISECOND);
                 self.strain.recall(env.config.limits.tuning, usual_ms);
             }
+            Message::Link(LinkMessage::Name(naming)) if !self.leads() => {
+                self.intake.on_named(Kind::Pad, naming)
+            }
+            Message::Link(LinkMessage::Recorded(recorded)) => {
+                self.intake.on_recorded(env, &mut self.channel, Kind::Pad, recorded)
+            }
             Message::Link(LinkMessage::Offer(offer)) if !self.leads() => {
-                self.intake.on_offer(offer, Kind::Pad)
+                if let Some(pad) = self.intake.on_offer(env, &mut self.channel, Kind::Pad, offer) {
+                    self.take_in(pad);
+                }
             }
             Message::Link(LinkMessage::Confirm { block, outcome }) => {
                 if let Some(pad) = self.intake.on_confirm(env, &mut self.channel, block, outcome) {
-                    self.take_in(env, pad);
+                    self.take_in(pad);
                 }
             }
             Message::Link(LinkMessage::Give(spans)) => {
@@ -255,27 +265,25 @@ impl Link {
                     self.outbound.add(span);
                 }
             }
-            Message::Link(LinkMessage::Offer(_) | LinkMessage::Name(_) | LinkMessage::Recorded(_))
+            Message::Link(LinkMessage::Offer(_) | LinkMessage::Name(_))
             | Message::Stock(_)
             | Message::Unknown => {}
         }
         None
     }
 
-    fn draw(&mut self, env: &mut Env) {
+    fn draw(&mut self, env: &mut Env, spent: &mut SpentKeys) {
         if self.channel.needs_seed(env.now) {
-            self.intake.draw_seed(env, &self.channel);
+            self.intake.seed(env, &self.channel, spent);
         } else if self.is_usable(env.now) {
             let appetite = self.appetite(env);
             self.was_full = self.is_nearly_full(env);
-            self.intake.draw(env, &self.channel, appetite);
+            self.intake.lead(env, &self.channel, spent, appetite, self.was_full);
         }
     }
 
     /// New pad is the leader's until it gives some away.
-    fn take_in(&mut self, env: &mut Env, pad: Pad) {
-        self.intake.on_pad(env, &pad, self.spec.bytes_per_s);
-        let Pad { span, bytes, .. } = pad;
+    fn take_in(&mut self, Pad { span, bytes }: Pad) {
         self.intake_bytes += u64::from(span.len);
         self.pool.working.insert(span, bytes);
         if self.leads() {

@@ -25,7 +25,8 @@ use crate::journal::Pending;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
 use crate::{
-    AlarmKind, AlarmSubject, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, Refusal, SECOND, StockStatus,
+    AlarmKind, AlarmSubject, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal, SECOND,
+    StockStatus,
 };
 
 /// How often an overdue answer is asked for again.
@@ -133,6 +134,22 @@ impl Source {
         self.ready.carry_over(env, ledger);
     }
 
+    /// Discards all the unissued key that took such a path, wherever it is.
+    pub fn discard_by_path(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        is_doomed: &impl Fn(&[NodeId]) -> bool,
+    ) {
+        let has_crossed = |lot: &Lot| lot.paths.iter().any(|path| is_doomed(path));
+        shared.shipping.abandon_where(cx.carrier, is_doomed);
+        shared.pool.discard_where(cx.env, &mut shared.channel, has_crossed);
+        shared.pool.discard(cx.env, &mut shared.channel, self.supply.lots.remove_where(has_crossed));
+        self.ready.discard_by_path(cx.env, &mut cx.common.ledger, is_doomed);
+        // Nothing records which path the stock's secret took.
+        self.supply.is_secret_exposed = true;
+    }
+
     pub fn on_declined(&mut self) {
         self.supply.declines += 1;
     }
@@ -140,6 +157,7 @@ impl Source {
     pub fn on_arrived(&mut self, env: &mut Env, shared: &mut Shared, shipment: Shipment) {
         let (span, lot) = (shipment.span(), shipment.lot());
         self.supply.declines = 0;
+        self.supply.is_secret_exposed &= !shipment.contents.has_secret;
         shared.pool.working.insert(span, shipment.contents.key);
         match shipment.contents.purpose {
             Purpose::Reserve => shared.pool.shelve(env, &mut shared.channel, span, lot),

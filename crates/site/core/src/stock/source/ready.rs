@@ -7,7 +7,7 @@
 //! Keys that outlast their session are **carried over**. They are renumbered before any pair has them, since the
 //! destination has had them only from its disk, and would mark them as possible repeats.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use crate::stock::ledger::{Ending, Ledger, ReadyKey, StoredKey, TagKey};
 use crate::stock::lots::CutKey;
 use crate::stock::shared::Shared;
 use crate::wire::{KeySpans, Shares, StockId, StockMessage};
-use crate::{KeyId, Micros};
+use crate::{KeyId, Micros, NodeId};
 
 /// Keys that are not yet durable at both nodes.
 struct Bind {
@@ -275,6 +275,27 @@ impl ReadyKeys {
         let sizes = Vec::from_iter(sizes.map(|(key_bytes, _)| *key_bytes));
         sizes.iter().for_each(|size| _ = self.renumber(cx, shared, *size, self.carried_to, most));
         !sizes.is_empty()
+    }
+
+    /// Discards every key, ready or about to be, of which any byte took such a path.
+    pub fn discard_by_path(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        is_doomed: impl Fn(&[NodeId]) -> bool,
+    ) {
+        let has_crossed = |id: &&KeyId| {
+            ledger
+                .get(self.stock, **id)
+                .is_some_and(|held| held.stored.paths.iter().any(|(path, _)| is_doomed(path)))
+        };
+        // `take` passes over these, once they are in the ledger no more.
+        let binding =
+            Vec::from_iter(self.binding.iter().flat_map(|bind| &bind.ids).filter(has_crossed).copied());
+        let ready = self.by_size.values().flat_map(|ready| ready.keys.keys());
+        let ready = BTreeSet::from_iter(ready.filter(has_crossed).copied());
+        binding.into_iter().for_each(|id| ledger.finish(env, self.stock, id, Ending::Unused));
+        self.discard_where(env, ledger, |id| ready.contains(&id));
     }
 
     pub fn discard_where(&mut self, env: &mut Env, ledger: &mut Ledger, is_lost: impl Fn(KeyId) -> bool) {

@@ -43,6 +43,8 @@ pub(super) struct Supply {
     /// While a top-up is put off, the low-water mark at which it was wanted.
     pub put_off_at_level: Option<u32>,
     pub next_stocking: Micros,
+    /// It may have come under pad that is no longer trusted, and no other has arrived since.
+    pub is_secret_exposed: bool,
     grant_started: Micros,
     secret_born: Micros,
     shipped_under_secret: u64,
@@ -216,6 +218,6 @@ impl Supply {
     fn wants_secret(&self, shared: &Shared, now: Micros) -> bool {
         let worn =
             now >= self.secret_born + SECRET_LIFETIME && self.shipped_under_secret >= SECRET_BYTES_SHIPPED;
-        shared.lacks_secret(now) || (worn && !shared.shipping.has_secret())
+        shared.lacks_secret(now) || ((worn || self.is_secret_exposed) && !shared.shipping.has_secret())
     }
 }

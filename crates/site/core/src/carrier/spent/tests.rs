@@ -1,8 +1,7 @@
 use std::ops::Range;
 
-use super::super::block::Kind;
 use super::*;
-use crate::{DeviceState, RecordKey, Secret};
+use crate::{RecordKey, Secret};
 
 const PEER: NodeId = NodeId(1);
 const KEY_BYTES: usize = 32;
@@ -11,19 +10,22 @@ const KEY_BYTES: usize = 32;
 struct End {
     spent: SpentKeys,
     disk: BTreeMap<RecordKey, Secret>,
-    device: DeviceState,
+    origin: Origin,
+    store_bytes: u64,
 }
 
 impl End {
     fn new(store_keys: usize) -> Self {
-        let device = DeviceState { store_bytes: (store_keys * KEY_BYTES) as u64, ..DeviceState::default() };
-        Self { spent: SpentKeys::new(PEER), disk: BTreeMap::new(), device }
+        let origin = Origin { peer: PEER, device: 0, link_generation: 0, series: 0 };
+        let store_bytes = (store_keys * KEY_BYTES) as u64;
+        Self { spent: SpentKeys::default(), disk: BTreeMap::new(), origin, store_bytes }
     }
 
     fn takes_named(&mut self, ids: impl IntoIterator<Item = String>) -> bool {
         let ids: Vec<_> = ids.into_iter().map(Into::into).collect();
-        let (bytes, mut journal) = (Secret::zeroed(ids.len() * KEY_BYTES), Journal::default());
-        let taken = self.spent.record(&mut journal, &Block::new(Kind::Pad, 0, self.device, ids, bytes));
+        let mut journal = Journal::default();
+        let taken =
+            self.spent.record(&mut journal, self.origin, &ids, ids.len() * KEY_BYTES, self.store_bytes);
         for (key, value) in journal.into_batch().writes {
             _ = match value {
                 Some(value) => self.disk.insert(key, value),
@@ -42,11 +44,11 @@ impl End {
     }
 
     fn remembers(&mut self, mut ids: Range<usize>) -> bool {
-        ids.all(|id| self.spent.if_fresh(self.device.number, &name(id)).is_none())
+        ids.all(|id| self.spent.if_fresh(self.origin, &name(id)).is_none())
     }
 
     fn restart(&mut self) {
-        self.spent = SpentKeys::new(PEER);
+        self.spent = SpentKeys::default();
         for (key, value) in self.disk.iter().rev() {
             self.spent.load(postcard::from_bytes(key).unwrap(), value.expose()).unwrap();
         }
@@ -70,8 +72,49 @@ fn no_key_of_a_large_block_is_taken_again_however_it_is_spelt() {
     assert!(!end.takes_named([name(99).to_uppercase()]) && !end.takes_named([name(99).replace('-', "")]));
     assert!(end.takes(200..208), "a block that is refused spends nothing");
     assert!(end.takes_named(["Key 1".into(), "key 1".into()]) && !end.takes_named(["Key 1".into()]));
-    end.device.number = 1;
-    assert!(end.takes(0..100), "another device's IDs are its own");
+}
+
+#[test]
+fn a_key_is_known_under_any_other_name_for_its_device() {
+    let mut end = End::new(100);
+    let first = end.origin;
+    assert!(end.takes(0..100));
+    for (origin, fresh) in [
+        (Origin { device: 1, ..first }, 100),
+        (Origin { peer: NodeId(2), ..first }, 200),
+        (Origin { link_generation: 7, ..first }, 300),
+    ] {
+        end.origin = origin;
+        assert!(end.takes(fresh..fresh + 100));
+        end.restart();
+        assert!(end.remembers(0..fresh + 100));
+    }
+}
+
+#[test]
+fn a_series_sets_a_device_apart_from_others_and_never_from_its_own_past() {
+    let mut end = End::new(100);
+    let first = end.origin;
+    assert!(end.takes(0..100));
+    end.origin = Origin { device: 1, series: 5, ..first };
+    assert!(end.takes(0..200));
+    end.restart();
+    end.origin = Origin { series: 4, ..first };
+    assert!(end.remembers(0..100) && end.takes(100..150));
+    for series in [5, 0] {
+        end.origin = Origin { peer: NodeId(2), series, ..first };
+        assert!(end.remembers(0..200));
+    }
+}
+
+#[test]
+fn a_device_does_not_push_out_the_window_of_the_one_that_had_its_number() {
+    let mut end = End::new(100);
+    assert!(end.takes(0..100));
+    end.origin.link_generation = 7;
+    end.takes_in_blocks(100..4 * GENERATION_IDS, 512);
+    end.restart();
+    assert!(end.remembers(0..100) && !end.remembers(100..101));
 }
 
 #[test]
@@ -82,8 +125,8 @@ fn the_window_slides_over_restarts_and_always_covers_the_store() {
             let taken = round * 10_007;
             end.takes_in_blocks(taken - 10_007..taken, block);
             end.restart();
-            // Its status may be unreadable from now on.
-            end.device.store_bytes = 0;
+            // It may claim a smaller store from now on.
+            end.store_bytes = 1;
             assert!(end.remembers(taken.saturating_sub(window)..taken));
             assert!(end.bytes_on_disk() < 11 * (window + GENERATION_IDS + block));
         }
@@ -92,10 +135,12 @@ fn the_window_slides_over_restarts_and_always_covers_the_store() {
 }
 
 #[test]
-fn a_device_that_claims_a_boundless_store_gets_the_budget() {
-    let (mut end, budget) = (End::new(1 << 40), MAX_FULL_GENERATIONS * GENERATION_IDS);
-    end.takes_in_blocks(0..budget + GENERATION_IDS, GENERATION_IDS);
-    assert!(end.remembers(GENERATION_IDS..2 * GENERATION_IDS) && !end.remembers(0..1));
+fn a_store_that_is_boundless_or_of_unknown_size_gets_the_budget() {
+    for store_keys in [1 << 40, 0] {
+        let (mut end, budget) = (End::new(store_keys), MAX_FULL_GENERATIONS * GENERATION_IDS);
+        end.takes_in_blocks(0..budget + GENERATION_IDS, GENERATION_IDS);
+        assert!(end.remembers(GENERATION_IDS..2 * GENERATION_IDS) && !end.remembers(0..1));
+    }
 }
 
 #[test]

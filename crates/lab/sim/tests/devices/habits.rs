@@ -1,0 +1,125 @@
+//! Devices that repeat keys under other names, count their IDs, hang, hold little or go dry unseen.
+
+use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
+use keybraid_model::LinkFault;
+use keybraid_sim::world::{DiskFate, Fault};
+
+use crate::net::*;
+use crate::{ONE_LINK, is_dry};
+
+const TWO_LINKS: &[(NodeId, NodeId)] = &[(A, R1), (A, R2)];
+
+/// The part of its rate, in percent, that A's link to `far` takes in over the next 30 s.
+fn percent_taken(net: &mut Net, far: NodeId) -> u64 {
+    let before = net.link(A, far).intake_bytes;
+    net.wait(30 * SECOND);
+    100 * (net.link(A, far).intake_bytes - before) / (30 * BYTES_PER_S)
+}
+
+/// The checker would see a key go into a second block, here and in the next two.
+#[test]
+fn a_device_that_gets_another_number_has_its_repeats_left_out() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    net.world().device_habits(0).repeats_keys = true;
+    net.wait(10 * SECOND);
+    net.world().device_habits(0).number = 1;
+    assert!(percent_taken(&mut net, R1) >= 90);
+}
+
+#[test]
+fn devices_that_go_to_another_relay_have_their_repeats_left_out() {
+    let mut net = Net::cold(TWO_LINKS, Limits::default());
+    net.world().device_habits(0).repeats_keys = true;
+    net.wait(10 * SECOND);
+    [A, R1].into_iter().for_each(|node| _ = net.begin(Fault::Retire { link: 0, node }));
+    net.restart(&[A], DiskFate::Kept);
+    net.world().move_devices(0, 1);
+    net.wait(5 * SECOND);
+    assert!(percent_taken(&mut net, R2) >= 90);
+}
+
+#[test]
+fn an_end_with_an_empty_disk_hides_nothing_under_a_key_that_comes_again() {
+    for emptied in [A, R1] {
+        let mut net = Net::cold(ONE_LINK, Limits::default());
+        net.world().device_habits(0).repeats_keys = true;
+        net.wait(20 * SECOND);
+        net.restart(&[emptied], DiskFate::Empty);
+        net.within(3 * SECOND, |net| net.link(emptied, if emptied == A { R1 } else { A }).intake_bytes > 0);
+        assert!(percent_taken(&mut net, R1) >= 90, "the fresh keys beside the repeats are kept");
+    }
+}
+
+#[test]
+fn two_devices_that_count_their_ids_alike_raise_an_alarm_until_each_has_a_series() {
+    let mut net = Net::cold(TWO_LINKS, Limits::default());
+    (0..2).for_each(|link| net.world().device_habits(link).counts_ids = true);
+    let is_raised =
+        |net: &mut Net| net.status(A).alarms.iter().any(|alarm| alarm.kind == AlarmKind::RepeatedIds);
+    net.within(20 * SECOND, is_raised);
+
+    (0..2).for_each(|link| net.world().device_habits(link).series = 1 + link as u64);
+    net.within(60 * SECOND, |net| !is_raised(net));
+    assert!(percent_taken(&mut net, R1) >= 90 && percent_taken(&mut net, R2) >= 90);
+}
+
+#[test]
+fn a_device_whose_far_end_hangs_holds_up_no_other() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    net.world().device_habits(0).has_hung_twin = true;
+    net.within(3 * SECOND, |net| net.link(A, R1).intake_bytes > 0);
+    for _ in 0..15 {
+        let before = net.link(A, R1).intake_bytes;
+        net.within(2500 * MILLISECOND, |net| net.link(A, R1).intake_bytes > before);
+    }
+    net.within(45 * SECOND, |net| is_dry(net));
+}
+
+#[test]
+fn small_stores_at_both_ends_give_the_whole_rate_and_do_again_after_a_stall() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    net.world().device_habits(0).small_store_bytes = Some(BYTES_PER_S * 3 / 5);
+    net.wait(10 * SECOND);
+    assert!(percent_taken(&mut net, R1) >= 90);
+    let pause = net.begin(Fault::Pause(R1));
+    net.wait(1500 * MILLISECOND);
+    net.end(pause);
+    assert!(percent_taken(&mut net, R1) >= 90);
+}
+
+#[test]
+fn a_device_is_drawn_from_while_its_far_end_fetches_the_last_block() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    net.world().device_habits(0).far_delay = 5 * SECOND;
+    net.within(20 * SECOND, |net| net.link(A, R1).intake_bytes > 0);
+    net.wait(100 * MILLISECOND);
+    let drawn = net.device_keys.len();
+    net.wait(3 * SECOND);
+    assert!(net.device_keys.len() > drawn);
+}
+
+#[test]
+fn an_eavesdropper_that_only_the_followers_device_reports_raises_the_alarm() {
+    let mut net = Net::warm_with(ONE_LINK, Limits::default());
+    net.world().device_habits(0).only_far_end_alarms = true;
+    let alarm = Alarm { kind: AlarmKind::Eavesdropping, about: about_link(A, R1) };
+    let tap = net.break_link(A, R1, LinkFault::Eavesdrop);
+    net.within(5 * SECOND, |net| net.status(R1).alarms.contains(&alarm));
+    net.end(tap);
+    net.within(5 * SECOND, |net| !net.status(R1).alarms.contains(&alarm));
+}
+
+#[test]
+fn a_cut_raises_an_alarm_although_the_device_has_a_backlog() {
+    let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
+    net.wait(400 * SECOND);
+    assert!(net.link(A, R1).full && !net.was_raised(AlarmKind::NoKey, about_link(A, R1)));
+    let cut = net.break_link(A, R1, LinkFault::Cut);
+    net.within(10 * SECOND, |net| is_dry(net));
+    for _ in 0..50 {
+        net.wait(200 * MILLISECOND);
+        assert!(is_dry(&net), "key from the backlog does not clear it");
+    }
+    net.end(cut);
+    net.within(5 * SECOND, |net| !is_dry(net));
+}

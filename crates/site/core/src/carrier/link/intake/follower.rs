@@ -1,0 +1,187 @@
+//! The follower's part: fetches and records the keys that the leader names, and then compares its digest.
+
+use std::mem::take;
+
+use super::{Intake, strike};
+use crate::carrier::link::block::{Block, HEADER_BYTES, Kind, Pad};
+use crate::carrier::spent::SpentKeys;
+use crate::channel::Channel;
+use crate::env::Env;
+use crate::journal::Pending;
+use crate::wire::{BlockId, Confirmation, LinkMessage, Message, Naming, Offer, Packet, Recorded};
+use crate::{Micros, Output, SECOND, Secret};
+
+/// How often the devices are asked how they are. A link that is tapped may go dry, and then nothing is fetched.
+const INSPECT_EVERY: Micros = 2 * SECOND;
+
+/// The keys of a block that this end has not had before.
+struct Fresh {
+    kind: Kind,
+    naming: Naming,
+    repeats: Vec<u32>,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    /// Waiting for the device to be free.
+    Named(Kind, Naming),
+    Fetching(Fresh),
+    Fetched(Fresh, Secret),
+    /// The keys' spend is on its way to disk.
+    Recording(Pending<(Fresh, Secret)>),
+    /// Waiting for the leader's digest.
+    Recorded(Kind, Naming, Secret),
+}
+
+#[derive(Default)]
+pub(super) struct Following {
+    step: Step,
+    /// The block that the device is fetching, which may have been abandoned.
+    fetching: Option<BlockId>,
+}
+
+impl Following {
+    pub fn awaits_disk(&self) -> bool {
+        matches!(self.step, Step::Recording(_))
+    }
+
+    pub fn abandon(&mut self) {
+        self.step = Step::Idle;
+    }
+}
+
+impl Intake {
+    pub fn on_named(&mut self, kind: Kind, naming: Naming) {
+        let step = &mut self.following.entry(naming.device).or_default().step;
+        // A seed is not authenticated, so it must displace no pad, and no work in hand.
+        if kind == Kind::Pad || matches!(step, Step::Idle | Step::Recorded(Kind::Seed, ..)) {
+            *step = Step::Named(kind, naming);
+        }
+    }
+
+    pub fn on_fetched(
+        &mut self,
+        env: &mut Env,
+        channel: &mut Channel,
+        device: u8,
+        block: BlockId,
+        bytes: Option<Secret>,
+    ) {
+        let Some(following) = self.following.get_mut(&device).filter(|it| it.fetching == Some(block)) else {
+            return;
+        };
+        following.fetching = None;
+        match (take(&mut following.step), bytes) {
+            (Step::Fetching(fresh), Some(bytes)) => following.step = Step::Fetched(fresh, bytes),
+            (Step::Fetching(fresh), None) => {
+                refuse(env, channel, block, fresh.kind, Confirmation::Unavailable)
+            }
+            (newer, _) => following.step = newer,
+        }
+    }
+
+    pub(super) fn follow(&mut self, env: &mut Env, channel: &mut Channel, spent: &mut SpentKeys) {
+        let mut all = take(&mut self.following);
+        for Following { step, fetching } in all.values_mut() {
+            *step = match take(step) {
+                Step::Named(kind, mut naming) if fetching.is_none() => {
+                    let repeats = spent.repeats(self.origin(channel, &naming), &naming.device_ids);
+                    strike(&mut naming.device_ids, &repeats);
+                    let (device, block, ids) = (naming.device, naming.block, naming.device_ids.clone());
+                    if ids.is_empty() {
+                        answer(env, channel, kind, Recorded { block, repeats });
+                        Step::Idle
+                    } else {
+                        *fetching = Some(block);
+                        env.out.push(Output::Fetch { peer: channel.peer, device, block, ids });
+                        Step::Fetching(Fresh { kind, naming, repeats })
+                    }
+                }
+                Step::Fetched(fresh, bytes) => {
+                    let (origin, Naming { block, device_ids, store_bytes, .. }) =
+                        (self.origin(channel, &fresh.naming), &fresh.naming);
+                    if spent.record(&mut env.journal, origin, device_ids, bytes.len(), *store_bytes) {
+                        Step::Recording(env.journal.once_durable((fresh, bytes)))
+                    } else {
+                        refuse(env, channel, *block, fresh.kind, Confirmation::Unavailable);
+                        Step::Idle
+                    }
+                }
+                Step::Recording(recording) => match env.journal.release(recording) {
+                    Ok((Fresh { kind, naming, repeats }, bytes)) => {
+                        answer(env, channel, kind, Recorded { block: naming.block, repeats });
+                        Step::Recorded(kind, naming, bytes)
+                    }
+                    Err(recording) => Step::Recording(recording),
+                },
+                unchanged => unchanged,
+            };
+        }
+        self.following = all;
+    }
+
+    /// Returns the block's pad if both ends now hold it.
+    pub fn on_offer(
+        &mut self,
+        env: &mut Env,
+        channel: &mut Channel,
+        kind: Kind,
+        offer: Offer,
+    ) -> Option<Pad> {
+        let id = offer.block;
+        let is_it = |step: &&mut Step| {
+            matches!(step, Step::Recorded(named, naming, bytes) if *named == kind
+                && (naming.block, &naming.device_ids) == (id, &offer.device_ids)
+                && bytes.len() >= HEADER_BYTES as usize)
+        };
+        let step = self.following.get_mut(&offer.device).map(|following| &mut following.step);
+        let Some(Step::Recorded(_, _, bytes)) = step.filter(is_it).map(take) else {
+            refuse(env, channel, id, kind, Confirmation::Unavailable);
+            return None;
+        };
+        let block = Block { kind, offer, bytes };
+        if !block.matches_offer() {
+            self.on_diverged(env);
+            refuse(env, channel, id, kind, Confirmation::Diverged);
+            return None;
+        }
+        match kind {
+            Kind::Seed => {
+                self.install_secret(env, channel, &block);
+                channel.send_hello(env, false);
+                None
+            }
+            Kind::Pad => {
+                channel
+                    .send(Message::Link(LinkMessage::Confirm { block: id, outcome: Confirmation::Matches }));
+                Some(self.accept(env, channel, &block))
+            }
+        }
+    }
+
+    pub fn inspect(&mut self, env: &mut Env, channel: &Channel) {
+        if self.pace.last_draw.is_none_or(|last| env.now >= last + INSPECT_EVERY) {
+            self.pace.last_draw = Some(env.now);
+            env.out.push(Output::Draw { peer: channel.peer, max_bytes: 0, skip: Vec::new() });
+        }
+    }
+}
+
+fn answer(env: &mut Env, channel: &mut Channel, kind: Kind, recorded: Recorded) {
+    match kind {
+        Kind::Seed => env.send(channel.peer, &Packet::SeedRecorded(recorded)),
+        Kind::Pad => channel.send(Message::Link(LinkMessage::Recorded(recorded))),
+    }
+}
+
+fn refuse(env: &mut Env, channel: &mut Channel, block: BlockId, kind: Kind, outcome: Confirmation) {
+    match kind {
+        Kind::Seed => {
+            let diverged = outcome == Confirmation::Diverged;
+            env.send(channel.peer, &Packet::SeedRefused { block, diverged });
+        }
+        Kind::Pad => channel.send(Message::Link(LinkMessage::Confirm { block, outcome })),
+    }
+}

@@ -1,0 +1,279 @@
+//! The leader's part: draws keys, names them, and offers those that the follower has recorded too.
+
+use std::collections::VecDeque;
+
+use super::{Intake, strike};
+use crate::carrier::link::block::{Block, Kind, Pad, bytes_in, ids_of};
+use crate::carrier::spent::SpentKeys;
+use crate::channel::Channel;
+use crate::env::Env;
+use crate::journal::Pending;
+use crate::policy::pools::Appetite;
+use crate::wire::{BlockId, Confirmation, HMAC_SECRET_BYTES, LinkMessage, Message, Naming, Packet, Recorded};
+use crate::{AlarmKind, DeviceKey, DeviceState, MILLISECOND, Micros, Output, SECOND};
+
+const SEED_BYTES: u32 = 2 * HMAC_SECRET_BYTES;
+/// Anyone can forge the `Hello` that earns a seed, so seeds are this far apart.
+const SEED_RETRY: Micros = SECOND;
+/// So many wait for the follower's answer, since its device may take a minute over one.
+const MAX_SEEDS: usize = 64;
+/// How often a device that has too little key for a seed is asked again.
+const SEED_POLL: Micros = 50 * MILLISECOND;
+
+pub(super) enum Leading {
+    /// The keys' spend is on its way to disk.
+    Recording(Pending<(Kind, Naming, Vec<DeviceKey>)>),
+    /// Waiting for the follower to record them too.
+    Named(BlockId, Vec<DeviceKey>),
+    /// Waiting for the follower's confirmation.
+    Offered(Block),
+}
+
+impl Leading {
+    pub fn awaits_disk(&self) -> bool {
+        matches!(self, Self::Recording(_))
+    }
+
+    /// Whether it waits for an answer about this block.
+    fn is(&self, id: BlockId) -> bool {
+        match self {
+            Self::Recording(_) => false,
+            Self::Named(block, _) => *block == id,
+            Self::Offered(block) => block.id() == id,
+        }
+    }
+}
+
+/// When to draw, and when to send a seed.
+#[derive(Default)]
+pub(super) struct Pace {
+    pub last_draw: Option<Micros>,
+    pub awaits_timer: bool,
+    last_seed: Option<Micros>,
+    /// `None` until the peer has shown that it is alive, or a seed would be wasted.
+    next_seed: Option<Micros>,
+    /// Those that have been named, each with its device's number.
+    seeds: VecDeque<(BlockId, u8, Vec<DeviceKey>)>,
+}
+
+impl Pace {
+    pub fn open_session(&mut self) {
+        self.seeds.clear();
+        // The pool may be empty, so what the device holds is wanted at once.
+        self.last_draw = None;
+    }
+}
+
+impl Intake {
+    pub fn on_hello(&mut self, now: Micros) {
+        let pace = &mut self.pace;
+        let due = pace.last_seed.map_or(now, |last| now.max(last + SEED_RETRY));
+        pace.next_seed = Some(pace.next_seed.map_or(due, |planned| planned.min(due)));
+    }
+
+    /// `diverged` counts only while a seed is needed, since anyone can send this.
+    pub fn on_seed_refused(&mut self, env: &mut Env, channel: &Channel, diverged: bool) {
+        if diverged && channel.needs_seed(env.now) {
+            self.on_diverged(env);
+        }
+    }
+
+    /// Devices take turns, so that one whose far end has failed cannot keep the link down.
+    pub fn seed(&mut self, env: &mut Env, channel: &Channel, spent: &mut SpentKeys) {
+        self.pace.awaits_timer = false;
+        if self.pace.next_seed.is_none_or(|due| env.now < due) {
+            return;
+        }
+        let is_needed = self.devices.all().all(|device| !device.has_block());
+        if is_needed || self.pace.last_draw <= self.pace.last_seed {
+            self.draw(
+                env,
+                channel,
+                Appetite { max_bytes: SEED_BYTES, pause: SEED_POLL, is_punctual: true },
+                true,
+            );
+        }
+        let ready = self.devices.all().filter(|device| device.has_block());
+        if let Some(state) = ready.min_by_key(|device| device.last_block).map(|device| device.state)
+            && self.begin(env, channel, spent, Kind::Seed, state)
+        {
+            (self.pace.last_seed, self.pace.next_seed) = (Some(env.now), None);
+        }
+    }
+
+    /// Begins a block for each device that has keys waiting and none under way, and draws more. A link that
+    /// `is_full` is in no hurry for what its devices hold.
+    pub fn lead(
+        &mut self,
+        env: &mut Env,
+        channel: &Channel,
+        spent: &mut SpentKeys,
+        appetite: Appetite,
+        is_full: bool,
+    ) {
+        let ready = self.devices.all().filter(|device| device.has_block()).map(|device| device.state);
+        for state in Vec::from_iter(ready.filter(|state| !self.leading.contains_key(&state.number))) {
+            self.begin(env, channel, spent, Kind::Pad, state);
+        }
+        self.draw(env, channel, appetite, is_full);
+    }
+
+    /// A device is drawn from while its last block is still under way, until another is waiting.
+    fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite, is_full: bool) {
+        let Appetite { mut max_bytes, mut pause, mut is_punctual } = appetite;
+        let (mut skip, mut has_more, mut has_room) = (Vec::new(), false, false);
+        for device in self.devices.all() {
+            let is_busy = self.leading.contains_key(&device.state.number);
+            if device.has_block() && (is_full || device.is_backed_up(max_bytes)) {
+                skip.push(device.state.number);
+                continue;
+            }
+            has_room = true;
+            has_more |= device.state.has_more && !(is_full && is_busy);
+            if let Some(every) = device.state.draw_every.filter(|every| !is_full && *every < pause) {
+                (pause, is_punctual) = (every, true);
+            }
+        }
+        max_bytes = (u64::from(max_bytes) * pause / appetite.pause) as u32;
+        let due = self.pace.last_draw.filter(|_| !has_more).map_or(0, |last| last + pause);
+        // Even with no room, since there may be a device that has yet to be heard from.
+        if env.now >= due {
+            self.pace.last_draw = Some(env.now);
+            self.devices
+                .all()
+                .for_each(|device| device.state.has_more &= skip.contains(&device.state.number));
+            has_room |= skip.is_empty();
+            env.out.push(Output::Draw {
+                peer: channel.peer,
+                max_bytes: max_bytes.max(self.least_draw),
+                skip,
+            });
+        }
+        let next = self.pace.last_draw.map_or(0, |last| last + pause);
+        self.pace.awaits_timer = has_room && is_punctual && !env.reached(next);
+    }
+
+    /// Records the keys that have been gathered from a device. Returns false if too few of them are fresh.
+    fn begin(
+        &mut self,
+        env: &mut Env,
+        channel: &Channel,
+        spent: &mut SpentKeys,
+        kind: Kind,
+        DeviceState { number, series, store_bytes, .. }: DeviceState,
+    ) -> bool {
+        let mut naming =
+            Naming { block: env.random(), device_ids: Vec::new(), device: number, series, store_bytes };
+        let origin = self.origin(channel, &naming);
+        let Some(device) = self.devices.get(number) else { return false };
+        let repeats = spent.repeats(origin, device.gathered.iter().map(|key| &key.id));
+        let lost = strike(&mut device.gathered, &repeats);
+        device.on_repeats(env.now, bytes_in(&lost));
+        naming.device_ids = ids_of(&device.gathered);
+        let key_bytes = bytes_in(&device.gathered);
+        if !device.has_block()
+            || !spent.record(&mut env.journal, origin, &naming.device_ids, key_bytes, store_bytes)
+        {
+            return false;
+        }
+        device.last_block = Some(env.now);
+        let keys = std::mem::take(&mut device.gathered);
+        self.leading.insert(number, Leading::Recording(env.journal.once_durable((kind, naming, keys))));
+        true
+    }
+
+    pub(super) fn name_recorded(&mut self, env: &mut Env, channel: &mut Channel) {
+        let is_durable =
+            |step: &Leading| matches!(step, Leading::Recording(keys) if env.journal.is_done(keys));
+        for (number, step) in Vec::from_iter(self.leading.extract_if(.., |_, step| is_durable(step))) {
+            let Leading::Recording(keys) = step else { continue };
+            let Ok((kind, naming, keys)) = env.journal.release(keys) else { continue };
+            let block = naming.block;
+            match kind {
+                Kind::Seed => {
+                    env.send(channel.peer, &Packet::SeedNamed(naming));
+                    self.pace.seeds.truncate(MAX_SEEDS - 1);
+                    self.pace.seeds.push_front((block, number, keys));
+                }
+                Kind::Pad if channel.is_open() => {
+                    channel.send(Message::Link(LinkMessage::Name(naming)));
+                    self.leading.insert(number, Leading::Named(block, keys));
+                }
+                Kind::Pad => {}
+            }
+        }
+    }
+
+    /// `kind` says how the answer came. Only a session's can be believed about pad.
+    pub fn on_recorded(&mut self, env: &mut Env, channel: &mut Channel, kind: Kind, recorded: Recorded) {
+        let (Recorded { block: id, repeats }, seeds) = (recorded, &mut self.pace.seeds);
+        let named = match kind {
+            Kind::Seed => seeds.iter().position(|seed| seed.0 == id).and_then(|place| seeds.remove(place)),
+            Kind::Pad => match self.leading.extract_if(.., |_, step| step.is(id)).next() {
+                Some((number, Leading::Named(_, keys))) => Some((id, number, keys)),
+                _ => None,
+            },
+        };
+        let Some((_, number, mut keys)) = named else { return };
+        let lost = strike(&mut keys, &repeats);
+        self.devices.get(number).into_iter().for_each(|device| device.on_repeats(env.now, bytes_in(&lost)));
+        let Some(mut block) = Block::new(kind, id, number, &keys) else {
+            if kind == Kind::Seed {
+                // The follower is there, and the device may have any number of repeats to get past.
+                self.pace.next_seed = Some(env.now);
+                self.flush_more();
+            }
+            return;
+        };
+        match kind {
+            Kind::Seed => {
+                self.install_secret(env, channel, &block);
+                env.send(channel.peer, &Packet::Seed(block.offer));
+            }
+            Kind::Pad => {
+                block.offer.has_secret = env.now >= self.next_secret;
+                channel.send(Message::Link(LinkMessage::Offer(block.offer.clone())));
+                self.leading.insert(number, Leading::Offered(block));
+            }
+        }
+    }
+
+    /// Returns the block's pad if both ends now hold it.
+    pub fn on_confirm(
+        &mut self,
+        env: &mut Env,
+        channel: &mut Channel,
+        id: BlockId,
+        outcome: Confirmation,
+    ) -> Option<Pad> {
+        let (number, step) = self.leading.extract_if(.., |_, step| step.is(id)).next()?;
+        match (outcome, step) {
+            (Confirmation::Matches, Leading::Offered(block)) => {
+                let pad = self.accept(env, channel, &block);
+                channel.adopt_secret(id);
+                return Some(pad);
+            }
+            (Confirmation::Diverged, _) => self.on_diverged(env),
+            // A small store at the far end has dropped the keys that were drawn meanwhile, too.
+            _ => {
+                self.devices.get(number).filter(|device| device.state.draw_every.is_some())?.gathered.clear()
+            }
+        }
+        None
+    }
+
+    /// Nothing could be drawn until now, so the silence was not the devices'.
+    pub fn excuse_silence(&mut self, now: Micros) {
+        self.cadence.excuse_silence(now);
+        self.devices.excuse_silence(now);
+    }
+
+    /// Raises `no-key` if the link, or any one of its devices, has yielded nothing for too long.
+    pub fn watch_devices(&mut self, env: &mut Env) {
+        if self.cadence.is_overdue(env.now) || self.devices.is_any_overdue(env.now) {
+            self.alarm(env, AlarmKind::NoKey, true);
+        }
+        let is_repeating = self.devices.is_any_repeating(env.now);
+        self.alarm(env, AlarmKind::RepeatedIds, is_repeating);
+    }
+}
