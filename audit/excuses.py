@@ -163,8 +163,7 @@ class Excuses:
 
     def doubt(self, first: Call, finished: float, second: Call) -> bool:
         """Whether a key may have been finished on no disk that the second call met."""
-        # Reading a reply does not finish a key that has an Idempotency-Key.
-        erased = second.end if first.token else finished + ERASED_WITHIN_S
+        erased = finished + ERASED_WITHIN_S
         slave = self.record.pairs[first.pair].slave
         nodes = {node_of(first.machine), node_of(second.machine)}
         upsets = self.record.moves(slave) + [f for n in nodes for f in self.upsets(n)]

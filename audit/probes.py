@@ -14,9 +14,9 @@ from collections.abc import AsyncIterator, Callable
 from audit.client import Reply
 from audit.record import BROKEN, UNSENT
 from audit.rig import Rig
-from audit.safety import MOVED_ON_AFTER_S
 
 LIFETIME_S, QUOTA = 6, 5
+MOVED_ON_AFTER_S, READ_EVERY_S = 60.0, 2.0
 CONNECTIONS_PER_APPLICATION = 1024
 # Expiry runs once a second, and the slave's node reports a collection after 1.4 s.
 LAG_S = 3.0
@@ -54,9 +54,16 @@ async def finishing(rig: Rig, sabotaged: bool) -> Broken:
         yield "a key that was read was given to a call without its Idempotency-Key"
     if (await rig.dec("bob", "alice", exact, "exact")).keys != exact.keys:
         yield "a retry was not exact a minute later"
-    await rig.dec("bob", "alice", await rig.key("alice", "bob"))
+    if (await rig.dec("bob", "alice", passed, "passed")).keys != passed.keys:
+        yield "a slave that had only been away for a minute was taken to have moved on"
+    await rig.dec("bob", "alice", unseen := await rig.key("alice", "bob"), hang_up=True)
+    for _ in range(int(MOVED_ON_AFTER_S / READ_EVERY_S) + 2):
+        await rig.dec("bob", "alice", await rig.key("alice", "bob"))
+        await asyncio.sleep(READ_EVERY_S)
     if (await rig.dec("bob", "alice", passed, "passed")).status != 400:
         yield "a key was kept after its slave had moved on"
+    if (await rig.dec("bob", "alice", unseen)).keys != unseen.keys:
+        yield "later keys finished one that was never read"
 
 
 async def unread_replies(rig: Rig, sabotaged: bool) -> Broken:

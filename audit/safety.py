@@ -25,7 +25,6 @@ FINAL_REFUSALS = {
     "skip": [],
     "sweep": [400],
 }
-MOVED_ON_AFTER_S = 60.0
 CHUNK = 8
 
 
@@ -98,7 +97,7 @@ def check_reply(call: Call, excuses: Excuses) -> Iterator[str]:
 
 
 def finished_by(reply: Call, second: Call, slaves: list[Call]) -> float:
-    """When the node had seen enough to finish the reply's key, if before `second`."""
+    """When the node had evidence that the reply was read, if before `second`."""
     later = [
         c
         for c in slaves
@@ -106,14 +105,7 @@ def finished_by(reply: Call, second: Call, slaves: list[Call]) -> float:
         if c.end <= second.start or c is second
     ]
     read = [c for c in later if (c.machine, c.opened) == (reply.machine, reply.opened)]
-    asked = max(
-        c.end for c in [reply, *later] if c.due == reply.due and c is not second
-    )
-    newer = [
-        c for c in later if c.status == 200 and c.due > reply.due and c.start > asked
-    ]
-    moved_on = [c for c in newer if c.start > newer[0].end + MOVED_ON_AFTER_S]
-    return min((c.end for c in read + moved_on), default=math.inf)
+    return min((c.end for c in read), default=math.inf)
 
 
 def check_repeat(

@@ -1,13 +1,12 @@
 """A machine refuses excess `enc_keys` as `overloaded`, but never `dec_keys` (docs/api.md)."""
 
 import signal
-import socket
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from bugs.rig import Faults, bug, diamond, ids, now, small, up
-from bugs.rig.client import key_path, request
+from bugs.rig import Faults, bug, diamond, now, up
+from bugs.rig.client import key_path
 
 
 @bug("P3", "by-timing", "overloaded", seconds=30, cores=2)
@@ -55,23 +54,3 @@ def behind_waiting_calls(control: bool) -> Faults:
         time.sleep(0.02)
         if (outcome := bob.collect("alice", keys, seconds=0)) != "ok":
             yield f"dec_keys got {outcome}"
-
-
-@bug("P3", "open", "overloaded", seconds=18)
-def after_a_stalled_reply() -> Faults:
-    """Bob's connection stalls in a large reply. Asking again on a new one, he must be served within 1 s."""
-    with up(small(2000)) as net:
-        time.sleep(4)
-        keys, bob, raw = net.client("alice").issue("bob", number=128, size=8192), net.client("bob"), socket.socket()
-        # Ethernet's segments and a small window. Loopback's own buffers would take the whole reply.
-        raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-        raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
-        raw.connect(bob.address)
-        with bob.tls.wrap_socket(raw, server_hostname=bob.address[0]) as stalled:
-            stalled.sendall(request("POST", key_path("alice", "dec_keys"), ids(keys)))
-            began, seen = now(), Counter[str]()
-            while not seen["ok"] and now() < began + 15:
-                time.sleep(0.3)
-                seen[bob.collect("alice", keys, seconds=0)] += 1
-            if now() > began + 1:
-                yield f"in {now() - began:.1f} s the retries got {dict(seen)}"

@@ -49,13 +49,18 @@ async fn a_collected_key_leaves_both_nodes() {
         }
         assert_eq!(connection.send(&request).await.unwrap().keys().unwrap().keys, std::slice::from_ref(key));
     }
+    connection.send(&Request::get("/")).await.unwrap();
     tokio::time::sleep(ERASURE_LIMIT).await;
     assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, plain)), [0; 3]);
     assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, retriable)), [10, 0, 10]);
 
     // The simulator tests the minute after which a slave has moved on. Here the pair holds too many.
     amend_settings(&net, "n2", |n2| n2.limits.quota_keys = 1).await;
-    pair.rekey().await;
+    let (later, _) = pair.issue().await;
+    let later = Request::dec_keys(&pair.master.name, &[later.id]).with_idempotency_key("once");
+    for request in [later, Request::get("/")] {
+        connection.send(&request).await.unwrap();
+    }
     tokio::time::sleep(ERASURE_LIMIT).await;
     assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, &keys)), [0; 3]);
 }

@@ -12,7 +12,7 @@ const AT_10_S: Exchange = Exchange {
     ends: (MASTER, SLAVE),
     asked_s: 10.0,
     acknowledged_s: 10.0,
-    unread: None,
+    is_revoked: false,
     is_unconfirmed: false,
     has_token: false,
     collected_s: None,
@@ -54,48 +54,17 @@ fn two_lost_disks_excuse_nothing_across_a_calm_or_for_a_key_that_stayed_on_a_dis
 }
 
 #[test]
-fn an_unread_reply_can_be_had_again_until_its_slave_has_moved_on() {
-    let is_excused = |later: &[(f64, u128, bool)]| {
+fn a_raised_lifetime_excuses_only_the_keys_that_had_expired_by_then() {
+    let excuse = |raised_at_s, now_s| {
         let mut safety = Safety::new(Vec::new(), false);
-        safety.limits.quota_keys = 3;
-        for &(at_s, id, is_read) in [(11.0, 0, false)].iter().chain(later) {
-            safety.wrote(at_s, 0, &[KeyId(Uuid::from_u128(id))], is_read);
-        }
-        safety.excuse(3000.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S }) == Some(Excuse::MovedOn)
+        safety.limits.key_lifetime_s = 5;
+        safety.raise_lifetime(raised_at_s, 100);
+        safety.excuse(now_s, &AT_10_S)
     };
-    assert!(!is_excused(&[]));
-    assert!(is_excused(&[(12.0, 1, true), (72.0, 2, true)]));
-    assert!(!is_excused(&[(12.0, 1, true), (71.9, 2, true)]));
-    assert!(!is_excused(&[(12.0, 1, false), (72.0, 1, true)]));
-    assert!(is_excused(&[(12.0, 1, false), (12.0, 2, false), (12.0, 3, false)]));
-    assert!(is_excused(&[(12.0, 1, false), (12.0, 2, false), (13.0, 3, true)]));
-    assert!(!is_excused(&[(12.0, 1, false), (13.0, 2, true), (14.0, 3, true)]));
-}
-
-#[test]
-fn a_waiting_call_can_crowd_a_key_out_but_is_no_sign_of_moving_on() {
-    let excuse = |ids: &[u128]| {
-        let mut safety = Safety::new(Vec::new(), false);
-        safety.limits.quota_keys = 3;
-        safety.wrote(11.0, 0, &[AT_10_S.id], false);
-        ids.iter().for_each(|id| safety.asked_again(*id as f64..200.0, 0, &[KeyId(Uuid::from_u128(*id))]));
-        safety.wrote(150.0, 0, &[KeyId(Uuid::from_u128(1))], true);
-        safety.excuse(3000.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S })
-    };
-    assert_eq!([excuse(&[12]), excuse(&[12, 13])], [None, Some(Excuse::MovedOn)]);
-}
-
-#[test]
-fn a_key_that_was_read_crowds_others_only_if_a_crash_may_have_undone_its_erasure() {
-    let excuse = |crash_s| {
-        let mut safety = Safety::new(Vec::new(), false);
-        (safety.limits.quota_keys, safety.outages.crashes) = (2, vec![crash(SLAVE, crash_s, f64::INFINITY)]);
-        for (at_s, id, is_read) in [(11.0, 0, false), (12.0, 1, true), (20.0, 2, false)] {
-            safety.wrote(at_s, 0, &[KeyId(Uuid::from_u128(id))], is_read);
-        }
-        safety.excuse(30.0, &Exchange { unread: Some((SLAVE, 11.0)), ..AT_10_S })
-    };
-    assert_eq!([excuse(12.5), excuse(13.0)], [Some(Excuse::MovedOn), None]);
+    assert_eq!(
+        [excuse(16.0, 50.0), excuse(14.0, 50.0), excuse(14.0, 111.0)],
+        [Some(Excuse::Expired), None, Some(Excuse::Expired)]
+    );
 }
 
 #[test]

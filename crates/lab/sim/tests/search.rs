@@ -12,7 +12,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
     assert!(summary.reached.values().all(|seeds| *seeds > 0), "{summary}");
-    let losses = [Excuse::Expired, Excuse::LostWithBothDisks];
+    let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
     assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");
 }
 

@@ -93,9 +93,6 @@ pub enum Input {
     /// Follows each reply with keys to a slave, to say how far it has got. Of one to a master, only
     /// [`Progress::Unsent`] matters. It erases the keys, so it must be certain.
     Replied { ids: Vec<KeyId>, progress: Progress },
-    /// This application is no longer enrolled, so its pairs' keys will never be collected. See
-    /// [`Node::owed_applications`](crate::Node::owed_applications).
-    Revoked(AppName),
     /// An application asked for `status` toward this node, so a request is likely to follow.
     Expect { node: NodeId, grade: Grade },
     /// An operator changed the network. `id` must stay the same.

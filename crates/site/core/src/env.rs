@@ -67,7 +67,7 @@ impl Env {
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {
-        self.config.topology.neighbours(node).is_empty()
+        self.config.topology.retired.contains(&node)
     }
 
     pub fn random(&mut self) -> u64 {

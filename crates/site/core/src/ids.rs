@@ -132,6 +132,10 @@ impl KeyId {
         self.with_tag(0)
     }
 
+    pub(crate) fn tag(self) -> u64 {
+        low(self.0.as_u128(), TAG_BITS) as u64
+    }
+
     pub(crate) fn with_tag(self, tag: u64) -> Self {
         Self(Uuid::from_u128(self.0.as_u128() >> TAG_BITS << TAG_BITS | low(tag.into(), TAG_BITS)))
     }

@@ -19,7 +19,7 @@ pub enum Bug {
     UnmarkedSinglePath,
     /// Finish a key once its reply is written, with no evidence that it was read.
     TakeWrittenAsRead,
-    /// Take one later key as the sign that a slave has moved on.
+    /// Let later keys finish, at once, one that nobody was seen to read.
     MoveOnAtOnce,
     /// Remember only a few of the device keys in each block.
     ForgetDeviceKeys,

@@ -19,6 +19,8 @@ pub struct Topology {
     /// For each node, its neighbours and the index of the link to each.
     adjacent: Vec<Vec<(NodeId, usize)>>,
     drained: BTreeSet<NodeId>,
+    /// The nodes that an operator has removed for good. One that only has no links may still hold keys.
+    pub retired: BTreeSet<NodeId>,
 }
 
 impl Topology {
@@ -30,7 +32,7 @@ impl Topology {
             adjacent[ends.leader.index()].push((ends.follower, index));
             adjacent[ends.follower.index()].push((ends.leader, index));
         }
-        Self { links, adjacent, drained }
+        Self { links, adjacent, drained, retired: BTreeSet::new() }
     }
 
     pub fn links(&self) -> &[LinkSpec] {

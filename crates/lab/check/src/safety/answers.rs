@@ -1,6 +1,5 @@
 //! Holds each answer that an application got, or failed to get, to what was promised, given the outages.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Served};
@@ -11,8 +10,6 @@ use crate::{Digest, ViolationKind as Kind};
 /// Retries under one `Idempotency-Key` are exact for at least this long after collection, unless
 /// the master's node restarts.
 const RETRY_WINDOW_S: f64 = 2.0;
-/// A slave that is sent two later keys this far apart has moved on.
-const MOVED_ON_S: f64 = 60.0;
 /// Within this long of a call, its node has answered and heard that the reply was read.
 const ANSWER_S: f64 = 0.21;
 
@@ -26,27 +23,16 @@ pub struct Exchange {
     pub ends: (NodeId, NodeId),
     pub asked_s: f64,
     pub acknowledged_s: f64,
-    /// Which node last wrote a reply with the keys that the slave failed to read, and when.
-    pub unread: Option<(NodeId, f64)>,
+    /// An operator has revoked one of the two since the master asked.
+    pub is_revoked: bool,
     /// When the slave made the call that got it the keys.
     pub collected_s: Option<f64>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
-    /// Its call had an `Idempotency-Key`, so the keys stay stored, and only memory says that they were read.
+    /// Its call had an `Idempotency-Key`, so the keys stay stored for its retries.
     pub has_token: bool,
     /// For all that the driver has seen, one of the keys went with lost disks, and no node erased it.
     pub went_with_disks: bool,
-}
-
-/// When a call waited, and the keys that it named.
-pub(super) type Ask = (Range<f64>, Vec<KeyId>);
-
-/// One key in a reply to a slave.
-pub(super) struct Written {
-    at_s: f64,
-    id: KeyId,
-    is_plainly_read: bool,
-    is_abandoned: bool,
 }
 
 impl Safety {
@@ -131,12 +117,7 @@ impl Safety {
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
         let is_marked = possible_repeat || self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s);
-        let has_restarted = |since_s| {
-            self.outages.crashed(exchange.ends.1, since_s..f64::INFINITY)
-                || self.outages.has_copy(exchange.ends.1, since_s..at_s)
-        };
-        let is_undone = self.may_be_undone(exchange)
-            || exchange.has_token && exchange.collected_s.is_some_and(has_restarted);
+        let is_undone = self.may_be_undone(exchange);
         let may_repeat = exchange.is_unconfirmed || self.excuse_if(is_undone, Excuse::CollectionUndone);
         if !(may_repeat && is_marked) {
             let marked = if possible_repeat { "" } else { ", unmarked" };
@@ -197,74 +178,23 @@ impl Safety {
 
     /// Why these acknowledged keys may never be collected.
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
-        let &Exchange { pair, id, ends, asked_s, acknowledged_s, unread, .. } = exchange;
+        let &Exchange { ends, asked_s, acknowledged_s, is_revoked, .. } = exchange;
+        let had_expired =
+            |(until_s, lifetime_s): (f64, u64)| until_s.min(now_s) - asked_s >= lifetime_s as f64;
         if exchange.went_with_disks && self.outages.lost_both_copies(ends, asked_s, acknowledged_s) {
             Some(Excuse::LostWithBothDisks)
-        } else if now_s - asked_s >= self.limits.key_lifetime_s as f64 {
+        } else if had_expired((now_s, self.limits.key_lifetime_s))
+            || self.shorter_lifetime.is_some_and(had_expired)
+        {
             Some(Excuse::Expired)
         } else {
-            unread
-                .is_some_and(|(node, at_s)| self.has_moved_on(pair, id, node, at_s))
-                .then_some(Excuse::MovedOn)
+            is_revoked.then_some(Excuse::Revoked)
         }
     }
 
-    /// A node has written a reply with these keys to `pair`'s slave, which `is_plainly_read` or not.
-    pub fn wrote(&mut self, at_s: f64, pair: u32, ids: &[KeyId], is_plainly_read: bool) {
-        self.written.entry(pair).or_default().extend(ids.iter().map(|&id| Written {
-            at_s,
-            id,
-            is_plainly_read,
-            is_abandoned: false,
-        }));
-    }
-
-    /// The same, to a slave that had closed its call. That is no sign that it has moved on.
-    pub fn wrote_too_late(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
-        let keys = ids.iter().map(|&id| Written { at_s, id, is_plainly_read: false, is_abandoned: true });
-        self.written.entry(pair).or_default().extend(keys);
-    }
-
-    /// A call for keys that may be unconfirmed has waited for this time. Whatever its answer, it kept them the newest.
-    pub fn asked_again(&mut self, time_s: Range<f64>, pair: u32, ids: &[KeyId]) {
-        self.asked_again.entry(pair).or_default().push((time_s, ids.into()));
-    }
-
-    /// Whether what the slave has been sent since `at_s`, when it last asked for this key, finishes it.
-    fn has_moved_on(&self, pair: u32, id: KeyId, node: NodeId, at_s: f64) -> bool {
-        let written = self.written.get(&pair).map_or(&[][..], Vec::as_slice);
-        let (before, since) = written.split_at(written.partition_point(|key| key.at_s < at_s));
-        let mut unconfirmed = BTreeSet::new();
-        // After a restart, only their IDs say which keys are the oldest.
-        let restarts = self.outages.crashes.iter().filter(|crash| crash.node == node && crash.at_s >= at_s);
-        let restarts_s = Vec::from_iter(restarts.map(|crash| crash.at_s));
-        // A key whose erasure a restart has undone is unconfirmed again.
-        let is_finished = |key: &Written| {
-            let next_s = restarts_s.get(restarts_s.partition_point(|at_s| *at_s < key.at_s));
-            key.is_plainly_read && next_s.is_none_or(|at_s| *at_s > self.outages.stored_by_s(node, key.at_s))
-        };
-        for key in before.iter().filter(|key| !restarts_s.is_empty() && key.id > id) {
-            _ = if is_finished(key) { unconfirmed.remove(&key.id) } else { unconfirmed.insert(key.id) };
-        }
-        let asks = self.asked_again.get(&pair).into_iter().flatten();
-        let mut asks = Vec::from_iter(asks.filter(|(time_s, _)| time_s.end >= at_s));
-        asks.sort_by(|a, b| b.0.start.total_cmp(&a.0.start));
-        // Even a reply that is plainly read is unfinished for a moment.
-        let was_crowded = since.chunk_by(|a, b| a.at_s == b.at_s).any(|reply| {
-            while let Some((_, ids)) = asks.pop_if(|(time_s, _)| time_s.start <= reply[0].at_s) {
-                unconfirmed.extend(ids);
-            }
-            unconfirmed.extend(reply.iter().map(|key| key.id));
-            let count = unconfirmed.len();
-            reply.iter().filter(|key| is_finished(key)).for_each(|key| _ = unconfirmed.remove(&key.id));
-            count > self.limits.quota_keys as usize
-        });
-        let mut later = since.iter().filter(|key| !key.is_abandoned && key.id > id);
-        let first = later.next();
-        was_crowded
-            || first.is_some_and(|first| {
-                later.any(|key| key.id != first.id && key.at_s >= first.at_s + MOVED_ON_S)
-            })
+    /// From now on every node has this lifetime, which is longer than the last.
+    pub fn raise_lifetime(&mut self, at_s: f64, lifetime_s: u64) {
+        self.shorter_lifetime = Some((at_s, std::mem::replace(&mut self.limits.key_lifetime_s, lifetime_s)));
     }
 
     /// Why a key may be uncollected when a run ends at `end_s`.
@@ -279,7 +209,7 @@ impl Safety {
             ends,
             asked_s: at_s,
             acknowledged_s: at_s,
-            unread: None,
+            is_revoked: false,
             collected_s: None,
             is_unconfirmed: false,
             has_token: false,

@@ -7,8 +7,8 @@ use serde::Serialize;
 pub enum Excuse {
     /// An acknowledged key is gone: each of its nodes lost its disk before the other had the key back.
     LostWithBothDisks,
-    /// The slave did not read a reply, and then took later keys for a minute, or a quota of them, without asking again.
-    MovedOn,
+    /// An acknowledged key is gone, and one of its pair has been revoked since.
+    Revoked,
     /// An acknowledged key is gone, and its lifetime is over.
     Expired,
     /// A key is uncollected when the run ends, and the slave's node is out or has only just come back.

@@ -57,8 +57,8 @@ pub struct Safety {
     /// Keys whose collection is reported apart, and whether it has been.
     followed: FxHashMap<KeyId, (Issued, bool)>,
     accounts: FxHashMap<u32, Account>,
-    written: FxHashMap<u32, Vec<answers::Written>>,
-    asked_again: FxHashMap<u32, Vec<answers::Ask>>,
+    /// Until when it was in force, and how long it was.
+    shorter_lifetime: Option<(f64, u64)>,
     ids: Repeats,
     /// A digest, labelled with its time and pair.
     keys: Repeats,
@@ -77,8 +77,7 @@ impl Safety {
             last_ids: FxHashMap::default(),
             followed: FxHashMap::default(),
             accounts: FxHashMap::default(),
-            written: FxHashMap::default(),
-            asked_again: FxHashMap::default(),
+            shorter_lifetime: None,
             ids: Repeats::new(0),
             keys: Repeats::new(64),
         }

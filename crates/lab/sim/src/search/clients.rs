@@ -6,12 +6,13 @@ use std::ops::Range;
 use foldhash::HashMap;
 use keybraid_check::{Exchange, Excuse, ViolationKind};
 use keybraid_core::{
-    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId, SECOND,
-    Served, Side,
+    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId, Revoked,
+    SECOND, Served, Side,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use super::changes::Changing;
 use super::coverage::{Coverage, Reached};
 use super::disks;
 use super::draw::{Habits, Trial, pick};
@@ -37,15 +38,16 @@ pub(super) struct Clients {
     pub progress: Vec<Progress>,
     timers: Agenda<Timer>,
     pub moving: Moving,
+    changing: Changing,
     calls: HashMap<RequestId, Call>,
-    /// The order of each call that the other machine may still serve, which makes its keys the newest again.
-    ended_collections: HashMap<RequestId, usize>,
     /// By call, the numbers under which the quota counts any other keys that it may have been given.
     echoes: HashMap<RequestId, Vec<usize>>,
     echoes_made: usize,
     pub healed_at: Micros,
     /// Every slave has moved on from the keys that it collected before then.
     pub moved_on_from: Micros,
+    /// Slaves now show that they have read each reply.
+    pub are_moving_on: bool,
     /// Until then each application calls the machine that last served it.
     balanced_from: Micros,
     slowness: u64,
@@ -79,6 +81,7 @@ struct Call {
     had: KeyId,
     /// How often the master had moved by then.
     master_moves: usize,
+    revoked: Revoked,
 }
 
 impl Clients {
@@ -97,12 +100,13 @@ impl Clients {
             pairs: trial.pairs.clone(),
             timers,
             moving: Moving::new(trial.scenario.seed, &trial.moves, trial.healed_at),
+            changing: Changing::new(trial.scenario.seed, &trial.changes),
             calls: HashMap::default(),
-            ended_collections: HashMap::default(),
             echoes: HashMap::default(),
             echoes_made: 0,
             healed_at: trial.healed_at,
             moved_on_from: 0,
+            are_moving_on: false,
             balanced_from: if trial.has_drill { DRILL.end } else { 0 },
             slowness: trial.slowness,
             rng: trial.rng.clone(),
@@ -116,12 +120,13 @@ impl Clients {
     }
 
     pub fn next_at(&self) -> Micros {
-        self.timers.next_at().min(self.moving.next_at())
+        self.timers.next_at().min(self.moving.next_at()).min(self.changing.next_at())
     }
 
     /// Runs the timer that is due.
     pub fn act(&mut self, lab: &mut Lab, coverage: &mut Coverage) {
         self.moving.act(&mut lab.world, coverage);
+        self.changing.act(lab);
         let Some((now, timer)) = self.timers.take_due(lab.world.now()) else { return };
         match timer {
             Timer::NewOrder { pair } if now < self.healed_at || self.needs_proof(pair) => {
@@ -171,31 +176,10 @@ impl Clients {
 
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
-        if let (Some(order), Ok(_)) =
-            (self.ended_collections.get(&id).map(|index| &self.orders[*index]), reply)
+        let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
+        if step != Step::Issue && reply.is_ok() && matches!(delivery, Delivery::Unread | Delivery::Abandoned)
         {
-            lab.safety.wrote(lab.now_s(), order.pair as u32, &order.ids, false);
-        }
-        let Some(&Call { step, order: index, node, delivery, made_at, .. }) = self.calls.get(&id) else {
-            return;
-        };
-        let order = &mut self.orders[index];
-        // A reply that never left still makes its keys the newest, if an earlier one did.
-        if step != Step::Issue && (delivery != Delivery::Broken || order.unread.is_some()) && reply.is_ok() {
-            let has_token = step == Step::Collect && order.token.is_some();
-            let (now_s, pair) = (lab.now_s(), order.pair as u32);
-            match delivery {
-                Delivery::Abandoned => lab.safety.wrote_too_late(now_s, pair, &order.ids),
-                _ => lab.safety.wrote(now_s, pair, &order.ids, delivery == Delivery::Whole && !has_token),
-            }
-            if matches!(delivery, Delivery::Unread | Delivery::Abandoned) {
-                order.unread = Some((node, lab.world.now()));
-            }
-        }
-        let is_unconfirmed =
-            if step == Step::Collect { order.unread.is_some() } else { order.is_unconfirmed };
-        if matches!(step, Step::Collect | Step::Repeat) && is_unconfirmed {
-            lab.safety.asked_again(seconds(made_at)..lab.now_s(), order.pair as u32, &order.ids);
+            self.orders[index].unread = Some((node, lab.world.now()));
         }
         if step != Step::Issue {
             return;
@@ -215,9 +199,7 @@ impl Clients {
         answer.iter().for_each(|reply| self.replied(id, reply, lab));
         let Some(call) = self.calls.remove(&id) else { return };
         coverage.answer(&answer);
-        if call.step != Step::Issue && lab.world.has_standby(call.node) {
-            self.ended_collections.insert(id, call.order);
-        }
+        self.review_revocation(call.order);
         let (now, order) = (lab.world.now(), &self.orders[call.order]);
         let was_unsettled = lab.safety.outages.is_unsettled(call.node, seconds(call.made_at)..seconds(now));
         for echo in self.echoes.remove(&id).into_iter().flatten().map(|echo| (order.pair as u32, echo)) {
@@ -229,6 +211,19 @@ impl Clients {
         }
         if call.step == Step::Issue && answer.is_none() {
             lab.safety.left_in_doubt(seconds(now), (order.pair as u32, call.order));
+        }
+        if let Some(Ok(served)) =
+            answer.as_ref().filter(|_| matches!(call.step, Step::Collect | Step::Repeat))
+        {
+            if call.revoked != order.revoked {
+                lab.fail(ViolationKind::WrongPair, format!("{} outlived a revocation", order.ids[0]));
+            }
+            if served.single_path && order.request(&self.pairs[order.pair]).refuse_single_path {
+                lab.fail(
+                    ViolationKind::UnmarkedSinglePath,
+                    format!("{} took one path, which its pair refuses", order.ids[0]),
+                );
+            }
         }
         match (call.step, answer) {
             (Step::Issue, Some(Ok(served))) => self.acknowledged(call, &served, lab, coverage),
@@ -246,7 +241,9 @@ impl Clients {
             }
             (Step::Collect, Some(Err(denied @ (Denied::NotFound | Denied::WrongPair)))) => {
                 lab.safety.turned_away(seconds(now), &order.exchange(), denied);
-                lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
+                if !order.is_revoked {
+                    lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
+                }
                 self.orders[call.order].closed = true;
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
@@ -284,6 +281,16 @@ impl Clients {
                 node != order.exchange().ends.1 || self.moving.times_moved(&request.slave) > 1;
             (node, node)
         };
+        // A daemon answers 503 while it knows of fewer revocations than the key's source, and a token is one holder's.
+        let revoked = lab.world.config(node).revocations.of(&request.master, &request.slave);
+        match step {
+            Step::Issue if order.attempts == 0 => order.revoked = revoked,
+            Step::Issue if order.revoked != revoked => return,
+            _ if revoked[0] < order.revoked[0] || revoked[1] < order.revoked[1] => {
+                return self.timers.add(now + 100 * MILLISECOND, Timer::Take(step, index));
+            }
+            _ => {}
+        }
         let mut delivery = Delivery::Whole;
         if now < self.healed_at
             && matches!(step, Step::Issue | Step::Collect)
@@ -291,13 +298,13 @@ impl Clients {
         {
             let unread = if index.is_multiple_of(2) { Delivery::Unread } else { Delivery::Abandoned };
             delivery = pick(&mut self.rng, &[unread, Delivery::Broken]);
-        } else if step == Step::Collect && self.rng.random_ratio(1, 3) {
+        } else if step == Step::Collect && self.rng.random_ratio(1, 3) && !self.are_moving_on {
             delivery = Delivery::Unconfirmed;
         }
         let mut echoes = Vec::new();
         let (node, request) = if step == Step::Issue {
             order.attempts += 1;
-            let request = IssueRequest { retry: order.token, slave_node, ..request.clone() };
+            let request = IssueRequest { retry: order.token, slave_node, revoked, ..request.clone() };
             if lab.world.node(node).is_some() {
                 lab.safety.asked((order.pair as u32, index), node, &request);
             }
@@ -319,6 +326,8 @@ impl Clients {
                 slave,
                 ids: order.ids.clone(),
                 retry,
+                revoked,
+                refuse_single_path: request.refuse_single_path,
                 ..Default::default()
             };
             (node, Request::Collect(collect))
@@ -338,6 +347,7 @@ impl Clients {
                 made_at: now,
                 delivery,
                 had: lab.safety.last_id(order.pair as u32),
+                revoked,
                 master_moves: self.moving.times_moved(&habits.request.master),
             },
         );
@@ -360,7 +370,10 @@ impl Clients {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });
         let mut ids: Vec<_> = served.keys.iter().map(|(id, _)| *id).collect();
-        if !is_retry && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys) {
+        if !is_retry
+            && !order.is_revoked
+            && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys)
+        {
             let detail =
                 format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
             lab.fail(ViolationKind::NotDurable, detail);
@@ -375,6 +388,7 @@ impl Clients {
             self.orders.push(Order {
                 pair: order.pair,
                 ends: order.ends,
+                revoked: order.revoked,
                 asked_at: order.asked_at,
                 ..Order::default()
             });
@@ -398,6 +412,12 @@ impl Clients {
         if self.orders[index].token.is_some() && self.rng.random_ratio(1, 4) {
             self.later(now, SECOND, Step::Issue, index);
         }
+    }
+
+    fn review_revocation(&mut self, index: usize) {
+        let order = &mut self.orders[index];
+        let IssueRequest { master, slave, .. } = &self.pairs[order.pair].request;
+        order.is_revoked = self.changing.revocations.since(master, slave, order.revoked);
     }
 
     fn watch(&mut self, index: usize, ids: Vec<KeyId>, world: &World) {

@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::changes::{self, Change};
 use super::mishaps::{Mishaps, Planned};
 use super::moves::{self, Move};
 use super::{feeds, restores, standbys};
@@ -28,6 +29,7 @@ pub struct Trial {
     pub(super) has_drill: bool,
     pub(super) faults: Vec<Planned>,
     pub(super) moves: Vec<Move>,
+    pub(super) changes: Vec<(Micros, Change)>,
     /// Every fault has ended by this time.
     pub(super) healed_at: Micros,
     /// Until then, faults last and applications wait this many times longer than usual.
@@ -102,6 +104,7 @@ impl Trial {
         restores::draw(&network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
         let moves = moves::draw(seed, &ring, &pairs, &faults, quiet_until.min(healed_at)..healed_at);
+        let changes = changes::draw(seed, limits, &pairs, quiet_until.min(healed_at)..healed_at);
         pairs.iter_mut().for_each(|pair| pair.starts_at = pair.starts_at.min(healed_at));
         if has_drill {
             sync_time = sync_time.min(2000);
@@ -111,7 +114,19 @@ impl Trial {
             faults.sort_by_key(|planned| planned.at);
         }
         let scenario = Scenario { seed, burst_s, ..Scenario::new(network, 0.0) };
-        Self { scenario, limits, sync_time, pairs, has_drill, faults, moves, healed_at, slowness, rng }
+        Self {
+            scenario,
+            limits,
+            sync_time,
+            pairs,
+            has_drill,
+            faults,
+            moves,
+            changes,
+            healed_at,
+            slowness,
+            rng,
+        }
     }
 }
 
@@ -230,6 +245,7 @@ impl fmt::Display for Trial {
             writeln!(f, "pair {index}: {pair:?}")?;
         }
         self.moves.iter().try_for_each(|planned| writeln!(f, "{planned:?}"))?;
+        self.changes.iter().try_for_each(|(at, change)| writeln!(f, "{:.3} s: {change:?}", seconds(*at)))?;
         for Planned { at, lasts, fault } in &self.faults {
             writeln!(f, "{:.3} to {:.3} s: {fault:?}", seconds(*at), seconds(at + lasts))?;
         }

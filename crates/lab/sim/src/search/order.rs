@@ -1,7 +1,7 @@
 //! One `enc_keys` and all that follows from it, as its pair saw it.
 
 use keybraid_check::Exchange;
-use keybraid_core::{IssueRequest, KeyId, Micros, NodeId, RetryToken};
+use keybraid_core::{IssueRequest, KeyId, Micros, NodeId, RetryToken, Revoked};
 
 use super::disks::Watch;
 use super::draw::Habits;
@@ -18,6 +18,9 @@ pub(super) struct Order {
     pub ends: Option<(NodeId, NodeId)>,
     /// The slave has asked for the keys at a node that had to fetch them, or has been elsewhere.
     pub has_travelled: bool,
+    /// The pair's counts as the master's node knew them at that call, and whether the operator's are higher.
+    pub revoked: Revoked,
+    pub is_revoked: bool,
     pub attempts: u32,
     pub asked_at: Micros,
     pub acknowledged_at: Micros,
@@ -58,7 +61,7 @@ impl Order {
             ends: self.ends.expect("it has been asked for"),
             asked_s: seconds(self.asked_at),
             acknowledged_s: seconds(self.acknowledged_at),
-            unread: self.unread.map(|(node, at)| (node, seconds(at))),
+            is_revoked: self.is_revoked,
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
             has_token: self.token.is_some(),

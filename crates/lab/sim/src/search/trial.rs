@@ -141,10 +141,12 @@ impl Run {
         None
     }
 
-    /// Has every pair rekey twice more, a minute apart, which must finish every key that it had.
+    /// Has every pair go on rekeying for a minute, which must finish every key that it had read.
     fn move_on(&mut self) {
         let began = self.lab.world.now();
-        for (wait, moved_on_from) in [(3 * SECOND, 0), (60 * SECOND, began)] {
+        self.clients.are_moving_on = true;
+        let steps = [(3 * SECOND, 0)].into_iter().chain([(10 * SECOND, 0); 5]).chain([(10 * SECOND, began)]);
+        for (wait, moved_on_from) in steps {
             let at = self.lab.world.now() + wait;
             self.clients.rekey_again(at);
             self.clients.moved_on_from = moved_on_from;
@@ -233,6 +235,7 @@ mod tests {
         trial.has_drill = false;
         trial.scenario.network.nodes.iter_mut().for_each(|node| node.standby = false);
         trial.moves.clear();
+        trial.changes.clear();
         let pair = &mut trial.pairs[0];
         (pair.request.count, pair.request.key_bytes, pair.request.refuse_single_path) = (1, 32, false);
         (pair.request.grade, pair.servable) = (Default::default(), true);

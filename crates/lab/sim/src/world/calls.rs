@@ -39,6 +39,8 @@ pub enum Delivery {
     Unread,
     /// The application has closed its connection before the node writes.
     Abandoned,
+    /// The node is still writing it, and hears no more.
+    Stalled,
 }
 
 struct Call {
@@ -57,6 +59,8 @@ struct Attempt {
     host: HostId,
     made_at: Micros,
     collects: bool,
+    /// What is reported if its reply is read.
+    read: Progress,
     /// Only if it has a choice of machines.
     caller: Option<AppName>,
 }
@@ -132,9 +136,10 @@ impl World {
         if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects || delivery == Delivery::Broken)
         {
             let steps: &[_] = match delivery {
-                Delivery::Whole => &[Progress::Written, Progress::Read],
+                Delivery::Whole => &[Progress::Written, attempt.read],
                 Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
                 Delivery::Abandoned => &[Progress::Abandoned, Progress::Written],
+                Delivery::Stalled => &[],
                 Delivery::Broken => &[Progress::Unsent],
             };
             for &progress in steps {
@@ -142,7 +147,7 @@ impl World {
                 self.give(LOCAL_DELAY, process, Input::Replied { ids, progress });
             }
         }
-        if matches!(delivery, Delivery::Broken | Delivery::Unread | Delivery::Abandoned) {
+        if !matches!(delivery, Delivery::Whole | Delivery::Unconfirmed) {
             self.notices.push_back(Notice::ReplyLost(attempt.call, reply));
             return self.end_call(attempt.call, None);
         }
@@ -186,9 +191,20 @@ impl World {
             return self.fail_attempt(call, None, self.hosts[host].is_powerless);
         };
         let (collects, caller) = (matches!(request, Request::Collect(_)), request.caller());
+        let read = match request {
+            Request::Collect(CollectRequest { retry: Some(token), .. }) => Progress::ReadUnder(token),
+            _ => Progress::Read,
+        };
         self.calls.attempts.insert(
             id,
-            Attempt { call, host, made_at: self.now, collects, caller: has_choice.then(|| caller.clone()) },
+            Attempt {
+                call,
+                host,
+                made_at: self.now,
+                collects,
+                read,
+                caller: has_choice.then(|| caller.clone()),
+            },
         );
         let input = match request {
             Request::Issue(request) => Input::Issue(id, request),

@@ -2,10 +2,14 @@
 
 mod absence;
 mod carried;
+mod evidence;
+mod lifetimes;
 mod quota;
 mod rate;
 mod released;
 mod repeats;
+mod resending;
+mod revocation;
 mod sizes;
 
 use keybraid_core::{CollectRequest, Denied, Limits, MILLISECOND, Refusal, SECOND};

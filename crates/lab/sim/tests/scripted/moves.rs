@@ -44,7 +44,9 @@ fn retire(net: &mut Net, gone: NodeId) {
         .filter(|link| ![link.ends.leader, link.ends.follower].contains(&gone))
         .copied()
         .collect();
-    let topology = std::sync::Arc::new(Topology::new(links, Default::default()));
+    let mut topology = Topology::new(links, Default::default());
+    topology.retired.insert(gone);
+    let topology = std::sync::Arc::new(topology);
     for node in EVERY_NODE.into_iter().filter(|node| *node != gone) {
         net.world().reconfigure(node, |config| config.topology = topology.clone());
     }

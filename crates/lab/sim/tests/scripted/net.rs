@@ -65,9 +65,17 @@ impl Pair {
 
     /// The slave's call for these keys.
     pub fn collection(&self, keys: &Served) -> Request {
-        let IssueRequest { master, slave, retry, .. } = self.request.clone();
+        let IssueRequest { master, slave, retry, revoked, refuse_single_path, .. } = self.request.clone();
         let ids = keys.keys.iter().map(|(id, _)| *id).collect();
-        Request::Collect(CollectRequest { master, slave, ids, retry, ..Default::default() })
+        Request::Collect(CollectRequest {
+            master,
+            slave,
+            ids,
+            retry,
+            revoked,
+            refuse_single_path,
+            ..Default::default()
+        })
     }
 
     pub fn with(mut self, change: impl FnOnce(&mut IssueRequest)) -> Self {

@@ -2,38 +2,61 @@
 //!
 //! Only this machine has their connections, so it owns their deadline, and the node hears of any keys that miss it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::api::Action;
 use super::messages::Call;
 use super::port::Port;
 use crate::env::STARVED_SLACK;
-use crate::{Denied, IssueRequest, MILLISECOND, Micros, Output, Refusal, RequestId, Served};
+use crate::{
+    Denied, IssueRequest, MILLISECOND, Micros, Output, Progress, Refusal, RequestId, SECOND, Served,
+};
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
 const DEADLINE: Micros = 192 * MILLISECOND;
+/// A node that has served for this long since it was told that a reply was read has stored that.
+const STORED_WITHIN: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Calls {
     /// Oldest first, each with when it came.
     unanswered: BTreeMap<RequestId, (Micros, Call)>,
+    /// Evidence of reading that may be on no disk yet, each with when it came.
+    read: VecDeque<(Micros, Call)>,
+    serving_since: Micros,
     /// Those that this machine has refused, and not its node.
     pub refused: BTreeMap<Refusal, u64>,
 }
 
 impl Calls {
     pub fn note(&mut self, now: Micros, call: &Call) {
-        if let Call::Issue(id, _) | Call::Collect(id, _) = call {
-            self.unanswered.insert(*id, (now, call.clone()));
+        match call {
+            Call::Issue(id, _) | Call::Collect(id, _) => _ = self.unanswered.insert(*id, (now, call.clone())),
+            Call::Replied { progress: Progress::Read | Progress::ReadUnder(_), .. } => {
+                self.read.push_back((now, call.clone()))
+            }
+            Call::Replied { .. } | Call::Expect { .. } => {}
         }
+    }
+
+    pub fn forget_stored(&mut self, now: Micros, has_been_serving: bool) {
+        if !has_been_serving {
+            self.serving_since = now;
+        }
+        while self
+            .read
+            .pop_front_if(|(came, _)| now >= self.serving_since.max(*came) + STORED_WITHIN)
+            .is_some()
+        {}
     }
 
     /// For a node that has yet to get them. It spends no key on one that this machine has refused by then.
     pub fn unanswered(&self, now: Micros) -> impl Iterator<Item = Call> {
-        self.unanswered.values().map(move |(came, call)| match call.clone() {
+        let read = self.read.iter().map(|(_, call)| call.clone());
+        read.chain(self.unanswered.values().map(move |(came, call)| match call.clone() {
             Call::Issue(id, request) => Call::Issue(id, IssueRequest { waited: now - came, ..request }),
             other => other,
-        })
+        }))
     }
 
     /// Returns what the node must be told if the keys have come too late for the caller.

@@ -57,6 +57,7 @@ impl Machine {
         let Parts { port, calls, replaced, .. } = &mut self.parts;
         self.served_at = if is_serving { now } else { self.served_at };
         self.covered_at = if is_covered || !port.has_partner() { now } else { self.covered_at };
+        calls.forget_stored(now, is_serving && !port.has_just_woken());
         calls.refuse_overdue(port, now >= self.served_at + PATIENCE || replaced.is_copy(port));
         port.set_alarm(AlarmKind::NoActive, !replaced.is_copy(port) && now >= self.served_at + ALARM_AFTER);
         port.set_alarm(AlarmKind::NoCover, is_serving && now >= self.covered_at + ALARM_AFTER);

@@ -28,8 +28,9 @@ impl Node {
             | Record::Key(..)
             | Record::Page(..)
             | Record::Watermark(_)
+            | Record::Terms(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::Position | Record::Terms(_) | Record::Debts | Record::BlindSlaves => {}
+            Record::Position | Record::Debts | Record::BlindSlaves => {}
         }
         Some(())
     }

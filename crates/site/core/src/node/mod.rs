@@ -16,8 +16,8 @@ use crate::stock::{Stocks, Unissued};
 use crate::wire::StockId;
 use crate::witness::{NotesForOthers, Witnesses};
 use crate::{
-    AlarmKind, AlarmSubject, AppName, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros,
-    NodeId, NodeStatus, Now, Output, RecordKey, SECOND, Secret, Testimony,
+    AlarmKind, AlarmSubject, Batch, Config, DamagedRecord, Grade, Input, MILLISECOND, Micros, NodeId,
+    NodeStatus, Now, Output, RecordKey, SECOND, Secret, Testimony,
 };
 
 const TICK: Micros = 200 * MILLISECOND;
@@ -71,7 +71,7 @@ impl Node {
                 .and_then(|record| node.load(record, value.into()))
                 .ok_or(DamagedRecord(key))?;
         }
-        node.stocks.on_loaded(&node.env);
+        node.stocks.on_loaded(&mut node.env);
         node.first_generations = node.follow_links();
         Ok(node)
     }
@@ -101,7 +101,6 @@ impl Node {
             Input::Issue(id, request) => self.masters.submit(env.now, id, request),
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
             Input::Replied { ids, progress } => stocks.common.ledger.on_replied(env, &ids, progress),
-            Input::Revoked(application) => stocks.common.ledger.withdraw(env, &application),
             Input::Expect { node, grade } if node != env.me() => {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
@@ -113,7 +112,7 @@ impl Node {
             Input::Reconfigure(config) => {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);
-                stocks.follow_moves(env, &before.moves);
+                stocks.on_reconfigured(env, &before);
                 self.progress = true;
                 carrier.reconfigure(env);
                 self.follow_links();
@@ -180,12 +179,6 @@ impl Node {
     /// Bytes of key in stock for a destination, for ETSI `status`.
     pub fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
         self.stocks.bytes(StockId { source: self.env.me(), destination, grade })
-    }
-
-    /// The applications that have uncollected keys here. When the node starts or is reconfigured,
-    /// give [`Input::Revoked`] for any that is not enrolled.
-    pub fn owed_applications(&self) -> BTreeSet<AppName> {
-        self.stocks.common.ledger.pairs.owed().cloned().collect()
     }
 
     /// What an operator sees.

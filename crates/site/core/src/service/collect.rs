@@ -42,6 +42,10 @@ impl Slaves {
         if env.config.moves.of(&request.slave).is_some_and(|history| history.home != env.me()) {
             return env.refuse(id, Refusal::CatchingUp);
         }
+        // The machine that admitted the caller has yet to hear of it.
+        if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
+            return env.refuse(id, Refusal::CatchingUp);
+        }
         let (mut denied, mut unsure) = (None, None);
         for key in &request.ids {
             match stocks.find(env, request, arrived, *key) {

@@ -44,9 +44,11 @@ impl Masters {
 
     fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, order: Order) {
         let request = &order.request;
-        match request
-            .retry
-            .map_or(Replay::New, |token| stocks.common.ledger.replay(env, token, request.count))
+        // The machine that admitted the caller has yet to hear of it.
+        if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
+            return env.refuse(order.id, Refusal::CatchingUp);
+        }
+        match request.call().map_or(Replay::New, |call| stocks.common.ledger.replay(env, call, request.count))
         {
             Replay::New => {}
             Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
@@ -61,6 +63,7 @@ impl Masters {
         match stocks.check_quota(env, &order) {
             Quota::HasRoom => {}
             Quota::Recounting => return self.defer(env, order, Refusal::Overloaded),
+            Quota::Unanswered => return env.refuse(order.id, Refusal::PeerUnreachable),
             Quota::Full => return env.refuse(order.id, Refusal::Quota),
         }
         if request.slave_node == env.me() && !stocks.common.serials.has(env.me(), request.count) {

@@ -36,9 +36,13 @@ pub(crate) struct Common {
 }
 
 impl Common {
-    /// The ID that the pair's next must come after, wherever the two have lived. `None` if a move forbids any.
+    /// The ID that the pair's next must come after, wherever the two have lived. `None` if a move or a
+    /// revocation forbids any.
     pub fn last_id(&self, env: &Env, request: &IssueRequest) -> Option<KeyId> {
         let moves = &env.config.moves;
+        if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
+            return None;
+        }
         let mut floor = moves.floor((&request.master, env.me()), (&request.slave, request.slave_node))?;
         if moves.of(&request.slave).is_some() && !planted::has(Bug::LoanIgnoresMoves) {
             floor = floor.max(self.serials.floor_for_newcomer(request.slave_node, moves.count()));
@@ -63,8 +67,8 @@ impl Common {
     }
 
     fn abandon(&mut self, order: &Order) {
-        if let Some(token) = order.request.retry {
-            self.ledger.retries.abandon(token);
+        if let Some(call) = order.request.call() {
+            self.ledger.retries.abandon(call);
         }
     }
 }

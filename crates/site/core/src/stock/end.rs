@@ -2,9 +2,8 @@
 
 use super::context::{Common, Context, Order};
 use super::landing::Landing;
-use super::ledger::{Account, Ending, Ledger};
+use super::ledger::{Account, Ledger};
 use super::ledger_sync::LedgerSync;
-use super::restoring::Restoring;
 use super::shared::Shared;
 use super::shipping::Purpose;
 use super::source::Source;
@@ -123,10 +122,13 @@ impl End {
                 if was_open {
                     self.shared.shipping.stall_launched();
                 }
+                if was_open && self.source.is_some() {
+                    cx.common.ledger.pairs.pass_all(self.shared.id.destination);
+                }
                 self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
                 (self.shared.unsent, self.shared.known_moves) = Default::default();
                 self.shared.pool.open_session(&mut self.shared.channel);
-                self.ledger_sync = LedgerSync::open(&mut cx.common.ledger, &mut self.shared);
+                self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
             }
             Received::Messages(_, messages) => {
                 for message in messages {
@@ -152,20 +154,30 @@ impl End {
         let (env, common, shared) = (&mut *cx.env, &mut *cx.common, &mut self.shared);
         match (message, &mut self.source) {
             (Arrived(span, receipt), _) => self.on_arrived(cx, span, receipt),
-            (Finished(ids), _) => {
-                ids.into_iter().for_each(|id| common.ledger.finish(env, shared.id, id, Ending::Reported))
+            (Finished(ids), _) => LedgerSync::on_finished(env, &mut common.ledger, shared, ids),
+            (Restore(keys, read_under), _) => {
+                self.ledger_sync.restoring.on_restore(env, common, shared, keys, read_under)
             }
-            (Restore(keys, _), _) => Restoring::on_restore(env, common, shared, keys),
             (Ledger { held, missing, complete_to }, source) => {
                 self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
                 if let Some(source) = source.as_mut().filter(|_| complete_to.is_some()) {
                     let LedgerSync { restoring, peer_renumbers, .. } = &self.ledger_sync;
-                    let is_lost = |id| !peer_renumbers || restoring.owed.contains(&id);
+                    let is_lost = |id| !peer_renumbers || restoring.owes(id);
                     source.ready.discard_where(env, &mut common.ledger, is_lost);
                 }
             }
-            (Lifetime(_) | ReadUnder(_) | Upgraded(..) | Wanted(..) | SeesMarks(..), _) => {}
+            (Wanted(id, takes_one_path), _) => {
+                if common.ledger.get(shared.id, id).is_some() {
+                    self.ledger_sync.restoring.forward(id, takes_one_path)
+                }
+            }
+            (ReadUnder(keys), _) => {
+                keys.into_iter().for_each(|(id, token)| _ = common.ledger.on_read_under(shared.id, id, token))
+            }
+            (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
+            (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
+            (SeesMarks(..), _) => {}
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
@@ -182,7 +194,7 @@ impl End {
             (Seek(claim, stays), Some(_)) => {
                 match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays) {
                     Some(Sighting::Coming) => {
-                        self.ledger_sync.restoring.forward(claim.id.untagged());
+                        self.ledger_sync.restoring.forward(claim.id.untagged(), !claim.refuse_single_path);
                         shared.send(Sighted(claim, Sighting::Coming));
                     }
                     Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
@@ -191,7 +203,7 @@ impl End {
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
             // These are for the other end, or for an earlier release.
-            (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..), Some(_))
+            (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_), Some(_))
             | (Bound(_) | Lent(..) | Seek(..) | Taken(_), None)
             | (SoughtElsewhere(_), _) => {}
         }
@@ -245,7 +257,7 @@ impl End {
     pub fn is_waiting(&self) -> bool {
         self.shared.pool.is_waiting()
             || !self.shared.unsent.is_empty()
-            || !self.ledger_sync.restoring.owed.is_empty()
+            || self.ledger_sync.restoring.owes_any()
             || self.source.as_deref().is_some_and(Source::is_waiting)
     }
 
@@ -319,6 +331,7 @@ impl End {
             shared.send(message);
         }
         self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
+        self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);
         shared.channel.flush(cx.env, None);
     }

@@ -9,23 +9,33 @@ pub(crate) enum Quota {
     HasRoom,
     /// The slave's node is being asked which keys have been collected.
     Recounting,
+    /// It has not answered, so nobody knows.
+    Unanswered,
     Full,
 }
 
 impl Stocks {
     /// Reports of collected keys come late, so a pair is refused only on a count made since it asked.
     pub fn check_quota(&mut self, env: &mut Env, order: &Order) -> Quota {
-        let (pairs, stock) = (&mut self.common.ledger.pairs, order.request.stock_at(env.me()));
-        if !pairs.exceeds_quota(env, &order.request) {
+        let (ledger, stock) = (&mut self.common.ledger, order.request.stock_at(env.me()));
+        if ledger.is_full(stock) {
+            return Quota::Full;
+        }
+        if ledger.pairs.exceeds_quota(env, &order.request) {
+            ledger.count_replies_under_way(env, stock);
+        }
+        if !ledger.pairs.exceeds_quota(env, &order.request) {
             Quota::HasRoom
         } else if stock.destination != stock.source
             && let end = self.table.activate(env, stock)
             && !end.is_current(env, order.arrived)
-            && end.ledger_sync.is_answer_due(env.now, order.arrived)
         {
-            Quota::Recounting
+            match end.ledger_sync.is_answer_due(env.now, order.arrived) {
+                true => Quota::Recounting,
+                false => Quota::Unanswered,
+            }
         } else {
-            pairs.on_refused(env, &order.request);
+            ledger.pairs.on_refused(env, &order.request);
             Quota::Full
         }
     }
@@ -34,8 +44,8 @@ impl Stocks {
     pub fn order(&mut self, env: &mut Env, order: Order) {
         let stock = order.request.stock_at(env.me());
         if stock.destination != stock.source {
-            if let Some(token) = order.request.retry {
-                self.common.ledger.retries.begin(stock, token);
+            if let Some(call) = order.request.call() {
+                self.common.ledger.retries.begin(stock, call);
             }
             return self.table.activate(env, stock).order(env, &mut self.common, order);
         }

@@ -30,14 +30,9 @@ impl Stocks {
     /// If the answer depends on another node, this asks it.
     pub fn find(&mut self, env: &mut Env, request: &CollectRequest, asked_at: Micros, id: KeyId) -> Finding {
         let Some(inbound) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
-        let claim = KeyClaim {
-            id,
-            master: request.master.clone(),
-            slave: request.slave.clone(),
-            revoked: [0; 2],
-            retry: None,
-            refuse_single_path: false,
-        };
+        let CollectRequest { revoked, retry, refuse_single_path, .. } = *request;
+        let (master, slave) = (request.master.clone(), request.slave.clone());
+        let claim = KeyClaim { id, master, slave, revoked, retry, refuse_single_path };
         if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
         }
@@ -64,33 +59,36 @@ impl Stocks {
             history.is_some_and(|history| history.former_homes().any(|home| home == node))
         };
         let is_for_slaves_home = place.destination == env.me() || has_lived_at(place.destination);
-        let is_theirs = || match place.is_for_guests() {
-            true => self.common.seeker.is_promised(claim),
-            false => ledger.is_claimed_rightly(env, place, claim) || planted::has(Bug::WrongPair),
-        };
         let is_whole = held.stored.key.is_some();
-        if !is_for_slaves_home && !place.is_for_guests() || is_whole && !is_theirs() {
-            return Finding::Denied(Denied::WrongPair);
+        let claimed = match place.is_for_guests() {
+            true => self.common.seeker.check_claim(claim),
+            false if !is_for_slaves_home => Err(Denied::WrongPair),
+            false if !is_whole || planted::has(Bug::WrongPair) => Ok(()),
+            false => ledger.check_claim(env, place, claim),
+        };
+        if let Err(denied) = claimed {
+            return Finding::Denied(denied);
         }
-        let (state, may_be_stale) = (held.state, ledger.may_be_stale(env, place, untagged));
-        let is_retry = state.retried_by(request).is_some();
-        if matches!(state, State::Read(_)) && !is_retry {
+        if held.stored.is_closed_to(request.retry) {
             return Finding::Denied(Denied::NotFound);
         }
+        let may_be_stale = ledger.may_be_stale(env, place, untagged);
+        let is_unconfirmed = matches!(held.state, State::Sent(_))
+            && held.state.retried_by(request).is_none()
+            && held.stored.read_under.is_empty();
         self.common.ledger.on_asked(place, untagged);
         if !is_whole || may_be_stale {
             let end = self.table.activate(env, place);
             end.connect(env);
             if !is_whole {
-                end.ledger_sync.restoring.ask_for(&mut end.shared, untagged);
+                end.ledger_sync.restoring.ask_for(&mut end.shared, untagged, !request.refuse_single_path);
             }
             return Finding::Unsure(Refusal::CatchingUp);
         }
-        match state {
-            State::Sending(_) => Finding::Unsure(Refusal::Overloaded),
-            State::Written(_) if !is_retry => Finding::Unconfirmed,
-            _ => Finding::Ready,
+        if place.is_for_guests() && !self.common.seeker.is_stored(env, untagged) {
+            return Finding::Unsure(Refusal::CatchingUp);
         }
+        if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
 
     /// Only its source knows of a key that is later than any entered here.
@@ -121,7 +119,7 @@ impl Stocks {
     /// The reply to this request that release 0.1.0 had stored, if any.
     pub fn replay_delivered(&self, env: &Env, request: &CollectRequest) -> Option<Served> {
         let Replay::Same(mut served) =
-            self.common.ledger.replay(env, request.retry?, request.ids.len() as u32)
+            self.common.ledger.replay(env, (request.retry?, Default::default()), request.ids.len() as u32)
         else {
             return None;
         };

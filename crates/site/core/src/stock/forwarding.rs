@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ledger::{Ending, Issued, Ledger, State, StoredKey};
+use super::ledger::{Ending, Issued, Ledger, StoredKey};
 use crate::env::{Env, MAX_WAITING};
+use crate::journal::Pending;
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
-use crate::{AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+use crate::{AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, RetryToken, SECOND};
 
 const ASK_EVERY: Micros = 200 * MILLISECOND;
 /// A node that lacked a key may have been sent it again since.
@@ -34,10 +35,7 @@ struct Search {
 enum Stage {
     Coming,
     Arrived,
-    /// It is finished, and some holder has no session in which to be told.
-    Telling,
-    /// It is finished, and its holders have been told.
-    Told,
+    Finished,
 }
 
 /// A holder has checked this claim. A guest comes without its tag key, which would let this node claim others.
@@ -45,6 +43,10 @@ struct Promise {
     claim: KeyClaim,
     stage: Stage,
     since: Micros,
+    /// The write that enters it. A crash after that leaves a trace, whatever becomes of its audit entry.
+    stored: Pending,
+    /// That it has been read, under a token or for good. Some holder has had no session in which to be told.
+    untold: Vec<Option<RetryToken>>,
 }
 
 /// The new home's side.
@@ -57,8 +59,21 @@ pub(super) struct Seeker {
 
 impl Seeker {
     /// Whether the guest of this ID is for this pair.
-    pub fn is_promised(&self, claim: &KeyClaim) -> bool {
-        self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.claim == *claim)
+    pub fn check_claim(&self, claim: &KeyClaim) -> Result<(), Denied> {
+        match self.promises.get(&claim.id.untagged()).map(|promise| &promise.claim) {
+            Some(own) if (own.id, &own.master, &own.slave) == (claim.id, &claim.master, &claim.slave) => {
+                if own.revoked == claim.revoked {
+                    Ok(())
+                } else {
+                    Err(Denied::NotFound)
+                }
+            }
+            _ => Err(Denied::WrongPair),
+        }
+    }
+
+    pub fn is_stored(&self, env: &Env, untagged: KeyId) -> bool {
+        self.promises.get(&untagged).is_some_and(|promise| env.journal.is_done(&promise.stored))
     }
 
     /// Asks after a key that is not here, if its slave has moved here. A refusal may not last.
@@ -75,8 +90,12 @@ impl Seeker {
         let (Some(history), Some((source, grade))) = (moves.of(&claim.slave), claim.id.origin()) else {
             return Denied::NotFound;
         };
-        if self.promises.get(&claim.id.untagged()).is_some_and(|promise| promise.stage != Stage::Coming) {
-            return Denied::NotFound;
+        self.take_news(env.now, ledger);
+        match self.promises.get(&claim.id.untagged()).map(|promise| promise.stage) {
+            Some(Stage::Finished) => return Denied::NotFound,
+            // It has expired here, and its holders may keep it for longer.
+            Some(Stage::Arrived) => _ = self.promises.remove(&claim.id.untagged()),
+            Some(Stage::Coming) | None => {}
         }
         if self.searches.len() >= MAX_WAITING && !self.searches.contains_key(&claim) {
             return Denied::Refused(Refusal::Overloaded);
@@ -124,11 +143,13 @@ impl Seeker {
         let untagged = claim.id.untagged();
         // One holder may hear later than another that the key is finished, and ship it for nothing.
         if holders.values().any(|holder| holder.said == Some(Sighting::Finished)) {
-            if self.is_promised(&claim) {
+            if self.promises.get(&untagged).is_some_and(|promise| promise.claim == claim) {
                 self.call_off(untagged);
             }
         } else if sighting == Sighting::Coming {
-            self.promises.entry(untagged).or_insert(Promise { claim, stage: Stage::Coming, since: now });
+            let (stored, untold) = Default::default();
+            let promise = Promise { claim, stage: Stage::Coming, since: now, stored, untold };
+            self.promises.entry(untagged).or_insert(promise);
         }
     }
 
@@ -153,36 +174,47 @@ impl Seeker {
         if holders(env, history, guests.source).contains(&from) && ledger.locate(env.me(), id).is_none() {
             promise.stage = Stage::Arrived;
             ledger.restore(env, guests, id, key);
+            promise.stored = env.journal.once_durable(());
         }
     }
 
-    /// Tells the holders of each guest that is finished, so that they erase it.
+    /// Tells the holders of each guest that has been read.
     pub fn tick(
         &mut self,
         env: &mut Env,
         mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
-        ledger: &Ledger,
+        ledger: &mut Ledger,
     ) {
         let (now, moves) = (env.now, env.config.moves.clone());
         self.searches.retain(|_, search| now < search.started + ANSWERS_LAST);
-        self.promises.retain(|&id, promise| {
+        self.take_news(now, ledger);
+        self.promises.retain(|&id, Promise { claim, stage, since, untold, .. }| {
             let Some(guests) = StockId::of_guest(id) else { return false };
-            if promise.stage == Stage::Arrived && ledger.get(guests, id).is_none() {
-                (promise.stage, promise.since) = (Stage::Telling, now);
-            }
-            if promise.stage == Stage::Telling {
-                promise.stage = Stage::Told;
-                let all = moves.of(&promise.claim.slave).map(|history| holders(env, history, guests.source));
-                let me = env.me();
+            untold.retain(|&retry| {
+                let all = moves.of(&claim.slave).map(|history| holders(env, history, guests.source));
+                let (me, mut is_told) = (env.me(), true);
                 for node in all.into_iter().flatten().filter(|node| *node != me) {
                     let stock = StockId { source: node, destination: me, grade: guests.grade };
-                    if !tell(env, stock, StockMessage::Taken(promise.claim.clone())) {
-                        promise.stage = Stage::Telling;
-                    }
+                    is_told &= tell(env, stock, StockMessage::Taken(KeyClaim { retry, ..claim.clone() }));
                 }
+                !is_told && now < *since + PROMISE_LASTS
+            });
+            match stage {
+                Stage::Arrived => ledger.get(guests, id).is_some(),
+                Stage::Coming | Stage::Finished => now < *since + PROMISE_LASTS,
             }
-            promise.stage == Stage::Arrived || now < promise.since + PROMISE_LASTS
         });
+    }
+
+    fn take_news(&mut self, now: Micros, ledger: &mut Ledger) {
+        for (id, token) in ledger.guests_read.drain(..) {
+            let Some(promise) = self.promises.get_mut(&id) else { continue };
+            promise.untold.push(token);
+            promise.since = now;
+            if token.is_none() {
+                promise.stage = Stage::Finished;
+            }
+        }
     }
 }
 
@@ -206,24 +238,28 @@ pub(super) fn sight(
         return absence(env, ledger, history, claim.id);
     };
     let held = ledger.get(stock, untagged).filter(|held| held.stored.key.is_some())?;
-    if !ledger.is_claimed_rightly(env, stock, claim) {
+    let claimed = ledger.check_claim(env, stock, claim);
+    if claimed == Err(Denied::WrongPair) {
         Some(Sighting::WrongPair)
-    } else if matches!(held.state, State::Read(_)) {
+    } else if claimed.is_err() || held.stored.is_closed_to(claim.retry) {
         Some(Sighting::Finished)
     } else if ledger.may_be_stale(env, stock, untagged) {
         None
     } else {
-        // The new home reports nothing until the key is finished, which may take later keys of the pair.
+        // The new home reports nothing until the key is read.
         ledger.leave_quota(stock, untagged);
         Some(Sighting::Coming)
     }
 }
 
-/// The slave has the key from its new home.
+/// The slave has read the key at its new home.
 pub(super) fn on_taken(env: &mut Env, ledger: &mut Ledger, asker: StockId, claim: &KeyClaim) {
     let stock = residence(env, asker, claim).and_then(|history| copy_for(env, ledger, history, claim.id));
-    if let Some(stock) = stock.filter(|stock| ledger.is_claimed_rightly(env, *stock, claim)) {
-        ledger.finish(env, stock, claim.id.untagged(), Ending::Collected);
+    if let Some(stock) = stock.filter(|stock| ledger.check_claim(env, *stock, claim).is_ok()) {
+        match claim.retry {
+            Some(token) => ledger.keep_for(env, stock, claim.id.untagged(), token),
+            None => ledger.finish(env, stock, claim.id.untagged(), Ending::Collected),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::mem::{replace, take};
 
 use super::context::Common;
-use super::ledger::{Ending, Ledger, Listing};
+use super::ledger::{Ending, Ledger, Listing, State};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
@@ -17,7 +17,7 @@ const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
 const IDS_PER_REPORT: usize = 16_384;
-/// A destination that takes longer over a recount leaves the source to go by the count that it has.
+/// A destination that takes longer over a recount is not waited for.
 const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
 
 #[derive(Default)]
@@ -46,7 +46,8 @@ pub(super) struct LedgerSync {
 }
 
 impl LedgerSync {
-    pub fn open(ledger: &mut Ledger, shared: &mut Shared) -> Self {
+    pub fn open(env: &Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
+        shared.tell_lifetime(env);
         if !shared.channel.leads {
             shared.send(StockMessage::RenumbersStored);
         }
@@ -59,7 +60,7 @@ impl LedgerSync {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.restoring.owed.is_empty() || self.report_at.is_some()
+        self.restoring.owes_any() || self.report_at.is_some()
     }
 
     pub fn on_ledger(
@@ -70,14 +71,12 @@ impl LedgerSync {
         (held, missing): (Vec<KeyId>, Vec<KeyId>),
         complete_to: Option<KeyId>,
     ) {
-        let Session::Comparing(theirs) = &mut self.session else {
-            let is_here = |id: &KeyId| ledger.get(shared.id, *id).is_some();
-            return missing.into_iter().filter(is_here).for_each(|id| self.restoring.forward(id));
-        };
+        let Session::Comparing(theirs) = &mut self.session else { return };
         theirs.add(ledger.account(shared.id), held, missing);
         let Some(complete_to) = complete_to else { return };
-        (self.restoring.owed, self.lost_by_both) =
-            ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
+        let (owed, lost) = ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
+        self.restoring.owe(ledger, shared, owed);
+        self.lost_by_both = lost;
         self.session = Session::InStep;
         if !self.lost_by_both.is_empty() {
             self.is_current(env, env.now, shared);
@@ -106,7 +105,29 @@ impl LedgerSync {
         now < self.recounting_since.map_or(since, |asked_at| asked_at.min(since)) + RECOUNT_WITHIN
     }
 
+    /// A source records a key as expired unless it hears that its slave has been sent it.
+    pub fn on_finished(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, ids: Vec<KeyId>) {
+        let was_sent =
+            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| matches!(held.state, State::Sent(_)));
+        let sent = Vec::from_iter(ids.iter().copied().filter(was_sent));
+        if !shared.channel.leads && !sent.is_empty() {
+            shared.send(StockMessage::Collected(sent));
+        }
+        ids.into_iter().for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
+    }
+
+    /// Call after [`report`](Self::report), which tells the destination of these keys.
+    pub fn finish_lapsed(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        while let Some(&(at, id)) = ledger.account(shared.id).lapsed.front()
+            && (!self.is_in_step() || self.is_current(env, at, shared) || env.reached(at + RECOUNT_WITHIN))
+        {
+            ledger.account(shared.id).lapsed.pop_front();
+            ledger.finish(env, shared.id, id, Ending::Expired);
+        }
+    }
+
     pub fn on_recount(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        ledger.count_replies_under_way(env, shared.id);
         self.report_at = Some(env.now);
         self.report(env.now, ledger, shared);
         // A destination's later answers are only for a quota, which must not cost a sync for each refusal.
@@ -131,10 +152,12 @@ impl LedgerSync {
         let is_going_anyway = shared.channel.has_output() || shared.channel.leads;
         if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due {
             let (mut collected, finished) = (take(&mut account.collected), take(&mut account.finished));
+            let read = take(&mut account.read);
             collected.retain(|id| !shared.channel.leads && ledger.get(shared.id, *id).is_some());
             collected
                 .chunks(IDS_PER_REPORT)
                 .for_each(|ids| shared.send(StockMessage::Collected(ids.to_vec())));
+            read.chunks(IDS_PER_REPORT).for_each(|keys| shared.send(StockMessage::ReadUnder(keys.to_vec())));
             finished.chunks(IDS_PER_REPORT).for_each(|ids| shared.send(StockMessage::Finished(ids.to_vec())));
             self.report_at = None;
         }

@@ -36,7 +36,7 @@ use crate::journal::{self, Record};
 use crate::pool::Ruling;
 use crate::serials::{self, Lender, Serials};
 use crate::wire::{ChannelId, Envelope, Hello, StockId, Ticket};
-use crate::{KeyId, Micros, Moves, NodeId, StockStatus};
+use crate::{Config, KeyId, Micros, Moves, NodeId, StockStatus};
 
 /// Bound keys that nobody has had, each with its destination.
 pub(crate) type Unissued = Vec<(NodeId, KeyId)>;
@@ -57,8 +57,11 @@ impl Stocks {
     pub fn load(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         let ledger = &mut self.common.ledger;
         match record {
-            // Its holders still have it, if it is unfinished.
-            Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
+            Record::Key(stock, id) if stock.is_for_guests() => {
+                ledger.load_guest(id, journal::decode(value)?);
+                env.journal.delete(record);
+            }
+            Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, _) | Record::Page(stock, _) => {
                 if stock.peer_of(env.me()).is_some() {
@@ -96,8 +99,16 @@ impl Stocks {
         self.table.iter().filter_map(|end| end.status(now)).collect()
     }
 
+    pub fn on_reconfigured(&mut self, env: &mut Env, before: &Config) {
+        self.follow_moves(env, &before.moves);
+        self.common.ledger.on_reconfigured(env, env.config.revocations != before.revocations);
+        if env.config.limits.key_lifetime_s != before.limits.key_lifetime_s {
+            self.table.each(|end| end.shared.tell_lifetime(env));
+        }
+    }
+
     /// The node has started, or its configuration has changed from `before`.
-    pub fn follow_moves(&mut self, env: &Env, before: &Moves) {
+    fn follow_moves(&mut self, env: &Env, before: &Moves) {
         self.common.serials.aim_at(env.config.moves.highest_floor(env.me()));
         if env.config.moves.has_returns(env.me(), before) {
             self.common.ledger.on_return();
@@ -105,8 +116,8 @@ impl Stocks {
     }
 
     /// Every record has been loaded.
-    pub fn on_loaded(&mut self, env: &Env) {
-        self.common.ledger.unconfirmed.sort_by_id();
+    pub fn on_loaded(&mut self, env: &mut Env) {
+        self.common.ledger.on_loaded(env);
         self.follow_moves(env, &env.config.moves);
     }
 
@@ -184,6 +195,7 @@ impl Stocks {
             unissued.extend(ids.into_iter().map(|id| (end.shared.channel.peer, id)));
             false
         });
+        self.common.ledger.store_owners(Micros::MAX);
         self.common.ledger.store_changes(env);
         unissued
     }
@@ -234,6 +246,11 @@ impl Stocks {
 
     /// Runs every stock that has had news. Returns whether there were any.
     pub fn advance(&mut self, env: &mut Env, carrier: &mut Carrier) -> bool {
+        for stock in self.common.ledger.sweep(env) {
+            if stock.peer_of(env.me()).is_some() {
+                self.table.activate(env, stock);
+            }
+        }
         let mut cx = Context { env, carrier, common: &mut self.common };
         self.table.run_active(|end| end.advance(&mut cx))
     }

@@ -2,8 +2,10 @@
 //!
 //! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they give
 //! way: the newest go as normal traffic, and the rest only on link key that bulk could have.
+//!
+//! A key that took two paths goes again over two. It takes one only for a slave that is waiting, if its pair allows that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
 
 use super::context::{Common, Context};
@@ -13,8 +15,8 @@ use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
-use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, StockMessage};
-use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Priority, Secret};
+use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, StockId, StockMessage};
+use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Priority, RetryToken, Secret};
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 /// 40 kB a second.
@@ -23,13 +25,27 @@ const SHIPMENT_BYTES: u32 = 2048;
 const SHIPMENTS_AT_ONCE: usize = 4;
 /// Bulk can wait for long, with one copy of each key. This many bytes of them cannot starve a link for long.
 const NEWEST_BYTES: u32 = 16 << 10;
+/// A shipment is chosen from this many of the next keys, however many are owed.
+const LOOK_AHEAD: usize = 1024;
+
+/// An owed key that could go now.
+#[derive(Clone, Copy)]
+struct Candidate {
+    stock: StockId,
+    id: KeyId,
+    bytes: u32,
+    is_wanted: bool,
+    takes_one_path: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Restoring {
-    /// The keys that the other node lacks.
-    pub owed: BTreeSet<KeyId>,
-    /// The keys that a slave is waiting for, there or here.
-    wanted: BTreeSet<KeyId>,
+    /// The keys that the other node lacks. First those that a slave waits for, and whether it would take one path.
+    wanted: BTreeMap<KeyId, bool>,
+    uncollected: BTreeSet<KeyId>,
+    handed_over: BTreeSet<KeyId>,
+    /// The keys that this node has asked for, likewise.
+    asked: BTreeMap<KeyId, bool>,
     next_try: Micros,
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,
@@ -37,18 +53,42 @@ pub(super) struct Restoring {
 }
 
 impl Restoring {
+    pub fn owe(&mut self, ledger: &Ledger, shared: &Shared, ids: BTreeSet<KeyId>) {
+        let is_handed_over =
+            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| held.stored.is_handed_over);
+        let (handed_over, uncollected): (Vec<_>, Vec<_>) =
+            ids.into_iter().filter(|id| !self.wanted.contains_key(id)).partition(is_handed_over);
+        (self.handed_over, self.uncollected) =
+            (BTreeSet::from_iter(handed_over), BTreeSet::from_iter(uncollected));
+    }
+
+    pub fn owes(&self, id: KeyId) -> bool {
+        self.wanted.contains_key(&id) || self.uncollected.contains(&id) || self.handed_over.contains(&id)
+    }
+
+    pub fn owes_any(&self) -> bool {
+        !self.wanted.is_empty() || !self.uncollected.is_empty() || !self.handed_over.is_empty()
+    }
+
     /// A slave is waiting for this key.
-    pub fn forward(&mut self, untagged: KeyId) {
-        if self.owed.insert(untagged) | self.wanted.insert(untagged) {
+    pub fn forward(&mut self, untagged: KeyId, takes_one_path: bool) {
+        if self.wanted.get(&untagged) != Some(&takes_one_path) {
+            self.settle(untagged);
+            self.wanted.insert(untagged, takes_one_path);
             self.next_try = 0;
         }
     }
 
     /// A slave is waiting here for a key that this node has lost.
-    pub fn ask_for(&mut self, shared: &mut Shared, untagged: KeyId) {
-        if self.wanted.insert(untagged) {
-            ask_again(shared, untagged);
+    pub fn ask_for(&mut self, shared: &mut Shared, untagged: KeyId, takes_one_path: bool) {
+        if self.asked.insert(untagged, takes_one_path) != Some(takes_one_path) {
+            shared.send(StockMessage::Wanted(untagged, takes_one_path));
         }
+    }
+
+    /// Returns whether the key was owed.
+    fn settle(&mut self, id: KeyId) -> bool {
+        self.wanted.remove(&id).is_some() | self.uncollected.remove(&id) | self.handed_over.remove(&id)
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
@@ -57,16 +97,15 @@ impl Restoring {
             shipping.recently_stalled(now).count().max(shipping.live().count()) < SHIPMENTS_AT_ONCE
         };
         // Keys sent to a node that has lost its disk again would burn the pad that its secret needs.
-        if self.owed.is_empty()
+        if !self.owes_any()
             || shared.channel.may_be_forgotten()
             || !has_room(shared)
             || !cx.env.reached(self.next_try)
         {
             return;
         }
-        self.owed.retain(|id| copy(&cx.common.ledger, shared, *id).is_some());
         let share = |priority| Claim::Share { priority, bytes_per_s: 0, is_doubtful: false };
-        let ship = |this: &Self, cx: &mut Context, shared: &mut Shared, claim| -> u32 {
+        let ship = |this: &mut Self, cx: &mut Context, shared: &mut Shared, claim| -> u32 {
             from_fn(|| has_room(shared).then(|| this.ship_some(cx, shared, claim))?).sum()
         };
         // Urgent keys go first. But most of a long backlog were never issued, so the newest of the rest take turns with it.
@@ -95,16 +134,15 @@ impl Restoring {
         let mut tails = if lot.second.len > 0 { lot.second } else { rest };
         let took_one_path = lot.second.len == 0 && !lot.mixed;
         for key in keys {
-            self.wanted.remove(&key.id);
             let spans = vec![heads.split_front(key.head_bytes), tails.split_front(key.tail_bytes)];
-            match copy(ledger, shared, key.id).filter(|_| self.owed.remove(&key.id)) {
-                Some(stored) => {
+            match copy(ledger, shared, key.id).filter(|_| self.settle(key.id)) {
+                Some((_, stored)) => {
                     let blank = TagKey::default();
                     let tag_key = ledger.get(shared.id, key.id).map_or(&blank, |own| &own.stored.tag_key);
                     let single_path = stored.single_path || took_one_path;
                     let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
                     if let Some(binding) = shared.binding(vec![cut], tag_key) {
-                        shared.send(StockMessage::Restore(binding, Vec::new()));
+                        shared.send(StockMessage::Restore(binding, stored.read_under.clone()));
                     }
                 }
                 None => shared.channel.send(Message::Pool(PoolMessage::Discard(spans))),
@@ -114,76 +152,113 @@ impl Restoring {
 
     /// Takes back keys that this node had lost, and takes in guests.
     pub fn on_restore(
+        &mut self,
         env: &mut Env,
         Common { ledger, seeker, .. }: &mut Common,
         shared: &mut Shared,
         binding: Binding,
+        read_under: Vec<RetryToken>,
     ) {
         let tag_key = shared.tag_key(&binding);
         for (key, paths) in binding.keys_with_paths() {
             let is_awaited = ledger.get(shared.id, key.id).is_some_and(|held| held.stored.key.is_none());
-            match shared.take_key(tag_key.as_ref(), key) {
-                Some(stored) if !is_awaited => {
-                    seeker.admit(env, ledger, shared.channel.peer, key.id, StoredKey { paths, ..stored })
-                }
+            let takes_one_path = self.asked.remove(&key.id).unwrap_or(false);
+            let read_under = read_under.clone();
+            match shared.take_key(tag_key.as_ref(), key).map(|stored| StoredKey {
+                paths,
+                read_under,
+                ..stored
+            }) {
+                Some(stored) if !is_awaited => seeker.admit(env, ledger, shared.channel.peer, key.id, stored),
                 None if !is_awaited => {}
                 Some(stored) => {
-                    ledger.restore(env, shared.id, key.id, StoredKey { paths, ..stored });
+                    ledger.restore(env, shared.id, key.id, stored);
                     env.journal.hurry();
                 }
                 // Its tag key was hidden under a secret that this node no longer holds, so ask again.
-                None => ask_again(shared, key.id),
+                None => self.ask_for(shared, key.id, takes_one_path),
             }
         }
     }
 
     /// Ships some of the owed keys that are not on their way: urgent ones if the claim is essential, or else the rest.
     /// Returns their bytes, or `None` if there are no keys or no route.
-    fn ship_some(&self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
-        let is_urgent = claim == Claim::Essential;
+    fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
+        let mut keys = self.candidates(&cx.common.ledger, shared, claim == Claim::Essential);
+        let route_for = |key: &Candidate| {
+            let least = key.bytes + payload::overhead(shared.id, false);
+            let query = Query {
+                to: shared.channel.peer,
+                claim,
+                shielded: shared.id.grade.shielded,
+                size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
+                overhead: 0,
+                key_bytes: 1,
+                awaited: Some(0),
+                avoid: &shared.shipping.suspects(cx.env.now),
+            };
+            let route = policy::route(cx.env, cx.carrier.levels(), &query).ok();
+            route.filter(|route| route.second.is_some() || key.takes_one_path)
+        };
+        // A key that cannot go holds up no other, except that the rest leave it the link key if a slave waits for it.
+        let first = *keys.first()?;
+        let rivals = || keys.iter().filter(|key| key.is_wanted == first.is_wanted);
+        let smallest = rivals().min_by_key(|key| key.bytes).filter(|key| key.bytes < first.bytes);
+        let hardiest = rivals().find(|key| key.takes_one_path).filter(|_| !first.takes_one_path);
+        let route = [&first].into_iter().chain(smallest).chain(hardiest).find_map(route_for)?;
+        keys.retain(|key| route.second.is_some() || key.takes_one_path);
+
+        let ledger = &mut cx.common.ledger;
+        let bytes_of = |key: &Candidate| Some((key.id, ledger.get(key.stock, key.id)?.stored.key.as_ref()?));
+        let mut room = route.bytes;
+        keys.retain(|key| room.checked_sub(key.bytes).map(|left| room = left).is_some());
+        let contents = load(keys.iter().filter_map(bytes_of));
+        if route.second.is_none() {
+            keys.iter().for_each(|key| ledger.mark_single_path(cx.env, key.stock, key.id));
+        }
+        note_paths(cx.env, &contents, &route);
+        let bytes = contents.key.len() as u32;
+        shared.ship(cx.env, cx.carrier, route, contents);
+        Some(bytes)
+    }
+
+    /// The keys that slaves wait for come first, and then the newest.
+    fn candidates(&mut self, ledger: &Ledger, shared: &Shared, is_urgent: bool) -> Vec<Candidate> {
         let mut on_their_way = BTreeSet::new();
         for shipment in shared.shipping.live() {
             if let Purpose::Restore(keys) = &shipment.contents.purpose {
                 on_their_way.extend(keys.iter().map(|key| key.id));
             }
         }
-        let held = |id: &KeyId| {
-            let stored = copy(&cx.common.ledger, shared, *id)?;
-            let is_due = is_urgent == (!stored.is_handed_over || self.wanted.contains(id));
-            Some((*id, stored.key.as_ref().filter(|_| is_due)?))
-        };
-        let mut unsent =
-            self.owed.iter().rev().filter(|id| !on_their_way.contains(id)).filter_map(held).peekable();
-        let (_, first_key) = unsent.peek()?;
-        let least = first_key.len() as u32 + payload::overhead(shared.id, false);
-        let query = Query {
-            to: shared.channel.peer,
-            claim,
-            shielded: shared.id.grade.shielded,
-            size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
-            overhead: 0,
-            key_bytes: 1,
-            awaited: Some(0),
-            avoid: &shared.shipping.suspects(cx.env.now),
-        };
-        let route = policy::route(cx.env, cx.carrier.levels(), &query).ok()?;
-        let contents = load(unsent, route.bytes as usize);
-        note_paths(cx.env, &contents, &route);
-        let bytes = contents.key.len() as u32;
-        shared.ship(cx.env, cx.carrier, route, contents);
-        Some(bytes)
+        let wanted = self.wanted.keys().filter(|_| is_urgent);
+        let rest = if is_urgent { &self.uncollected } else { &self.handed_over };
+        let next = wanted.chain(rest.iter().rev()).filter(|id| !on_their_way.contains(id));
+        let mut candidates = Vec::new();
+        for id in Vec::from_iter(next.take(LOOK_AHEAD).copied()) {
+            let wish = self.wanted.get(&id).copied();
+            match copy(ledger, shared, id) {
+                Some((_, stored)) if is_urgent && stored.is_handed_over && wish.is_none() => {
+                    self.handed_over.extend(self.uncollected.take(&id))
+                }
+                Some((stock, stored @ StoredKey { key: Some(key), .. })) => candidates.push(Candidate {
+                    stock,
+                    id,
+                    bytes: key.len() as u32,
+                    is_wanted: wish.is_some(),
+                    takes_one_path: stored.single_path || wish == Some(true) && !stored.refuses_single_path,
+                }),
+                _ => _ = self.settle(id),
+            }
+        }
+        candidates
     }
 }
 
-fn ask_again(shared: &mut Shared, untagged: KeyId) {
-    shared.send(StockMessage::Ledger { held: Vec::new(), missing: vec![untagged], complete_to: None });
-}
-
 /// An owed key, which is in another stock if its slave has moved.
-fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<&'a StoredKey> {
+fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<(StockId, &'a StoredKey)> {
     let source = Some(shared.id.source).filter(|_| shared.channel.leads);
-    let elsewhere = || ledger.get(ledger.locate_own(source?, untagged)?, untagged);
-    ledger.get(shared.id, untagged).or_else(elsewhere).map(|held| &held.stored)
+    let within = |stock| Some((stock, &ledger.get(stock, untagged)?.stored));
+    within(shared.id).or_else(|| within(ledger.locate_own(source?, untagged)?))
 }
 
 /// Further relays are about to see these keys, whether or not the shipment arrives.
@@ -212,12 +287,9 @@ fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
     env.journal.hurry();
 }
 
-/// As many of these keys as fit in `room` bytes.
-fn load<'a>(keys: impl Iterator<Item = (KeyId, &'a Secret)>, mut room: usize) -> Contents {
+fn load<'a>(keys: impl Iterator<Item = (KeyId, &'a Secret)>) -> Contents {
     let (mut heads, mut tails, mut resent) = (Vec::new(), Vec::new(), Vec::new());
     for (id, key) in keys {
-        let Some(left) = room.checked_sub(key.len()) else { break };
-        room = left;
         let (head, tail) = key.expose().split_at(key.len() - key.len().div_ceil(THIN_LANE as usize));
         resent.push(Resent { id, head_bytes: head.len() as u32, tail_bytes: tail.len() as u32 });
         heads.push(head);

@@ -43,6 +43,14 @@ impl Shared {
         self.channel.send(Message::Stock(message));
     }
 
+    /// Returns whether this is the source, whose setting the destination must know.
+    pub fn tell_lifetime(&mut self, env: &Env) -> bool {
+        if self.channel.leads {
+            self.send(StockMessage::Lifetime(env.config.limits.key_lifetime_s));
+        }
+        self.channel.leads
+    }
+
     /// Sends word that this node lacks a key, after a commit. A machine that has been replaced can finish none.
     pub fn deny(&mut self, env: &mut Env, message: StockMessage) {
         self.unsent.push_back(env.journal.once_durable(message));

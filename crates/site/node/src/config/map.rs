@@ -167,7 +167,11 @@ impl NetworkMap {
             });
         }
         let drained = self.nodes.iter().filter(|node| node.drained).map(|node| ids[&node.name]);
-        Ok(Topology::new(links, drained.collect()))
+        let mut topology = Topology::new(links, drained.collect());
+        topology
+            .retired
+            .extend((0..).zip(&self.nodes).filter(|(_, node)| node.retired).map(|(id, _)| NodeId(id)));
+        Ok(topology)
     }
 }
 

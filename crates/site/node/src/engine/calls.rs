@@ -1,7 +1,7 @@
 //! The requests for keys that the core has yet to answer. It answers each by its deadline, whatever the disk does.
 
 use hashbrown::HashMap;
-use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, Served};
+use keybraid_core::{Denied, Input, Micros, Refusal, RequestId, RetryToken, Served};
 use tokio::sync::oneshot;
 
 use super::handle::{Answer, EngineHandle, Event, KeyRequest};
@@ -13,6 +13,7 @@ const OVERLOADED: Denied = Denied::Refused(Refusal::Overloaded);
 struct Waiting {
     since: Micros,
     collects: bool,
+    retry: Option<RetryToken>,
     caller: oneshot::Sender<Answer>,
 }
 
@@ -45,7 +46,8 @@ impl Calls {
         }
         self.started += 1;
         let id = RequestId(self.started);
-        self.waiting.insert(id, Waiting { since: now, collects, caller });
+        let retry = if let KeyRequest::Collect(request) = &call { request.retry } else { None };
+        self.waiting.insert(id, Waiting { since: now, collects, retry, caller });
         Some(match call {
             KeyRequest::Issue(request) => Input::Issue(id, request),
             KeyRequest::Collect(request) => Input::Collect(id, request),
@@ -59,7 +61,7 @@ impl Calls {
         reply: Result<Served, Denied>,
         engine: &EngineHandle,
     ) {
-        let Some(Waiting { since, collects, caller }) = self.waiting.remove(&request) else { return };
+        let Some(Waiting { since, collects, retry, caller }) = self.waiting.remove(&request) else { return };
         let answer = reply.map(|served| {
             let waits = if collects { &mut self.dec_waits } else { &mut self.enc_waits };
             waits.record((now - since) as f64 / 1000.0);
@@ -67,7 +69,8 @@ impl Calls {
                 self.issued_bytes += served.keys.iter().map(|(_, key)| key.len() as u64).sum::<u64>();
             }
             let events = engine.events.clone();
-            let receipt = Receipt::new(&served, collects, move |input| _ = events.send(Event::Input(input)));
+            let receipt =
+                Receipt::new(&served, collects, retry, move |input| _ = events.send(Event::Input(input)));
             (served, Some(receipt))
         });
         // If the caller has gone, dropping the receipt says so.

@@ -121,7 +121,7 @@ impl Engine {
     /// Returns when it has been stopped, or if the disk fails.
     pub async fn run(mut self) -> Result<(), DiskFailure> {
         let (mut events, mut peer_events, mut actions) = (Vec::new(), Vec::new(), Vec::new());
-        self.follow_role(now(self.started));
+        self.follow_role();
         let mut timer = pin!(sleep_until(self.started));
         loop {
             poll_fn(|context| {
@@ -144,9 +144,7 @@ impl Engine {
                 self.take(now, event)?;
             }
             self.machine.poll(now, &mut actions);
-            if self.follow_role(now) {
-                self.machine.poll(now, &mut actions);
-            }
+            self.follow_role();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
 
@@ -206,7 +204,6 @@ impl Engine {
                 self.give(now, Input::Reconfigure(config.core.clone()));
                 self.machine.handle(now, MachineEvent::Rearrange(config.machines.clone()));
                 self.config.send_replace(config);
-                self.withdraw_revoked(now);
                 let _ = caller.send(());
             }
             Event::Marker(marker) => drop(marker),
@@ -228,25 +225,11 @@ impl Engine {
         config.machines.paired.contains(&config.core.id)
     }
 
-    /// Returns whether the node has just started on this machine.
-    fn follow_role(&mut self, now: Now) -> bool {
+    fn follow_role(&mut self) {
         let (role, incarnation) = (self.machine.role(), self.machine.incarnation());
         let has_started = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         if self.role.send_if_modified(|last| std::mem::replace(last, role) != role) {
             self.note_role(role, incarnation.is_some() && !has_started);
-        }
-        if has_started {
-            self.withdraw_revoked(now);
-        }
-        has_started
-    }
-
-    fn withdraw_revoked(&mut self, now: Now) {
-        let config = self.config.borrow().clone();
-        for application in self.machine.node().map(|node| node.owed_applications()).unwrap_or_default() {
-            if config.directory.find(&application).is_none() {
-                self.give(now, Input::Revoked(application));
-            }
         }
     }
 

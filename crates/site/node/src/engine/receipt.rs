@@ -1,6 +1,6 @@
 //! Tells the core how far a reply with keys has got.
 
-use keybraid_core::{Input, KeyId, Progress, Served};
+use keybraid_core::{Input, KeyId, Progress, RetryToken, Served};
 
 /// Reports [`Progress::Unsent`] if it is dropped anywhere on the way to the caller's connection.
 pub struct Receipt {
@@ -8,13 +8,20 @@ pub struct Receipt {
     report: Box<dyn Fn(Input) + Send>,
     /// Of a reply to a master, the core needs to hear only that it was not sent.
     pub is_for_slave: bool,
+    /// That of a slave's call.
+    retry: Option<RetryToken>,
     written: bool,
 }
 
 impl Receipt {
-    pub(super) fn new(served: &Served, is_for_slave: bool, report: impl Fn(Input) + Send + 'static) -> Self {
+    pub(super) fn new(
+        served: &Served,
+        is_for_slave: bool,
+        retry: Option<RetryToken>,
+        report: impl Fn(Input) + Send + 'static,
+    ) -> Self {
         let ids = served.keys.iter().map(|(id, _)| *id).collect();
-        Self { ids, report: Box::new(report), is_for_slave, written: false }
+        Self { ids, report: Box::new(report), is_for_slave, retry, written: false }
     }
 
     pub fn abandoned(&self) {
@@ -30,7 +37,7 @@ impl Receipt {
     pub fn read(mut self) {
         self.written();
         if self.is_for_slave {
-            self.end(Progress::Read);
+            self.end(self.retry.map_or(Progress::Read, Progress::ReadUnder));
         }
     }
 

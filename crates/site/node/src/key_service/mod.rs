@@ -120,6 +120,8 @@ impl KeyService {
             pair.reverse();
             ends.reverse();
         }
+        let revoked = config.core.revocations.of(&pair[0], &pair[1]);
+        let refuse_single_path = own.refuse_single_path || other.refuse_single_path || would_be_misled;
         let asker = Asker { pair, is_slave };
 
         let peer_has_lived_at = |node| {
@@ -152,11 +154,11 @@ impl KeyService {
                 grade: Grade { shielded: grade.shielded || shielded, ..grade },
                 count,
                 key_bytes,
-                refuse_single_path: own.refuse_single_path || other.refuse_single_path || would_be_misled,
+                refuse_single_path,
                 retry,
                 max_bits_per_s: config.directory.max_bits_per_s(own),
                 waited: 0,
-                revoked: [0; 2],
+                revoked,
             }),
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
             Ask::Collect(ids)
@@ -169,7 +171,9 @@ impl KeyService {
                 slave: caller,
                 ids,
                 retry,
-                ..Default::default()
+                revoked,
+                refuse_single_path,
+                is_blind: would_be_misled,
             }),
         };
         let has_partner = config.has_standby(own.node);

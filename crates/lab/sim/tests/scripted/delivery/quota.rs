@@ -144,3 +144,34 @@ fn calls_through_a_standby_that_stalls_do_not_lock_their_pair_out() {
         assert!(lost > 0 && (net.status(A).uncollected_keys == 0) == is_told);
     }
 }
+
+#[test]
+fn a_crash_that_undoes_collections_does_not_leave_the_pair_refused() {
+    let mut net = with_quota(8);
+    let pair = Pair::a_to_b().with(|request| request.count = 8);
+    net.rekey(&pair);
+    net.restart(&[B], DiskFate::Kept);
+    net.wait(5 * SECOND);
+    net.rekey(&pair);
+}
+
+#[test]
+fn a_pair_is_not_said_to_be_at_its_quota_while_its_slaves_node_is_silent() {
+    let mut net = with_quota(8);
+    let pair = Pair::a_to_b().with(|request| request.count = 8);
+    net.rekey(&pair);
+    net.begin(Fault::Pause(B));
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+    assert!(net.status(A).full_quotas.is_empty());
+}
+
+#[test]
+fn a_reply_that_is_still_under_way_counts_as_collected_and_does_not_block_its_retry() {
+    for slave_node in [A, B] {
+        let (mut net, pair) = (with_quota(1), Pair::new(0, A, slave_node));
+        let keys = net.ask(&pair).unwrap();
+        assert!(net.collect_with(&pair, &keys, Delivery::Stalled).is_none());
+        net.ask(&pair).unwrap();
+        assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+    }
+}

@@ -15,9 +15,11 @@ const RECORD: (&[u8], &[u8]) = (
 
 #[test]
 fn a_stored_reply_answers_its_retry_and_is_then_erased() {
+    let mut topology = Topology::default();
+    topology.retired.insert(NodeId(0));
     let config = Config {
         id: NodeId(5),
-        topology: Arc::default(),
+        topology: Arc::new(topology),
         moves: Arc::default(),
         revocations: Default::default(),
         witnesses: vec![],

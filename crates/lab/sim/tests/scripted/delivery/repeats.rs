@@ -1,6 +1,8 @@
 //! When a key that has been written to its slave is finished.
 
-use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, SECOND, Served, Side};
+use keybraid_core::{
+    Denied, Event, Input, Limits, MILLISECOND, NodeId, Progress, Refusal, SECOND, Served, Side,
+};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
 
@@ -45,44 +47,88 @@ fn the_same_slave_may_ask_again_much_later_and_is_told_of_the_repeat() {
     assert!(!is_kept(&mut net, &keys));
 }
 
-#[test]
-fn a_key_is_finished_by_two_later_ones_a_minute_apart_even_across_a_restart() {
-    for restart in [false, true] {
-        let (mut net, pair, keys) = unread();
-        net.wait(100 * SECOND);
-        if restart {
-            net.restart(&[A, B], DiskFate::Kept);
-            net.wait(5 * SECOND);
-        }
-        net.rekey(&pair);
-        net.wait(59 * SECOND);
-        net.rekey(&pair);
-        assert!(is_kept(&mut net, &keys));
-        net.rekey(&pair);
-        assert!(!is_kept(&mut net, &keys));
-        assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+fn under(token: u8, pair: &Pair) -> Pair {
+    pair.clone().with(|request| request.retry = Some([token; 16]))
+}
+
+/// Rekeys this many times, with a rest before each.
+fn read_on(net: &mut Net, pair: &Pair, times: u32, rest_s: u64) {
+    for _ in 0..times {
+        net.wait(rest_s * SECOND);
+        net.rekey(pair);
     }
 }
 
 #[test]
-fn only_new_and_later_keys_of_the_pair_since_it_last_asked_show_that_a_slave_has_moved_on() {
+fn a_key_that_was_read_under_a_token_is_finished_by_a_minute_of_later_ones_even_across_a_restart() {
+    for restart in [false, true] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let keys = net.rekey(&under(1, &pair));
+        net.wait(100 * SECOND);
+        if restart {
+            net.restart(&[A, B], DiskFate::Kept);
+        }
+        read_on(&mut net, &pair, 7, 9);
+        net.wait(SECOND / 2);
+        read_on(&mut net, &pair, 1, 5);
+        assert!(is_kept(&mut net, &keys));
+        net.rekey(&pair);
+        assert!(!is_kept(&mut net, &keys));
+        assert_eq!(net.collect(&under(1, &pair), &keys).unwrap_err(), Denied::NotFound);
+    }
+}
+
+#[test]
+fn no_later_keys_finish_one_that_was_not_seen_to_be_read() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 3, ..Limits::default() });
+    let pair = Pair::a_to_b();
+    let keys = net.ask(&pair).unwrap();
+    net.collect_with(&pair, &keys, Delivery::Unread);
+    for token in 0..20 {
+        read_on(&mut net, &under(token, &pair), 1, 5);
+    }
+    assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+}
+
+/// As behind a proxy, which reads one more reply for a slave that has just gone down.
+#[test]
+fn a_slave_that_was_down_for_a_minute_has_not_moved_on() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
-    let [first, second, keys] = [(); 3].map(|()| net.ask(&pair).unwrap());
-    let later = net.ask(&pair).unwrap();
-    let mut batch = keys.clone();
-    batch.keys.extend(later.keys.clone());
-    net.collect_with(&pair, &batch, Delivery::Unread);
-    for earlier in [first, second] {
+    let keys = net.rekey(&under(1, &pair));
+    net.rekey(&pair);
+    read_on(&mut net, &pair, 2, 100);
+    net.collect(&under(1, &pair), &keys).unwrap();
+}
+
+/// A session that ends reports all of the standby's replies at once.
+#[test]
+fn one_pairs_rekeys_finish_no_other_pairs_key() {
+    let (mut net, busy, quiet) = (Net::warm(), Pair::a_to_b(), Pair::new(1, A, B));
+    let keys = [&busy, &quiet].map(|pair| net.ask(pair).unwrap());
+    let ids = Vec::from_iter(keys.iter().map(|keys| keys.keys[0].0));
+    for _ in 0..2 {
+        net.collect_with(&busy, &keys[0], Delivery::Unread);
+        net.collect_with(&under(1, &quiet), &keys[1], Delivery::Unread);
+    }
+    for progress in [Progress::Unknown, Progress::ReadUnder([1; 16])] {
+        net.world().command(B.into(), Event::Node(Input::Replied { ids: ids.clone(), progress }));
+    }
+    read_on(&mut net, &busy, 10, 9);
+    net.collect(&under(1, &quiet), &keys[1]).unwrap();
+}
+
+#[test]
+fn only_later_keys_of_the_pair_since_it_last_asked_show_that_a_slave_has_moved_on() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let earlier = [(); 8].map(|()| net.ask(&pair).unwrap());
+    let keys = net.rekey(&under(1, &pair));
+    for earlier in earlier {
         net.collect(&pair, &earlier).unwrap();
-        net.collect_with(&pair, &later, Delivery::Unread);
-        net.rekey(&Pair::new(1, A, B));
-        net.wait(70 * SECOND);
+        read_on(&mut net, &Pair::new(1, A, B), 1, 10);
     }
     for _ in 0..2 {
-        net.rekey(&pair);
-        assert!(is_kept(&mut net, &keys));
-        net.collect_with(&pair, &keys, Delivery::Unread);
-        net.wait(70 * SECOND);
+        read_on(&mut net, &pair, 5, 10);
+        net.collect(&under(1, &pair), &keys).unwrap();
     }
 }
 
@@ -102,26 +148,37 @@ fn a_reply_to_a_slave_that_had_given_up_does_not_show_that_it_has_moved_on() {
 
 #[test]
 fn a_call_that_fails_for_another_keys_sake_still_counts_as_asking() {
-    let (mut net, pair, keys) = unread();
-    let mut batch = net.ask(&pair).unwrap();
-    net.collect(&pair, &batch).unwrap();
-    net.wait(70 * SECOND);
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let keys = net.rekey(&under(1, &pair));
+    let mut batch = net.rekey(&pair);
+    read_on(&mut net, &pair, 5, 10);
     batch.keys.extend(keys.keys.clone());
-    assert_eq!(net.collect(&pair, &batch).unwrap_err(), Denied::NotFound);
-    net.rekey(&pair);
+    assert_eq!(net.collect(&under(1, &pair), &batch).unwrap_err(), Denied::NotFound);
+    read_on(&mut net, &pair, 5, 10);
     assert!(is_kept(&mut net, &keys));
 }
 
 #[test]
-fn past_a_quota_of_such_keys_the_oldest_goes_and_is_counted() {
+fn past_a_quota_of_keys_that_were_read_under_tokens_the_oldest_goes_and_is_counted() {
     let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 3, ..Limits::default() });
-    let pair = Pair::a_to_b();
-    let all = [(); 4].map(|()| {
+    let all = [1, 2, 3, 4].map(|token| net.rekey(&under(token, &Pair::a_to_b())));
+    assert_eq!(all.map(|keys| is_kept(&mut net, &keys)), [false, true, true, true]);
+    assert_eq!((net.status(B).counters.unconfirmed_keys_dropped, net.status(A).uncollected_keys), (1, 0));
+}
+
+#[test]
+fn a_master_whose_slave_never_shows_that_it_has_read_is_refused_and_nothing_is_erased() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 40, ..Limits::default() });
+    let pair = Pair::a_to_b().with(|request| (request.count, request.key_bytes) = (40, 16));
+    let all = [(); 10].map(|()| {
+        net.wait(2 * SECOND);
         let keys = net.ask(&pair).unwrap();
         net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap()
     });
-    assert_eq!(all.map(|keys| is_kept(&mut net, &keys)), [false, true, true, true]);
-    assert_eq!((net.status(B).counters.unconfirmed_keys_dropped, net.status(A).uncollected_keys), (1, 0));
+    assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Quota));
+    net.collect(&pair, &all[0]).unwrap();
+    net.wait(2 * SECOND);
+    net.ask(&pair).unwrap();
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! One stock's part of the ledger. A peer's messages reach only the account that it shares.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::HeldKey;
+use super::terms::Terms;
 use crate::env::Env;
 use crate::journal::Record;
 use crate::wire::StockId;
-use crate::{KeyId, Micros};
+use crate::{KeyId, Micros, RetryToken};
 
 #[derive(Default)]
 pub(crate) struct Account {
@@ -24,13 +25,20 @@ pub(crate) struct Account {
     pub(super) uncollected: usize,
     /// No key expires before this.
     pub(super) first_expiry: Micros,
+    pub(super) is_being_swept: bool,
+    pub(super) terms: Terms,
+    /// Uncollected keys that have ended, each with when. The destination has yet to say if it had delivered them.
+    pub lapsed: VecDeque<(Micros, KeyId)>,
+    /// In a first reply to their slaves, of which nothing has been reported yet.
+    pub(super) sending: BTreeSet<KeyId>,
     /// How many of the keys this node has lost.
     pub missing: usize,
     /// Both nodes' ledgers have been compared since this one started.
     pub is_caught_up: bool,
-    /// Finished here, and handed over here. The other node has yet to be told of these.
+    /// Finished, handed over, and read under a token here. The other node has yet to be told of these.
     pub finished: Vec<KeyId>,
     pub collected: Vec<KeyId>,
+    pub read: Vec<(KeyId, RetryToken)>,
 }
 
 impl Account {
@@ -39,12 +47,34 @@ impl Account {
     }
 
     pub fn has_news(&self) -> bool {
-        !self.finished.is_empty() || !self.collected.is_empty()
+        !self.finished.is_empty()
+            || !self.collected.is_empty()
+            || !self.read.is_empty()
+            || !self.lapsed.is_empty()
+    }
+
+    /// A setting may have changed.
+    pub(super) fn review_terms(&mut self, env: &mut Env, stock: StockId) {
+        if self.terms.review(env) {
+            self.first_expiry = 0;
+        }
+        if self.holds_keys() {
+            self.terms.store(env, stock);
+        }
+    }
+
+    /// Call before keys are entered, so that their commit has the terms too.
+    pub(super) fn open_terms(&mut self, env: &mut Env, stock: StockId) {
+        self.terms.review(env);
+        if !self.holds_keys() {
+            self.terms.forget_before(Micros::MAX);
+        }
+        self.terms.store(env, stock);
     }
 
     pub(super) fn insert(&mut self, untagged: KeyId, entry: HeldKey, is_source: bool) {
         self.complete_to = self.complete_to.max(untagged);
-        self.first_expiry = self.first_expiry.min(entry.expires);
+        self.first_expiry = self.first_expiry.min(self.terms.expiry(&entry));
         self.issued += usize::from(is_source && entry.may_be_issued());
         self.uncollected += usize::from(is_source && entry.is_uncollected());
         self.missing += usize::from(entry.stored.key.is_none());
@@ -53,6 +83,7 @@ impl Account {
 
     pub(super) fn remove(&mut self, untagged: KeyId, is_source: bool) -> Option<HeldKey> {
         let entry = self.entries.remove(&untagged)?;
+        self.sending.remove(&untagged);
         self.issued -= usize::from(is_source && entry.may_be_issued());
         self.uncollected -= usize::from(is_source && entry.is_uncollected());
         self.missing -= usize::from(entry.stored.key.is_none());

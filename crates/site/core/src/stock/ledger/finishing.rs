@@ -1,19 +1,23 @@
 //! Gives a key to its slave, and decides when it is finished.
 //!
 //! A node cannot see whether a reply arrived, and erasing too soon would leave the master alone with the
-//! key. So it stays in both ledgers, and its slave may ask again, until the first of these:
+//! key. So only evidence of reading ends a key before its lifetime does, or a revocation:
 //!
-//! 1. The reply was plainly read, and its call had no retry token.
-//! 2. The slave has [moved on](super::unconfirmed) to later keys.
-//! 3. It is the oldest, and its pair holds over a quota of such keys.
-//! 4. Its lifetime ends.
+//! | A reply with it was read    | So                                                                     |
+//! |-----------------------------|------------------------------------------------------------------------|
+//! | not that anyone knows       | It stays in both ledgers, and its slave may ask again                  |
+//! | and its call had no token   | It is finished                                                         |
+//! | and its call had a token    | Only that token gets it, until the slave has [moved on](super::read)   |
 
 use super::key::Reply;
 use super::{Ending, HeldKey, Issued, Ledger, State};
 use crate::env::Env;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, CollectRequest, KeyId, Progress, Served};
+use crate::{AuditEvent, CollectRequest, KeyId, Progress, RetryToken, Served};
+
+/// Several replies with one key can be on their way at once, but hardly this many.
+const MAX_TOKENS: usize = 16;
 
 impl Ledger {
     /// Every key must be here, whole and this pair's. [`on_replied`](Self::on_replied) follows.
@@ -29,14 +33,19 @@ impl Ledger {
                 Issued { id, master: request.master.clone(), slave: request.slave.clone(), retry: None };
             let reply = state.retried_by(request).unwrap_or_else(|| {
                 taker.audit(env, AuditEvent::Delivered, &key, &stored.paths);
-                Reply { token: request.retry, is_repeat: has_travelled || *state != State::Fresh }
+                let is_repeat = has_travelled || *state != State::Fresh || stored.is_handed_over;
+                Reply { token: request.retry, is_repeat }
             });
-            // This may be only a stray copy of the call that was read.
-            *state = if matches!(state, State::Read(_)) { *state } else { State::Sending(reply) };
-            stored.issued.get_or_insert(taker);
+            *state = State::Sent(reply);
+            if stored.issued.is_none() {
+                (stored.issued, stored.revoked) = (Some(taker), request.revoked);
+            }
             served.single_path |= stored.single_path;
             served.possible_repeat |= reply.is_repeat;
             served.keys.push((id, key));
+            if !stored.is_handed_over {
+                self.account(stock).sending.insert(id.untagged());
+            }
         }
         served
     }
@@ -44,14 +53,14 @@ impl Ledger {
     /// Its slave still wants this key, whatever the answer will be.
     pub fn on_asked(&mut self, stock: StockId, untagged: KeyId) {
         let held = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged));
-        held.and_then(|held| held.stored.issued.as_ref()).inspect(|issued| self.unconfirmed.renew(issued));
+        held.and_then(|held| held.stored.issued.as_ref()).inspect(|issued| self.read.renew(issued));
     }
 
-    /// How far one reply has got.
+    /// How far a reply has got. It may be from an earlier run, and a report may come twice.
     pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
-        let (mut written, mut newest) = (Vec::new(), None);
         for untagged in ids.iter().map(|id| id.untagged()) {
             let Some(stock) = self.locate(env.me(), untagged) else { continue };
+            self.account(stock).sending.remove(&untagged);
             let HeldKey { stored, state, .. } = self.get_mut(stock, untagged).expect("it was just located");
             match (progress, *state) {
                 // No slave has asked for it, so the reply was its master's. Only a retry could learn its ID now.
@@ -63,44 +72,79 @@ impl Ledger {
                 (Progress::Unsent | Progress::Unknown, State::Fresh) => {
                     stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued))
                 }
-                (Progress::Read, State::Written(reply)) if reply.token.is_some() => {
-                    *state = State::Read(reply)
+                (Progress::Unsent | Progress::Unknown, State::Sent(_)) if !stored.is_handed_over => {
+                    *state = State::InDoubt
                 }
-                (Progress::Read, State::Written(_)) => self.finish(env, stock, untagged, Ending::Collected),
-                // As when the slave has asked both machines.
-                (Progress::Read, State::Sending(reply)) if stored.is_handed_over && reply.token.is_none() => {
-                    self.finish(env, stock, untagged, Ending::Collected)
+                (Progress::Unsent | Progress::Unknown | Progress::Abandoned, _) | (_, State::Fresh) => {}
+                (Progress::Written, _) if !planted::has(Bug::TakeWrittenAsRead) => {
+                    self.on_written(env, stock, untagged)
                 }
-                (Progress::Written, State::Sending(_)) if planted::has(Bug::TakeWrittenAsRead) => {
-                    self.finish(env, stock, untagged, Ending::Collected)
-                }
-                (Progress::Unsent | Progress::Unknown, State::Sending(reply)) if !stored.is_handed_over => {
-                    *state = State::InDoubt(Some(reply))
-                }
-                (_, State::Sending(reply))
-                | (Progress::Written | Progress::Abandoned, State::InDoubt(Some(reply)))
-                    if progress != Progress::Read =>
-                {
-                    *state = State::Written(reply);
-                    written.extend(stored.issued.clone());
-                    if !stored.is_handed_over {
-                        newest = newest.max((progress == Progress::Written).then_some(untagged));
-                        env.counters.keys_delivered += 1;
-                        self.on_collected(stock, untagged);
-                        self.account(stock).collected.extend(stock.peer_of(env.me()).map(|_| untagged));
-                        self.unstored.push((stock, untagged));
-                    }
-                }
-                // It is about an earlier reply, perhaps from an earlier run.
-                _ => {}
+                (Progress::Written | Progress::Read, _) => self.on_read(env, stock, untagged, None),
+                (Progress::ReadUnder(token), _) => self.on_read(env, stock, untagged, Some(token)),
             }
         }
-        for (untagged, ending) in self.unconfirmed.on_written(env, &written, newest) {
+    }
+
+    fn on_written(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        let Some(held) = self.get_mut(stock, untagged) else { return };
+        if held.state == State::InDoubt {
+            held.state = State::Sent(Reply { token: None, is_repeat: true });
+        }
+        if !held.stored.is_handed_over {
+            env.counters.keys_delivered += 1;
+            self.on_collected(stock, untagged);
+            self.account(stock).collected.extend(stock.peer_of(env.me()).map(|_| untagged));
+            self.unstored.push((stock, untagged));
+            if planted::has(Bug::MoveOnAtOnce)
+                && let Some(issued) = self.get(stock, untagged).and_then(|held| held.stored.issued.clone())
+            {
+                self.read.add(&issued);
+            }
+        }
+    }
+
+    fn on_read(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, token: Option<RetryToken>) {
+        self.on_written(env, stock, untagged);
+        let Some(HeldKey { stored, state, .. }) = self.get(stock, untagged) else { return };
+        let newly_read = stored.issued.clone().filter(|_| stored.read_under.is_empty());
+        // The slave may have dropped the reply that was read, and be waiting for a later one.
+        let last = if let State::Sent(reply) = state { reply.token } else { None };
+        let has_token = token.or(last).is_some() || !stored.read_under.is_empty();
+        match has_token {
+            true => {
+                token.into_iter().chain(last).for_each(|token| self.keep_for(env, stock, untagged, token))
+            }
+            false => self.finish(env, stock, untagged, Ending::Collected),
+        }
+        for (untagged, ending) in
+            newly_read.map_or_else(Vec::new, |key| self.read.on_read(env, &key, has_token))
+        {
             env.counters.unconfirmed_keys_dropped += u64::from(ending == Ending::Crowded);
             if let Some(stock) = self.locate(env.me(), untagged) {
                 self.finish(env, stock, untagged, ending);
             }
         }
+    }
+
+    /// The key has been read under this token, which its other holders are to hear.
+    pub fn keep_for(&mut self, env: &Env, stock: StockId, untagged: KeyId, token: RetryToken) {
+        if self.on_read_under(stock, untagged, token) {
+            self.account(stock).read.extend(stock.peer_of(env.me()).map(|_| (untagged, token)));
+            self.guests_read.extend(stock.is_for_guests().then_some((untagged, Some(token))));
+        }
+    }
+
+    /// The same, at either node. Returns whether that is news.
+    pub fn on_read_under(&mut self, stock: StockId, untagged: KeyId, token: RetryToken) -> bool {
+        self.on_collected(stock, untagged);
+        let Some(HeldKey { stored, .. }) = self.get_mut(stock, untagged) else { return false };
+        if stored.read_under.contains(&token) || stored.read_under.len() >= MAX_TOKENS {
+            return false;
+        }
+        stored.read_under.push(token);
+        stored.issued.clone().iter().for_each(|issued| _ = self.pairs.remove(issued, Ending::Collected));
+        self.unstored.push((stock, untagged));
+        true
     }
 
     /// The slave has been sent this key, by either node.
@@ -115,13 +159,22 @@ impl Ledger {
 
     pub fn leave_quota(&mut self, stock: StockId, untagged: KeyId) {
         let held = self.accounts.get(&stock).and_then(|account| account.entries.get(&untagged));
-        if let Some(issued) = held.and_then(|held| held.stored.issued.as_ref()) {
-            self.pairs.remove(issued, Ending::Collected);
+        held.and_then(|held| held.stored.issued.as_ref()).inspect(|issued| self.pairs.on_sent(issued));
+    }
+
+    /// A slave can have its reply before this node hears that it was written, so a quota must not count those keys.
+    pub fn count_replies_under_way(&mut self, env: &Env, stock: StockId) {
+        let sending = std::mem::take(&mut self.account(stock).sending);
+        match stock.source == env.me() {
+            true => sending.into_iter().for_each(|untagged| self.leave_quota(stock, untagged)),
+            false => self.account(stock).collected.extend(sending),
         }
     }
 
-    /// Records erasures, and who has been sent each key, or a restart would keep it for its whole lifetime.
+    /// Records erasures, and what has become of each key since it was bound.
     pub fn store_changes(&mut self, env: &mut Env) {
+        self.unstored.sort_unstable();
+        self.unstored.dedup();
         for (stock, untagged) in std::mem::take(&mut self.unstored) {
             self.store_alone(env, stock, untagged);
         }

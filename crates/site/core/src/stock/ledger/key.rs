@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::TagKey;
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::wire::Shares;
-use crate::{AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Secret};
+use crate::{
+    AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Revoked, Secret,
+};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredKey {
@@ -13,18 +15,33 @@ pub(crate) struct StoredKey {
     pub key: Option<Secret>,
     pub tag_key: TagKey,
     pub single_path: bool,
-    /// Whose it is. The master's node stores that if the request may be retried, and the slave's once it is
-    /// handed over.
+    /// Whose it is. The slave's node knows that only once it is handed over.
     pub issued: Option<Issued>,
     /// A reply with it has been written to its slave.
     pub is_handed_over: bool,
     /// Kept at both nodes, so that either's trail can name the relays.
     pub paths: Shares,
+    /// The counts that go with `issued`.
+    pub revoked: Revoked,
+    /// If there are any, it has been read, and only calls with these tokens can have it.
+    pub read_under: Vec<RetryToken>,
+    /// Its master would not have taken it over one path.
+    pub refuses_single_path: bool,
 }
 
 impl StoredKey {
     pub fn new(key: Secret, tag_key: &TagKey, single_path: bool) -> Self {
         Self { key: Some(key), tag_key: tag_key.clone(), single_path, ..Self::default() }
+    }
+
+    pub fn is_revoked(&self, env: &Env) -> bool {
+        let revocations = &env.config.revocations;
+        self.issued.as_ref().is_some_and(|key| revocations.since(&key.master, &key.slave, self.revoked))
+    }
+
+    /// Whether it has been read, by another call than one with this token.
+    pub fn is_closed_to(&self, retry: Option<RetryToken>) -> bool {
+        !self.read_under.is_empty() && retry.is_none_or(|token| !self.read_under.contains(&token))
     }
 }
 
@@ -91,12 +108,9 @@ pub(crate) enum State {
     /// It is from the disk, and only as current as the disk is.
     Loaded,
     /// The other node has sent it again, or a reply with it was dropped on the way. That may not have been this one.
-    InDoubt(Option<Reply>),
-    /// The driver is writing a reply with it.
-    Sending(Reply),
-    Written(Reply),
-    /// Only a retry under the reply's token can have it now.
-    Read(Reply),
+    InDoubt,
+    /// This is the last reply that it was put in.
+    Sent(Reply),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,7 +123,7 @@ pub(crate) struct Reply {
 impl State {
     /// The last reply, if this call has the same retry token.
     pub fn retried_by(self, request: &CollectRequest) -> Option<Reply> {
-        let (Self::Written(reply) | Self::Read(reply)) = self else { return None };
+        let Self::Sent(reply) = self else { return None };
         (reply.token.is_some() && reply.token == request.retry).then_some(reply)
     }
 }
@@ -117,12 +131,19 @@ impl State {
 pub(crate) struct HeldKey {
     pub stored: StoredKey,
     pub state: State,
-    pub(super) expires: Micros,
+    /// When this run entered it, or issued it. No clock is trusted across a restart.
+    pub(super) since: Micros,
+    /// Its lifetime may begin after `since`, without this run's knowing.
+    pub(super) may_be_issued_later: bool,
     /// Otherwise it is stored in a [page](super::pages).
     pub(super) has_own_record: bool,
 }
 
 impl HeldKey {
+    pub(super) fn new(now: Micros, stored: StoredKey, state: State, has_own_record: bool) -> Self {
+        Self { may_be_issued_later: stored.issued.is_none(), stored, state, since: now, has_own_record }
+    }
+
     /// For the source. An earlier run may have issued any key that it stored.
     pub(super) fn may_be_issued(&self) -> bool {
         self.state != State::Fresh || self.stored.issued.is_some()

@@ -4,33 +4,41 @@
 //! restart the source takes every key here as issued, and keeps it until it is collected or expires.
 
 mod account;
+mod claims;
+mod expiry;
 mod finishing;
 mod key;
 mod moved;
 mod pages;
 mod pairs;
+mod read;
 mod reconcile;
 mod retries;
 mod tag;
-mod unconfirmed;
+mod terms;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use account::Account;
+use expiry::Sweeps;
 pub(crate) use key::{HeldKey, Issued, ReadyKey, State, StoredKey};
 use pages::Pages;
 use pairs::Pairs;
+use read::ReadKeys;
 pub(crate) use reconcile::Listing;
 pub(crate) use retries::Replay;
 use retries::Retries;
 pub(crate) use tag::TagKey;
-use unconfirmed::Unconfirmed;
 
-use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, IssueRequest, KeyId, Micros, SECOND, Secret, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, Micros, RetryToken, SECOND, Secret, Served};
+
+/// Most keys are finished this soon after they are issued, and need no record of their owners. Without one a
+/// key is still dead once its pair is revoked, and is only erased later.
+const OWNER_STORED_AFTER: Micros = 2 * SECOND;
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
 /// operator chooses names.
@@ -39,7 +47,7 @@ pub(super) type ByName<Name, Value> = std::collections::HashMap<Name, Value, fol
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ending {
     Collected,
-    /// It was handed over, and its pair holds too many such keys.
+    /// It was read under a token, and its pair holds too many such keys.
     Crowded,
     /// It was never issued.
     Unused,
@@ -57,9 +65,16 @@ pub(crate) struct Ledger {
     pub retries: Retries,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
-    pub unconfirmed: Unconfirmed,
-    /// Handed over since the last tick. Most are read so soon that they need no record of that.
+    read: ReadKeys,
+    /// The guests that have been read, each under its token or for good. Their holders have yet to be told.
+    pub guests_read: Vec<(KeyId, Option<RetryToken>)>,
+    /// The guests that the last run left on the disk.
+    former_guests: Vec<(KeyId, StoredKey)>,
+    /// Changed since the last tick. Most are read so soon that they need no record of that.
     unstored: Vec<(StockId, KeyId)>,
+    /// Issued keys, and when their owners are to be stored.
+    new_owners: VecDeque<(Micros, StockId, KeyId)>,
+    sweeps: Sweeps,
 }
 
 impl Ledger {
@@ -107,18 +122,43 @@ impl Ledger {
         stored: StoredKey,
         has_own_record: bool,
     ) {
-        // A source that has not noticed the restart may yet issue it.
-        let unissued = if stock.source == env.me() { 0 } else { UNISSUED_LIFETIME };
-        let expires = expiry(env).saturating_add(unissued);
-        self.insert(env, stock, untagged, HeldKey { stored, state: State::Loaded, expires, has_own_record });
+        let held = HeldKey::new(env.now, stored, State::Loaded, has_own_record);
+        self.account(stock).insert(untagged, held, stock.source == env.me());
+    }
+
+    /// Its holders still have it, if it is unfinished.
+    pub fn load_guest(&mut self, untagged: KeyId, stored: StoredKey) {
+        self.former_guests.push((untagged, stored));
+    }
+
+    /// Every record has been loaded.
+    pub fn on_loaded(&mut self, env: &mut Env) {
+        self.settle_terms(env);
+        for (&stock, Account { entries, terms, .. }) in &mut self.accounts {
+            for stored in entries.values_mut().map(|held| &mut held.stored) {
+                let Some(issued) = &stored.issued else { continue };
+                let at_upgrade = terms.counts_at_upgrade(issued.id, &issued.master, &issued.slave);
+                stored.revoked = at_upgrade.unwrap_or(stored.revoked);
+                match stored.read_under.is_empty() {
+                    true if stock.source == env.me() => {
+                        self.pairs.load(env.now, issued, stored.is_handed_over)
+                    }
+                    false if stock.destination == env.me() => self.read.add(issued),
+                    _ => {}
+                }
+                self.retries.remember(stock, stored);
+            }
+        }
+        self.read.sort_by_id();
     }
 
     /// Names every key that an earlier run could have given out and lost the entry for. A key is durable
     /// before it is given out, and is erased no sooner than its entry is durable, so it is still here.
     pub fn record_doubt(&self, env: &mut Env) {
-        for (&id, held) in self.accounts.values().flat_map(|account| &account.entries) {
-            let (nobody, stored) =
-                (Issued { id, master: "".into(), slave: "".into(), retry: None }, &held.stored);
+        let own = self.accounts.values().flat_map(|account| &account.entries);
+        let guests = self.former_guests.iter().map(|(id, stored)| (*id, stored));
+        for (id, stored) in own.map(|(id, held)| (*id, &held.stored)).chain(guests) {
+            let nobody = Issued { id, master: "".into(), slave: "".into(), retry: None };
             nobody.audit(
                 env,
                 AuditEvent::InDoubt,
@@ -137,16 +177,12 @@ impl Ledger {
         keys: Vec<(KeyId, StoredKey)>,
         value: T,
     ) -> Pending<T> {
-        let expires = expiry(env).saturating_add(UNISSUED_LIFETIME);
+        self.account(stock).open_terms(env, stock);
         for (untagged, stored) in keys {
             if self.is_vacant(stock, untagged) {
                 let has_own_record = !self.pages.can_hold(stock, untagged, &stored);
-                self.insert(
-                    env,
-                    stock,
-                    untagged,
-                    HeldKey { stored, state: State::Fresh, expires, has_own_record },
-                );
+                let held = HeldKey::new(env.now, stored, State::Fresh, has_own_record);
+                self.account(stock).insert(untagged, held, stock.source == env.me());
                 match has_own_record {
                     true => self.store_alone(env, stock, untagged),
                     false => self.pages.touch(stock, untagged),
@@ -165,11 +201,17 @@ impl Ledger {
     }
 
     /// Enters a key, or just its ID, that this node had lost.
-    pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, stored: StoredKey) {
-        self.remove(env, stock, untagged);
-        let held =
-            HeldKey { stored, state: State::InDoubt(None), expires: expiry(env), has_own_record: true };
-        self.insert(env, stock, untagged, held);
+    pub fn restore(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, mut stored: StoredKey) {
+        stored.is_handed_over = !stored.read_under.is_empty();
+        if let Some(lost) = self.remove(env, stock, untagged) {
+            stored.is_handed_over |= lost.stored.is_handed_over;
+            let earlier =
+                lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
+            stored.read_under.extend(Vec::from_iter(earlier));
+        }
+        self.account(stock).open_terms(env, stock);
+        let held = HeldKey::new(env.now, stored, State::InDoubt, true);
+        self.account(stock).insert(untagged, held, stock.source == env.me());
         self.store_alone(env, stock, untagged);
     }
 
@@ -192,31 +234,33 @@ impl Ledger {
         if planted::has(Bug::RepeatId) && last.serial().is_multiple_of(16) {
             served.keys[0].0 = KeyId::new(0, env.me(), request.grade);
         }
-        let Some(token) = request.retry else { return bound.hold(served) };
+        let Some(call) = request.call() else { return bound.hold(served) };
         let served = env.journal.once_durable(served);
-        self.retries.await_write(request.stock_at(env.me()), token, served.hold(()));
+        self.retries.await_write(request.stock_at(env.me()), call, served.hold(()));
         served
     }
 
     fn issue_one(&mut self, env: &mut Env, request: &IssueRequest, untagged: KeyId) -> (KeyId, Secret) {
-        let IssueRequest { master, slave, retry, .. } = request;
+        let IssueRequest { master, slave, retry, revoked, .. } = request;
         let stock = request.stock_at(env.me());
         let account = self.accounts.entry(stock).or_default();
         let entry = account.entries.get_mut(&untagged).expect("a finished key is never issued");
         assert!(!entry.may_be_issued(), "a key is issued once");
         let key = entry.stored.key.clone().expect("a key is whole in the run that bound it");
-        let id = entry.stored.tag_key.id_for(untagged, master, slave);
+        let id = entry.stored.tag_key.id_for(untagged, master, slave, *revoked);
         let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
         issued.audit(env, AuditEvent::Issued, &key, &entry.stored.paths);
-        self.retries.remember(stock, &issued);
-        self.pairs.add(env.now, &issued);
+        self.pairs.add(env.now, &issued, request.slave_node);
         account.issued += 1;
-        entry.stored.issued = Some(issued);
-        entry.expires = expiry(env);
+        (entry.stored.issued, entry.stored.revoked) = (Some(issued), *revoked);
+        entry.stored.refuses_single_path = request.refuse_single_path;
+        (entry.since, entry.may_be_issued_later) = (env.now, false);
+        self.retries.remember(stock, &entry.stored);
         account.uncollected += usize::from(entry.is_uncollected());
-        account.first_expiry = account.first_expiry.min(entry.expires);
-        if retry.is_some() {
-            self.store_alone(env, stock, untagged);
+        account.first_expiry = account.first_expiry.min(account.terms.expiry(entry));
+        match retry {
+            Some(_) => self.store_alone(env, stock, untagged),
+            None => self.new_owners.push_back((env.now + OWNER_STORED_AFTER, stock, untagged)),
         }
         (id, key)
     }
@@ -228,8 +272,11 @@ impl Ledger {
         if ending != Ending::Reported && stock.peer_of(env.me()).is_some() {
             account.finished.push(untagged);
         }
+        if ending != Ending::Expired && stock.is_for_guests() {
+            self.guests_read.push((untagged, None));
+        }
         if let Some(issued) = &stored.issued {
-            self.unconfirmed.remove(issued);
+            self.read.remove(issued);
             let was_uncollected = self.pairs.remove(issued, ending);
             if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
                 env.counters.keys_expired += 1;
@@ -246,53 +293,32 @@ impl Ledger {
             && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
     }
 
-    /// Erases the keys that this node has issued to an application, or for it.
-    pub fn withdraw(&mut self, env: &mut Env, application: &str) {
-        let is_theirs = |issued: &Issued| *issued.master == *application || *issued.slave == *application;
-        for account in self.accounts.values_mut() {
-            let keys = account.entries.values_mut();
-            for held in keys.filter(|held| held.stored.issued.as_ref().is_some_and(is_theirs)) {
-                (held.expires, account.first_expiry) = (0, 0);
-            }
+    /// Its bytes are about to take one path.
+    pub fn mark_single_path(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        if self
+            .get_mut(stock, untagged)
+            .is_some_and(|held| !std::mem::replace(&mut held.stored.single_path, true))
+        {
+            self.store_alone(env, stock, untagged);
         }
-        self.expire(env);
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        self.former_guests.clear();
+        self.store_owners(env.now);
         self.store_changes(env);
         self.retries.expire(env);
     }
 
-    pub fn expire(&mut self, env: &mut Env) {
-        let mut expired = Vec::new();
-        for (stock, account) in
-            self.accounts.iter_mut().filter(|(_, account)| env.now >= account.first_expiry)
-        {
-            account.first_expiry = Micros::MAX;
-            for (untagged, held) in &account.entries {
-                match env.now >= held.expires {
-                    true => expired.push((*stock, *untagged)),
-                    false => account.first_expiry = account.first_expiry.min(held.expires),
-                }
+    /// Has the next [`store_changes`](Self::store_changes) write the owners that are due by then.
+    pub fn store_owners(&mut self, by: Micros) {
+        while let Some((_, stock, untagged)) = self.new_owners.pop_front_if(|(due, ..)| *due <= by) {
+            match self.get(stock, untagged).map(|held| held.has_own_record) {
+                Some(true) => self.unstored.push((stock, untagged)),
+                Some(false) => self.pages.touch(stock, untagged),
+                None => {}
             }
         }
-        for (stock, untagged) in expired {
-            self.finish(env, stock, untagged, Ending::Expired);
-        }
-        self.unconfirmed.forget_idle_pairs();
-        self.pairs.expire(env);
-    }
-
-    fn insert(&mut self, env: &Env, stock: StockId, untagged: KeyId, entry: HeldKey) {
-        if let Some(issued) = &entry.stored.issued {
-            if entry.stored.is_handed_over {
-                self.unconfirmed.add(issued);
-            } else if stock.source == env.me() {
-                self.pairs.add(env.now, issued);
-            }
-            self.retries.remember(stock, issued);
-        }
-        self.account(stock).insert(untagged, entry, stock.source == env.me());
     }
 
     fn remove(&mut self, env: &Env, stock: StockId, untagged: KeyId) -> Option<HeldKey> {
@@ -300,8 +326,4 @@ impl Ledger {
         self.pages.erase(stock, untagged, &held);
         Some(held)
     }
-}
-
-fn expiry(env: &Env) -> Micros {
-    env.now.saturating_add(env.config.limits.key_lifetime_s.saturating_mul(SECOND))
 }

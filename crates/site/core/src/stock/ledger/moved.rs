@@ -2,7 +2,7 @@
 
 use super::Ledger;
 use crate::env::Env;
-use crate::wire::{KeyClaim, StockId};
+use crate::wire::StockId;
 use crate::{KeyId, NodeId};
 
 impl Ledger {
@@ -27,19 +27,10 @@ impl Ledger {
             || self.find_account(stock).is_some_and(|account| untagged <= account.complete_to)
     }
 
-    /// Whether the key is whole, may have been issued, and has this pair's tag.
-    pub fn is_claimed_rightly(&self, env: &Env, stock: StockId, claim: &KeyClaim) -> bool {
-        self.get(stock, claim.id.untagged()).is_some_and(|held| {
-            held.stored.key.is_some()
-                && (stock.source != env.me() || held.may_be_issued())
-                && held.stored.tag_key.confirms(claim.id, &claim.master, &claim.slave)
-        })
-    }
-
     /// A slave is back, and may have had any of the present keys, or asked for it, at another node.
     pub fn on_return(&mut self) {
         self.accounts.values_mut().for_each(|account| account.before_return = account.complete_to);
-        self.unconfirmed.forget_later_keys();
+        self.read.forget_later_keys();
     }
 
     /// Whether a slave that has moved may have had this key at another of its homes.

@@ -1,16 +1,16 @@
 //! Stores a stock's keys many to a record, since most of what a key costs on a disk is its record.
 //!
-//! A **page** holds the keys whose serials differ only in their last bits, as they were bound. A key of which
-//! more must be stored gets a record of its own, which counts in place of any copy in its page.
+//! A **page** holds the keys whose serials differ only in their last bits, as they were bound, and then their
+//! owners. A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
-use super::{HeldKey, Ledger, StoredKey, TagKey};
+use super::{HeldKey, Issued, Ledger, StoredKey, TagKey};
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{self, Record};
 use crate::wire::{Shares, StockId};
-use crate::{KeyId, Secret};
+use crate::{AppName, KeyId, Revoked, Secret};
 
 const PAGE_KEYS: u64 = 64;
 /// A longer key costs more to rewrite with its page than a record of its own does.
@@ -24,6 +24,22 @@ struct Line<'a> {
     single_path: bool,
     /// `None` if they are those of the line before.
     origin: Option<(TagKey, Shares)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Owner {
+    place: u8,
+    tag: u64,
+    /// `None` if it is that of the owner before.
+    pair: Option<Pair>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Pair {
+    master: AppName,
+    slave: AppName,
+    revoked: Revoked,
+    refuses_single_path: bool,
 }
 
 /// What has changed in memory and not yet in the journal.
@@ -81,13 +97,20 @@ impl Ledger {
         self.pages.changed.dedup();
         for (stock, page) in self.pages.changed.drain(..) {
             let [first, last] = [0, PAGE_KEYS - 1].map(|place| id_at(stock, page * PAGE_KEYS + place));
-            let (mut lines, mut origin) = (Vec::new(), None);
+            let (mut lines, mut origin, mut owners, mut last_pair) = (Vec::new(), None, Vec::new(), None);
             for (id, held) in self.accounts[&stock].entries.range(first..=last) {
                 let HeldKey { stored, has_own_record, .. } = &**held;
                 let Some(key) = stored.key.as_ref().filter(|_| !has_own_record) else { continue };
                 let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
+                let place = (id.serial() % PAGE_KEYS) as u8;
+                if let Some(Issued { id, master, slave, .. }) = stored.issued.clone() {
+                    let StoredKey { revoked, refuses_single_path, .. } = *stored;
+                    let pair = Some(Pair { master, slave, revoked, refuses_single_path });
+                    let is_new = std::mem::replace(&mut last_pair, pair.clone()) != pair;
+                    owners.push(Owner { place, tag: id.tag(), pair: pair.filter(|_| is_new) });
+                }
                 lines.push(Line {
-                    place: (id.serial() % PAGE_KEYS) as u8,
+                    place,
                     key: Bytes::new(key.expose()),
                     single_path: stored.single_path,
                     origin: is_new.then(|| (stored.tag_key.clone(), stored.paths.clone())),
@@ -95,20 +118,28 @@ impl Ledger {
             }
             match lines.is_empty() {
                 true => env.journal.delete(Record::Page(stock, page)),
-                false => env.journal.put(Record::Page(stock, page), &lines),
+                false => env.journal.put(Record::Page(stock, page), &(lines, owners)),
             }
         }
     }
 
     /// Returns `None` if it is damaged. Keys' own records come first.
     pub fn load_page(&mut self, env: &Env, stock: StockId, page: u64, value: &[u8]) -> Option<()> {
-        let mut origin = None;
-        for line in postcard::from_bytes::<Vec<Line>>(value).ok()? {
+        let (lines, rest) = postcard::take_from_bytes::<Vec<Line>>(value).ok()?;
+        let mut owners = journal::decode::<Vec<Owner>>(rest)?.into_iter().peekable();
+        let (mut origin, mut pair) = (None, None);
+        for line in lines {
             origin = line.origin.or(origin);
             let (tag_key, paths) = origin.clone()?;
             let untagged = id_at(stock, page.checked_mul(PAGE_KEYS)? + u64::from(line.place) % PAGE_KEYS);
+            let mut stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
+            if let Some(owner) = owners.next_if(|owner| owner.place == line.place) {
+                pair = owner.pair.or(pair);
+                let Pair { master, slave, revoked, refuses_single_path } = pair.clone()?;
+                let issued = Some(Issued { id: untagged.with_tag(owner.tag), master, slave, retry: None });
+                stored = StoredKey { issued, revoked, refuses_single_path, ..stored };
+            }
             if self.get(stock, untagged).is_none() {
-                let stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
                 self.load(env, stock, untagged, StoredKey { paths, ..stored }, false);
             }
         }
@@ -195,13 +226,15 @@ mod tests {
         ledger.use_pages(&mut env, true);
         bind(&mut ledger, &mut env, 0..640);
         commit(&mut env, &mut disk);
-        assert_eq!(disk.len(), 10);
+        assert_eq!(disk.len(), 11);
 
         let mut ledger = reload(&mut env, &disk);
         ledger.use_pages(&mut env, false);
         bind(&mut ledger, &mut env, 640..700);
         commit(&mut env, &mut disk);
-        assert!(disk.keys().all(|name| matches!(journal::decode(name), Some(Record::Key(..)))));
+        assert!(
+            disk.keys().all(|name| matches!(journal::decode(name), Some(Record::Key(..) | Record::Terms(_))))
+        );
         assert_eq!(keys(&reload(&mut env, &disk)).len(), 700);
     }
 

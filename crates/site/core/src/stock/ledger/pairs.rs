@@ -2,7 +2,11 @@
 //!
 //! A reply that its master never read looks just like one that it did, so such keys live out their lifetime.
 //! They leave the quota once the slave has **passed** them, by collecting a later one. So do those in a reply
-//! that may never have been written, or a pair could fill its quota with no later key to collect.
+//! that may never have been written, or a pair could fill its quota with no later key to collect. So do those that
+//! a restart of either node has left in doubt.
+//!
+//! A key that its slave was sent, and was not seen to read, is **unread**. Nothing erases it before its time, so
+//! it counts towards the master's bound.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +16,7 @@ use crate::{
     AlarmKind, AlarmSubject, AppName, FullQuota, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros, NodeId,
 };
 
-/// Once a master's pairs together hold this many quotas, passed keys included, each is left room for only a
+/// Once a master's pairs together hold this many quotas, passed and unread keys included, each is left room for only a
 /// few batches of either kind. That bounds the memory that it can take, and its pairs that do collect carry on.
 const QUOTAS_PER_MASTER: u32 = 10;
 const SQUEEZED_QUOTA: u32 = 2 * MAX_KEYS_PER_REQUEST;
@@ -23,13 +27,16 @@ struct Pair {
     last_issued_at: Micros,
     awaited: BTreeSet<KeyId>,
     passed: BTreeSet<KeyId>,
+    unread: BTreeSet<KeyId>,
+    /// Where the last of the awaited keys went.
+    slave_node: Option<NodeId>,
     /// The slave's node, and the number of keys that were refused, until there is room for them.
     refused: Option<(NodeId, u32)>,
 }
 
 #[derive(Default)]
 struct Master {
-    uncollected: u32,
+    keys: u32,
     by_slave: ByName<AppName, Pair>,
 }
 
@@ -38,11 +45,19 @@ impl Pair {
         (self.awaited.len() + self.passed.len()) as u32
     }
 
+    fn held(&self) -> u32 {
+        self.uncollected() + self.unread.len() as u32
+    }
+
     fn has_room(&self, env: &Env, masters_keys: u32, count: u32) -> bool {
         let quota = env.config.limits.quota_keys;
         match masters_keys < quota.saturating_mul(QUOTAS_PER_MASTER) {
             true => self.awaited.len() as u32 + count <= quota,
-            false => self.uncollected() + count <= quota.min(SQUEEZED_QUOTA),
+            // The last reply on a kept connection stays unread until the next, so those have room of their own.
+            false => {
+                self.uncollected() + count <= quota.min(SQUEEZED_QUOTA)
+                    && self.unread.len() as u32 <= SQUEEZED_QUOTA
+            }
         }
     }
 }
@@ -60,14 +75,14 @@ impl Pairs {
     pub fn exceeds_quota(&self, env: &Env, request: &IssueRequest) -> bool {
         let (master, none) = (self.0.get(&request.master), Pair::default());
         let pair = master.and_then(|master| master.by_slave.get(&request.slave)).unwrap_or(&none);
-        !pair.has_room(env, master.map_or(0, |master| master.uncollected), request.count)
+        !pair.has_room(env, master.map_or(0, |master| master.keys), request.count)
     }
 
     /// Raises an alarm, which lasts until the request would fit.
     pub fn on_refused(&mut self, env: &mut Env, request: &IssueRequest) {
         let master = self.0.entry(request.master.clone()).or_default();
         let pair = master.by_slave.entry(request.slave.clone()).or_default();
-        if pair.uncollected() > 0 {
+        if pair.held() > 0 {
             pair.refused = Some((request.slave_node, request.count));
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(request.slave_node), true);
         }
@@ -75,44 +90,55 @@ impl Pairs {
 
     pub fn full_quotas(&self) -> Vec<FullQuota> {
         let mut full = Vec::from_iter(self.iter().filter_map(|(master, slave, pair)| {
-            let (master, slave, uncollected_keys) = (master.clone(), slave.clone(), pair.uncollected());
+            let (master, slave, uncollected_keys) = (master.clone(), slave.clone(), pair.held());
             Some(FullQuota { master, slave, slave_node: pair.refused?.0, uncollected_keys })
         }));
         full.sort_by_key(|full| (full.master.clone(), full.slave.clone()));
         full
     }
 
-    /// Both applications of each pair that has uncollected keys.
-    pub fn owed(&self) -> impl Iterator<Item = &AppName> {
-        self.iter().filter(|(.., pair)| pair.uncollected() > 0).flat_map(|(master, slave, _)| [master, slave])
+    /// That node has restarted, and may have forgotten that it handed keys over.
+    pub fn pass_all(&mut self, slave_node: NodeId) {
+        let pairs = self.0.values_mut().flat_map(|master| master.by_slave.values_mut());
+        for pair in pairs.filter(|pair| pair.slave_node == Some(slave_node)) {
+            pair.passed.append(&mut pair.awaited);
+        }
     }
 
-    pub(super) fn add(&mut self, now: Micros, issued: &Issued) {
-        let master = self.0.entry(issued.master.clone()).or_default();
-        let pair = master.by_slave.entry(issued.slave.clone()).or_default();
-        master.uncollected += 1;
+    pub(super) fn add(&mut self, now: Micros, issued: &Issued, slave_node: NodeId) {
+        let pair = self.count(now, issued);
         pair.awaited.insert(issued.id);
-        (pair.last_issued, pair.last_issued_at) = (pair.last_issued.max(issued.id.untagged()), now);
+        pair.slave_node = Some(slave_node);
+    }
+
+    pub(super) fn load(&mut self, now: Micros, issued: &Issued, is_handed_over: bool) {
+        let pair = self.count(now, issued);
+        if is_handed_over { &mut pair.unread } else { &mut pair.passed }.insert(issued.id);
     }
 
     pub(super) fn pass(&mut self, issued: &Issued) {
-        if let Some(pair) =
-            self.0.get_mut(&issued.master).and_then(|master| master.by_slave.get_mut(&issued.slave))
-        {
+        if let Some(pair) = self.find(issued) {
             pair.passed.extend(pair.awaited.take(&issued.id));
         }
     }
 
-    /// Returns whether the key was counted.
+    pub(super) fn on_sent(&mut self, issued: &Issued) {
+        if let Some(pair) = self.find(issued) {
+            pair.unread.extend(pair.awaited.take(&issued.id).or_else(|| pair.passed.take(&issued.id)));
+            pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
+        }
+    }
+
+    /// Returns whether the key was uncollected.
     pub(super) fn remove(&mut self, issued: &Issued, ending: Ending) -> bool {
         let Some(master) = self.0.get_mut(&issued.master) else { return false };
         let Some(pair) = master.by_slave.get_mut(&issued.slave) else { return false };
-        let was_counted = pair.awaited.remove(&issued.id) || pair.passed.remove(&issued.id);
-        master.uncollected -= u32::from(was_counted);
+        let was_uncollected = pair.awaited.remove(&issued.id) || pair.passed.remove(&issued.id);
+        master.keys -= u32::from(was_uncollected || pair.unread.remove(&issued.id));
         if ending != Ending::Expired {
             pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
         }
-        was_counted
+        was_uncollected
     }
 
     pub(super) fn expire(&mut self, env: &mut Env) {
@@ -120,18 +146,30 @@ impl Pairs {
         self.0.retain(|_, master| {
             master.by_slave.retain(|_, pair| {
                 if let Some((node, count)) = pair.refused {
-                    let is_full = pair.uncollected() > 0 && !pair.has_room(env, master.uncollected, count);
+                    let is_full = pair.held() > 0 && !pair.has_room(env, master.keys, count);
                     *alarms.entry(node).or_default() |= is_full;
                     pair.refused.take_if(|_| !is_full);
                 }
                 // By then every key that was bound before the pair's last has been discarded.
-                pair.uncollected() > 0 || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
+                pair.held() > 0 || env.now < pair.last_issued_at + 2 * UNISSUED_LIFETIME
             });
             !master.by_slave.is_empty()
         });
         for (node, raised) in alarms {
             env.set_alarm(AlarmKind::Quota, AlarmSubject::Node(node), raised);
         }
+    }
+
+    fn count(&mut self, now: Micros, issued: &Issued) -> &mut Pair {
+        let master = self.0.entry(issued.master.clone()).or_default();
+        let pair = master.by_slave.entry(issued.slave.clone()).or_default();
+        master.keys += 1;
+        (pair.last_issued, pair.last_issued_at) = (pair.last_issued.max(issued.id.untagged()), now);
+        pair
+    }
+
+    fn find(&mut self, issued: &Issued) -> Option<&mut Pair> {
+        self.0.get_mut(&issued.master)?.by_slave.get_mut(&issued.slave)
     }
 
     fn iter(&self) -> impl Iterator<Item = (&AppName, &AppName, &Pair)> {

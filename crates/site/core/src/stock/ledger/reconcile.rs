@@ -15,8 +15,11 @@ use crate::env::Env;
 use crate::wire::{StockId, StockMessage};
 
 const IDS_PER_MESSAGE: usize = 16_384;
-/// The most keys of one stock that a node waits to be sent again. It bounds what a lying peer can cost.
-const MAX_AWAITED: usize = 1 << 22;
+/// A source issues no more keys from a stock that holds this many, so that a lost disk can have them all back.
+const MAX_STOCK_KEYS: usize = 5 << 20;
+/// The most keys of one stock that a node waits to be sent again, with room for those that are bound ahead.
+/// It bounds what a lying peer can cost.
+const MAX_AWAITED: usize = MAX_STOCK_KEYS + (1 << 20);
 
 /// The other node's unfinished keys.
 #[derive(Default)]
@@ -32,7 +35,7 @@ impl Listing {
     pub fn add(&mut self, ours: &Account, held: Vec<KeyId>, missing: Vec<KeyId>) {
         for id in held {
             if ours.entries.contains_key(&id)
-                || self.held.len() + 2 * ours.missing < ours.entries.len() + MAX_AWAITED
+                || self.held.len() + ours.missing < ours.entries.len() + MAX_AWAITED
             {
                 self.held.insert(id);
             }
@@ -42,10 +45,16 @@ impl Listing {
 }
 
 impl Ledger {
+    pub fn is_full(&self, stock: StockId) -> bool {
+        self.find_account(stock).is_some_and(|account| account.entries.len() >= MAX_STOCK_KEYS)
+    }
+
     /// The messages that open a session. They replace any reports that were still to be made.
     pub fn listing(&mut self, stock: StockId) -> Vec<StockMessage> {
+        let mut messages = self.upgrade_messages(stock);
         let account = self.account(stock);
         account.finished.clear();
+        account.read.clear();
         // A source that has restarted counts these against their quotas again.
         let collected = account.entries.iter().filter(|(_, held)| held.stored.is_handed_over);
         account.collected = collected.map(|(untagged, _)| *untagged).collect();
@@ -59,7 +68,13 @@ impl Ledger {
         };
         let complete_to = Some(account.complete_to);
         let last = StockMessage::Ledger { held: Vec::new(), missing: Vec::new(), complete_to };
-        entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]).collect()
+        // An old disk must hear what was read before it delivers anything.
+        let read =
+            entries.iter().flat_map(|(id, held)| held.stored.read_under.iter().map(|token| (**id, *token)));
+        let read = Vec::from_iter(read);
+        messages.extend(read.chunks(IDS_PER_MESSAGE).map(|part| StockMessage::ReadUnder(part.to_vec())));
+        messages.extend(entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]));
+        messages
     }
 
     /// Returns the keys that this node must send again, and those that both lack.
@@ -104,9 +119,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_full_stock_is_awaited_whole() {
+        let ids = (0..MAX_STOCK_KEYS as u128 + 100_000).map(|number| KeyId(uuid::Uuid::from_u128(number)));
+        let mut listing = Listing::default();
+        listing.add(&Account::default(), ids.collect(), Vec::new());
+        assert_eq!(listing.held.len(), MAX_STOCK_KEYS + 100_000);
+    }
+
+    #[test]
     fn a_list_without_end_takes_bounded_memory() {
         let ids =
-            || (0..2 * MAX_AWAITED as u128).map(|number| KeyId(uuid::Uuid::from_u128(number))).collect();
+            || (0..MAX_AWAITED as u128 + 1000).map(|number| KeyId(uuid::Uuid::from_u128(number))).collect();
         let mut listing = Listing::default();
         listing.add(&Account::default(), ids(), ids());
         assert_eq!((listing.held.len(), listing.missing.len()), (MAX_AWAITED, 0));

@@ -6,10 +6,19 @@ use super::{Ending, Issued, Ledger, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{KeyId, Micros, RetryToken, SECOND, Served};
+use crate::{IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
 
 /// The master has had a key that is finished, so only a stray copy of its call can still want it.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
+
+/// A token belongs to the holders that the pair's names had when it was first used.
+pub(crate) type Call = (RetryToken, Revoked);
+
+impl IssueRequest {
+    pub(crate) fn call(&self) -> Option<Call> {
+        Some((self.retry?, self.revoked))
+    }
+}
 
 struct Reply {
     stock: StockId,
@@ -23,7 +32,7 @@ struct Reply {
 
 #[derive(Default)]
 pub(crate) struct Retries {
-    replies: BTreeMap<RetryToken, Reply>,
+    replies: BTreeMap<Call, Reply>,
     /// Keys that have left the ledger and the disk, but which a retry may still want.
     finished: BTreeMap<KeyId, StoredKey>,
     forget_at: VecDeque<(Micros, KeyId)>,
@@ -41,24 +50,24 @@ pub(crate) enum Replay {
 
 impl Retries {
     /// A request with this token is waiting to be filled, or [abandoned](Self::abandon).
-    pub fn begin(&mut self, stock: StockId, token: RetryToken) {
-        self.reply(stock, token);
+    pub fn begin(&mut self, stock: StockId, call: Call) {
+        self.reply(stock, call);
     }
 
-    pub fn abandon(&mut self, token: RetryToken) {
-        self.replies.remove(&token);
+    pub fn abandon(&mut self, call: Call) {
+        self.replies.remove(&call);
     }
 
-    pub(super) fn remember(&mut self, stock: StockId, issued: &Issued) {
-        if let Some(token) = issued.retry {
-            let reply = self.reply(stock, token);
-            reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < issued.id), issued.id);
+    pub(super) fn remember(&mut self, stock: StockId, stored: &StoredKey) {
+        if let Some(Issued { id, retry: Some(token), .. }) = stored.issued {
+            let reply = self.reply(stock, (token, stored.revoked));
+            reply.ids.insert(reply.ids.partition_point(|earlier| *earlier < id), id);
             reply.left += 1;
         }
     }
 
-    pub(super) fn await_write(&mut self, stock: StockId, token: RetryToken, stored: Pending) {
-        self.reply(stock, token).stored = stored;
+    pub(super) fn await_write(&mut self, stock: StockId, call: Call, stored: Pending) {
+        self.reply(stock, call).stored = stored;
     }
 
     pub(super) fn finish(&mut self, now: Micros, stored: StoredKey, ending: Ending) {
@@ -79,26 +88,26 @@ impl Retries {
         }
     }
 
-    fn reply(&mut self, stock: StockId, token: RetryToken) -> &mut Reply {
+    fn reply(&mut self, stock: StockId, call: Call) -> &mut Reply {
         let new = || Reply { stock, ids: Vec::new(), left: 0, stored: Pending::default() };
-        self.replies.entry(token).or_insert_with(new)
+        self.replies.entry(call).or_insert_with(new)
     }
 
     fn release(&mut self, stored: &StoredKey) {
         if let Some(token) = stored.issued.as_ref().and_then(|issued| issued.retry)
-            && let Some(reply) = self.replies.get_mut(&token)
+            && let Some(reply) = self.replies.get_mut(&(token, stored.revoked))
         {
             reply.left -= 1;
             if reply.left == 0 {
-                self.replies.remove(&token);
+                self.replies.remove(&(token, stored.revoked));
             }
         }
     }
 }
 
 impl Ledger {
-    pub fn replay(&self, env: &Env, token: RetryToken, count: u32) -> Replay {
-        let Some(reply) = self.retries.replies.get(&token) else { return Replay::New };
+    pub fn replay(&self, env: &Env, call: Call, count: u32) -> Replay {
+        let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
             return Replay::Unsettled;
         }
@@ -119,9 +128,10 @@ impl Ledger {
             let Some(stock) = StockId::holding(id, env.me()) else { continue };
             self.finish(env, stock, id.untagged(), Ending::Collected);
             let issued = Issued { id, master: "".into(), slave: "".into(), retry: Some(token) };
-            self.retries.remember(stock, &issued);
             let stored = StoredKey::new(key, &Default::default(), served.single_path);
-            self.retries.finish(env.now, StoredKey { issued: Some(issued), ..stored }, Ending::Collected);
+            let stored = StoredKey { issued: Some(issued), ..stored };
+            self.retries.remember(stock, &stored);
+            self.retries.finish(env.now, stored, Ending::Collected);
         }
     }
 }

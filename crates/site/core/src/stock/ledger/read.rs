@@ -1,7 +1,7 @@
-//! Each pair's keys that have been written to its slave, and are not finished.
+//! Each pair's keys that were read under a retry token. Only a retry can still want them.
 //!
-//! The slave has **moved on** from one if, since it last asked for it, it has been handed two later keys at
-//! least a minute apart. Time alone finishes nothing, so a pause, a restart or a second copy needs no rule.
+//! The slave has **moved on** from one if, since it last asked for it, it has gone on reading later keys for a
+//! minute. Time alone finishes nothing, so a pause, a restart or a second copy needs no rule.
 
 use std::collections::BTreeMap;
 
@@ -11,26 +11,30 @@ use crate::planted::{self, Bug};
 use crate::{AppName, KeyId, Micros, SECOND};
 
 const MOVED_ON_AFTER: Micros = 60 * SECOND;
+/// Only this much of a gap between two later keys counts. The slave may have been down, with a proxy reading for it.
+const LONGEST_GAP: Micros = 10 * SECOND;
 
 struct Waiting {
     untagged: KeyId,
-    /// When the slave was first handed a later key.
+    /// The pair's `reading_for` when the slave first read a later key.
     followed_at: Option<Micros>,
 }
 
-/// Each key takes the next turn when it is asked for, and when a reply with it is written.
+/// Each key takes the next turn when it is read, and when it is asked for.
 #[derive(Default)]
 struct Pair {
     by_turn: BTreeMap<u64, Waiting>,
     turns: BTreeMap<KeyId, u64>,
     next_turn: u64,
     first_unfollowed: u64,
+    reading_for: Micros,
+    last_read_at: Micros,
 }
 
 #[derive(Default)]
-pub(crate) struct Unconfirmed(ByName<(AppName, AppName), Pair>);
+pub(crate) struct ReadKeys(ByName<(AppName, AppName), Pair>);
 
-impl Unconfirmed {
+impl ReadKeys {
     pub fn add(&mut self, key: &Issued) {
         self.0.entry(key.pair()).or_default().add(key.id.untagged());
     }
@@ -46,24 +50,28 @@ impl Unconfirmed {
         }
     }
 
-    /// Takes one reply's keys, of which `newest` is the highest that is news to a caller that waited for it.
-    /// Returns those that it finishes.
-    pub fn on_written(&mut self, env: &Env, keys: &[Issued], newest: Option<KeyId>) -> Vec<(KeyId, Ending)> {
-        let Some(first) = keys.first() else { return Vec::new() };
-        let pair = self.0.entry(first.pair()).or_default();
-        let is_earlier = |key: &Waiting| Some(key.untagged) < newest;
+    /// The slave has read this key for the first time, with a token or without. Returns the keys that this finishes.
+    pub fn on_read(&mut self, env: &Env, key: &Issued, has_token: bool) -> Vec<(KeyId, Ending)> {
+        let (mut finished, untagged) = (Vec::new(), key.id.untagged());
+        let pair = match has_token {
+            true => self.0.entry(key.pair()).or_default(),
+            false if let Some(pair) = self.0.get_mut(&key.pair()) => pair,
+            false => return finished,
+        };
+        pair.reading_for += (env.now - std::mem::replace(&mut pair.last_read_at, env.now)).min(LONGEST_GAP);
+        let is_earlier = |key: &Waiting| key.untagged < untagged;
         for (turn, key) in
             pair.by_turn.range_mut(pair.first_unfollowed..).take_while(|(_, key)| is_earlier(key))
         {
-            (key.followed_at, pair.first_unfollowed) = (Some(env.now), turn + 1);
+            (key.followed_at, pair.first_unfollowed) = (Some(pair.reading_for), turn + 1);
         }
-        keys.iter().for_each(|key| pair.add(key.id.untagged()));
-
+        if has_token {
+            pair.add(untagged);
+        }
         let wait = if planted::has(Bug::MoveOnAtOnce) { 0 } else { MOVED_ON_AFTER };
-        let mut finished = Vec::new();
         while let Some(oldest) = pair.by_turn.first_entry() {
-            let has_moved_on =
-                is_earlier(oldest.get()) && oldest.get().followed_at.is_some_and(|at| env.now >= at + wait);
+            let has_moved_on = is_earlier(oldest.get())
+                && oldest.get().followed_at.is_some_and(|at| pair.reading_for >= at + wait);
             if !has_moved_on && pair.turns.len() <= env.config.limits.quota_keys as usize {
                 break;
             }

@@ -1,0 +1,103 @@
+//! A key waits for as long as it was promised, and ends without holding up the node.
+
+use keybraid_core::{AuditEvent, Denied, Limits, MILLISECOND, NodeId, SECOND};
+use keybraid_sim::world::{Delivery, DiskFate, Fault};
+
+use crate::net::*;
+
+fn with_lifetime(key_lifetime_s: u64) -> (Net, Pair) {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s, ..Limits::default() });
+    net.rekey_for(5 * SECOND, &Pair::a_to_b());
+    (net, Pair::a_to_b())
+}
+
+fn set_lifetime(net: &mut Net, nodes: &[NodeId], lifetime_s: u64) {
+    for node in nodes {
+        net.world().reconfigure(*node, |config| config.limits.key_lifetime_s = lifetime_s);
+    }
+    net.wait(SECOND);
+}
+
+#[test]
+fn a_raised_lifetime_holds_for_waiting_keys_and_for_those_that_were_bound_ahead() {
+    let (mut net, pair) = with_lifetime(10);
+    let waiting = net.ask(&pair).unwrap();
+    set_lifetime(&mut net, &[A, B], 900);
+    let later = net.ask(&pair).unwrap();
+    net.wait(890 * SECOND);
+    for keys in [later, waiting] {
+        net.collect(&pair, &keys).unwrap();
+    }
+}
+
+#[test]
+fn a_lowered_lifetime_holds_only_for_later_keys_even_across_a_restart() {
+    let (mut net, pair) = with_lifetime(900);
+    let waiting = net.ask(&pair).unwrap();
+    set_lifetime(&mut net, &[A, B], 10);
+    let later = net.ask(&pair).unwrap();
+    net.wait(15 * SECOND);
+    assert_eq!(net.collect(&pair, &later).unwrap_err(), Denied::NotFound);
+    net.restart(&[A, B], DiskFate::Kept);
+    net.wait(800 * SECOND);
+    net.collect(&pair, &waiting).unwrap();
+}
+
+#[test]
+fn the_slaves_node_keeps_a_key_for_the_lifetime_of_the_masters_even_while_that_is_down() {
+    let (mut net, pair) = with_lifetime(10);
+    set_lifetime(&mut net, &[A], 900);
+    let keys = net.ask(&pair).unwrap();
+    net.kill(A, DiskFate::Kept);
+    net.restart(&[B], DiskFate::Kept);
+    net.wait(890 * SECOND);
+    net.collect(&pair, &keys).unwrap();
+}
+
+/// The copy counts from its own start.
+#[test]
+fn a_key_that_the_original_issues_after_its_copy_has_started_gets_its_whole_lifetime() {
+    let (mut net, pair) = with_lifetime(60);
+    net.rekey_for(15 * SECOND, &pair);
+    let cut = net.begin(Fault::Cut(A, keybraid_sim::world::Cut::Everyone));
+    let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: true });
+    net.wait(1500 * MILLISECOND);
+    let keys = net.ask(&pair).unwrap();
+    net.end(copy);
+    net.end(cut);
+    net.wait(60 * SECOND - 100 * MILLISECOND);
+    net.collect(&pair, &keys).unwrap();
+}
+
+#[test]
+fn a_backlog_that_expires_at_once_is_erased_in_small_steps() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
+    let pair = Pair::new(0, A, A).with(|request| request.count = 128);
+    (0..40).for_each(|_| _ = net.ask(&pair).unwrap());
+    net.wait(3 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(19 * SECOND);
+    let (mut left, until) = (net.status(A).uncollected_keys, net.now() + 4 * SECOND);
+    assert_eq!(left, 40 * 128);
+    while left > 0 && net.now() < until {
+        net.wait(MILLISECOND);
+        let before = std::mem::replace(&mut left, net.status(A).uncollected_keys);
+        assert!(before - left <= 1000, "{} keys went in one turn", before - left);
+    }
+    assert_eq!(left, 0);
+}
+
+#[test]
+fn a_key_that_is_collected_just_before_it_ends_is_not_recorded_as_expired() {
+    for (early_ms, delivery) in [(100, Delivery::Whole), (300, Delivery::Unconfirmed), (700, Delivery::Whole)]
+    {
+        let (mut net, pair) = with_lifetime(10);
+        net.world().trail(A.into());
+        let [collected, left] = [(); 2].map(|()| net.ask(&pair).unwrap());
+        net.wait(10 * SECOND - early_ms * MILLISECOND);
+        net.collect_with(&pair, &collected, delivery).unwrap().unwrap();
+        net.wait(5 * SECOND);
+        let expired = net.world().trail(A.into()).iter().filter(|entry| entry.event == AuditEvent::Expired);
+        assert_eq!(Vec::from_iter(expired.map(|entry| entry.id)), [left.keys[0].0]);
+    }
+}

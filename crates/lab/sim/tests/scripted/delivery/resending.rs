@@ -1,0 +1,70 @@
+//! A key that is sent again after a lost disk is no weaker than its pair allows, and comes first if it is asked for.
+
+use keybraid_core::{Limits, NodeId, Refusal, SECOND, Topology};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::DiskFate;
+
+use crate::net::*;
+
+const TWO_PATHS: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, B), (R1, R3), (R3, R4), (R4, R1)];
+
+#[test]
+fn a_key_waits_for_a_second_path_unless_its_slave_asks_and_its_pair_allows_one() {
+    let mut net = Net::warm_with(TWO_PATHS, Limits::default());
+    let (picky, easy) =
+        (Pair::a_to_b().with(|request| request.refuse_single_path = true), Pair::new(1, A, B));
+    let [refused, asked, left] = [&picky, &easy, &easy].map(|pair| net.ask(pair).unwrap());
+    let down = net.kill(R2, DiskFate::Kept);
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    assert!(net.collect_within(SECOND, &easy, &asked).single_path);
+    assert_eq!(refusal(&net.collect(&picky, &refused)), Some(Refusal::CatchingUp));
+    net.end(down);
+    net.wait(10 * SECOND);
+    assert!(!net.collect(&picky, &refused).unwrap().single_path);
+    assert!(!net.collect(&easy, &left).unwrap().single_path);
+}
+
+#[test]
+fn a_masters_node_gets_no_key_back_over_one_path() {
+    let (mut net, pair) = (Net::warm_with(TWO_PATHS, Limits::default()), Pair::a_to_b());
+    let keys = net.ask(&pair).unwrap();
+    let down = net.kill(R2, DiskFate::Kept);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    assert!(!net.disk_holds(A, keys.keys[0].1.expose()));
+    net.end(down);
+    net.within(20 * SECOND, |net| net.disk_holds(A, keys.keys[0].1.expose()));
+}
+
+#[test]
+fn the_key_that_a_slave_asks_for_goes_ahead_of_a_backlog() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let (oldest, batches) = (net.ask(&pair).unwrap(), pair.clone().with(|request| request.count = 64));
+    for _ in 0..60 {
+        net.wait(SECOND);
+        net.ask(&batches).unwrap();
+    }
+    net.restart(&[B], DiskFate::Empty);
+    net.collect_within(4 * SECOND, &pair, &oldest);
+}
+
+#[test]
+fn a_node_that_only_has_no_links_is_still_asked_for_its_keys() {
+    let (mut net, mut mover, moved) = (Net::warm(), Mover::default(), Pair::new(0, A, R1));
+    let keys = net.ask(&Pair::new(0, A, A)).unwrap();
+    mover.relocate(&"slave-0".into(), A, R1);
+    let whole = net.world().config(A).topology.clone();
+    let rest = whole.links().iter().filter(|link| link.ends.leader != A).copied();
+    for (topology, is_served) in
+        [(Topology::new(rest.collect(), Default::default()).into(), false), (whole, true)]
+    {
+        for node in EVERY_NODE {
+            mover.tell(net.world(), node.into());
+            net.world().reconfigure(node, |config| config.topology = std::sync::Arc::clone(&topology));
+        }
+        net.wait(10 * SECOND);
+        let reply = net.collect(&moved, &keys);
+        assert!(if is_served { reply.is_ok() } else { refusal(&reply).is_some() }, "{reply:?}");
+    }
+}

@@ -1,0 +1,84 @@
+//! A revoked holder's keys stay dead when its name is enrolled again, and no other key is erased.
+
+use std::sync::Arc;
+
+use keybraid_core::{Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
+use keybraid_sim::world::DiskFate;
+
+use crate::net::*;
+
+/// Tells these nodes, and returns the pair's new holders.
+fn revoke(net: &mut Net, nodes: &[NodeId], revoked: Revoked) -> Pair {
+    let counts =
+        Arc::new(Revocations(["master-0".into(), "slave-0".into()].into_iter().zip(revoked).collect()));
+    nodes
+        .iter()
+        .for_each(|node| net.world().reconfigure(*node, |config| config.revocations = counts.clone()));
+    net.wait(MILLISECOND);
+    Pair::a_to_b().with(|request| request.revoked = revoked)
+}
+
+fn is_erased(net: &Net, keys: &Served) -> bool {
+    [A, B].iter().all(|node| !net.disk_holds(*node, keys.keys[0].1.expose()))
+}
+
+#[test]
+fn keys_are_erased_although_the_masters_node_has_restarted_or_was_down() {
+    for (revoked, is_down) in [([1, 0], false), ([0, 1], false), ([1, 0], true)] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let (keys, other) = (net.ask(&pair).unwrap(), net.ask(&Pair::new(1, A, B)).unwrap());
+        net.wait(3 * SECOND);
+        net.restart(&[A], DiskFate::Kept);
+        let down = is_down.then(|| net.kill(A, DiskFate::Kept));
+        let heirs = revoke(&mut net, &EVERY_NODE, revoked);
+        assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
+        down.into_iter().for_each(|down| net.end(down));
+        net.within(5 * SECOND, |net| is_erased(net, &keys));
+        net.collect(&Pair::new(1, A, B), &other).unwrap();
+        net.within(5 * SECOND, |net| net.try_rekey(&heirs).is_ok());
+    }
+}
+
+#[test]
+fn a_key_is_dead_although_no_node_remembers_whose_it_was() {
+    let mut net = Net::warm();
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    net.restart(&[A], DiskFate::Empty);
+    let heirs = revoke(&mut net, &EVERY_NODE, [2, 1]);
+    net.wait(10 * SECOND);
+    assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn keys_that_were_sent_are_erased_and_the_old_token_gets_new_ones() {
+    let (mut net, with_token) =
+        (Net::warm(), |pair: Pair| pair.with(|request| request.retry = Some([1; 16])));
+    let keys = net.rekey(&with_token(Pair::a_to_b()));
+    net.wait(3 * SECOND);
+    let heirs = with_token(revoke(&mut net, &EVERY_NODE, [1, 0]));
+    assert_eq!(net.collect(&heirs, &keys).unwrap_err(), Denied::NotFound);
+    assert_ne!(net.ask(&heirs).unwrap().keys, keys.keys);
+    net.within(5 * SECOND, |net| is_erased(net, &keys));
+}
+
+#[test]
+fn a_call_that_a_lagging_standby_admitted_is_not_served() {
+    let (mut net, old) = (Net::warm(), Pair::a_to_b());
+    let keys = net.ask(&old).unwrap();
+    revoke(&mut net, &EVERY_NODE, [1, 0]);
+    assert_eq!(
+        [net.ask(&old), net.collect(&old, &keys)].each_ref().map(refusal),
+        [Some(Refusal::CatchingUp); 2]
+    );
+}
+
+#[test]
+fn a_node_that_knows_of_fewer_revocations_erases_nothing() {
+    let mut net = Net::warm();
+    let heirs = revoke(&mut net, &EVERY_NODE, [1, 1]).with(|request| request.retry = Some([1; 16]));
+    let keys = net.ask(&heirs).unwrap();
+    revoke(&mut net, &[A], [0, 0]);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(10 * SECOND);
+    net.collect(&heirs, &keys).unwrap();
+}

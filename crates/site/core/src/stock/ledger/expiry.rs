@@ -1,0 +1,120 @@
+//! Ends the keys whose lifetime is over, or whose pair has been revoked.
+//!
+//! A restart gives a whole backlog one age, so a **sweep** goes through it in short steps.
+
+use std::collections::VecDeque;
+use std::ops::Bound::{self, Excluded, Unbounded};
+
+use super::{Ending, HeldKey, Ledger};
+use crate::env::Env;
+use crate::wire::StockId;
+use crate::{KeyId, MILLISECOND, Micros};
+
+/// A step looks at no more keys than this, and ends no more than that.
+const SEEN_PER_STEP: usize = 4096;
+const ENDED_PER_STEP: usize = 256;
+const STEP_SPACING: Micros = 2 * MILLISECOND;
+
+/// How far one account's sweep has got.
+struct Place {
+    stock: StockId,
+    after: Bound<KeyId>,
+    /// When the oldest key that it has left was entered, of those that may have been issued.
+    oldest: Micros,
+}
+
+/// The accounts take turns.
+#[derive(Default)]
+pub(super) struct Sweeps {
+    places: VecDeque<Place>,
+    next_step: Micros,
+}
+
+impl Ledger {
+    /// Runs about once a second.
+    pub fn expire(&mut self, env: &mut Env) {
+        self.begin_sweeps(env);
+        self.forget_upgrades(env);
+        self.read.forget_idle_pairs();
+        self.pairs.expire(env);
+    }
+
+    pub fn on_reconfigured(&mut self, env: &mut Env, has_new_revocations: bool) {
+        for (stock, account) in &mut self.accounts {
+            account.review_terms(env, *stock);
+            if has_new_revocations {
+                account.first_expiry = 0;
+            }
+        }
+        self.begin_sweeps(env);
+    }
+
+    /// Takes a step if one is due. Returns the stocks in which it has ended keys.
+    pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
+        let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
+        if self.sweeps.places.is_empty() || !env.reached(self.sweeps.next_step) {
+            return stocks;
+        }
+        while seen < SEEN_PER_STEP
+            && ended < ENDED_PER_STEP
+            && let Some(mut place) = self.sweeps.places.pop_front()
+        {
+            let (stock, mut due) = (place.stock, Vec::new());
+            let account = self.account(stock);
+            let mut rest = account.entries.range((place.after, Unbounded));
+            while seen < SEEN_PER_STEP
+                && ended + due.len() < ENDED_PER_STEP
+                && let Some((&untagged, held)) = rest.next()
+            {
+                (place.after, seen) = (Excluded(untagged), seen + 1);
+                let expiry = account.terms.expiry(held);
+                if env.now >= expiry || held.stored.is_revoked(env) {
+                    due.push(untagged);
+                } else {
+                    account.first_expiry = account.first_expiry.min(expiry);
+                    if stock.source != env.me() || held.may_be_issued() {
+                        place.oldest = place.oldest.min(held.since);
+                    }
+                }
+            }
+            if rest.next().is_some() {
+                self.sweeps.places.push_back(place);
+            } else {
+                account.is_being_swept = false;
+                account.terms.forget_before(place.oldest);
+                account.terms.store(env, stock);
+            }
+            ended += due.len();
+            stocks.extend((!due.is_empty()).then_some(stock));
+            due.into_iter().for_each(|untagged| self.end(env, stock, untagged));
+        }
+        if !self.sweeps.places.is_empty() {
+            self.sweeps.next_step = env.now + STEP_SPACING;
+            env.wake_at(self.sweeps.next_step);
+        }
+        stocks
+    }
+
+    /// The slave may have had the key just now. So a source has its destination erase it first, and learns that
+    /// before it records the key as expired.
+    fn end(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        let is_awaited = |held: &HeldKey| held.stored.issued.is_some() && held.is_uncollected();
+        let is_source = stock.source == env.me() && stock.peer_of(env.me()).is_some();
+        if is_source && self.get(stock, untagged).is_some_and(is_awaited) {
+            let account = self.account(stock);
+            account.finished.push(untagged);
+            account.lapsed.push_back((env.now, untagged));
+        } else {
+            self.finish(env, stock, untagged, Ending::Expired);
+        }
+    }
+
+    fn begin_sweeps(&mut self, env: &Env) {
+        for (&stock, account) in &mut self.accounts {
+            if env.now >= account.first_expiry && account.holds_keys() && !account.is_being_swept {
+                (account.first_expiry, account.is_being_swept) = (Micros::MAX, true);
+                self.sweeps.places.push_back(Place { stock, after: Unbounded, oldest: env.now });
+            }
+        }
+    }
+}

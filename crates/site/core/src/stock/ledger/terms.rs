@@ -1,0 +1,148 @@
+//! What a stock's keys were promised: how long they wait, and whose they were at an upgrade.
+//!
+//! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
+//! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{HeldKey, Ledger};
+use crate::env::{Env, UNISSUED_LIFETIME};
+use crate::journal::{self, Record};
+use crate::wire::{StockId, StockMessage};
+use crate::{AppName, KeyId, Micros, Revocations, Revoked, SECOND};
+
+/// Keeps a message within its limit, whatever the names.
+const NAMES_PER_MESSAGE: usize = 2048;
+
+/// Store format 4 had no revocation counts, in tags or in records. Its keys count as issued at these.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Upgrade {
+    last_key: KeyId,
+    counts: Arc<Revocations>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Stored {
+    longest_s: u64,
+    sources_s: u64,
+    upgrade: Option<Upgrade>,
+}
+
+#[derive(Default)]
+pub(super) struct Terms {
+    lifetime_s: u64,
+    /// What the source last said that its setting is.
+    sources_s: u64,
+    /// Longer lifetimes than today's, each with when it was last in force.
+    earlier: Vec<(Micros, u64)>,
+    upgrade: Option<Upgrade>,
+    /// It is written with the stock's first key, so keys without it are of format 4.
+    stored: Option<Stored>,
+}
+
+impl Terms {
+    pub fn expiry(&self, held: &HeldKey) -> Micros {
+        let unissued = if held.may_be_issued_later { UNISSUED_LIFETIME } else { 0 };
+        (held.since + unissued).saturating_add(self.longest_since(held.since).saturating_mul(SECOND))
+    }
+
+    /// The pair's counts when the key was issued, if its tag cannot say.
+    pub fn counts_at_upgrade(&self, id: KeyId, master: &str, slave: &str) -> Option<Revoked> {
+        let upgrade = self.upgrade.as_ref().filter(|upgrade| id.untagged() <= upgrade.last_key)?;
+        Some(upgrade.counts.of(master, slave))
+    }
+
+    /// Takes up the settings in force. Returns whether the lifetime has changed.
+    pub fn review(&mut self, env: &Env) -> bool {
+        let new = env.config.limits.key_lifetime_s.max(self.sources_s);
+        let old = std::mem::replace(&mut self.lifetime_s, new);
+        self.earlier.extend((old > new).then_some((env.now, old)));
+        self.earlier.retain(|(_, lifetime_s)| *lifetime_s > new);
+        old != new
+    }
+
+    /// No key that may have been issued is older than this.
+    pub fn forget_before(&mut self, oldest: Micros) {
+        self.earlier.retain(|(until, _)| *until >= oldest);
+    }
+
+    /// Writes them if they have changed.
+    pub fn store(&mut self, env: &mut Env, stock: StockId) {
+        let (longest_s, upgrade) = (self.longest_since(0), self.upgrade.clone());
+        let stored = Stored { longest_s, sources_s: self.sources_s, upgrade };
+        if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
+            env.journal.put(Record::Terms(stock), self.stored.insert(stored));
+        }
+    }
+
+    fn longest_since(&self, since: Micros) -> u64 {
+        let earlier = self.earlier.iter().filter(|(until, _)| *until >= since);
+        earlier.map(|(_, lifetime_s)| *lifetime_s).fold(self.lifetime_s, u64::max)
+    }
+}
+
+impl Ledger {
+    /// Returns `None` if the record is damaged.
+    pub fn load_terms(&mut self, stock: StockId, value: &[u8]) -> Option<()> {
+        let stored: Stored = journal::decode(value)?;
+        let (lifetime_s, sources_s, upgrade) = (stored.longest_s, stored.sources_s, stored.upgrade.clone());
+        self.account(stock).terms =
+            Terms { lifetime_s, sources_s, earlier: Vec::new(), upgrade, stored: Some(stored) };
+        Some(())
+    }
+
+    /// Call once every record has been loaded.
+    pub(super) fn settle_terms(&mut self, env: &mut Env) {
+        for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
+            if account.terms.stored.is_none() {
+                let counts = env.config.revocations.clone();
+                account.terms.upgrade = Some(Upgrade { last_key: account.complete_to, counts });
+                env.journal.hurry();
+            }
+            account.terms.review(env);
+            account.terms.store(env, *stock);
+        }
+    }
+
+    /// The source has said what its setting is.
+    pub fn on_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
+        let account = self.account(stock);
+        account.terms.sources_s = lifetime_s;
+        account.review_terms(env, stock);
+    }
+
+    /// For the other node, which may have lost its own.
+    pub(super) fn upgrade_messages(&mut self, stock: StockId) -> Vec<StockMessage> {
+        let Some(Upgrade { last_key, counts }) = &self.account(stock).terms.upgrade else {
+            return Vec::new();
+        };
+        let counts = Vec::from_iter(counts.0.clone());
+        counts
+            .chunks(NAMES_PER_MESSAGE)
+            .map(|part| StockMessage::Upgraded(*last_key, part.to_vec()))
+            .collect()
+    }
+
+    /// A node that still has such keys keeps its own counts, since the other's disk may have been upgraded later.
+    pub fn on_upgraded(&mut self, stock: StockId, last_key: KeyId, counts: Vec<(AppName, u32)>) {
+        let account = self.account(stock);
+        let has_own = account.entries.range(..=last_key).any(|(_, held)| held.stored.key.is_some());
+        let upgrade = account.terms.upgrade.get_or_insert_default();
+        upgrade.last_key = upgrade.last_key.max(last_key);
+        if !has_own {
+            Arc::make_mut(&mut upgrade.counts).0.extend(counts);
+        }
+    }
+
+    pub(super) fn forget_upgrades(&mut self, env: &mut Env) {
+        for (stock, account) in &mut self.accounts {
+            let is_whole = account.is_caught_up || stock.source == stock.destination;
+            let is_over = |upgrade: &mut Upgrade| account.entries.range(..=upgrade.last_key).next().is_none();
+            if is_whole && account.terms.upgrade.take_if(is_over).is_some() {
+                account.terms.store(env, *stock);
+            }
+        }
+    }
+}

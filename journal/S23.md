@@ -1,0 +1,11 @@
+# S23: keys that expired together stalled a site
+
+**Found by** two models, testing the core and the settings. Erasing 358,000 keys in one turn caused a takeover, which renewed them all.
+
+**Cause.** A restart gives every key one age, and expiry had no bound for a turn.
+
+**Fix.** A sweep looks at 4,096 keys and ends 256 at a time, 2 ms apart (`ledger/expiry.rs`).
+
+**Cost.** A million keys take about 8 s to go.
+
+**Test.** `a_backlog_that_expires_at_once_is_erased_in_small_steps` in `crates/lab/sim/tests/scripted/delivery/lifetimes.rs`.
