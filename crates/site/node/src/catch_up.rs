@@ -19,9 +19,8 @@ use crate::peers::{Stream, dial_for, receive, send, within};
 use crate::reconfigure::Reconfigurer;
 
 /// A starting node serves nobody until its contacts have answered or failed, or this long has passed.
+/// One answer is not enough, since that contact may have been down too.
 const START_LIMIT: Duration = Duration::from_secs(1);
-/// Once one has answered, it waits only this much longer for the rest.
-const START_GRACE: Duration = Duration::from_millis(100);
 /// News is passed on after this long, by when the operator has usually told everyone.
 const PASS_ON_AFTER: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
@@ -68,7 +67,7 @@ impl CatchUp {
 
     /// Keeps calling each contact until the two have compared since this node's editions last changed.
     async fn call(mut self, heard: oneshot::Sender<()>) {
-        let (mut heard, mut deadline) = (Some(heard), Instant::now() + START_LIMIT);
+        let (mut heard, deadline) = (Some(heard), Instant::now() + START_LIMIT);
         let (mut told, mut told_of, mut turn) = (BTreeSet::new(), Vec::new(), 0);
         loop {
             let config = self.config.borrow_and_update().clone();
@@ -81,11 +80,7 @@ impl CatchUp {
                 contacts.difference(&told).map(|peer| self.clone().exchange_with(*peer)).collect();
             while heard.is_some() {
                 match timeout_at(deadline, calls.join_next()).await {
-                    Ok(Some(Ok(Some(peer)))) => {
-                        told.insert(peer);
-                        deadline = deadline.min(Instant::now() + START_GRACE);
-                    }
-                    Ok(Some(_)) => {}
+                    Ok(Some(answer)) => told.extend(answer.ok().flatten()),
                     Ok(None) | Err(_) => heard = None,
                 }
             }

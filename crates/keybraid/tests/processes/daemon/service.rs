@@ -108,3 +108,14 @@ async fn a_peer_cannot_have_a_long_list_or_many_editions_parsed() {
     assert!(exchange(64, 64).await.is_ok());
     assert!(exchange(10_000, 1).await.is_err() && exchange(1, 65).await.is_err());
 }
+
+#[tokio::test]
+async fn a_starting_node_waits_for_a_slow_contact_although_another_has_answered() {
+    let mut net = Net::start(NETWORK).await;
+    let east = net.cluster.settings("east").unwrap();
+    ["west", "east"].into_iter().for_each(|node| net.kill(node));
+    let (_silent, began) = (TcpListener::bind(east.peer_listen).await.unwrap(), std::time::Instant::now());
+    net.restart("west");
+    until("it answers", async || net.app("alice").endpoint.connect().await.is_ok()).await;
+    assert!(began.elapsed() >= Duration::from_secs(1), "it served after {:?}", began.elapsed());
+}
