@@ -91,12 +91,11 @@ impl<'a> Connection<'a> {
             // An operator's large bodies are parsed on other threads.
             let work = 1 + request.body().len().min(self.limits.body_bytes) / BODY_BYTES_PER_TURN;
             request.turn = self.ticket.take_turn(work as u32).await;
-            if !terms().is_trusted {
-                let refusal = HttpError::unauthorized("the caller's certificate is no longer trusted");
-                return Box::pin(self.refuse(refusal.into())).await;
-            }
             let (afterwards, has_body) = (request.afterwards(), request.method() != Method::HEAD);
-            let mut response = handler(request).await;
+            let mut response = match terms().is_trusted {
+                true => handler(request).await,
+                false => HttpError::unauthorized("the caller's certificate is no longer trusted").into(),
+            };
             if self.send(&mut response, afterwards, has_body).await.is_err() {
                 return;
             }

@@ -7,6 +7,7 @@
 //! | closes in order and promptly, with every byte acknowledged       | Yes         |
 //! | closes later, as on a timeout. A proxy may have taken the bytes. | No evidence |
 //! | resets the connection, as closing with bytes unread does         | No evidence |
+//! | sends an alert, as when the reply was damaged on its way         | No evidence |
 //! | does what it had begun before: another request, or its close     | No evidence |
 //! | does nothing                                                     | No evidence |
 //!
@@ -105,15 +106,17 @@ pub(crate) async fn closes_in_order(
 ) -> bool {
     // A caller that has closed would answer our goodbye with a reset, so it is sent only to one
     // that waits for it. TCP stays open meanwhile, since after two FINs no reset would be sent.
-    if !caller_has_begun || timeout(CLOSING_STEP, drain(&mut stream.get_mut().0.0)).await.is_err() {
+    if !caller_has_begun || timeout(CLOSING_STEP, drain(stream)).await.is_err() {
         stream.get_mut().1.send_close_notify();
         if stream.flush().await.is_err() {
             return false;
         }
-        drain(&mut stream.get_mut().0.0).await;
+        drain(stream).await;
     }
+    let has_objected = stream.get_mut().1.process_new_packets().is_err();
     let tcp = &stream.get_ref().0.0;
-    if !kernel::is_all_acknowledged(tcp)
+    if has_objected
+        || !kernel::is_all_acknowledged(tcp)
         || kernel::heard(tcp).is_none_or(|last| last.packet > asked_at + PROMPTLY)
     {
         return false;
@@ -124,8 +127,10 @@ pub(crate) async fn closes_in_order(
     !was_reset
 }
 
-async fn drain(tcp: &mut TcpStream) {
-    while let Ok(1..) = tcp.read(&mut [0; 64]).await {}
+/// Through TLS for as long as that lasts, so that an alert is noticed.
+async fn drain(stream: &mut TlsStream) {
+    while let Ok(1..) = stream.read(&mut [0; 64]).await {}
+    while let Ok(1..) = stream.get_mut().0.0.read(&mut [0; 64]).await {}
 }
 
 #[cfg(target_os = "linux")]

@@ -224,6 +224,25 @@ async fn a_request_that_comes_before_the_reply_has_arrived_is_none() {
 }
 
 #[tokio::test]
+async fn closing_after_an_alert_is_none() {
+    let cannot_decrypt = async |stream| {
+        let (mut tcp, mut tls) = having_ignored(stream).await.into_inner();
+        let damaged = [[23, 3, 3, 0, 32].as_slice(), &[0; 32]].concat();
+        tls.read_tls(&mut &damaged[..]).unwrap();
+        tls.process_new_packets().unwrap_err();
+        let mut alert = Vec::new();
+        tls.write_tls(&mut alert).unwrap();
+        tcp.write_all(&alert).await.unwrap();
+        // The server's goodbye must not meet a closed socket, whose reset would hide the alert.
+        tcp.shutdown().await.unwrap();
+        closing(tcp.read_to_end(&mut Vec::new()).await)
+    };
+    for request in [ASK, ASK_AND_CLOSE] {
+        assert_eq!(fate(request, cannot_decrypt).await, Fate::Written);
+    }
+}
+
+#[tokio::test]
 async fn closing_before_the_reply_is_none() {
     assert_ne!(fate(ASK_SLOW, async |stream| closing(stream)).await, Fate::Read);
     assert_ne!(fate(ASK_SLOW, async |stream| closing(then_shutting_down(stream).await)).await, Fate::Read);
