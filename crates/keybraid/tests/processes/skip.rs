@@ -111,7 +111,7 @@ impl Stunnel {
     fn start(net: &Net, has_tls_1_3: bool) -> Self {
         let (folder, bob) =
             (net.dir().join(format!("stunnel-{has_tls_1_3}")), net.layout().application("bob"));
-        std::fs::create_dir(&folder).unwrap();
+        std::fs::create_dir_all(&folder).unwrap();
         for (from, to) in [(net.layout().ca(), "ca.pem"), (bob.cert, "bob.pem"), (bob.key, "bob.key")] {
             std::fs::copy(from, folder.join(to)).unwrap();
         }
@@ -119,10 +119,11 @@ impl Stunnel {
         let node = &net.cluster.operator().unwrap().map.nodes[net.id("east").index()].url;
         let recipe = include_str!("../../../../examples/stunnel-skip.conf")
             .replace("sslVersionMax", if has_tls_1_3 { "; sslVersionMax" } else { "sslVersionMax" })
-            .replace("0.0.0.0:8443", &address)
-            .replace("localhost:7443", node.trim_start_matches("https://"))
-            .replace("/var/lib/keybraid-skip", folder.to_str().unwrap());
+            .replace("0.0.0.0:8443", &address);
         std::fs::write(folder.join("stunnel.conf"), recipe).unwrap();
+        let to_node = include_str!("../../../../examples/stunnel-to-node.conf")
+            .replace("localhost:7443", node.trim_start_matches("https://"));
+        std::fs::write(folder.join("stunnel-to-node.conf"), to_node).unwrap();
         std::fs::write(folder.join("bob.psk"), format!("router-7:{PSK}\n")).unwrap();
         let log = std::fs::File::create(folder.join("stunnel.log")).unwrap();
         let process = Command::new("stunnel4").arg("stunnel.conf").current_dir(folder).stderr(log).spawn();
@@ -165,6 +166,10 @@ impl Drop for Stunnel {
 #[ignore = "needs stunnel and openssl"]
 async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
     let net = Net::start(NETWORK).await;
+    let killed = Stunnel::start(&net, false);
+    eventually(async || killed.get("-tls1_2", PSK, "/capabilities")).await;
+    // What it leaves in its folder must not keep the next from starting.
+    drop(killed);
     let (alice, usual, newer) = (net.app("alice"), Stunnel::start(&net, false), Stunnel::start(&net, true));
     for (tls, stunnel) in [
         ("-tls1_2 -cipher PSK-AES256-GCM-SHA384", &usual),
