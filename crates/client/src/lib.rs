@@ -17,21 +17,33 @@
 //! # Ok(()) }
 //! ```
 
+mod key;
+mod tokens;
+
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode, extension};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
+use scopeguard::ScopeGuard;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use keybraid_etsi::{ApiError, ContainerExtension, Key, KeyContainer, Status};
+use crate::tokens::Tokens;
+pub use key::{Key, KeyContainer};
+pub use keybraid_etsi::{ApiError, ContainerExtension, Status};
 pub use keybraid_types::{Refusal, Secret};
 pub use uuid::Uuid;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(5);
 /// A longer silence means a dead connection.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call that is abandoned after this much silence counts as having found one.
+const SUSPECT_AFTER: Duration = Duration::from_millis(500);
+/// A running node answers within this, so the last try begins this long before the deadline.
+const LAST_TRY: Duration = Duration::from_millis(200);
+/// A clock cannot count much further.
+const LONGEST_DEADLINE: Duration = Duration::from_secs(u32::MAX as u64);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const MAX_IDLE_CONNECTIONS: usize = 32;
@@ -59,8 +71,7 @@ impl Error {
     /// Whether the same call could succeed later.
     pub fn is_temporary(&self) -> bool {
         match self {
-            // rustls reports a bad certificate, at either end, as invalid data.
-            Self::Connection(ClientError::Io(cause)) => cause.kind() != std::io::ErrorKind::InvalidData,
+            Self::Connection(cause) => cause.is_passing(),
             other => matches!(other, Self::Refused(_)),
         }
     }
@@ -98,6 +109,7 @@ pub struct Client {
     site: Site,
     deadline: Duration,
     idle: Mutex<Vec<Site>>,
+    tokens: Tokens,
 }
 
 impl Client {
@@ -113,17 +125,17 @@ impl Client {
     }
 
     pub fn new(url: &str, own: &Credentials, trust: &Trust) -> Result<Self, Error> {
-        let site = Site::new(url, api_client(own, trust, Role::Node)?)?;
-        Ok(Self { site, deadline: DEFAULT_DEADLINE, idle: Mutex::default() })
+        let site = Site::new(url, api_client(own, trust, Role::Node)?)?.resetting();
+        Ok(Self { site, deadline: DEFAULT_DEADLINE, idle: Mutex::default(), tokens: Tokens::default() })
     }
 
     /// How long a call may take, retries included. The default is 5 s.
     pub fn with_deadline(self, deadline: Duration) -> Self {
-        Self { deadline, ..self }
+        Self { deadline: deadline.min(LONGEST_DEADLINE), ..self }
     }
 
     pub async fn status(&self, slave: &str) -> Result<Status, Error> {
-        Ok(self.call(Request::status(slave)).await?.json()?)
+        Ok(self.call(Request::status(slave), Uuid::new_v4()).await?.json()?)
     }
 
     /// One 256-bit key that `slave` can collect by its ID.
@@ -137,7 +149,7 @@ impl Client {
             true => Request::enc_keys_with(slave, want.count, want.bits, extension::SHIELDED, true),
             false => Request::enc_keys(slave, want.count, want.bits),
         };
-        let container = self.call(request).await?.keys()?;
+        let container = KeyContainer::from(self.call(request, Uuid::new_v4()).await?.keys()?);
         let sized = container.keys.iter().all(|key| key.bytes.len() * 8 == want.bits as usize);
         let as_asked = sized && container.keys.len() == want.count as usize;
         checked(container, as_asked)
@@ -147,12 +159,15 @@ impl Client {
         Ok(self.collect_keys(master, &[id]).await?.keys.remove(0))
     }
 
-    /// The keys in the order of `ids`, or none. Each can be collected once.
+    /// The keys in the order of `ids`, or none. Each can be collected once. After a failure or a cancellation,
+    /// ask this client again for the same `ids`. A key that may have been collected before says so.
     pub async fn collect_keys(&self, master: &str, ids: &[Uuid]) -> Result<KeyContainer, Error> {
-        let mut container = self.call(Request::dec_keys(master, ids)).await?.keys()?;
+        let loan = self.tokens.lend(master, ids);
+        let mut container =
+            KeyContainer::from(self.call(Request::dec_keys(master, ids), loan.token).await?.keys()?);
         container.keys.sort_by_cached_key(|key| ids.iter().position(|id| *id == key.id));
         let as_asked = container.keys.iter().map(|key| &key.id).eq(ids);
-        checked(container, as_asked)
+        checked(container, as_asked).inspect(|_| loan.spend())
     }
 
     /// Shows the node that every reply so far has been read, so that other callers get no collected key
@@ -164,28 +179,38 @@ impl Client {
         }
     }
 
-    async fn call(&self, request: Request) -> Result<Reply, Error> {
-        let request = request.with_idempotency_key(&Uuid::new_v4().to_string());
-        let (deadline, mut pause) = (Instant::now() + self.deadline, FIRST_PAUSE);
+    async fn call(&self, request: Request, token: Uuid) -> Result<Reply, Error> {
+        let request = request.with_idempotency_key(&token.to_string());
+        let (deadline, mut pause, mut earlier) = (Instant::now() + self.deadline, FIRST_PAUSE, None);
         loop {
             let attempt = timeout_at(deadline.min(Instant::now() + ATTEMPT_TIMEOUT), self.attempt(&request));
-            let error = match attempt.await.unwrap_or_else(|late| Err(late.into())) {
-                Ok(reply) => return Ok(reply),
-                Err(error) => Error::from(error),
+            let error = match attempt.await {
+                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Err(error)) => Error::from(error),
+                // A try that the deadline cuts short says less than the one before.
+                Err(late) => {
+                    earlier.filter(|_| Instant::now() >= deadline).unwrap_or(ClientError::from(late).into())
+                }
             };
-            // The last attempt keeps as long as its pause, so that a refusal is not reported as a timeout.
-            if !error.is_temporary() || Instant::now() + 2 * pause >= deadline {
+            let spare = deadline.saturating_duration_since(Instant::now() + LAST_TRY.min(self.deadline / 4));
+            if !error.is_temporary() || spare.is_zero() {
                 return Err(error);
             }
-            sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
+            sleep(pause.min(spare)).await;
+            (pause, earlier) = ((2 * pause).min(LONGEST_PAUSE), Some(error));
         }
     }
 
     async fn attempt(&self, request: &Request) -> Result<Reply, ClientError> {
         let mut site = self.idle().pop().unwrap_or_else(|| self.site.twin());
         // If this one is dead, so most likely are the others.
+        let silence = scopeguard::guard(Instant::now(), |began| {
+            if began.elapsed() >= SUSPECT_AFTER {
+                self.idle().clear();
+            }
+        });
         let reply = site.send(request).await.inspect_err(|_| self.idle().clear())?;
+        ScopeGuard::into_inner(silence);
         if self.idle().len() < MAX_IDLE_CONNECTIONS {
             self.idle().push(site);
         }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keybraid_client::{ApiError, Client, Error, Refusal, Secret, Uuid};
+use keybraid_client::{ApiError, Client, ContainerExtension, Error, Refusal, Secret, Uuid};
 use keybraid_etsi::response;
 use keybraid_https::{HttpRequest, ServeLimits, Server};
 use keybraid_tls::{Authority, Role, api_server};
@@ -11,11 +11,19 @@ use keybraid_tls::{Authority, Role, api_server};
 enum Step {
     Serve(u128),
     Fail(ApiError),
+    Marked(ContainerExtension),
     HangUp,
+    /// Answers nothing.
+    Stall,
 }
 
 /// A client, and the `Idempotency-Key` of each request that its node got. The last step repeats.
 async fn scripted(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>) {
+    let (client, tokens, _) = scripted_server(steps).await;
+    (client, tokens)
+}
+
+async fn scripted_server(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>, Server) {
     let ca = Authority::create("test").unwrap();
     let issue = |role, name| ca.issue(role, name, &["127.0.0.1"]).unwrap().credentials().unwrap();
     let trust = ca.trust().unwrap();
@@ -24,7 +32,7 @@ async fn scripted(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>) {
     let url = format!("https://{}", listener.local_addr().unwrap());
 
     let tokens = Arc::new(Mutex::new(Vec::new()));
-    let (seen, steps) = (tokens.clone(), Arc::new(steps));
+    let (seen, steps, kept) = (tokens.clone(), Arc::new(steps), server.clone());
     tokio::spawn(server.clone().serve(listener, move |_, request: HttpRequest| {
         let mut seen = seen.lock().unwrap();
         seen.push(String::from_utf8(request.header("idempotency-key").unwrap().into()).unwrap());
@@ -32,6 +40,8 @@ async fn scripted(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>) {
             Step::Serve(id) => {
                 Some(response::keys([(Uuid::from_u128(*id), Secret::zeroed(32))], Default::default()))
             }
+            Step::Marked(marks) => Some(response::keys([(Uuid::from_u128(1), Secret::zeroed(32))], *marks)),
+            Step::Stall => None,
             Step::Fail(error) => Some(response::error(error.clone())),
             Step::HangUp => {
                 server.close_where(|_| true);
@@ -41,7 +51,7 @@ async fn scripted(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>) {
         async move { if let Some(reply) = reply { reply } else { std::future::pending().await } }
     }));
     let client = Client::new(&url, &issue(Role::Application, "alice"), &trust).unwrap();
-    (client.with_deadline(Duration::from_secs(60)), tokens)
+    (client.with_deadline(Duration::from_secs(60)), tokens, kept)
 }
 
 #[tokio::test]
@@ -68,4 +78,90 @@ async fn a_rejection_or_a_wrong_key_is_final() {
     assert!(matches!(collect().await, Err(Error::Rejected(error)) if error == ApiError::KEYS_NOT_FOUND));
     assert!(matches!(collect().await, Err(Error::Connection(_))));
     assert_eq!(tokens.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn each_key_keeps_the_marks_of_its_reply() {
+    let marks = ContainerExtension { single_path: true, possible_repeat: true, ..Default::default() };
+    let (client, _) = scripted(vec![Step::Serve(1), Step::Marked(marks)]).await;
+    let sound = client.new_key("bob").await.unwrap();
+    assert!(!sound.single_path && !sound.possible_repeat);
+    assert!(client.new_key("bob").await.unwrap().single_path);
+    let collected = client.collect_key("bob", sound.id).await.unwrap();
+    assert!(collected.single_path && collected.possible_repeat);
+}
+
+/// Behind a proxy the node takes a cancelled call's reply for read, and then gives the key only to its token.
+#[tokio::test]
+async fn a_collection_keeps_its_token_until_it_has_returned_its_key_and_no_longer() {
+    let (client, tokens) = scripted(vec![Step::Stall, Step::Serve(1)]).await;
+    let collect = || client.collect_key("bob", Uuid::from_u128(1));
+    let has_asked = async {
+        while tokens.lock().unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = collect() => panic!("the node did not answer"),
+        () = has_asked => {}
+    }
+    collect().await.unwrap();
+    collect().await.unwrap();
+    let tokens = tokens.lock().unwrap();
+    assert!(
+        matches!(&tokens[..], [cancelled, repeated, replayed] if cancelled == repeated && repeated != replayed)
+    );
+}
+
+#[tokio::test]
+async fn a_call_is_tried_until_its_deadline() {
+    let (client, _) = scripted(vec![Step::Fail(Refusal::CatchingUp.into())]).await;
+    let began = std::time::Instant::now();
+    client.with_deadline(Duration::from_secs(3)).new_key("bob").await.unwrap_err();
+    assert!(began.elapsed() >= Duration::from_millis(2800), "it gave up after {:?}", began.elapsed());
+    let (client, _) = scripted(vec![Step::Serve(1)]).await;
+    client.with_deadline(Duration::MAX).new_key("bob").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_refusal_is_reported_although_the_deadline_cuts_the_next_try_short() {
+    let (client, _) = scripted(vec![Step::Fail(Refusal::CatchingUp.into()), Step::Stall]).await;
+    let error = client.with_deadline(Duration::from_secs(2)).new_key("bob").await.unwrap_err();
+    assert_eq!(error.refusal(), Some(Refusal::CatchingUp));
+}
+
+#[tokio::test]
+async fn one_silent_connection_ends_all_that_are_kept() {
+    let steps = vec![Step::Serve(1), Step::Serve(1), Step::Serve(1), Step::Stall, Step::Serve(1)];
+    let (client, _, server) = scripted_server(steps).await;
+    let new_key = || client.new_key("bob");
+    tokio::try_join!(new_key(), new_key(), new_key()).unwrap();
+    let handshakes = Arc::new(Mutex::new(0));
+    let counted = handshakes.clone();
+    server.on_caller(move |_| *counted.lock().unwrap() += 1);
+    new_key().await.unwrap();
+    assert_eq!(
+        *handshakes.lock().unwrap(),
+        1,
+        "the retry took a connection that was as old as the silent one"
+    );
+}
+
+#[test]
+fn a_damaged_reply_is_worth_a_retry_and_a_bad_certificate_is_not() {
+    use tokio_rustls::rustls::{AlertDescription, CertificateError, Error as Tls};
+    let is_temporary = |cause: Tls| {
+        Error::from(keybraid_etsi::ClientError::Io(std::io::Error::new(
+            std::io::ErrorKind::InvalidData,
+            cause,
+        )))
+        .is_temporary()
+    };
+    assert!(
+        is_temporary(Tls::DecryptError) && is_temporary(Tls::AlertReceived(AlertDescription::BadRecordMac))
+    );
+    assert!(
+        !is_temporary(CertificateError::UnknownIssuer.into())
+            && !is_temporary(Tls::AlertReceived(AlertDescription::UnknownCA))
+    );
 }

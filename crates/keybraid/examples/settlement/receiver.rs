@@ -1,14 +1,14 @@
 //! Receives one settlement stream. It collects each key that the stream names, and stops at the
-//! first message that is missing, repeated or altered.
+//! first message that is missing, repeated, altered or from another stream.
 
 mod stream;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::net::TcpListener;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
-use stream::{Application, Cipher, Message};
+use stream::{Application, Cipher, GO_ON, Message, START_AGAIN};
 
 const MAX_LINE_BYTES: u64 = 4096;
 
@@ -28,30 +28,49 @@ async fn main() -> Result<()> {
     println!("listening on {}", listener.local_addr()?);
     let mut socket = BufReader::new(listener.accept().await?.0);
 
-    let (mut current, mut keys, mut sequence) = (None::<Cipher>, 0, 0);
-    loop {
-        let mut line = String::new();
-        (&mut socket).take(MAX_LINE_BYTES).read_line(&mut line).await?;
-        let mut message: Message = serde_json::from_str(&line).context("the stream broke off")?;
-        ensure!(message.sequence == sequence, "message {sequence} is missing");
+    let collect = async |id| client.collect_key(&args.application.peer, id).await;
 
-        let kept = current.take().filter(|cipher| cipher.key_id == message.key_id);
-        let is_new = kept.is_none();
-        let cipher = current.insert(match kept {
-            Some(cipher) => cipher,
-            None => Cipher::new(client.collect_key(&args.application.peer, message.key_id).await?)?,
-        });
-        let (nonce, aad) = cipher.nonce_and_aad(sequence);
-        let opened = cipher.aead.open_in_place(nonce, aad, &mut message.ciphertext);
-        let payment = opened.map_err(|_| anyhow!("message {sequence} was altered"))?;
-        if payment.is_empty() {
-            println!("received {sequence} payments under {keys} keys");
-            return Ok(());
-        }
+    let mut cipher = loop {
+        let mut opening = receive(&mut socket, 0).await?;
+        let key = collect(opening.key_id).await?;
+        let (is_new, cipher) = (!key.possible_repeat, Cipher::new(key.id, key)?);
+        open(&cipher, &mut opening)?;
+        socket.write_all(if is_new { GO_ON } else { START_AGAIN }.as_bytes()).await?;
         if is_new {
-            keys += 1;
+            break cipher;
+        }
+    };
+    let (mut keys, mut payments) = (1, 0);
+    loop {
+        let mut message = receive(&mut socket, payments + 1).await?;
+        let is_new = message.key_id != cipher.key_id;
+        if is_new {
+            (cipher, keys) = (Cipher::new(cipher.stream, collect(message.key_id).await?)?, keys + 1);
+        }
+        let payment = open(&cipher, &mut message)?;
+        if payment.is_empty() {
+            break;
+        }
+        if is_new || payments == 0 {
             println!("key {} opens {:?}", cipher.key_id, String::from_utf8_lossy(payment));
         }
-        sequence += 1;
+        payments += 1;
     }
+    client.close().await;
+    println!("received {payments} payments under {keys} keys");
+    Ok(())
+}
+
+async fn receive(socket: &mut BufReader<TcpStream>, sequence: u64) -> Result<Message> {
+    let mut line = String::new();
+    socket.take(MAX_LINE_BYTES).read_line(&mut line).await?;
+    let message: Message = serde_json::from_str(&line).context("the stream broke off")?;
+    ensure!(message.sequence == sequence, "message {sequence} is missing");
+    Ok(message)
+}
+
+fn open<'a>(cipher: &Cipher, message: &'a mut Message) -> Result<&'a mut [u8]> {
+    let (nonce, aad) = cipher.nonce_and_aad(message.sequence);
+    let opened = cipher.aead.open_in_place(nonce, aad, &mut message.ciphertext);
+    opened.map_err(|_| anyhow!("message {} was altered", message.sequence))
 }

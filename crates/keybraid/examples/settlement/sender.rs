@@ -7,15 +7,17 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Parser;
 use keybraid_client::{Client, Error, Key};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use stream::{Application, Cipher, Message};
+use stream::{Application, Cipher, Message, START_AGAIN};
 
 const KEY_LIFE: Duration = Duration::from_secs(1);
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// As long as the receiver tries to collect a key. One that objects any later stops the stream.
+const OBJECTION_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
 struct Args {
@@ -25,7 +27,7 @@ struct Args {
     #[arg(long)]
     to: String,
     /// Stop after using this many keys
-    #[arg(long, default_value_t = 10)]
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     keys: u64,
 }
 
@@ -34,29 +36,39 @@ async fn main() -> Result<()> {
     let args = Args::parse();
     let mut socket = TcpStream::connect(&args.to).await.context("cannot reach the receiver")?;
     socket.set_nodelay(true)?;
-    let (supply, mut next_key) = mpsc::channel(1);
-    tokio::spawn(fetch_ahead(args.application.client()?, args.application.peer, args.keys, supply));
-
-    let (mut sequence, mut gaps) = (0, 0);
-    for used in 1..=args.keys {
-        if used > 1 && next_key.is_empty() {
-            gaps += 1;
-            println!("no key: holding payments");
+    let (client, peer) = (args.application.client()?, args.application.peer);
+    let mut cipher = loop {
+        let key = fetch(&client, &peer).await?;
+        let (cipher, mut answer) = (Cipher::new(key.id, key)?, String::new());
+        send(&mut socket, &cipher, 0, Vec::new()).await?;
+        let _ = timeout(OBJECTION_WITHIN, BufReader::new(&mut socket).read_line(&mut answer)).await;
+        if answer != START_AGAIN {
+            break cipher;
         }
-        let cipher = Cipher::new(next_key.recv().await.context("the key supply ended")??)?;
+    };
+    let (supply, mut next_key) = mpsc::channel(1);
+    tokio::spawn(fetch_ahead(client, peer, args.keys - 1, supply));
+
+    let (mut payments, mut gaps) = (0, 0);
+    for used in 1..=args.keys {
+        if used > 1 {
+            if next_key.is_empty() {
+                gaps += 1;
+                println!("no key: holding payments");
+            }
+            cipher = Cipher::new(cipher.stream, next_key.recv().await.context("the key supply ended")??)?;
+        }
         println!("sending under key {}", cipher.key_id);
         let expiry = Instant::now() + KEY_LIFE;
         while Instant::now() < expiry {
-            let payment = format!("pay {} EUR to account {}", 100 + sequence % 900, sequence % 48);
-            send(&mut socket, &cipher, sequence, payment.into()).await?;
-            sequence += 1;
+            let payment = format!("pay {} EUR to account {}", 100 + payments % 900, payments % 48);
+            payments += 1;
+            send(&mut socket, &cipher, payments, payment.into()).await?;
             sleep(PAYMENT_INTERVAL).await;
         }
-        if used == args.keys {
-            send(&mut socket, &cipher, sequence, Vec::new()).await?;
-        }
     }
-    println!("sent {sequence} payments under {} keys with {gaps} gaps", args.keys);
+    send(&mut socket, &cipher, payments + 1, Vec::new()).await?;
+    println!("sent {payments} payments under {} keys with {gaps} gaps", args.keys);
     Ok(())
 }
 
@@ -64,12 +76,16 @@ async fn main() -> Result<()> {
 async fn fetch_ahead(client: Client, peer: String, count: u64, supply: mpsc::Sender<Result<Key, Error>>) {
     for _ in 0..count {
         let Ok(slot) = supply.reserve().await else { return };
-        slot.send(loop {
-            match client.new_key(&peer).await {
-                Err(error) if error.is_temporary() => eprintln!("still no key: {error}"),
-                outcome => break outcome,
-            }
-        });
+        slot.send(fetch(&client, &peer).await);
+    }
+}
+
+async fn fetch(client: &Client, peer: &str) -> Result<Key, Error> {
+    loop {
+        match client.new_key(peer).await {
+            Err(error) if error.is_temporary() => eprintln!("still no key: {error}"),
+            outcome => return outcome,
+        }
     }
 }
 

@@ -28,7 +28,14 @@ impl Application {
     }
 }
 
-/// One line of JSON on the wire. An empty plaintext ends the stream, so a cut cannot pass for the end.
+/// The receiver's answers to a stream's first message. Only the first key is new to it: each later one counts only
+/// as part of that stream. So if that one may have been collected before, the stream may be a recording.
+#[allow(dead_code, reason = "the sender goes on unless it hears the other")]
+pub const GO_ON: &str = "go on\n";
+pub const START_AGAIN: &str = "start again\n";
+
+/// One line of JSON on the wire. The first has no payment, so none is sent twice if the stream must start again.
+/// The last has none either, so a cut cannot pass for the end.
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Message {
     pub key_id: Uuid,
@@ -39,20 +46,22 @@ pub struct Message {
 }
 
 pub struct Cipher {
+    /// The ID of the stream's first key. Every message is sealed with it, so two streams cannot be spliced.
+    pub stream: Uuid,
     pub key_id: Uuid,
     pub aead: LessSafeKey,
 }
 
 impl Cipher {
-    pub fn new(key: Key) -> Result<Self> {
+    pub fn new(stream: Uuid, key: Key) -> Result<Self> {
         let aead = UnboundKey::new(&AES_256_GCM, key.bytes.expose())
             .map_err(|_| anyhow!("the key is not 256 bits"))?;
-        Ok(Self { key_id: key.id, aead: LessSafeKey::new(aead) })
+        Ok(Self { stream, key_id: key.id, aead: LessSafeKey::new(aead) })
     }
 
     pub fn nonce_and_aad(&self, sequence: u64) -> (Nonce, Aad<Uuid>) {
         let mut nonce = [0; 12];
         nonce[4..].copy_from_slice(&sequence.to_be_bytes());
-        (Nonce::assume_unique_for_key(nonce), Aad::from(self.key_id))
+        (Nonce::assume_unique_for_key(nonce), Aad::from(self.stream))
     }
 }

@@ -2,7 +2,7 @@
 
 mod firewall;
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -134,6 +134,65 @@ async fn the_settlement_stream_sends_nothing_without_a_key() {
     let (sent, received) = (sender.last_line().await, receiver.last_line().await);
     assert!(sent.starts_with(&received.replace("received", "sent")) && !sent.ends_with(" 0 gaps"), "{sent}");
     assert!(received.ends_with("under 5 keys"), "{received}");
+}
+
+/// The lines of a whole stream under one key, which no receiver has seen.
+async fn recorded_stream(net: &Net) -> Vec<String> {
+    let wire = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let to = wire.local_addr().unwrap().to_string();
+    let sender = Program::start(settlement(net, "sender", "alice", "bob").args(["--to", &to, "--keys", "1"]));
+    let mut socket = wire.accept().unwrap().0;
+    socket.write_all(b"go on\n").unwrap();
+    let lines = BufReader::new(socket).lines().map(|line| line.unwrap() + "\n").collect();
+    sender.last_line().await;
+    lines
+}
+
+fn is_accepted(net: &Net, lines: &[String]) -> bool {
+    let mut receiver =
+        Program::start(settlement(net, "receiver", "bob", "alice").args(["--listen", "127.0.0.1:0"]));
+    let mut socket = std::net::TcpStream::connect(receiver.next_line().replace("listening on ", "")).unwrap();
+    socket.write_all(lines.concat().as_bytes()).unwrap();
+    receiver.0.wait().unwrap().success()
+}
+
+#[tokio::test]
+async fn a_settlement_stream_cannot_be_replayed_or_spliced() {
+    let net = Net::start(SMALL).await;
+    let streams = [recorded_stream(&net).await, recorded_stream(&net).await, recorded_stream(&net).await];
+    let [whole, first, second] = &streams;
+    assert!(is_accepted(&net, whole) && !is_accepted(&net, whole));
+    assert!(!is_accepted(&net, &[&first[..2], &second[2..]].concat()));
+    // That receiver stopped without telling its node that it had read this one's key.
+    assert!(!is_accepted(&net, second));
+}
+
+/// Keys that its node loads may have been collected before, even those that have yet to be issued.
+#[tokio::test]
+async fn a_settlement_stream_can_start_just_after_the_receivers_node_has_crashed() {
+    let mut net = Net::start(SMALL).await;
+    for _ in 0..20 {
+        net.pair().rekey().await;
+    }
+    net.restart("east");
+    let [sender, receiver] = start_stream(&net, "2");
+    let (sent, received) = (sender.last_line().await, receiver.last_line().await);
+    assert!(sent.starts_with(&received.replace("received", "sent")), "{sent}, {received}");
+}
+
+#[tokio::test]
+async fn a_key_that_cannot_be_printed_can_be_collected_again() {
+    let net = Net::start(SMALL).await;
+    for _ in 0..5 {
+        let issued = key(&net, "alice", "new bob --timeout 60").succeeds().stdout;
+        let collect = format!("collect alice {} --timeout 60", issued.split(' ').next().unwrap());
+        let mut failing = Command::new(KEYBRAID);
+        failing.arg("key").args(options(&net, "bob")).args(collect.split(' '));
+        let full_disk = std::fs::File::create("/dev/full").unwrap();
+        assert_eq!(failing.stdout(full_disk).output().unwrap().status.code(), Some(2));
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        assert_eq!(key(&net, "bob", &collect).succeeds().stdout, issued);
+    }
 }
 
 /// Runs one of the programs in `interop`. They do not retry, so this first lets the links fill.

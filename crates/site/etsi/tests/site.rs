@@ -83,6 +83,16 @@ async fn an_overloaded_site_is_not_asked_everything_twice() {
 }
 
 #[tokio::test]
+async fn a_caller_leaves_an_overloaded_machine_for_one_that_serves() {
+    let (mut site, _) = site([(0, Some(503), "overloaded"), SERVES]).await;
+    site.connect().await.unwrap();
+    while status(&mut site).await != Some(200) {}
+    for _ in 0..20 {
+        assert_eq!(status(&mut site).await, Some(200));
+    }
+}
+
+#[tokio::test]
 async fn a_slow_site_is_not_asked_everything_twice() {
     let slow = (80, Some(200), "");
     let (mut site, calls) = site([slow, slow]).await;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keybraid_bugs::open_bug_async;
 use keybraid_client::Client;
 use keybraid_cluster::Operator;
 use tokio::io::copy_bidirectional;
@@ -48,8 +47,5 @@ async fn a_call_is_served_after_every_kept_connection_goes_silent() {
     forget.notify_waiters();
     open().with_deadline(PATIENCE).new_key("bob").await.unwrap();
 
-    open_bug_async("S21", "only silent connections were tried", async {
-        client.new_key("bob").await.expect("only silent connections were tried");
-    })
-    .await;
+    client.new_key("bob").await.expect("only silent connections were tried");
 }

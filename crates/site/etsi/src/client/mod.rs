@@ -3,6 +3,7 @@
 //! It runs in the caller's task, writes each request in one piece, holds no buffer while idle, and
 //! wipes what it reads. Only dialling has a time limit: wrap a call in `tokio::time::timeout`.
 
+mod dial;
 mod reply;
 mod request;
 mod shared_news;
@@ -16,8 +17,7 @@ use std::time::Duration;
 use keybraid_tls::{ClientConfig, Identity, ServerName, now_unix_s};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
-use tokio::time::timeout;
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -27,9 +27,6 @@ pub use request::Request;
 pub use shared_news::SharedNews;
 pub use site::Site;
 
-/// Left alone, the kernel spaces its tries up to a minute apart, and so finds a machine that has come
-/// back long after a fresh dial would.
-const DIAL_LIMIT: Duration = Duration::from_secs(3);
 /// A machine that loses power after taking a request sends nothing, even once it is back, until it
 /// is sent something.
 const PROBE_AFTER: Duration = Duration::from_secs(10);
@@ -48,6 +45,26 @@ pub enum ClientError {
     Api(#[from] ApiError),
 }
 
+impl ClientError {
+    /// Whether the network failed or damaged something, so that a new connection may do better.
+    pub fn is_passing(&self) -> bool {
+        use tokio_rustls::rustls::AlertDescription::{
+            BadRecordMac, DecodeError, RecordOverflow, UnexpectedMessage,
+        };
+        use tokio_rustls::rustls::Error as Tls;
+        let Self::Io(cause) = self else { return false };
+        match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(Tls::AlertReceived(alert)) => {
+                [BadRecordMac, DecodeError, RecordOverflow, UnexpectedMessage].contains(alert)
+            }
+            Some(Tls::InvalidCertificate(_) | Tls::NoCertificatesPresented | Tls::PeerIncompatible(_)) => {
+                false
+            }
+            _ => true,
+        }
+    }
+}
+
 impl From<tokio::time::error::Elapsed> for ClientError {
     fn from(_: tokio::time::error::Elapsed) -> Self {
         Self::Io(io::ErrorKind::TimedOut.into())
@@ -64,6 +81,7 @@ pub struct Endpoint {
     port: u16,
     server_name: ServerName<'static>,
     tls: Arc<ClientConfig>,
+    resets: bool,
 }
 
 impl Endpoint {
@@ -83,6 +101,7 @@ impl Endpoint {
             port: port.ok_or_else(bad)?,
             server_name: host.to_owned().try_into().map_err(|_| bad())?,
             tls,
+            resets: false,
         })
     }
 
@@ -93,7 +112,10 @@ impl Endpoint {
     }
 
     pub async fn connect(&self) -> Result<Connection, ClientError> {
-        let tcp = self.dial().await?;
+        let tcp = dial::dial(&self.host, self.port).await?;
+        if self.resets {
+            SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+        }
         tcp.set_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER);
         SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
@@ -106,19 +128,6 @@ impl Endpoint {
             reusable: true,
             owes_reply: false,
         })
-    }
-
-    /// Each of the host's addresses gets the whole time limit.
-    async fn dial(&self) -> io::Result<TcpStream> {
-        let mut failure = io::Error::other(format!("DNS gives no address for {}", self.host));
-        for address in lookup_host((&*self.host, self.port)).await? {
-            match timeout(DIAL_LIMIT, TcpStream::connect(address)).await {
-                Ok(Ok(tcp)) => return Ok(tcp),
-                Ok(Err(cause)) => failure = cause,
-                Err(late) => failure = late.into(),
-            }
-        }
-        Err(failure)
     }
 
     /// One request on a connection of its own.

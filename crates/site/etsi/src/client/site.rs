@@ -78,6 +78,15 @@ impl Site {
         Self { news: Some(news), ..self }
     }
 
+    /// Ends each connection with a reset, however the program ends. An orderly close would tell the node that the
+    /// last reply has been read, although the program may have failed before it could use that.
+    pub fn resetting(mut self) -> Self {
+        for machine in [&mut self.first].into_iter().chain(self.second.as_deref_mut()) {
+            machine.endpoint.resets = true;
+        }
+        self
+    }
+
     /// The same machines, with no connection yet.
     pub fn twin(&self) -> Self {
         let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
@@ -154,16 +163,17 @@ impl Site {
         if wanted >= patience || is_old {
             self.patience = Some((Instant::now() + SLOWNESS_LASTS, wanted));
         }
+        let is_served = outcome.as_ref().is_ok_and(|reply| reply.status.is_success());
         let loser = if by_spare { usual } else { spare };
         if let Some(news) = &self.news {
-            if is_overloaded || outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
+            if is_overloaded || is_served {
                 news.note_answer(preferred != by_spare);
             }
             *loser = Machine::new(loser.endpoint.clone());
-        } else if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
+        } else if is_served {
             loser.let_call_finish();
         }
-        if by_spare && !is_overloaded {
+        if by_spare && (is_served || !is_overloaded) {
             self.prefers_second.store(!preferred, Ordering::Relaxed);
         }
         outcome
@@ -219,8 +229,11 @@ async fn ask(
         Ok(_) => timeout(SECOND_OPINION_LIMIT, later).await.ok(),
         Err(_) => Some(later.await),
     };
-    let rank =
-        |outcome: &Outcome| outcome.as_ref().ok().map(|reply| (reply.status.is_success(), !is_unable(reply)));
+    let rank = |outcome: &Outcome| match outcome {
+        Ok(reply) => (true, reply.status.is_success(), !is_unable(reply)),
+        // A bad certificate is final, and must not hide the other machine's passing failure.
+        Err(cause) => (false, false, cause.is_passing()),
+    };
     match later.filter(|later| rank(later) > rank(&earlier)) {
         Some(later) => (later, !by_spare),
         None => (earlier, by_spare),
