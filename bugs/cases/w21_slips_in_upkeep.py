@@ -20,14 +20,21 @@ from bugs.rig.certificates import OpensslCa
 
 
 def request_and_sign(net: Net, folder: Path, out: str) -> int:
-    (net.root / "csr").write_text(keybraid("request", "--config", folder / "node.toml").stdout)
-    return net.admin("sign", net.root / "csr", "--role", "node", "--out", net.root / out).returncode
+    (net.root / "csr").write_text(
+        keybraid("request", "--config", folder / "node.toml").stdout
+    )
+    return net.admin(
+        "sign", net.root / "csr", "--role", "node", "--out", net.root / out
+    ).returncode
 
 
 @bug("W21", "open", "revoked key", seconds=7)
 def a_second_request(control: bool) -> Faults:
     with deploy(sites(standbys=["west"])) as net:
-        stage(request_and_sign(net, net["north"].folder, "first.pem") == 0, "the first request was not signed")
+        stage(
+            request_and_sign(net, net["north"].folder, "first.pem") == 0,
+            "the first request was not signed",
+        )
         if not control:
             net.must("renew", "--node", "north")
             net.must("revoke-cert", net.root / "first.pem")
@@ -39,7 +46,14 @@ def a_second_request(control: bool) -> Faults:
 def a_request_made_in_the_directory(control: bool) -> Faults:
     """docs/certificates.md prints this path, which in a deployment is on the operator's machine."""
     with deploy(sites(standbys=["west"])) as net:
-        if request_and_sign(net, net["south"].folder if control else net.dir / "nodes/south", "south.pem") == 1:
+        if (
+            request_and_sign(
+                net,
+                net["south"].folder if control else net.dir / "nodes/south",
+                "south.pem",
+            )
+            == 1
+        ):
             yield "`sign` takes a key that the node lacks, and leaves it refusing every `sync`"
 
 
@@ -48,9 +62,16 @@ def advice_after_a_blackout(control: bool) -> Faults:
     """Naming a node to `replace-witnesses` is the operator's word that it has stopped."""
     with deploy(sites(standbys=["west", "east"])) as net:
         net.kill(*net.machines)
-        net.start(*(name for name in net.machines if control or name not in ("west", "east")))
+        net.start(
+            *(name for name in net.machines if control or name not in ("west", "east"))
+        )
         time.sleep(8)
-        if {"north", "south"} & set(net.status().stdout.partition(" replace-witnesses ")[2].partition("`")[0].split()):
+        if {"north", "south"} & set(
+            net.status()
+            .stdout.partition(" replace-witnesses ")[2]
+            .partition("`")[0]
+            .split()
+        ):
             yield "`status` advises `replace-witnesses` for relays that are running"
 
 
@@ -66,12 +87,22 @@ def unsigned_exports_of_two_nodes(control: bool) -> Faults:
     with deploy(sites(), program=release("57f07a3")) as net:
         net.caller("bob").collect("alice", net.caller("alice").issue("bob"))
         time.sleep(2)
-        files = [net.root / f"{node}.jsonl" for node in (["west"] if control else ["west", "east"])]
+        files = [
+            net.root / f"{node}.jsonl"
+            for node in (["west"] if control else ["west", "east"])
+        ]
         for file in files:
             file.write_text(must(net.run("audit export", "--node", file.stem)).stdout)
         if (
             "lost its disk"
-            in keybraid("audit", "verify", "--ca", net.dir / "ca.pem", "--allow-unsigned", *files).stdout
+            in keybraid(
+                "audit",
+                "verify",
+                "--ca",
+                net.dir / "ca.pem",
+                "--allow-unsigned",
+                *files,
+            ).stdout
         ):
             yield "`audit verify --allow-unsigned` says that a node lost its disk"
 
@@ -84,23 +115,10 @@ def under(ca: OpensslCa) -> Net:
     return net
 
 
-@bug("W21", "open", "`enrol` prints", "`certs` lists", seconds=6, programs=["openssl"])
+@bug("W21", "open", "`certs` lists", seconds=6, programs=["openssl"])
 def enrolling_again_under_an_outside_ca() -> Faults:
     with under(OpensslCa("one")) as net:
         net.must("revoke", "bob")
-        if "Certificate:" in net.must("enrol", "bob", "--node", "east").stdout:
-            yield "`enrol` prints the dead certificate as the one to use"
+        net.must("enrol", "bob", "--node", "east")
         if net.admin("certs").returncode != 1:
             yield "`certs` lists the dead certificate as good"
-
-
-@bug("W21", "open", "waits for the machine", seconds=8, programs=["openssl"])
-def replacing_during_a_change_of_outside_ca(control: bool) -> Faults:
-    one, two = OpensslCa("one"), OpensslCa("two")
-    with under(one) as net:
-        if not control:
-            net.must("add-ca", "--ca-cert", two.file)
-        net.kill("south")
-        net.must("replace", "south")
-        if net.admin("install-cert", *(one if control else two).sign_requests(net.dir)).returncode == 2:
-            yield "`install-cert` waits for the machine that cannot start without it"

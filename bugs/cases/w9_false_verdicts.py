@@ -1,8 +1,6 @@
 """Commands that give a wrong answer or exit code, hang or panic."""
 
-import os
 import shutil
-import subprocess
 import time
 from datetime import datetime, timedelta, timezone
 
@@ -21,34 +19,23 @@ def audit() -> Faults:
         net.must("revoke", "zoe")
         time.sleep(1)
         since = datetime.now(timezone(timedelta(hours=1))) - timedelta(minutes=10)
-        done = net.run("audit query", "--since", since.isoformat(timespec="milliseconds"))
+        done = net.run(
+            "audit query", "--since", since.isoformat(timespec="milliseconds")
+        )
         if done.returncode != 2 and "issued" not in done.stdout:
             yield "`audit query --since` neither obeys nor refuses an offset"
         if net.run("audit query", "--events", "revoke").returncode != 2:
             yield "`audit query --events` takes an unknown kind"
         export = net.root / "north.jsonl"
         export.write_text(must(net.run("audit export", "--node", "north")).stdout)
-        if keybraid("audit", "verify", "--ca", net.dir / "ca.pem", export).returncode != 1:
+        if (
+            keybraid("audit", "verify", "--ca", net.dir / "ca.pem", export).returncode
+            != 1
+        ):
             yield "`audit verify` of one relay's export does not exit with 1 for a machine left out"
 
 
-@bug("W9", "open", "full disk", "hangs", seconds=15)
-def unusual_input_and_output() -> Faults:
-    with network() as net:
-        with open("/dev/full", "w") as full:
-            code = net.admin("enrol", "yan", "--node", "east", stdout=full).returncode
-        if code not in ((0, 1) if "yan" in net.apps() else (2,)):
-            yield f"`admin enrol` exits with {code} when its output is on a full disk"
-        net.admin("sync")
-        net.admin("apply", "/dev/stdin", input=net.must("export").stdout)
-        try:
-            if net.status(stdin=os.pipe()[0], timeout=8).returncode:
-                yield "`status` is not clean after `apply /dev/stdin`"
-        except subprocess.TimeoutExpired:
-            yield "`status` hangs on its own standard input after `apply /dev/stdin`"
-
-
-@bug("W9", "open", "No alarms", "auditor", "retired node", "take-over", seconds=20)
+@bug("W9", "open", "No alarms", "auditor", "retired node", seconds=20)
 def reports_of_a_changing_network() -> Faults:
     with network() as net:
         net.must("add-auditor", "eve")
@@ -58,8 +45,18 @@ def reports_of_a_changing_network() -> Faults:
         if "No alarms." in said and "no-cover" in said:
             yield "`status` says 'No alarms.' above advice for no-cover"
         net.start("west.standby")
+        net.wait_for_clean_status()
 
-        net.admin("add-node", "centre", "--host", net.new_host(), "--link", "west=20", "--link", "east=20")
+        net.admin(
+            "add-node",
+            "centre",
+            "--host",
+            net.new_host(),
+            "--link",
+            "west=20",
+            "--link",
+            "east=20",
+        )
         net.install("centre")
         net.wait_for_clean_status()
         done = net.status(dir=auditor)
@@ -70,7 +67,3 @@ def reports_of_a_changing_network() -> Faults:
         net.kill("centre")
         if "5 nodes" in net.run("plan", "--seconds", 1).stdout:
             yield "`plan --dir` counts a retired node"
-
-        net.kill(*net.machines)
-        if net.admin("take-over", "--all").returncode == 0:
-            yield "`take-over --all` exits with 0 when no machine answers"

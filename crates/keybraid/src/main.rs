@@ -1,9 +1,7 @@
 //! The `keybraid` program. Each command's options and code are in `commands`.
 
-// Unlike the standard macros, these do not panic when the reader, such as `head`, has gone. The command
-// goes on, so a change is never left half made.
-#[macro_use(eprintln, print, println)]
-extern crate anstream;
+#[macro_use]
+mod output;
 
 mod commands;
 
@@ -83,5 +81,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    cli.process.run(|| run(cli.command))
+    let code = cli.process.run(|| run(cli.command));
+    if code == ExitCode::SUCCESS && output::is_lost() { ExitCode::FAILURE } else { code }
 }

@@ -1,5 +1,6 @@
 //! `admin`, `up` and `bundle` check a whole change before they make any of it.
 
+use std::fs::File;
 use std::path::Path;
 use std::process::Command;
 
@@ -186,4 +187,80 @@ fn a_change_of_ca_never_deletes_the_last_ones_key() {
     assert!(read(&own.key) == key && net.layout().application("dave").cert.exists());
     net.run("admin --offline add-ca").succeeds();
     assert!(read(&own.key) != key && read(net.dir().join("authority.key.old1")) == key);
+}
+
+#[test]
+fn an_offline_change_of_ca_cannot_lock_the_operator_out() {
+    let deployed = Deployed::bundle();
+    let admin = |words: &str| run_in(&deployed.dir, &format!("admin --offline {words}"));
+    for change in ["renew", "add-ca", "renew --node west"] {
+        admin(change).succeeds();
+    }
+    for change in ["renew", "drop-old-cas"] {
+        admin(change).fails(2, "could not be reached again");
+        admin(&format!("{change} --force")).succeeds();
+    }
+}
+
+#[test]
+fn either_spelling_of_a_name_is_that_name() {
+    let (composed, decomposed) = ("zo\u{eb}", "zoe\u{308}");
+    let network = SMALL.replace("alice", composed).replace("north", &format!("{composed}s"));
+    let (net, scratch) = (Net::prepare(&network, Default::default()), Scratch::new());
+    let file = scratch.path().join("network.toml");
+    std::fs::write(&file, network.replace(composed, decomposed)).unwrap();
+    let shown = net.run(&format!("admin --offline apply --dry-run {}", file.display())).succeeds().stdout;
+    assert!(shown.starts_with("Changes: 0."), "{shown}");
+    for change in ["drain ?s", "restrict bob ?", "cap ? 9999", "move ? --node east", "revoke ?"] {
+        net.run(&format!("admin --offline {}", change.replace('?', decomposed))).succeeds();
+    }
+    assert!(!read(net.layout().applications()).contains(decomposed));
+}
+
+#[tokio::test]
+async fn a_node_that_answers_is_not_taken_to_have_stopped() {
+    let mut net = Net::start(&chain(3, 20.0).replacen("name =", "standby = true\nname =", 1)).await;
+    net.run("admin replace-witnesses n1").fails(2, "answers");
+    let first = keybraid_core::MachineId::first(net.id("n0"));
+    [first, first.partner()].into_iter().for_each(|machine| net.cluster.kill(machine).unwrap());
+    net.run("admin take-over --all").fails(1, "neither machine");
+}
+
+#[tokio::test]
+async fn a_question_holds_up_no_other_change_and_its_answer_is_for_what_was_shown() {
+    use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
+    let (net, scratch) = (Net::prepare(SMALL, Default::default()), Scratch::new());
+    let (file, log) = (scratch.path().join("network.toml"), scratch.path().join("apply.log"));
+    std::fs::write(&file, SMALL.replace("\"bob\"", "")).unwrap();
+    let keyboard = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
+    grantpt(&keyboard).and_then(|()| unlockpt(&keyboard)).unwrap();
+    let terminal = File::open(ptsname(&keyboard, []).unwrap().to_str().unwrap()).unwrap();
+    let mut apply = tokio::process::Command::new(KEYBRAID);
+    apply.args(["admin", "--offline", "--dir"]).arg(net.dir()).arg("apply").arg(&file).kill_on_drop(true);
+    let mut apply = apply.stdin(terminal).stdout(File::create(&log).unwrap()).spawn().unwrap();
+    until("it asks", async || read(&log).contains("Go ahead?")).await;
+
+    assert!(File::open(net.dir().join("edit.lock")).unwrap().try_lock().is_ok());
+    net.run("admin --offline enrol carol --node east").succeeds();
+    rustix::io::write(&keyboard, b"y\n").unwrap();
+    assert_eq!(apply.wait().await.unwrap().code(), Some(2));
+    assert!(!read(net.layout().applications()).contains("revoked"));
+}
+
+#[test]
+fn a_saved_change_ends_with_1_if_its_output_is_lost_and_a_pipe_is_not_remembered() {
+    let net = Net::prepare(SMALL, Default::default());
+    let shell = |script: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script, KEYBRAID]).env("KEYBRAID_DIR", net.dir()).output().unwrap().status.code()
+    };
+    assert_eq!(shell("\"$0\" admin --offline enrol dave --node east > /dev/full"), Some(1));
+    assert!(read(net.layout().applications()).contains("dave"));
+    assert_eq!(
+        shell(
+            "file=$(\"$0\" admin --offline export); echo \"$file\" | \"$0\" admin --offline apply /dev/stdin"
+        ),
+        Some(0)
+    );
+    assert!(!net.dir().join("applied-from.json").exists());
 }

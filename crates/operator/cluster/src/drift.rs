@@ -37,8 +37,12 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
 
     let applied = files::read_json(&layout.applied_from()).ok().filter(|file: &PathBuf| file.exists());
     if let Some(file) = network.map(PathBuf::from).or(applied) {
-        let wanted = Network::load(&file).map_err(Into::into);
-        match wanted.and_then(|wanted| Deployment::open(dir)?.apply(&wanted)) {
+        let apply = || {
+            let (mut wanted, mut deployment) = (Network::load(&file)?, Deployment::open(dir)?);
+            deployment.respell_network(&mut wanted);
+            deployment.apply(&wanted)
+        };
+        match apply() {
             Ok(all) => lines.extend(all.iter().map(|one| format!("{} would {}", file.display(), one.text))),
             Err(cause) => lines.push(format!("{} cannot be applied: {cause:#}", file.display())),
         }

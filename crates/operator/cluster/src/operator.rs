@@ -10,7 +10,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_etsi::{Endpoint, KeepAlive, Reply, Request};
 use keybraid_links::Control;
-use keybraid_model::LinkFault;
+use keybraid_model::{LinkFault, normal_name};
 use keybraid_node::admin_api::{CERTIFICATES_PATH, CertificatesReport, STATUS_PATH, StatusReport};
 use keybraid_node::config::{Application, NetworkMap, NodeSettings, parse_directory};
 use keybraid_tls::{Credentials, Identity, Role, Trust, api_client};
@@ -86,7 +86,8 @@ impl Operator {
     }
 
     pub fn node_id(&self, name: &str) -> Result<NodeId> {
-        let found = self.node_ids().find(|id| self.map.nodes[id.index()].name == name);
+        let found =
+            self.node_ids().find(|id| normal_name(&self.map.nodes[id.index()].name) == normal_name(name));
         found.with_context(|| format!("there is no node named {name:?}"))
     }
 

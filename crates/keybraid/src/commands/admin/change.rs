@@ -146,9 +146,32 @@ pub enum Change {
     Sync,
 }
 
+impl Change {
+    /// Those that it names and that must be known. A name to enrol is the holder's own spelling.
+    fn applications(&mut self) -> Vec<&mut String> {
+        match self {
+            Self::Enrol { peers, .. } => peers.iter_mut().flatten().collect(),
+            Self::Restrict { name, peers } => peers.iter_mut().chain([name]).collect(),
+            Self::Move { name, .. }
+            | Self::Revoke { name }
+            | Self::Unrestrict { name }
+            | Self::Cap { name, .. }
+            | Self::Uncap { name } => vec![name],
+            Self::Certificates(certificates::Change::Renew { applications, .. }) => {
+                applications.iter_mut().collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 /// Returns whether the change is whole, and in force everywhere.
-pub async fn make(change: Change, dir: &Path, manner: Manner) -> Result<bool> {
+pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool> {
+    if let Change::Apply(args) = &mut change {
+        args.ask(dir)?;
+    }
     let (mut deployment, offline) = (Deployment::open(dir)?, manner.offline);
+    change.applications().into_iter().for_each(|name| deployment.respell(name));
     let survey = pull::check_is_current(&deployment, offline).await?;
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
         args.edit(&mut deployment)?;
@@ -164,15 +187,17 @@ pub async fn make(change: Change, dir: &Path, manner: Manner) -> Result<bool> {
         let is_calm = Departures::find(&deployment, None, &survey).await?.is_empty();
         ensure!(is_calm, "nothing was changed, since a machine has yet to leave. Run `sync` first");
         ensure!(
-            send(&deployment, &[], &survey).await?,
+            send(&deployment, &deployment.machines_without_certificates()?, &survey).await?,
             "nothing was changed, since a change of CA must reach every node"
         );
     }
     let mut publication = Publication::begin(&deployment, manner);
     let (mut applied, mut enrolled, mut signed) = (None, None, None);
     match &change {
-        Change::Apply(args) => applied = Some(args.network.clone()),
-        Change::Enrol { name, .. } => enrolled = Some(deployment.layout().application(name)),
+        Change::Apply(args) => applied = args.lasting_file(),
+        Change::Enrol { name, .. } if deployment.issues() => {
+            enrolled = Some(deployment.layout().application(name))
+        }
         Change::Move { name, stopped: true, .. } => publication.stopped = Some(name.clone()),
         // Installing a certificate may start a node under `up`, and that one must be sent it too.
         Change::Certificates(_) => publication.machines = None,
@@ -183,10 +208,15 @@ pub async fn make(change: Change, dir: &Path, manner: Manner) -> Result<bool> {
     if may_move {
         deployment.check_moves(&survey)?;
     }
+    ensure!(
+        !offline || manner.force || !deployment.could_lock_operator_out()?,
+        "nothing was changed, since a node that has missed a step in a change of CA could not be reached again. Run \
+         this with every node answering, or add --force and install every bundle by hand"
+    );
     let announce = |deployment: &Deployment| {
         notes.iter().for_each(|note| println!("{note}"));
         certificates::mention_requests(deployment);
-        if let Some(files) = enrolled.filter(|files| files.cert.exists()) {
+        if let Some(files) = enrolled {
             println!("Certificate: {}\nPrivate key: {}", files.cert.display(), files.key.display());
         }
         signed.iter().try_for_each(|(path, cert): &(PathBuf, String)| replace_file(path, cert))?;

@@ -48,7 +48,7 @@ struct Manner {
     #[arg(long, global = true)]
     offline: bool,
 
-    /// Remove a machine although its site may stop or lose keys, or settle a race without the silent nodes
+    /// Remove a machine although its site may stop or lose keys, settle a race without the silent nodes, or change CA offline
     #[arg(long, global = true)]
     force: bool,
 }

@@ -4,13 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use keybraid_node::config::NodeSettings;
-use keybraid_tls::{Authority, Certificate, Pem, Role, Roles, Trust, key_id, read_pem};
+use keybraid_tls::{Authority, Certificate, Identity, Pem, Role, Roles, Trust, key_id, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::IdentityFiles;
-use crate::files;
 use crate::inventory::Inventory;
+use crate::{IdentityFiles, Placement, files};
 
 /// Who is to issue a network's certificates.
 #[derive(Clone, Debug, Default)]
@@ -135,9 +134,30 @@ impl Deployment {
             .any(|device| device.ca.is_none() && !is_simulated(&device.url)))
     }
 
+    /// Whether the directory has the CA's key.
+    pub fn issues(&self) -> bool {
+        self.authority.is_some()
+    }
+
     /// Whether some certificates are from an earlier CA than the one that now issues.
     pub fn is_changing_authority(&self) -> bool {
         self.inventory.renewal_due
+    }
+
+    /// Whether a machine that has missed the latest change of CA would refuse the operator's next certificate,
+    /// or the operator that machine's. Processes that run from the directory itself miss nothing.
+    pub fn could_lock_operator_out(&self) -> Result<bool> {
+        let (before, path) = (Trust::load([self.layout.ca()])?, self.layout.operator().cert);
+        let Some(old) = self.certificate_of(&Holder::Operator).ok().flatten() else { return Ok(false) };
+        let new = self.unsaved.files.iter().rfind(|(staged, _)| *staged == path);
+        let new = new.map_or(Ok(old.clone()), |(_, pem)| Identity::from_pem(pem))?;
+        let certifies_only_new = |ca: &Certificate| {
+            before.only(|it| it == ca).is_ok_and(|it| it.accepts(&new) && !it.accepts(&old))
+        };
+        let after = self.trust()?;
+        let is_dropped = |ca: &Certificate| after.authorities().iter().all(|kept| kept.key_id != ca.key_id);
+        let is_risky = |ca| is_dropped(ca) || before.accepts(&old) && certifies_only_new(ca);
+        Ok(self.inventory.placement != Placement::Loopback && before.authorities().iter().any(is_risky))
     }
 
     /// Stops trusting all but the CA that now issues and those of [`trust_authority`](Self::trust_authority).

@@ -21,6 +21,7 @@ mod rehearsal;
 mod requests;
 mod save;
 mod simulators;
+mod spelling;
 mod standbys;
 mod witnesses;
 
@@ -109,7 +110,7 @@ pub struct Deployment {
     pub(crate) claims: Vec<PortClaim>,
     node_ids: HashMap<String, NodeId>,
     application_places: HashMap<String, usize>,
-    /// The same by the normal form of the name.
+    /// The same by the normal form of the name. Of several, it has the one that is not revoked.
     lookalike_places: HashMap<String, usize>,
     /// `None` if the directory does not have the CA's key.
     authority: Option<Authority>,
@@ -239,7 +240,8 @@ impl Deployment {
             lookalike_places: applications
                 .iter()
                 .zip(0..)
-                .filter(|(app, _)| !app.revoked)
+                .filter(|(app, _)| app.revoked)
+                .chain(applications.iter().zip(0..).filter(|(app, _)| !app.revoked))
                 .map(|(app, place)| (normal_name(&app.name), place))
                 .collect(),
             authority: authority.map(|authority| authority.valid_for_days(inventory.valid_days)),
@@ -265,7 +267,13 @@ impl Deployment {
 
     /// Of a node that is not retired.
     pub fn node_id(&self, name: &str) -> Result<NodeId> {
-        let id = *self.node_ids.get(name).with_context(|| format!("there is no node named {name:?}"))?;
+        let reads_alike = || {
+            self.node_ids
+                .iter()
+                .find(|(known, _)| !known.is_ascii() && normal_name(known) == normal_name(name))
+        };
+        let id = self.node_ids.get(name).or_else(|| Some(reads_alike()?.1));
+        let id = *id.with_context(|| format!("there is no node named {name:?}"))?;
         anyhow::ensure!(!self.map.nodes[id.index()].retired, "node {name:?} is retired");
         Ok(id)
     }

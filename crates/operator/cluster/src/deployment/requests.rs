@@ -167,6 +167,19 @@ impl Deployment {
         Ok(())
     }
 
+    /// The machines that cannot start until a CA has sent their certificate.
+    pub fn machines_without_certificates(&self) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for machine in self.map.machines().filter(|it| self.request_files(&Holder::Node(*it)).cert.exists()) {
+            let own = self.certificate_of(&Holder::Node(machine))?;
+            names.extend(
+                own.is_none_or(|own| own.is_revoked(&self.map.revoked_certs))
+                    .then(|| self.map.machine_name(machine)),
+            );
+        }
+        Ok(names)
+    }
+
     fn install(
         &mut self,
         holder: &Holder,

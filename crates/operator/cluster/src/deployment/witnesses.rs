@@ -1,6 +1,6 @@
 //! Giving nodes their witnesses, and better ones as the network changes.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keybraid_core::NodeId;
 use keybraid_model::{Candidate, Candidates};
 use keybraid_node::config::{MapNode, NetworkMap};
@@ -19,6 +19,8 @@ impl Deployment {
     pub fn replace_witnesses(&mut self, gone: &[String]) -> Result<Vec<String>> {
         for name in gone {
             let node = self.node_id(name)?;
+            let answers = self.running.keys().any(|machine| machine.node == node);
+            ensure!(!answers, "nothing was changed, since {name:?} answers. Stop it first, or retire it");
             self.map.nodes[node.index()].gone = true;
         }
         self.improve_witnesses(self.nodes_in_service())
