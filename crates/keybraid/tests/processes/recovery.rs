@@ -200,7 +200,7 @@ async fn assert_gone(pair: &Pair, key: &Key) {
 }
 
 #[tokio::test]
-async fn a_node_gives_way_to_a_second_copy_and_serves_again_once_that_has_gone() {
+async fn a_node_that_lost_to_a_second_copy_in_a_pause_serves_again_once_it_is_restarted() {
     let mut net = Net::start(SMALL).await;
     let mut pair = net.pair();
     let (waiting, _) = pair.issue().await;
@@ -212,16 +212,27 @@ async fn a_node_gives_way_to_a_second_copy_and_serves_again_once_that_has_gone()
     std::fs::write(&copy, Vec::from_iter(moved.into_iter().chain(kept)).join("\n")).unwrap();
     net.cluster.pause(net.id("west")).unwrap();
     copy_folder(&net.layout().node("west").data(), &copy.with_file_name("copy-data"));
-    net.cluster.resume(net.id("west")).unwrap();
 
     let copy =
         Daemon::start(&[KEYBRAID, "node", "--config", copy.to_str().unwrap()], &net.dir().join("copy.log"));
+    for neighbour in ["north", "south"] {
+        let intake = async || {
+            let links = net.status(neighbour).await.links;
+            links.iter().find(|link| link.peer == net.id("west")).unwrap().intake_bytes
+        };
+        let before = intake().await;
+        until("the copy takes in link key", async || intake().await > before + 4000).await;
+    }
+    net.cluster.resume(net.id("west")).unwrap();
     until("the original stops", async || net.status("west").await.machine.role == Role::Replaced).await;
     let status = net.status("west").await;
     assert!(!status.ready && status.alarms.iter().any(|alarm| alarm.kind == AlarmKind::SecondCopy));
     assert_eq!(pair.master.enc_keys_status("bob").await, Some(503));
 
     drop(copy);
+    assert_eq!(net.status("west").await.machine.role, Role::Replaced);
+    net.kill("west");
+    net.restart("west");
     let takes_in_key = async || {
         let links = net.status("west").await.links;
         !links.is_empty() && links.iter().all(|link| link.usable && link.intake_bytes > 4000)

@@ -35,6 +35,10 @@ pub enum Bug {
     HalfIsMajority,
     /// Move to new voters without closing the old ones.
     KeepOldListOpen,
+    /// Let any process win a vote, whatever it knows of its disk.
+    ClaimWithAnyDisk,
+    /// Open sessions and deal with witnesses without the standby's confirmation.
+    VouchUnconfirmed,
     /// Carry on from memory with a partner that may have been active since.
     ResumeAfterTakeover,
     /// Keep serving after being told of a later incarnation.

@@ -57,6 +57,9 @@ pub struct MachineStatus {
     pub has_standby: bool,
     /// Both disks are in step, and a majority of the witnesses would let either machine carry on.
     pub covered: bool,
+    /// It may serve without its partner, which therefore cannot.
+    #[serde(default)]
+    pub is_alone: bool,
     /// How often this process has become the active one by a vote, a handover or an operator's word.
     pub takeovers: u64,
 }

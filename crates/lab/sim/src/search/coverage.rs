@@ -276,6 +276,8 @@ impl Coverage {
             Fault::SecondCopy { .. } => self.add(Reached::SecondCopy),
             Fault::DiskFull(_) => self.add(Reached::DiskFull),
             Fault::SlowDisk { .. } => self.add(Reached::DiskSlow),
+            Fault::HungDisk(_) => self.add(Reached::DiskSlow),
+            Fault::Terminate(_) => self.add(Reached::HandedOver),
             Fault::Pause(_) => self.add(Reached::Paused),
             Fault::ClockJump { .. } => self.add(Reached::ClockJumped),
             Fault::Retire { .. } => self.add(Reached::LinkRetired),

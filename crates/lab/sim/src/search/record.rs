@@ -41,7 +41,9 @@ fn outage(planned: &Planned) -> Option<Outage> {
         Fault::Kill(node, _) | Fault::KillAtWrite { node, .. } | Fault::DiskFull(node) => {
             (OutageKind::Down { node, silent: false }, 0)
         }
-        Fault::Pause(node) => (OutageKind::Down { node, silent: true }, 0),
+        Fault::Pause(node) | Fault::HungDisk(node) | Fault::Terminate(node) => {
+            (OutageKind::Down { node, silent: true }, 0)
+        }
         Fault::At(..) | Fault::Cut(..) | Fault::HandOver(_) | Fault::SecondCopy { .. } => {
             (OutageKind::Down { node: planned.fault.node()?, silent: true }, 0)
         }

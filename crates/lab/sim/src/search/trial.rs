@@ -205,6 +205,7 @@ impl Run {
                 None if clients.next_at() <= until => clients.act(lab, coverage),
                 None => {
                     clients.look_at_disks(&lab.world, None);
+                    lab.world.restart_replaced();
                     return until;
                 }
             }

@@ -38,7 +38,11 @@ pub enum Fault {
         node: NodeId,
         sync_time: Micros,
     },
+    /// No sync ends before the fault does.
+    HungDisk(NodeId),
     Pause(NodeId),
+    /// The process is asked to stop, as by SIGTERM. It starts again once it has, and the fault has ended.
+    Terminate(NodeId),
     /// The wall clock jumps by this much, and back at the end.
     ClockJump {
         node: NodeId,
@@ -78,6 +82,9 @@ pub enum Cut {
     Partner,
     OtherNodes,
     Everyone,
+    /// It receives nothing, but what it sends arrives.
+    Inbound,
+    Outbound,
     /// From every second machine if it is a first one, and the other way round.
     OtherSide,
     /// From everyone, but from each machine at a time of its own, within `over` after `from`.
@@ -104,7 +111,9 @@ impl Fault {
             | Self::KillAtWrite { node, .. }
             | Self::DiskFull(node)
             | Self::SlowDisk { node, .. }
+            | Self::HungDisk(node)
             | Self::Pause(node)
+            | Self::Terminate(node)
             | Self::ClockJump { node, .. }
             | Self::Cut(node, _)
             | Self::HandOver(node)
@@ -240,6 +249,7 @@ impl World {
         let struck = self.struck_by(&fault);
         match *fault.kind() {
             Fault::Kill(_, crash) => struck.into_iter().for_each(|host| self.stop(host, crash)),
+            Fault::Terminate(_) => struck.into_iter().for_each(|host| self.terminate(host)),
             Fault::HandOver(node) => self.hand_over(node),
             Fault::Witnesses { lists: [ref list, _], .. } => self.give_witnesses(struck, list),
             Fault::Thaw { discard } => {
@@ -259,6 +269,13 @@ impl World {
         for host in hosts {
             self.reconfigure_machine(self.hosts[host].machine, |config| config.witnesses = list.into());
         }
+    }
+
+    pub(super) fn is_terminated(&self, host: HostId) -> bool {
+        let machine = self.hosts[host].machine;
+        self.faults
+            .values()
+            .any(|fault| matches!(fault.kind(), Fault::Terminate(_)) && fault.strikes(machine))
     }
 
     fn struck_by(&self, fault: &Fault) -> Vec<HostId> {
@@ -322,7 +339,7 @@ impl World {
         let mut killed = vec![false; self.hosts.len()];
         let was_paused: Vec<_> = self.hosts.iter().map(|host| host.paused).collect();
         for host in &mut self.hosts {
-            (host.paused, host.clock_error_ms, host.sync_time) = (false, 0, None);
+            (host.paused, host.is_disk_hung, host.clock_error_ms, host.sync_time) = (false, false, 0, None);
         }
         let network = &mut self.network;
         (network.partitions, network.cuts, network.corrupted, network.noise) = Default::default();
@@ -340,6 +357,7 @@ impl World {
                 match *fault.kind() {
                     Fault::Kill(..) => killed[id] = true,
                     Fault::SlowDisk { sync_time, .. } => host.sync_time = Some(sync_time),
+                    Fault::HungDisk(_) => host.is_disk_hung = true,
                     Fault::Pause(_) => host.paused = true,
                     Fault::ClockJump { by_ms, .. } => host.clock_error_ms += by_ms,
                     Fault::Cut(_, cut) => self.network.cuts.push((host.machine, cut)),
@@ -350,6 +368,12 @@ impl World {
         for host in self.struck_by(changed) {
             match changed.kind() {
                 Fault::Kill(..) if !killed[host] => self.start(host),
+                Fault::Terminate(_)
+                    if !killed[host] && !self.is_terminated(host) && self.process(host).is_none() =>
+                {
+                    self.start(host)
+                }
+                Fault::HungDisk(_) => self.resume_sync(host),
                 Fault::Pause(_) if was_paused[host] => self.resume(host),
                 _ => {}
             }

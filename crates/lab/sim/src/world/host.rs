@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use keybraid_core::wire::Incarnation;
 use keybraid_core::{
     Action, AuditEntry, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros,
-    NodeId, Now, Output, RecordKey, Secret,
+    NodeId, Now, Output, RecordKey, Role, Secret,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +19,8 @@ use super::{Crash, DiskFate, Event, HostId, Notice, Process, World};
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 /// A timer that is already due still takes a moment to fire.
 const SHORTEST_SLEEP: Micros = 50;
+/// How long the daemon runs on after SIGTERM.
+const STOP_GRACE: Micros = 100 * MILLISECOND;
 
 pub type Records = HashMap<RecordKey, Secret>;
 
@@ -34,6 +36,7 @@ pub(super) struct Host {
     /// The audit entries on its disk, once a test has asked for them.
     pub trail: Option<Vec<AuditEntry>>,
     pub paused: bool,
+    pub is_disk_hung: bool,
     pub resumed_at: Micros,
     pub clock_error_ms: i64,
     /// Overrides the world's.
@@ -51,6 +54,10 @@ struct Running {
     /// The earliest wake-up on the agenda.
     wake_at: Micros,
     unsynced: Option<Batch>,
+    /// Its sync would have ended, if the disk had not hung.
+    is_sync_overdue: bool,
+    /// Another process has run as the same machine.
+    had_copy: bool,
     /// What arrived during a pause.
     backlog: Vec<MachineEvent>,
 }
@@ -77,6 +84,7 @@ impl Host {
             records: Some(Records::default()),
             trail: None,
             paused: false,
+            is_disk_hung: false,
             resumed_at: 0,
             clock_error_ms: 0,
             sync_time: None,
@@ -161,7 +169,7 @@ impl World {
         let host = &mut self.hosts[id];
         match Machine::new(host.config.clone(), machines, host.stored(), entropy, host.clock(self.now)) {
             Ok(mut machine) => {
-                // No process here stops in good order.
+                // Even one that stopped in good order counts as crashed.
                 if host.runs > 0 {
                     machine.handle(host.clock(self.now), MachineEvent::Crashed);
                 }
@@ -173,11 +181,14 @@ impl World {
                     started,
                     wake_at,
                     unsynced: None,
+                    is_sync_overdue: false,
+                    had_copy: false,
                     backlog,
                 });
                 (host.runs, host.is_powerless) = (host.runs + 1, false);
                 self.agenda.add(self.now, Event::Wake(id));
                 self.note_incarnation(id);
+                self.note_copies(self.hosts[id].machine.node);
             }
             Err(error) => self.misbehaved(self.hosts[id].machine.node, error.to_string()),
         }
@@ -225,6 +236,54 @@ impl World {
         self.close_connections(id, crash.silent);
     }
 
+    pub(super) fn terminate(&mut self, id: HostId) {
+        if let Some(process) = self.process(id) {
+            self.tell(0, process, MachineEvent::Stopping);
+            self.agenda.add(self.now + STOP_GRACE, Event::Exit(process));
+        }
+    }
+
+    /// As the daemon does, it waits for any commit, and makes a last one.
+    pub(super) fn exit(&mut self, process: Process) {
+        if !self.is_alive(process) {
+            return;
+        }
+        let host = &mut self.hosts[process.host];
+        let Some(running) = host.running.take_if(|running| running.unsynced.is_none() && !host.paused) else {
+            return self.agenda.add(self.now + MILLISECOND, Event::Exit(process));
+        };
+        host.write(running.machine.stop());
+        self.stop(process.host, Crash::default());
+        if !self.is_terminated(process.host) {
+            self.start(process.host);
+        }
+    }
+
+    /// Notes which processes run beside a copy of themselves.
+    pub(super) fn note_copies(&mut self, node: NodeId) {
+        let spare = self.spare_host(node);
+        if self.process(spare).is_some() {
+            for host in [spare, self.host_of(self.hosts[spare].machine)] {
+                self.hosts[host].running.iter_mut().for_each(|running| running.had_copy = true);
+            }
+        }
+    }
+
+    /// An operator restarts each process that has lost to a copy of itself, once that copy has gone.
+    pub fn restart_replaced(&mut self) {
+        for id in 0..self.hosts.len() {
+            let Host { machine, paused, .. } = self.hosts[id];
+            let has_lost = |running: &Running| running.had_copy && running.machine.role() == Role::Replaced;
+            if !paused
+                && self.hosts[id].running.as_ref().is_some_and(has_lost)
+                && self.second_copy(machine.node).is_none()
+            {
+                self.stop(id, Crash::default());
+                self.start(id);
+            }
+        }
+    }
+
     /// Saves the time and memory of keeping what a node writes. It must then never be restarted.
     pub(crate) fn never_read_disk(&mut self, id: NodeId) {
         self.hosts_of(id).for_each(|host| self.hosts[host].records = None);
@@ -269,8 +328,23 @@ impl World {
         self.poll(id);
     }
 
+    pub(super) fn resume_sync(&mut self, id: HostId) {
+        if self.hosts[id].running.as_mut().is_some_and(|running| take(&mut running.is_sync_overdue)) {
+            self.process(id)
+                .into_iter()
+                .for_each(|process| self.agenda.add(self.now, Event::SyncEnds(process)));
+        }
+    }
+
     pub(super) fn end_sync(&mut self, process: Process) {
-        if !self.is_alive(process) || self.write_fails(process.host) {
+        if !self.is_alive(process) {
+            return;
+        }
+        if let Host { is_disk_hung: true, running: Some(running), .. } = &mut self.hosts[process.host] {
+            running.is_sync_overdue = true;
+            return;
+        }
+        if self.write_fails(process.host) {
             return;
         }
         let host = &mut self.hosts[process.host];

@@ -83,10 +83,10 @@ impl Network {
         self.partitions.iter().find(|partition| partition.blocks(from, to))
     }
 
-    fn is_cut(&self, now: Micros, a: MachineId, b: MachineId) -> bool {
-        let parts = |(machine, cut): &(MachineId, Cut)| {
-            let other = if a == *machine { b } else { a };
-            [a, b].contains(machine) && now >= cut.parts_at(*machine, other)
+    fn is_cut(&self, now: Micros, from: MachineId, to: MachineId) -> bool {
+        let parts = |&(machine, cut): &(MachineId, Cut)| {
+            from == machine && cut != Cut::Inbound && now >= cut.parts_at(machine, to)
+                || to == machine && cut != Cut::Outbound && now >= cut.parts_at(machine, from)
         };
         self.cuts.iter().any(parts)
     }

@@ -2,7 +2,7 @@
 
 use keybraid_core::wire::{Message, Packet, PoolMessage, WitnessMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Side};
-use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,6 +15,14 @@ fn copy_of(node: NodeId, copy_is_left: bool) -> Fault {
     Fault::SecondCopy { node, copy_is_left }
 }
 
+/// The original does not answer in time, so the copy becomes the holder at every peer that it reaches.
+fn copy_during_a_pause(net: &mut Net, node: NodeId, copy_is_left: bool) -> FaultId {
+    let (pause, copy) = (net.begin(Fault::Pause(node)), net.begin(copy_of(node, copy_is_left)));
+    net.wait(300 * MILLISECOND);
+    net.end(pause);
+    copy
+}
+
 #[track_caller]
 fn assert_takes_in_key(net: &mut Net, node: NodeId) {
     let before = net.status(node).links;
@@ -25,18 +33,27 @@ fn assert_takes_in_key(net: &mut Net, node: NodeId) {
 }
 
 #[test]
-fn whichever_copy_is_left_serves_again_by_itself() {
-    for (node, copy_is_left) in [A, R1, B].into_iter().flat_map(|node| [(node, false), (node, true)]) {
+fn whichever_copy_is_left_serves_again_once_it_is_restarted_or_if_it_never_lost() {
+    let cases = [A, R1, B].into_iter().flat_map(|node| [(node, false), (node, true)]);
+    for (node, copy_is_left, copy_wins) in
+        cases.flat_map(|(node, left)| [(node, left, false), (node, left, true)])
+    {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
         net.rekey_for(SECOND, &pair);
         let waiting = net.ask(&pair).unwrap();
-        let copy = net.begin(copy_of(node, copy_is_left));
+        let copy = match copy_wins {
+            true => copy_during_a_pause(&mut net, node, copy_is_left),
+            false => net.begin(copy_of(node, copy_is_left)),
+        };
         net.wait(2 * SECOND);
         net.end(copy);
         net.wait(2 * SECOND);
 
-        assert!(net.status(node).ready);
         assert!(net.status(node).alarms.iter().any(|alarm| alarm.kind == AlarmKind::SecondCopy));
+        assert_eq!(net.status(node).machine.role == Role::Replaced, copy_wins != copy_is_left);
+        net.world().restart_replaced();
+        net.wait(2 * SECOND);
+        assert!(net.status(node).ready);
         assert_takes_in_key(&mut net, node);
         net.collect_within(SECOND, &pair, &waiting);
         net.rekey_for(2 * SECOND, &pair);
@@ -44,10 +61,47 @@ fn whichever_copy_is_left_serves_again_by_itself() {
 }
 
 #[test]
-fn the_earlier_copy_stops_serving_and_says_so_for_as_long_as_the_later_one_runs() {
+fn the_holder_keeps_its_node_and_its_reserves_while_it_answers() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     net.rekey_for(SECOND, &pair);
-    net.begin(copy_of(A, false));
+    let (run, copy) = (net.status(A).run, net.begin(copy_of(A, false)));
+    net.rekey_for(10 * SECOND, &pair);
+    assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Replaced);
+    assert!(net.status(A).alarms.iter().any(|alarm| alarm.kind == AlarmKind::SecondCopy));
+    net.end(copy);
+    net.rekey_for(2 * SECOND, &pair);
+    assert_eq!(net.status(A).run, run);
+    assert!(!net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(A)));
+}
+
+/// Nothing can tell a copy that has gone from one that is paused, and it may hold keys that no other disk does.
+#[test]
+fn a_copy_that_has_lost_stays_stopped_whatever_befalls_it_or_the_winner() {
+    for fault in
+        [Fault::Pause(A), Fault::Partition(Partition::of(vec![A])), Fault::Kill(R1, Default::default())]
+    {
+        for copy_wins in [false, true] {
+            let mut net = Net::warm();
+            _ = if copy_wins { copy_during_a_pause(&mut net, A, true) } else { net.begin(copy_of(A, true)) };
+            net.wait(10 * SECOND);
+            let held_up = net.begin(fault.clone());
+            net.wait(6 * SECOND);
+            net.end(held_up);
+            for _ in 0..100 {
+                net.wait(50 * MILLISECOND);
+                let mut roles = [net.status(A).machine.role, net.world().second_copy(A).unwrap().role()];
+                roles.rotate_left(usize::from(copy_wins));
+                assert_eq!(roles, [Role::Active, Role::Replaced], "after {fault:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_original_that_lost_refuses_every_call_and_says_why() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(SECOND, &pair);
+    copy_during_a_pause(&mut net, A, false);
     for _ in 0..200 {
         net.wait(50 * MILLISECOND);
         assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
@@ -62,7 +116,7 @@ fn the_earlier_copy_stops_serving_and_says_so_for_as_long_as_the_later_one_runs(
 fn a_copy_that_only_one_neighbour_saw_leaves_no_link_stuck() {
     let mut net = Net::warm();
     let apart = net.begin(Fault::Partition(Partition::of(vec![A, R1])));
-    let copy = net.begin(copy_of(A, false));
+    let copy = copy_during_a_pause(&mut net, A, false);
     net.wait(2 * SECOND);
     assert_eq!(net.status(A).machine.role, Role::Active);
     net.end(copy);
@@ -90,7 +144,7 @@ fn a_copy_that_any_peer_calls_replaced_does_not_say_that_a_key_is_unknown() {
     let (mut net, pair) = (Net::warm(), Pair::new(0, R1, B));
     net.rekey_for(SECOND, &pair);
     net.begin(Fault::Partition(Partition::of(vec![R1, B])));
-    net.begin(copy_of(B, false));
+    copy_during_a_pause(&mut net, B, false);
     net.wait(SECOND);
     let keys = net.ask(&pair).unwrap();
     assert_eq!(net.status(B).machine.role, Role::Active);
@@ -102,7 +156,7 @@ fn a_key_that_was_bound_with_a_copy_is_not_called_unknown_however_long_its_sourc
     let (mut net, pair) = (Net::warm(), Pair::new(0, R1, B));
     net.rekey_for(SECOND, &pair);
     let apart = net.begin(Fault::Partition(Partition::of(vec![R1, B])));
-    let copy = net.begin(copy_of(B, false));
+    let copy = copy_during_a_pause(&mut net, B, false);
     net.wait(SECOND);
     let keys = net.ask(&pair).unwrap();
     let source_is_down = net.kill(R1, DiskFate::Kept);
@@ -167,6 +221,8 @@ fn a_grant_that_is_under_way_when_the_disk_turns_out_old_is_dropped() {
     net.wait(3 * SECOND);
     let woke = net.sent.len();
     net.end(pause);
+    net.wait(10 * MILLISECOND);
+    net.world().restart_replaced();
     net.wait(SECOND);
     assert!(net.was_raised(AlarmKind::RolledBack, AlarmSubject::Node(R1)));
     let mut told =
@@ -234,8 +290,8 @@ fn false_word_storm(seed: u64) -> u32 {
 
 #[test]
 fn a_false_take_over_issues_no_key_or_id_twice_and_uses_no_pad_twice() {
-    let both_served: u32 = (0..100).map(false_word_storm).sum();
-    assert!(both_served > 30, "{both_served}");
+    let both_served: u32 = (0..200).map(false_word_storm).sum();
+    assert!(both_served > 60, "{both_served}");
 }
 
 #[cfg(debug_assertions)]
@@ -243,7 +299,7 @@ fn a_false_take_over_issues_no_key_or_id_twice_and_uses_no_pad_twice() {
 #[should_panic(expected = "Reused")]
 fn a_false_take_over_would_use_key_twice_if_an_old_disk_were_trusted() {
     keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::TrustOldDisk));
-    (0..100).for_each(|seed| _ = false_word_storm(seed));
+    (0..200).for_each(|seed| _ = false_word_storm(seed));
 }
 
 /// The winner takes the copy for its partner and gives its grants back, so the voters would let the original win too.
@@ -269,7 +325,7 @@ fn a_machine_that_was_replaced_does_not_resume_although_its_copy_has_caught_up_i
     }
 }
 
-/// It reads that it was replaced, and that the copy has gone, in one go. By then no other node remembers the copy.
+/// It reads that it was replaced only after the copy has gone. By then no other node remembers the copy.
 #[test]
 fn a_process_that_slept_through_its_copy_does_not_spend_the_same_reserve() {
     let mut net = Net::warm_with(&[(A, R1)], Default::default());
@@ -291,6 +347,9 @@ fn a_process_that_slept_through_its_copy_does_not_spend_the_same_reserve() {
     net.end(pause);
     net.wait(100 * MILLISECOND);
     net.end(down);
+    spend(&mut net);
+    assert_eq!(net.status(A).machine.role, Role::Replaced);
+    net.world().restart_replaced();
     spend(&mut net);
     assert!(net.status(A).frozen_bytes > 0);
 }

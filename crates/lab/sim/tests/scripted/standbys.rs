@@ -227,14 +227,20 @@ fn an_operators_word_is_ignored_while_the_partner_is_heard() {
 }
 
 #[test]
-fn a_lone_machine_restarts_by_itself_with_any_disk() {
+fn a_lone_machine_restarts_by_itself_with_its_own_disk_and_on_an_operators_word_with_any() {
     let (mut net, pair) = covered();
     let old_disk = net.back_up();
     net.begin(kill(A, DiskFate::Kept, false).at(Which::Standby));
-    for disk in [DiskFate::Kept, old_disk, DiskFate::Empty] {
+    for disk in [DiskFate::Kept, old_disk, DiskFate::Kept, DiskFate::Empty, DiskFate::Kept] {
         net.rekey_for(SECOND, &pair);
         let down = net.begin(kill(A, disk, false).at(Which::Active));
         net.end(down);
+        if disk != DiskFate::Kept {
+            net.wait(6 * SECOND);
+            assert_refused(&mut net, MachineId::first(A), &pair);
+            assert!(net.status(A).alarms.iter().any(|alarm| alarm.kind == AlarmKind::NoActive));
+            net.world().take_over(MachineId::first(A));
+        }
         net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
         net.wait(5 * SECOND);
     }

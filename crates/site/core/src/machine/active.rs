@@ -2,15 +2,18 @@
 //! partner has them too, or the witnesses have let this machine be alone.
 
 use super::api::Action;
+use super::canvass::Runs;
 use super::changeover::Changeover;
+use super::disk::DISK_LAG;
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
+use super::numbering::Numbering;
 use super::parts::Parts;
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
 use super::vote::Stance;
-use super::waiting::{DISK_LAG, PATIENCE};
+use super::waiting::PATIENCE;
 use crate::journal::decode;
 use crate::planted::{self, Bug};
 use crate::wire::{Incarnation, MachineMessage, Position};
@@ -26,6 +29,8 @@ const SURE_FOR: Micros = 50 * MILLISECOND;
 const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
 /// A partner whose disk has lagged must keep up for this long before commits wait for it again.
 const PROBATION: Micros = SECOND;
+/// An operator's command that was cut short leaves the node without cover for no longer.
+const STAND_ALONE_FOR: Micros = 60 * SECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
@@ -34,10 +39,14 @@ const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 struct Commit {
     write: u64,
     mark: Mark,
+    position: Position,
+    /// See [`Numbering::rival`]. It was known before the commit began.
+    rival: Option<u64>,
 }
 
 pub(super) struct Active {
     pub incarnation: Incarnation,
+    numbering: Numbering,
     /// It starts once both disks hold its records, or this machine is alone.
     pub node: Option<Node>,
     /// See [`Waiting::is_heir`](super::waiting::Waiting::is_heir).
@@ -45,7 +54,12 @@ pub(super) struct Active {
     follower: Option<Follower>,
     /// The partner's life in the last session.
     partner_life: Option<u64>,
-    fence: Fence,
+    /// A session that the partner never confirmed, and until when its offers must not hold up a claim.
+    unheard: Option<(u64, Micros)>,
+    /// The voters' processes that the follower has been told to count on, and when it will have heard.
+    runs: Option<(Runs, Mark)>,
+    stands_alone_until: Micros,
+    pub fence: Fence,
     changeover: Changeover,
     commit: Option<Commit>,
     /// What this disk holds and the partner's does not, and since when.
@@ -65,11 +79,16 @@ pub(super) struct Active {
 
 impl Active {
     pub fn new(parts: &mut Parts, is_heir: bool) -> Self {
-        let incarnation = parts.new_incarnation();
+        let numbering = Numbering::new(parts);
+        let incarnation = numbering.current;
         parts.life = parts.port.random();
         parts.replaced.begin(incarnation);
         Self {
             incarnation,
+            numbering,
+            unheard: None,
+            runs: None,
+            stands_alone_until: 0,
             node: None,
             is_heir,
             follower: None,
@@ -100,7 +119,12 @@ impl Active {
     }
 
     pub fn is_covered(&self, parts: &Parts) -> bool {
-        self.is_in_step(parts) && self.partner_could_win() && parts.canvass.could_win(&parts.port)
+        let could_either_win = self.partner_could_win() && parts.canvass.could_win(&parts.port);
+        self.node.is_some() && self.is_in_step(parts) && could_either_win
+    }
+
+    pub fn stand_alone(&mut self, now: Micros, is_wanted: bool) {
+        self.stands_alone_until = if is_wanted { now + STAND_ALONE_FOR } else { 0 };
     }
 
     pub fn give(&mut self, parts: &Parts, input: Input) {
@@ -131,7 +155,10 @@ impl Active {
     /// Returns false if this incarnation must end.
     pub fn on_candidate(&mut self, parts: &mut Parts, line: u64, candidate: Candidate) -> bool {
         let now = parts.port.time();
-        if self.follower.as_ref().is_some_and(|follower| follower.session == candidate.session) {
+        let is_deaf = |(session, until)| session == candidate.session && now < until;
+        if self.follower.as_ref().is_some_and(|follower| follower.session == candidate.session)
+            || self.unheard.is_some_and(is_deaf) && !parts.canvass.is_alone()
+        {
             return true;
         }
         if self.partner_life == Some(candidate.life) {
@@ -154,6 +181,7 @@ impl Active {
                 || candidate.position == Position::default());
         let voters = Order::Voters { list: parts.canvass.roll().voters.clone(), is_quiet: false };
         self.follower.insert(Follower::new(now, line, candidate, !is_same)).push(&mut parts.port, voters);
+        self.tell_follower(parts);
         (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now)));
         true
     }
@@ -185,7 +213,7 @@ impl Active {
     }
 
     pub fn end_session(&mut self) {
-        (self.follower, self.release_at, self.partner_behind) = (None, None, None);
+        (self.follower, self.release_at, self.partner_behind, self.runs) = (None, None, None, None);
         self.commit.iter_mut().for_each(|commit| commit.mark = FIRST_MARK);
         self.fence.on_session_ended();
         self.changeover = Changeover::default();
@@ -198,11 +226,11 @@ impl Active {
             .tell_partner(line, &ToPartner::Active { incarnation: self.incarnation, is_alone, has_follower });
     }
 
-    pub fn announcement(&self) -> Option<MachineMessage> {
+    pub fn announcement(&self, answers: u64) -> Option<MachineMessage> {
         self.node.as_ref().map(|_| MachineMessage::Here {
             incarnation: self.incarnation,
             is_waiting: false,
-            answers: 0,
+            answers,
         })
     }
 
@@ -220,7 +248,7 @@ impl Active {
                 .for_each(|call| node.handle(parts.port.now, call.into_input()));
             self.node = Some(node);
             parts.directory.renew_trust(parts.port.time());
-            self.announcement()
+            self.announcement(0)
                 .into_iter()
                 .for_each(|here| parts.directory.tell_connected(&mut parts.port, here));
         }
@@ -230,13 +258,17 @@ impl Active {
     /// Returns false if this incarnation must end.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
         let is_replaced = parts.replaced.is_replaced && !planted::has(Bug::ServeWhenReplaced);
-        if is_replaced || parts.canvass.has_lost() || self.should_give_way(parts) {
+        if is_replaced || parts.port.is_shut_out() || parts.canvass.has_lost() || self.should_give_way(parts)
+        {
             return false;
         }
         self.review_partner(parts);
+        self.tell_follower(parts);
         self.follower.iter_mut().for_each(|follower| self.changeover.poll(parts, follower));
-        // There is no cover until the disks name the voters.
-        if parts.port.has_partner() && parts.disk.names(parts.canvass.roll()).is_none() {
+        // There is no cover until the disks name the voters, and are ahead of any other history.
+        let is_outbid =
+            self.rival(parts).is_some() || parts.disk.position.incarnation < self.numbering.current;
+        if parts.port.has_partner() && (is_outbid || parts.disk.names(parts.canvass.roll()).is_none()) {
             self.node.iter_mut().for_each(Node::commit_soon);
         }
         // A partner of a later release may have stored what this one cannot read.
@@ -291,18 +323,51 @@ impl Active {
         parts.directory.tell_connected(&mut parts.port, MachineMessage::Vacated(self.incarnation));
     }
 
+    /// Keeps the follower told of this incarnation's number, and both machines counting on the same voters.
+    fn tell_follower(&mut self, parts: &mut Parts) {
+        let Parts { port, canvass, .. } = parts;
+        let Some(follower) = &mut self.follower else {
+            if canvass.is_alone() && port.has_partner() {
+                canvass.runs = canvass.heard_runs().collect();
+            }
+            return;
+        };
+        follower.incarnation = self.numbering.current.number;
+        let is_told = |runs: &Runs| canvass.heard_runs().all(|(voter, run)| runs.get(&voter) == Some(&run));
+        match &self.runs {
+            Some((runs, mark)) if is_told(runs) => {
+                if follower.confirmed >= *mark && canvass.runs != *runs {
+                    canvass.runs = runs.clone();
+                }
+            }
+            _ => {
+                let runs = canvass.heard_runs().collect();
+                canvass.narrow_runs(&runs);
+                follower.push(port, Order::Runs(runs.clone()));
+                self.runs = Some((runs, follower.mark()));
+            }
+        }
+    }
+
+    fn rival(&self, parts: &Parts) -> Option<u64> {
+        let noted = self.node.as_ref().map_or(0, Node::noted_incarnation);
+        self.numbering.rival(parts, noted).filter(|_| parts.disk.is_shared(&parts.port))
+    }
+
     fn partner_could_win(&self) -> bool {
         self.follower.as_ref().is_some_and(|follower| follower.could_win)
     }
 
-    /// Whether the partner would serve better: this disk has stalled or this certificate is running out, or it
-    /// reaches more of the network.
+    /// Whether the partner would serve better: this disk has stalled, this process or its certificate is about to end,
+    /// or it reaches more of the network.
     fn should_give_way(&mut self, parts: &mut Parts) -> bool {
         let (now, could) = (parts.port.time(), self.is_in_step(parts) && self.partner_could_win());
         let is_stored_there =
             |commit: Commit| self.follower.as_ref().is_some_and(|it| it.synced >= commit.mark);
-        let is_behind =
-            self.commit.is_some_and(|commit| is_stored_there(commit) && !parts.disk.is_durable(commit.write));
+        let is_behind = match self.node {
+            Some(_) => self.commit.is_some_and(|it| is_stored_there(it) && !parts.disk.is_durable(it.write)),
+            None => parts.disk.busy_since().is_some(),
+        };
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
         // The partner may only have asked longer ago, so both ask again.
         if could && !parts.canvass.could_win(&parts.port) {
@@ -312,6 +377,7 @@ impl Active {
         could
             && (self.own_behind_since.is_some_and(has_stalled)
                 || parts.port.is_expiring
+                || parts.port.is_stopping
                 || parts.reach.is_outdone(&mut parts.port, &parts.directory))
     }
 
@@ -324,6 +390,8 @@ impl Active {
         if silent_since.is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence)))
             || (self.follower.is_some() && !parts.port.has_partner())
         {
+            let unheard = self.follower.as_ref().filter(|follower| follower.confirmed == 0);
+            self.unheard = unheard.map(|follower| (follower.session, now + PATIENCE));
             self.end_session();
         } else if silent_since
             .is_some_and(|at| parts.port.has_waited_until(at + parts.port.patience(silence - ANSWER_WITHIN)))
@@ -351,11 +419,12 @@ impl Active {
         if lags && synced > 0 {
             self.probation_until = now + PROBATION;
         }
-        match self.follower.as_mut().filter(|_| !lags) {
+        let stands_alone = !parts.port.reached(self.stands_alone_until) && !parts.port.is_stopping;
+        match self.follower.as_mut().filter(|_| !lags && !stands_alone) {
             None if parts.canvass.is_alone() => {}
             None => {
                 self.release_at = None;
-                parts.claim(parts.disk.position == Position::default());
+                parts.claim();
             }
             Some(_) if parts.canvass.is_alone() && (synced == 0 || now < self.probation_until) => {}
             Some(follower) => match self.release_at {
@@ -377,7 +446,9 @@ impl Active {
         let is_done = |commit: &mut Commit| {
             parts.disk.is_durable(commit.write) && (!needs_partner || synced >= commit.mark)
         };
-        if self.commit.take_if(is_done).is_some() {
+        if let Some(commit) = self.commit.take_if(is_done) {
+            parts.canvass.reached = commit.position;
+            self.numbering.outbid(parts, commit.rival);
             self.give(parts, Input::Synced);
         }
         let mut outputs = std::mem::take(&mut self.outputs);
@@ -391,6 +462,9 @@ impl Active {
                 node.record_doubt();
             }
             node.use_pages(self.follower.as_ref().is_none_or(|follower| follower.reads_pages));
+            if parts.disk.is_shared(&parts.port) {
+                node.set_incarnation(self.numbering.current.number);
+            }
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
             if let Some(follower) = self.follower.as_mut().filter(|_| !node.uncommitted_audit().is_empty()) {
@@ -408,10 +482,7 @@ impl Active {
 
     fn perform(&mut self, parts: &mut Parts, output: Output) {
         match output {
-            // Its ledger may be older than one that the partner has kept since.
-            Output::Send { .. }
-                if self.unconfirmed_since.is_some_and(|since| parts.port.time() >= since + SURE_FOR) => {}
-            Output::Send { to, bytes } => parts.directory.send(&mut parts.port, to, bytes),
+            Output::Send { to, bytes } => self.fence.send(parts, self.follower.as_mut(), to, bytes),
             Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
@@ -425,9 +496,12 @@ impl Active {
     }
 
     fn write(&mut self, parts: &mut Parts, mut batch: Batch) -> Commit {
-        parts.disk.mark(&parts.port, &mut batch, self.incarnation, parts.canvass.roll());
+        let rival = self.rival(parts);
+        self.numbering.outbid(parts, rival.filter(|_| parts.canvass.is_alone()));
+        self.tell_follower(parts);
+        parts.disk.mark(&parts.port, &mut batch, self.numbering.current, parts.canvass.roll());
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
-        Commit { write: parts.disk.write(batch), mark }
+        Commit { write: parts.disk.write(batch), mark, position: parts.disk.position, rival }
     }
 }

@@ -66,6 +66,13 @@ pub enum Event {
     Rearrange(Machines),
     /// The active machine is to give way, if its standby is in step.
     HandOver,
+    /// The process is about to exit. It hands over if it can, and takes no vote with it.
+    Stopping,
+    /// An operator has revoked this machine, or dropped it from the map. It never serves again.
+    Dismissed,
+    /// Whether the active machine is to hold the vote although its partner follows, which lasts for a minute at
+    /// most. The partner can then be shut out without winning meanwhile.
+    StandAlone(bool),
     /// An operator's word that the node's other machine has stopped. It is ignored if that one is heard.
     TakeOver,
     /// The last process on this disk did not [stop](super::Machine::stop). It comes before the first poll.

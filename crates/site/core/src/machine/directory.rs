@@ -1,4 +1,5 @@
-//! Which process holds each other node's identity: the latest incarnation that still answers.
+//! Which process holds each other node's identity. The holder keeps it while it answers, unless a later
+//! incarnation speaks from the node's other machine.
 //!
 //! Messages go to the holder, and those of any other incarnation are refused. No key depends on
 //! this choice, since each session belongs to one run of each end.
@@ -18,9 +19,9 @@ const ASK_SPACING: Micros = 20 * MILLISECOND;
 const TAKEOVER_TIME: Micros = 150 * MILLISECOND;
 /// A holder this quiet may have been replaced by a standby that has no connection to this machine.
 const TRUSTED_FOR: Micros = 4 * SECOND;
-/// For this long after two processes were heard, the newest connection may be the wrong one's.
-const CONTEST_LASTS: Micros = 5 * SECOND;
 const SETTLING: Micros = 500 * MILLISECOND;
+/// A process sends again whatever is dropped beyond this.
+const MAX_DEFERRED_BYTES: usize = 64 << 10;
 const LINES_KEPT: usize = 6;
 
 #[derive(Clone, Copy)]
@@ -32,17 +33,20 @@ struct Process {
 #[derive(Default)]
 struct Peer {
     holder: Option<Process>,
-    /// By side, the latest incarnation that has been the holder.
-    latest: [Incarnation; 2],
     /// Until then, messages go only to the holder's machine.
     trusted_until: Micros,
     /// When it took the place of another.
     held_since: Micros,
     /// Who has spoken on each connection, newest first.
     lines: Vec<Process>,
-    /// An earlier incarnation that has spoken, and when the holder must have answered by.
-    rival: Option<(Process, Micros)>,
-    contested_until: Micros,
+    /// Another process that has spoken, or a holder that did not answer. It is told once the contest is decided.
+    rival: Option<Process>,
+    /// Only an answer to this shows that a process is still running, since a dead one's last words can be late.
+    challenge: u64,
+    /// When the holder must have answered by.
+    answer_due: Option<Micros>,
+    /// What other processes have sent, and when. The holder's machine may only have restarted.
+    deferred: Vec<(Micros, Line, Vec<u8>)>,
     next_ask: Micros,
     next_challenge: Micros,
     unreachable_at: Option<Micros>,
@@ -67,20 +71,17 @@ impl Directory {
                 Some(holder) => machine = holder.line.machine,
                 None => {
                     let (to, bytes) = (machine.partner(), bytes.clone());
-                    port.out.push(Action::Send { to, line: self.line_to(port, to), bytes })
+                    port.out.push(Action::Send { to, line: self.line_to(to), bytes })
                 }
             }
         }
-        port.out.push(Action::Send { to: machine, line: self.line_to(port, machine), bytes });
+        port.out.push(Action::Send { to: machine, line: self.line_to(machine), bytes });
     }
 
-    /// The holder's connection, if the newest one to its machine may be a copy's. Where there is a
-    /// standby that is always so, since a copy waits there without announcing itself.
-    fn line_to(&self, port: &Port, machine: MachineId) -> Option<u64> {
-        let peer = self.peers.get(&machine.node)?;
-        let line = peer.holder?.line;
-        let is_in_doubt = port.is_paired(machine.node) || port.time() < peer.contested_until;
-        (is_in_doubt && line.machine == machine).then_some(line.serial)
+    /// The holder's connection, since the newest one to its machine may be a copy's.
+    fn line_to(&self, machine: MachineId) -> Option<u64> {
+        let line = self.peers.get(&machine.node)?.holder?.line;
+        (line.machine == machine).then_some(line.serial)
     }
 
     pub fn tell(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
@@ -117,20 +118,19 @@ impl Directory {
     }
 
     pub fn tell_first_machine(&self, port: &mut Port, to: NodeId, message: MachineMessage) {
-        port.send(to.into(), self.line_to(port, to.into()), message);
+        port.send(to.into(), self.line_to(to.into()), message);
     }
 
     pub fn tell_connected(&self, port: &mut Port, message: MachineMessage) {
-        self.connected.iter().for_each(|machine| port.send(*machine, self.line_to(port, *machine), message));
+        self.connected.iter().for_each(|machine| port.send(*machine, self.line_to(*machine), message));
     }
 
     /// Returns whether it may be a connection to the holder.
-    pub fn on_connected(&mut self, port: &mut Port, line: Line) -> bool {
+    pub fn on_connected(&mut self, line: Line) -> bool {
         self.connected.insert(line.machine);
         let peer = self.peers.entry(line.machine.node).or_default();
-        if let Some(survivor) = peer.outliving_holder(line) {
-            (peer.holder, peer.rival) = (None, None);
-            port.answer(line, MachineMessage::Reinstated(survivor));
+        if peer.has_outlived_holder(line) {
+            peer.holder = None;
         }
         peer.holder.is_none_or(|holder| holder.line.machine == line.machine)
     }
@@ -141,6 +141,7 @@ impl Directory {
         let peer = self.peers.entry(machine.node).or_default();
         peer.lines.retain(|process| process.line.machine != machine);
         peer.holder.take_if(|holder| holder.line.machine == machine);
+        peer.rival.take_if(|rival| rival.line.machine == machine);
         if !port.is_paired(machine.node) {
             return machine.side == Side::First;
         }
@@ -154,10 +155,8 @@ impl Directory {
     /// Whether to take a packet that came on this connection. Asks who sent it if that is in doubt.
     pub fn admits(&mut self, port: &mut Port, from: Line) -> bool {
         let peer = self.peers.entry(from.machine.node).or_default();
-        let sender =
-            peer.lines.iter().find(|process| process.line == from).map(|process| process.incarnation);
-        let holder = peer.holder.map(|holder| holder.incarnation);
-        if sender == holder && peer.holder.is_some_and(|it| it.line.machine == from.machine) {
+        let sender = peer.lines.iter().find(|process| process.line == from);
+        if sender.zip(peer.holder).is_some_and(|(sender, holder)| holder.is_same(sender)) {
             peer.trusted_until = port.time() + TRUSTED_FOR;
             return true;
         }
@@ -170,38 +169,51 @@ impl Directory {
             peer.next_ask = port.time() + ASK_SPACING;
             port.answer(from, MachineMessage::Who { has_copy: false, challenge: 0 });
         }
-        sender.is_none() || holder.is_none()
+        // A copy of the holder must open no session and take no lease, which would cost the holder its own.
+        peer.holder.is_none_or(|holder| sender.is_none() && holder.line.machine != from.machine)
+    }
+
+    /// Keeps a packet that was not admitted, for as long as its sender may take to become the holder.
+    pub fn defer(&mut self, now: Micros, from: Line, bytes: Vec<u8>) {
+        let deferred = &mut self.peers.entry(from.machine.node).or_default().deferred;
+        deferred.retain(|(at, ..)| now < at + ANSWER_WITHIN);
+        if deferred.iter().fold(bytes.len(), |sum, (.., kept)| sum + 64 + kept.len()) <= MAX_DEFERRED_BYTES {
+            deferred.push((now, from, bytes));
+        }
+    }
+
+    /// What came on this connection before it was the holder's.
+    pub fn take_deferred(&mut self, now: Micros, from: Line) -> Vec<Vec<u8>> {
+        let peer = self.peers.entry(from.machine.node).or_default();
+        let is_holders = peer.holder.is_some_and(|holder| holder.line == from);
+        let taken = peer.deferred.extract_if(.., |(_, line, _)| is_holders && *line == from);
+        taken.filter(|(at, ..)| now < at + ANSWER_WITHIN).map(|(.., bytes)| bytes).collect()
     }
 
     /// Returns whether messages now go to another process, which may have missed earlier ones.
-    pub fn on_here(&mut self, port: &mut Port, from: Line, said: Incarnation, is_waiting: bool) -> bool {
+    pub fn on_here(&mut self, port: &mut Port, from: Line, said: Incarnation, answers: u64) -> bool {
         let peer = self.peers.entry(from.machine.node).or_default();
         let sender = peer.note(Process { incarnation: said, line: from });
-        let Some(holder) = peer.holder.filter(|holder| sender.incarnation < holder.incarnation) else {
-            return !is_waiting && peer.hold(port, sender);
-        };
-        // The holder may be dead, and only seem later because a clock has gone back.
-        peer.contested_until = port.time() + CONTEST_LASTS;
-        let due = peer.rival.map_or(port.time() + ANSWER_WITHIN, |(_, due)| due);
-        peer.rival = Some((sender, due));
-        self.watched.insert(from.machine.node);
-        // If the holder's connection has gone, this reaches the sender, which answers it at once.
-        if port.time() >= peer.next_challenge {
-            peer.next_challenge = port.time() + ASK_SPACING;
-            let has_copy = is_waiting && from.machine == holder.line.machine;
-            port.answer(holder.line, MachineMessage::Who { has_copy, challenge: 0 });
+        // What is meant for a connection that has closed goes on the newest.
+        let has_closed = peer.answer_due.is_some() && answers == peer.challenge;
+        if peer.holder.is_none_or(|holder| sender.succeeds(&holder) || has_closed) {
+            return peer.hold(port, sender, answers);
+        }
+        peer.rival = Some(sender);
+        if peer.answer_due.is_none() {
+            (peer.answer_due, peer.challenge) = (Some(port.time() + ANSWER_WITHIN), port.random());
+            peer.next_challenge = 0;
+            self.watched.insert(from.machine.node);
         }
         false
     }
 
-    /// A claimant's partner may have won and given its grants back, to a copy of the claimant. The vote would not show it.
-    pub fn on_claim(&self, port: &mut Port, from: Line) {
-        let by = from.machine.side.other();
-        if let Some(peer) = self.peers.get(&from.machine.node)
-            && let Some(&Process { incarnation, .. }) = peer.lines.iter().find(|process| process.line == from)
-            && incarnation < peer.latest[by as usize]
-        {
-            port.answer(from, MachineMessage::Replaced { incarnation, by });
+    /// Tells the holder of a copy that has stopped, so that it keeps its alarm raised.
+    pub fn on_copy_waiting(&mut self, port: &mut Port, from: Line, incarnation: Incarnation) {
+        self.on_vacated(from, incarnation);
+        let holder = self.peers.get(&from.machine.node).and_then(|peer| peer.holder);
+        if let Some(holder) = holder.filter(|holder| holder.line.machine == from.machine) {
+            port.answer(holder.line, MachineMessage::Who { has_copy: true, challenge: 0 });
         }
     }
 
@@ -216,54 +228,78 @@ impl Directory {
         let mut news = Vec::new();
         self.watched.retain(|node| {
             let Some(peer) = self.peers.get_mut(node) else { return false };
-            if let Some((rival, _)) = peer.rival.take_if(|(_, due)| port.has_waited_until(*due))
+            if peer.answer_due.take_if(|due| peer.holder.is_none() || port.has_waited_until(*due)).is_some()
                 && !planted::has(Bug::RefuseForEver)
+                && let Some(rival) = peer.rival
             {
-                peer.holder = None;
-                port.answer(rival.line, MachineMessage::Who { has_copy: false, challenge: 0 });
+                peer.rival = peer.holder.take();
+                port.answer(rival.line, MachineMessage::Who { has_copy: false, challenge: peer.challenge });
+            }
+            if let Some((holder, _)) = peer.holder.zip(peer.answer_due)
+                && port.is_due(&mut peer.next_challenge, ASK_SPACING)
+            {
+                port.answer(holder.line, MachineMessage::Who { has_copy: false, challenge: peer.challenge });
             }
             if peer.unreachable_at.take_if(|at| port.reached(*at)).is_some() {
                 news.push(Input::Disconnected(*node));
             }
-            peer.rival.is_some() || peer.unreachable_at.is_some()
+            peer.answer_due.is_some() || peer.unreachable_at.is_some()
         });
         news
     }
 }
 
-impl Peer {
-    /// When a connection closes, the newest that is left is reported again. If that is an earlier
-    /// incarnation's, and older than the holder's, then the holder's has closed.
-    fn outliving_holder(&self, left: Line) -> Option<Incarnation> {
-        let (holder, survivor) = (self.holder?, self.lines.iter().find(|process| process.line == left)?);
-        let has_closed = left.machine == holder.line.machine && left.serial < holder.line.serial;
-        (has_closed && survivor.incarnation < holder.incarnation).then_some(survivor.incarnation)
+impl Process {
+    /// All of one process's incarnations have the same nonce.
+    fn is_same(&self, other: &Self) -> bool {
+        self.line.machine == other.line.machine && self.incarnation.nonce == other.incarnation.nonce
     }
 
-    /// A process's incarnations only rise, so an earlier one on its connection is a late message.
+    /// Whether it takes the holder's place unchallenged. A node's two machines have settled that between them.
+    fn succeeds(&self, holder: &Self) -> bool {
+        let is_later = self.line.machine != holder.line.machine && self.incarnation > holder.incarnation;
+        self.line == holder.line || self.is_same(holder) || is_later
+    }
+}
+
+impl Peer {
+    /// When a connection closes, the newest that is left is reported again. If that is another process's, and older
+    /// than the holder's, then the holder's has closed.
+    fn has_outlived_holder(&self, left: Line) -> bool {
+        let survivor = self.lines.iter().find(|process| process.line == left);
+        self.holder.zip(survivor).is_some_and(|(holder, survivor)| {
+            left.machine == holder.line.machine
+                && left.serial < holder.line.serial
+                && !holder.is_same(survivor)
+        })
+    }
+
+    /// A process's incarnations only rise, so an earlier one is a late message.
     fn note(&mut self, mut process: Process) -> Process {
-        for earlier in self.lines.extract_if(.., |known| known.line == process.line) {
-            process.incarnation = process.incarnation.max(earlier.incarnation);
-        }
+        let said = self.lines.iter().filter(|known| known.is_same(&process)).map(|known| known.incarnation);
+        process.incarnation = said.fold(process.incarnation, Ord::max);
+        self.lines.retain(|known| known.line != process.line);
         self.lines.truncate(LINES_KEPT - 1);
         self.lines.insert(0, process);
         process
     }
 
-    fn hold(&mut self, port: &mut Port, sender: Process) -> bool {
-        let (last, side) = (self.holder.replace(sender), sender.line.machine.side as usize);
-        self.latest[side] = self.latest[side].max(sender.incarnation);
+    fn hold(&mut self, port: &mut Port, sender: Process, answers: u64) -> bool {
+        let last = self.holder.replace(sender);
         (self.trusted_until, self.unreachable_at) = (port.time() + TRUSTED_FOR, None);
-        let displaced = last.filter(|last| last.incarnation != sender.incarnation);
-        if last.is_none() || displaced.is_some() {
+        let is_new = last.is_none_or(|last| last.incarnation != sender.incarnation);
+        if is_new {
             self.held_since = port.time();
         }
-        let rival = self.rival.take().map(|(rival, _)| rival);
-        for loser in displaced.into_iter().chain(rival).filter(|loser| loser.line != sender.line) {
-            let by = sender.line.machine.side;
-            port.answer(loser.line, MachineMessage::Replaced { incarnation: loser.incarnation, by });
+        let displaced = last.filter(|last| last.line.machine != sender.line.machine);
+        let rival = self.rival.take_if(|rival| answers == self.challenge || rival.is_same(&sender));
+        self.answer_due.take_if(|_| self.rival.is_none());
+        for loser in displaced.into_iter().chain(rival) {
+            if !loser.is_same(&sender) && loser.line != sender.line {
+                let by = sender.line.machine.side;
+                port.answer(loser.line, MachineMessage::Replaced { incarnation: loser.incarnation, by });
+            }
         }
-        let was_in_doubt = port.is_paired(sender.line.machine.node) || port.time() < self.contested_until;
-        was_in_doubt && (last.is_none() || displaced.is_some())
+        is_new && (port.is_paired(sender.line.machine.node) || self.challenge != 0)
     }
 }

@@ -9,7 +9,10 @@ use super::roll::Roll;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
 use crate::wire::{Incarnation, Note, Position};
-use crate::{Batch, DamagedRecord, Micros, NodeId, Output, RecordKey, Secret};
+use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
+
+/// A commit that takes this much longer at one machine than at the other has stalled.
+pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
 
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
@@ -30,6 +33,8 @@ pub(super) struct Disk {
     durable: u64,
     /// The last write of the outstanding commit, and when that began.
     committing: Option<(u64, Micros)>,
+    /// When the last commit ended.
+    synced_at: Option<Micros>,
     loading: bool,
 }
 
@@ -140,7 +145,28 @@ impl Disk {
         self.committing.map(|(_, since)| since)
     }
 
-    pub fn on_synced(&mut self) {
+    pub fn has_stalled(&self, port: &Port) -> bool {
+        self.busy_since().is_some_and(|since| port.time() >= since + port.patience(DISK_LAG))
+    }
+
+    /// Whether a commit has ended since then. If not, it sees to it that one is under way.
+    pub fn has_worked_since(&mut self, since: Micros) -> bool {
+        let has_worked = self.synced_at >= Some(since);
+        if !has_worked {
+            self.try_out();
+        }
+        has_worked
+    }
+
+    /// An idle disk may have hung or filled unnoticed.
+    pub fn try_out(&mut self) {
+        if self.durable == self.written {
+            self.write(Batch::default());
+        }
+    }
+
+    pub fn on_synced(&mut self, now: Micros) {
+        self.synced_at = Some(now);
         self.durable = self.committing.take().map_or(self.durable, |(write, _)| write);
     }
 

@@ -7,18 +7,21 @@ use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Order};
 use super::parts::Parts;
 use crate::planted::{self, Bug};
-use crate::{Denied, KeyId, Progress, RequestId, Served};
+use crate::wire::Packet;
+use crate::{Denied, KeyId, NodeId, Progress, RequestId, Served};
 
+/// The node sends again whatever is dropped beyond this.
+const MAX_HELD_FOR_PEER: usize = 256;
 /// The node knows the partner's calls by numbers from here up, which no driver reaches.
 const PARTNERS_CALLS: u64 = 1 << 63;
 
-enum Held {
-    Reply(RequestId, Result<Served, Denied>),
-}
+type HeldPackets = VecDeque<(Mark, Vec<u8>)>;
 
 #[derive(Default)]
 pub(super) struct Fence {
-    held: VecDeque<(Mark, Held)>,
+    replies: VecDeque<(Mark, RequestId, Result<Served, Denied>)>,
+    /// By peer, and by whether they are to or from a witness. No session waits behind those.
+    packets: BTreeMap<(NodeId, bool), HeldPackets>,
     /// The partner's calls that the node has yet to answer: its number for each, and whether it collects.
     passed: BTreeMap<RequestId, (RequestId, bool)>,
     /// The keys that the partner is handing to slaves.
@@ -52,7 +55,9 @@ impl Fence {
         let issuing = self.issuing.drain(..).map(|(_, id)| id);
         let ids = issuing.chain(std::mem::take(&mut self.handing_over)).collect();
         self.for_node.push(Call::Replied { ids, progress: Progress::Unknown });
-        self.held.iter_mut().for_each(|(mark, _)| *mark = FIRST_MARK.min(*mark));
+        let packets = self.packets.values_mut().flatten().map(|(mark, _)| mark);
+        let replies = self.replies.iter_mut().map(|(mark, ..)| mark);
+        packets.chain(replies).for_each(|mark| *mark = FIRST_MARK.min(*mark));
     }
 
     pub fn hold_reply(
@@ -63,21 +68,46 @@ impl Fence {
     ) {
         // A partner that takes a reply thereby confirms it.
         let mark = if id.0 < PARTNERS_CALLS { follower.map_or(FIRST_MARK, Follower::mark_reply) } else { 0 };
-        self.held.push_back((mark, Held::Reply(id, reply)));
+        self.replies.push_back((mark, id, reply));
+    }
+
+    /// A session or a witness's word outlasts this machine's turn, and a peer whose disk has been restored would
+    /// believe what it says of stored key. So each begins only with a confirmation, which what follows must not pass.
+    pub fn send(&mut self, parts: &mut Parts, follower: Option<&mut Follower>, to: NodeId, bytes: Vec<u8>) {
+        let asks =
+            !parts.canvass.is_alone() && Packet::vouches(&bytes) && !planted::has(Bug::VouchUnconfirmed);
+        let queue = (to, asks && matches!(Packet::decode(&bytes), Some((Packet::Witness(_), _))));
+        if !asks && !self.packets.contains_key(&queue) {
+            return parts.directory.send(&mut parts.port, to, bytes);
+        }
+        let held = self.packets.entry(queue).or_default();
+        if held.len() < MAX_HELD_FOR_PEER {
+            held.push_back((if asks { follower.map_or(FIRST_MARK, Follower::mark) } else { 0 }, bytes));
+        }
+    }
+
+    pub fn held_replies(&self) -> usize {
+        self.replies.len()
     }
 
     /// Lets go, in order, of all that may go.
     pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>) {
-        let is_open = parts.canvass.is_alone() || planted::has(Bug::ReplyUnconfirmed);
         let taken = follower.as_ref().map_or(0, |follower| follower.confirmed);
         while self.issuing.pop_front_if(|(mark, _)| *mark <= taken).is_some() {}
-        let confirmed = if is_open { Mark::MAX } else { taken };
-        while let Some((_, held)) = self.held.pop_front_if(|(mark, _)| *mark <= confirmed) {
-            match held {
-                Held::Reply(id, reply) if id.0 < PARTNERS_CALLS => {
-                    self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply));
-                }
-                Held::Reply(id, reply) => match self.passed.remove(&id).zip(follower.as_mut()) {
+        let confirmed = if parts.canvass.is_alone() { Mark::MAX } else { taken };
+        self.packets.retain(|(to, _), held| {
+            while let Some((_, bytes)) = held.pop_front_if(|(mark, _)| *mark <= confirmed) {
+                parts.directory.send(&mut parts.port, *to, bytes);
+            }
+            !held.is_empty()
+        });
+        // The reply to a call that has been refused meanwhile goes nowhere, so it need not wait.
+        while let Some((_, id, reply)) = self.replies.pop_front_if(|(mark, id, _)| {
+            *mark <= confirmed || !parts.calls.is_unanswered(*id) || planted::has(Bug::ReplyUnconfirmed)
+        }) {
+            match id.0 {
+                ..PARTNERS_CALLS => self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply)),
+                _ => match self.passed.remove(&id).zip(follower.as_mut()) {
                     Some(((theirs, collects), follower)) => {
                         let ids = reply.iter().flat_map(|served| &served.keys).map(|(id, _)| *id);
                         match collects {

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use super::canvass::Runs;
 use super::disk::{Records, apply};
 use super::follower::IDLE_BEAT;
 use super::lateness::Transit;
@@ -45,6 +46,8 @@ pub(super) struct Following {
     copy: Option<Records>,
     /// Each write that is not yet durable, and the last `Lead` that does not depend on it.
     unsynced: VecDeque<(u64, u64)>,
+    /// The voters' processes that the active machine counts on, until this one has caught up and may too.
+    runs: Option<Runs>,
     calls: Vec<Call>,
 }
 
@@ -69,6 +72,7 @@ impl Following {
             transit: Transit::default(),
             batch: Batch::default(),
             copy: None,
+            runs: None,
             unsynced: VecDeque::from([(parts.disk.written(), 0)]),
             calls: parts.calls.unanswered(parts.port.time()).collect(),
         }
@@ -102,6 +106,7 @@ impl Following {
         parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
+        parts.learn_of(lead.incarnation);
         parts.has_all_entries |= lead.is_ready;
         lead.orders
             .iter()
@@ -127,7 +132,7 @@ impl Following {
                 self.copy = None;
             }
             (Order::Voters { list, is_quiet }, _) => parts.canvass.adopt(Roll::of(&list), is_quiet),
-            (Order::Runs(_), _) => {}
+            (Order::Runs(runs), _) => parts.canvass.narrow_runs(self.runs.insert(runs)),
             (Order::Unissued(keys), _) => parts.unissued.extend(keys),
             (Order::Stock(node, grade, bytes), _) => {
                 self.asked.remove(&(node, grade));
@@ -147,6 +152,10 @@ impl Following {
             Some(_) => 0,
             None => self.unsynced.front().map_or(self.received, |(_, before)| *before),
         };
+        if let Some(runs) = self.runs.take_if(|_| synced > 0) {
+            canvass.runs = runs;
+        }
+        canvass.disk = disk.position;
         // The active machine would answer some as if nobody had moved, and has served those that piled up in a pause.
         let (moves, has_just_woken) = (&port.config.moves, port.has_just_woken());
         let is_unfit = |call: &mut Call| {
@@ -179,7 +188,8 @@ impl Following {
             port.tell_partner(Some(self.line), &ToPartner::Follow(follow));
         }
         let is_hung = disk.busy_since().is_some_and(|since| port.time() >= since + DISK_HUNG);
-        let follows = !is_hung && !port.has_waited_until(self.beat_due + port.patience(OVERDUE));
+        let follows =
+            !is_hung && port.has_partner() && !port.has_waited_until(self.beat_due + port.patience(OVERDUE));
         if follows && port.has_waited_until(self.beat_due + port.patience(OVERDUE - ANSWER_WITHIN)) {
             parts.miss_partner();
         }

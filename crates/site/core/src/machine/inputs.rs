@@ -5,7 +5,7 @@ use super::messages::{Call, ToPartner};
 use super::parts::Parts;
 use super::reach::UNHEARD;
 use super::{Machine, State};
-use crate::wire::{Busy, MachineMessage, Motion, Packet};
+use crate::wire::{Busy, MachineMessage, Packet};
 use crate::{Input, NodeId, Side};
 
 impl Machine {
@@ -26,7 +26,7 @@ impl Machine {
                     State::Waiting(_) => {}
                 }
             }
-            Err(Input::Synced) => disk.on_synced(),
+            Err(Input::Synced) => disk.on_synced(port.time()),
             Err(Input::Reconfigure(config)) => {
                 if std::mem::replace(&mut port.config, config.clone()).witnesses != config.witnesses {
                     canvass.on_new_witnesses(port, directory, disk.is_shared(port));
@@ -51,17 +51,17 @@ impl Machine {
         }
     }
 
-    fn announce(&mut self, line: Line) {
+    fn announce(&mut self, line: Line, answers: u64) {
         if let State::Active(active) = &self.state
-            && let Some(here) = active.announcement()
+            && let Some(here) = active.announcement(answers)
         {
             self.parts.port.answer(line, here);
         }
     }
 
     pub(super) fn on_connected(&mut self, line: Line) {
-        self.announce(line);
-        if self.parts.directory.on_connected(&mut self.parts.port, line) {
+        self.announce(line, 0);
+        if self.parts.directory.on_connected(line) {
             self.on_reached(line.machine.node);
         } else if line.machine.side == Side::First {
             self.parts.canvass.on_connected(&mut self.parts.port, &self.parts.directory, line.machine.node);
@@ -81,36 +81,40 @@ impl Machine {
                 reach.on_heard(node);
                 if directory.admits(port, from) {
                     self.give(Input::Message { from: node, bytes });
+                } else {
+                    directory.defer(port.time(), from, bytes);
                 }
             }
             Some(Err(_)) => {}
-            Some(Ok(MachineMessage::Here { incarnation, is_waiting, .. })) => {
-                if directory.on_here(port, from, incarnation, is_waiting) {
+            Some(Ok(MachineMessage::Here { incarnation, is_waiting: true, .. })) => {
+                directory.on_copy_waiting(port, from, incarnation)
+            }
+            Some(Ok(MachineMessage::Here { incarnation, answers, .. })) => {
+                let is_new = directory.on_here(port, from, incarnation, answers);
+                for bytes in directory.take_deferred(port.time(), from) {
+                    self.give(Input::Message { from: node, bytes });
+                }
+                if is_new {
                     self.on_reached(node);
                 }
             }
-            Some(Ok(MachineMessage::Who { has_copy, .. })) => {
+            Some(Ok(MachineMessage::Who { has_copy, challenge })) => {
                 if has_copy {
                     replaced.on_copy_seen(port.time());
                 }
                 if let State::Active(active) = &mut self.state {
                     active.node.iter_mut().for_each(|own| own.on_identity_doubted(node));
                 }
-                self.announce(from);
+                self.announce(from, challenge);
             }
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
                 replaced.on_word(port, node, incarnation, by)
             }
-            Some(Ok(MachineMessage::Reinstated(incarnation))) => replaced.on_retraction(node, incarnation),
+            Some(Ok(MachineMessage::Reinstated(_))) => {}
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
-            Some(Ok(MachineMessage::Motion { roll, motion, .. })) => {
-                if let Motion::Claim { .. } = motion {
-                    directory.on_claim(port, from);
-                }
-                if let Some(tally) = votes.as_mut().map(|votes| votes.decide(port, from, roll, motion)) {
-                    port.answer(from, tally);
-                }
+            Some(Ok(motion @ MachineMessage::Motion { .. })) => {
+                votes.iter_mut().for_each(|votes| votes.decide(port, from, motion))
             }
             Some(Ok(MachineMessage::Ping { nonce, misses_partner })) => {
                 reach.on_ping(port, from, nonce, misses_partner);
@@ -133,13 +137,11 @@ impl Machine {
                     self.parts.miss_partner();
                 }
             }
-            Some(Ok(MachineMessage::Tally { roll, tally, .. })) => {
-                // A first machine votes whether or not it holds its node.
-                let is_own_vote = port.is_paired(node) && from.machine.side == Side::First;
-                if is_own_vote || directory.admits(port, from) {
-                    canvass.on_tally(port, from, roll, tally);
-                }
+            // A first machine votes whether or not it holds its node.
+            Some(Ok(tally @ MachineMessage::Tally { .. })) if from.machine.side == Side::First => {
+                canvass.on_tally(port, from, tally)
             }
+            Some(Ok(MachineMessage::Tally { .. })) => {}
         }
     }
 }

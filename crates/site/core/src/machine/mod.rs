@@ -18,6 +18,7 @@ mod following;
 mod inputs;
 mod lateness;
 pub(crate) mod messages;
+mod numbering;
 mod parts;
 mod port;
 mod reach;
@@ -73,11 +74,11 @@ impl Machine {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut port = Port::new(config, machines, entropy(), now);
-        let (directory, reach, votes, calls, replaced, latest) = Default::default();
+        let (directory, reach, votes, calls, replaced) = Default::default();
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
-        let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses));
+        let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses), disk.position);
         let (life, entropy) = (port.random(), Box::new(entropy));
-        let has_all_entries = true;
+        let (latest, has_all_entries) = (Incarnation { number: 0, nonce: life }, true);
         let mut parts = Parts {
             port,
             disk,
@@ -140,13 +141,19 @@ impl Machine {
                 }
             }
             Event::Loaded(stored) => self.parts.disk.on_loaded(stored),
-            Event::Rearrange(machines) => {
-                assert_eq!(machines.side, me.side, "a machine keeps its side");
-                self.parts.port.machines = machines;
+            Event::Rearrange(machines) => self.rearrange(machines),
+            Event::HandOver => self.hand_over(),
+            Event::Stopping => {
+                self.parts.port.is_stopping = true;
+                self.hand_over();
             }
-            Event::HandOver => {
-                if matches!(&self.state, State::Active(active) if active.is_in_step(&self.parts)) {
-                    self.step_down();
+            Event::Dismissed => {
+                self.parts.port.is_dismissed = true;
+                self.step_down();
+            }
+            Event::StandAlone(is_wanted) => {
+                if let State::Active(active) = &mut self.state {
+                    active.stand_alone(now.micros, is_wanted);
                 }
             }
             Event::Expiring(is_expiring) => self.parts.port.is_expiring = is_expiring,
@@ -235,12 +242,20 @@ impl Machine {
         matches!(&self.state, State::Following(following) if following.asked.contains(&(destination, grade)))
     }
 
+    /// How many replies wait for the partner's confirmation, or for a vote.
+    pub fn held_replies(&self) -> usize {
+        match &self.state {
+            State::Active(active) => active.fence.held_replies(),
+            _ => 0,
+        }
+    }
+
     pub fn role(&self) -> Role {
         match &self.state {
             State::Active(_) if self.is_serving() => Role::Active,
             State::Following(following) if following.has_caught_up() => Role::Standby,
             State::Following(_) => Role::CatchingUp,
-            _ if self.parts.replaced.is_copy(&self.parts.port) => Role::Replaced,
+            _ if self.parts.replaced.is_copy => Role::Replaced,
             _ => Role::Waiting,
         }
     }
@@ -263,6 +278,7 @@ impl Machine {
             role: self.role(),
             has_standby: port.has_partner(),
             covered: self.is_covered(),
+            is_alone: self.is_alone(),
             takeovers: self.takeovers,
         };
         status

@@ -12,7 +12,7 @@ use super::replaced::Replaced;
 use super::vote::Stance;
 use super::votes::Votes;
 use crate::stock::Unissued;
-use crate::wire::Incarnation;
+use crate::wire::{Incarnation, Position};
 
 pub(super) type Entropy = Box<dyn FnMut() -> Box<dyn CryptoRng + Send> + Send>;
 
@@ -29,7 +29,7 @@ pub(super) struct Parts {
     pub entropy: Entropy,
     /// See [`Candidate::life`](super::messages::Candidate::life).
     pub life: u64,
-    /// The latest incarnation of this node that this machine knows of.
+    /// The highest number that this process knows its node to have had, and the nonce of its own incarnations.
     pub latest: Incarnation,
     /// Each key that the node has given out has an audit entry at one of its machines, or is listed as in doubt.
     pub has_all_entries: bool,
@@ -42,19 +42,32 @@ impl Parts {
         self.canvass.take(&mut self.port, &self.directory, stance);
     }
 
-    pub fn claim(&mut self, only_if_held: bool) {
-        if !self.reach.should_yield(&mut self.port) {
-            self.canvass.claim(&mut self.port, &self.directory, only_if_held);
+    /// Call on every poll for as long as this machine should be alone. A grant is kept until both machines give it
+    /// back, so one that could not serve must take none.
+    pub fn claim(&mut self) {
+        let Self { port, disk, directory, canvass, reach, .. } = self;
+        if port.is_stopping || disk.has_stalled(port) {
+            return canvass.take(port, directory, Stance::Watching);
+        }
+        let since = canvass.want(port.time());
+        let may_claim = disk.has_worked_since(since) && !reach.should_yield(port);
+        canvass.claim(port, directory, may_claim, disk.position == Position::default());
+    }
+
+    /// Call on every poll while the partner is silent. What a claim must first show is then known in time.
+    pub fn miss_partner(&mut self) {
+        if self.reach.miss_partner(&mut self.port, &self.directory, &self.canvass.roll().voters) {
+            self.canvass.ask_now();
+            self.disk.try_out();
         }
     }
 
-    pub fn miss_partner(&mut self) {
-        self.reach.miss_partner(&mut self.port, &self.directory, &self.canvass.roll().voters);
+    /// Whether this process must take no role.
+    pub fn is_out(&self) -> bool {
+        self.replaced.is_copy || self.disk.is_unreadable || self.port.is_shut_out()
     }
 
-    pub fn new_incarnation(&mut self) -> Incarnation {
-        let after = self.latest.max(self.disk.position.incarnation).number.saturating_add(1);
-        self.latest = Incarnation { number: after.max(self.port.now.unix_ms), nonce: self.port.random() };
-        self.latest
+    pub fn learn_of(&mut self, number: u64) {
+        self.latest.number = self.latest.number.max(number);
     }
 }

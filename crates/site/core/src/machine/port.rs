@@ -9,7 +9,7 @@ use super::lateness::Lateness;
 use super::messages::ToPartner;
 use crate::encoding::encode_secret;
 use crate::wire::{MachineMessage, Packet};
-use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output};
+use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output, Side};
 
 /// A machine that wakes this late was not running, and gets as long again to read what has come.
 const OVERSLEPT: Micros = 30 * MILLISECOND;
@@ -20,6 +20,8 @@ pub(super) struct Port {
     pub config: Config,
     pub machines: Machines,
     pub is_expiring: bool,
+    pub is_stopping: bool,
+    pub is_dismissed: bool,
     pub now: Now,
     pub out: Vec<Action>,
     pub alarms: BTreeSet<Alarm>,
@@ -39,6 +41,8 @@ impl Port {
             config,
             machines,
             is_expiring: false,
+            is_stopping: false,
+            is_dismissed: false,
             now,
             out,
             alarms,
@@ -82,6 +86,11 @@ impl Port {
 
     pub fn has_partner(&self) -> bool {
         self.is_paired(self.config.id)
+    }
+
+    /// Whether the node is no longer this machine's to run.
+    pub fn is_shut_out(&self) -> bool {
+        self.is_dismissed || self.machines.side == Side::Second && !self.has_partner()
     }
 
     pub fn random(&mut self) -> u64 {

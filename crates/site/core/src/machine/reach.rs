@@ -94,14 +94,15 @@ impl Reach {
         self.suspects.remove(&node);
     }
 
-    /// Call on every poll while the partner is silent.
-    pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) {
+    /// Call on every poll while the partner is silent. Returns whether that begins a roll call.
+    pub fn miss_partner(&mut self, port: &mut Port, directory: &Directory, voters: &[NodeId]) -> bool {
         let has_asked = matches!(self.call.purpose, Purpose::Vote) && port.time() < self.rest_until;
         if !has_asked {
             let (nonce, voters) = (port.random(), voters.iter().map(|voter| MachineId::first(*voter)));
             self.begin(port, nonce, sample(port, directory, voters), Purpose::Vote);
             self.rest_until = port.time() + port.patience(REST);
         }
+        !has_asked
     }
 
     pub fn should_yield(&self, port: &mut Port) -> bool {

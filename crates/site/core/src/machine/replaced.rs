@@ -1,4 +1,4 @@
-//! Notices that another process has taken this one's place, and when that one has gone.
+//! Notices that another process holds this one's node.
 //!
 //! It takes the word of half of the witnesses, so that no one peer can stop a node.
 
@@ -23,8 +23,11 @@ pub(super) struct Replaced {
     own: Incarnation,
     /// When each witness last said that it has been replaced, and by which machine.
     words: BTreeMap<NodeId, (Micros, Side)>,
-    /// Enough have said so at once. No retraction saves this incarnation, which may hold key that the other has spent.
+    /// Enough have said so at once. This incarnation must end, since it may hold key that the other has spent.
     pub is_replaced: bool,
+    /// The other is a copy of this very machine. Nothing can tell a copy that has gone from one that is paused, and
+    /// it may have acknowledged keys that only its disk has. So this process never takes a role again.
+    pub is_copy: bool,
     next_ask: Micros,
     alarm_until: Micros,
     doubt_until: Micros,
@@ -45,12 +48,7 @@ impl Replaced {
         if port.config.witnesses.contains(&from) {
             self.words.insert(from, (port.time(), by));
             self.is_replaced |= self.is_said(port, |_| true);
-        }
-    }
-
-    pub fn on_retraction(&mut self, from: NodeId, replaced: Incarnation) {
-        if replaced == self.own {
-            self.words.remove(&from);
+            self.is_copy |= self.is_said(port, |by| by == port.machines.side);
         }
     }
 
@@ -59,18 +57,13 @@ impl Replaced {
         now < self.doubt_until
     }
 
-    /// Whether a copy of this very machine holds the identity.
-    pub fn is_copy(&self, port: &Port) -> bool {
-        self.is_said(port, |by| by == port.machines.side)
-    }
-
     pub fn on_copy_seen(&mut self, now: Micros) {
         self.alarm_until = now + ALARM_LASTS;
     }
 
-    /// One peer's word makes a running process ask its witnesses, and theirs keeps it asking.
+    /// One peer's word makes a running process ask its witnesses, and a copy that has stopped keeps them told of it.
     pub fn poll(&mut self, port: &mut Port, directory: &Directory, is_running: bool) {
-        let is_waiting = self.is_copy(port);
+        let is_waiting = self.is_copy;
         if is_waiting {
             self.on_copy_seen(port.time());
         }

@@ -1,11 +1,12 @@
 //! A machine's changes of role.
 
 use super::active::Active;
-use super::api::Action;
+use super::api::{Action, Machines};
 use super::following::Following;
 use super::messages::ToPartner;
 use super::parts::Parts;
 use super::vote::Stance;
+use super::votes::Votes;
 use super::waiting::{PATIENCE, Waiting};
 use super::{Machine, State};
 use crate::{AlarmKind, Micros, SECOND};
@@ -54,12 +55,13 @@ impl Machine {
 
     pub(super) fn review_service(&mut self) {
         let (is_serving, is_covered, now) = (self.is_serving(), self.is_covered(), self.parts.port.time());
+        let is_out = self.parts.is_out();
         let Parts { port, calls, replaced, .. } = &mut self.parts;
         self.served_at = if is_serving { now } else { self.served_at };
         self.covered_at = if is_covered || !port.has_partner() { now } else { self.covered_at };
         calls.forget_stored(now, is_serving && !port.has_just_woken());
-        calls.refuse_overdue(port, now >= self.served_at + PATIENCE || replaced.is_copy(port));
-        port.set_alarm(AlarmKind::NoActive, !replaced.is_copy(port) && now >= self.served_at + ALARM_AFTER);
+        calls.refuse_overdue(port, now >= self.served_at + PATIENCE || is_out);
+        port.set_alarm(AlarmKind::NoActive, !replaced.is_copy && now >= self.served_at + ALARM_AFTER);
         port.set_alarm(AlarmKind::NoCover, is_serving && now >= self.covered_at + ALARM_AFTER);
     }
 
@@ -67,11 +69,12 @@ impl Machine {
     /// lost a machine together would wait for one another.
     pub(super) fn review_votes(&mut self) {
         let Parts { port, disk, canvass, replaced, votes, .. } = &mut self.parts;
+        canvass.disk = disk.position;
         canvass.on_stored(disk.names(canvass.roll()).is_some_and(|write| disk.is_durable(write)));
         match &self.state {
-            State::Waiting(waiting) if waiting.is_spurned() || replaced.is_copy(port) => *votes = None,
+            State::Waiting(waiting) if waiting.is_spurned() || replaced.is_copy => *votes = None,
             State::Waiting(_) => {}
-            _ => _ = votes.get_or_insert_default(),
+            _ => _ = votes.get_or_insert_with(|| Votes::new(port.random())),
         }
     }
 
@@ -81,9 +84,28 @@ impl Machine {
         self.state = State::Active(Active::new(&mut self.parts, is_heir).into());
     }
 
+    pub(super) fn hand_over(&mut self) {
+        if matches!(&self.state, State::Active(active) if active.is_in_step(&self.parts)) {
+            self.step_down();
+        }
+    }
+
+    pub(super) fn rearrange(&mut self, machines: Machines) {
+        let Parts { port, directory, canvass, .. } = &mut self.parts;
+        assert_eq!(machines.side, port.machines.side, "a machine keeps its side");
+        let had_partner = port.has_partner();
+        port.machines = machines;
+        // The second machine may not have heard, and must not win against one that now needs no vote.
+        if had_partner && !port.has_partner() && !port.is_shut_out() && !canvass.is_alone() {
+            canvass.close(port, directory, canvass.roll().clone());
+            self.step_down();
+        }
+    }
+
     pub(super) fn take_over_on_word(&mut self) {
         let parts = &mut self.parts;
         match &self.state {
+            _ if parts.is_out() => return,
             State::Waiting(waiting) if !waiting.hears_partner(parts.port.time()) => self.go_alone(false),
             // Its node's memory may be older than what the partner has done since.
             State::Active(active) if !active.is_serving(parts) => {
@@ -107,10 +129,11 @@ impl Machine {
                 waiting
             }
             State::Active(active) => {
+                let hands_over = active.is_in_step(parts);
                 active.stop(parts);
                 self.has_stale_calls_until = parts.port.time() + STALE_CALLS_LAST;
                 let mut waiting = Waiting::new(parts, false);
-                waiting.give_way(parts.port.time());
+                waiting.give_way(&parts.port, hands_over);
                 waiting
             }
         });
@@ -126,10 +149,11 @@ impl Machine {
     pub(super) fn on_partner_message(&mut self, line: u64, message: ToPartner) {
         let parts = &mut self.parts;
         if let ToPartner::Active { incarnation, .. } = message {
-            parts.latest = parts.latest.max(incarnation);
+            parts.learn_of(incarnation.number);
         }
         let mut keeps_role = true;
         match (&mut self.state, message) {
+            _ if parts.is_out() => {}
             (State::Active(active), ToPartner::Follow(follow)) => active.on_follow(&mut parts.port, follow),
             (State::Active(active), ToPartner::Waiting(candidate)) => {
                 keeps_role = active.on_candidate(parts, line, candidate)
@@ -164,7 +188,7 @@ impl Machine {
                     && (candidate.gives_way || !waiting.tries_vote_first(&mut parts.port)) =>
             {
                 waiting.on_partner_heard(parts, false);
-                parts.latest = parts.latest.max(candidate.position.incarnation);
+                parts.learn_of(candidate.position.incarnation.number);
                 if waiting.outranks(parts, &candidate) {
                     self.takeovers += u64::from(candidate.gives_way);
                     parts.has_all_entries &= candidate.has_all_entries || candidate.gives_way;

@@ -5,16 +5,14 @@ use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
 use super::vote::Stance;
-use crate::wire::Position;
 use crate::{MILLISECOND, Micros, Side};
 
 const OFFER_EVERY: Micros = 50 * MILLISECOND;
 /// An heir tries the vote for this long before it agrees with a partner that has restarted, which could freeze key.
 const VOTE_FIRST_FOR: Micros = 20 * MILLISECOND;
+const HEIR_ANSWERS_WITHIN: Micros = 80 * MILLISECOND;
 /// A machine that may be behind lets its partner go first for this long.
 pub(super) const PATIENCE: Micros = 300 * MILLISECOND;
-/// A commit that takes this much longer at one machine than at the other has stalled.
-pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
 
 pub(super) struct Waiting {
     pub session: u64,
@@ -27,7 +25,8 @@ pub(super) struct Waiting {
     pub is_heir: bool,
     gives_way_until: Micros,
     next_offer: Micros,
-    partner_heard: Option<Micros>,
+    /// When the partner was first and last heard.
+    partner_heard: Option<(Micros, Micros)>,
     /// Since when the partner has said that it is in session with another process.
     spurned_since: Option<Micros>,
 }
@@ -48,8 +47,12 @@ impl Waiting {
         }
     }
 
-    pub fn give_way(&mut self, now: Micros) {
-        self.gives_way_until = now + PATIENCE;
+    /// If it `hands_over`, its partner answers at once unless that has just failed.
+    pub fn give_way(&mut self, port: &Port, hands_over: bool) {
+        self.gives_way_until = port.time() + PATIENCE;
+        if hands_over {
+            self.claim_at = port.time() + port.patience(HEIR_ANSWERS_WITHIN);
+        }
     }
 
     pub fn tries_vote_first(&self, port: &mut Port) -> bool {
@@ -60,11 +63,15 @@ impl Waiting {
         self.next_offer = 0;
     }
 
-    /// The partner is running, so there is no need for a vote.
+    /// The partner is running, so there is no need for a vote. Unless nothing comes of it: it may be deaf.
     pub fn on_partner_heard(&mut self, parts: &mut Parts, is_taken: bool) {
         let now = parts.port.time();
-        parts.take_stance(Stance::Watching);
-        (self.claim_at, self.partner_heard) = (now + parts.port.patience(PATIENCE), Some(now));
+        let first = self.partner_heard.filter(|_| !is_taken).map_or(now, |(first, _)| first);
+        self.partner_heard = Some((first, now));
+        if first == now {
+            parts.take_stance(Stance::Watching);
+            self.claim_at = now + parts.port.patience(PATIENCE);
+        }
         self.spurned_since = is_taken.then(|| self.spurned_since.unwrap_or(now));
         if self.is_spurned() {
             parts.replaced.on_copy_seen(now);
@@ -78,11 +85,11 @@ impl Waiting {
     }
 
     pub fn is_spurned(&self) -> bool {
-        self.spurned_since.is_some_and(|since| self.partner_heard >= Some(since + PATIENCE))
+        self.spurned_since.zip(self.partner_heard).is_some_and(|(since, (_, last))| last >= since + PATIENCE)
     }
 
     pub fn hears_partner(&self, now: Micros) -> bool {
-        self.partner_heard.is_some_and(|at| now < at + PATIENCE)
+        self.partner_heard.is_some_and(|(_, last)| now < last + PATIENCE)
     }
 
     /// Whether this machine should be the active one, and not its partner, which is waiting too.
@@ -95,15 +102,11 @@ impl Waiting {
 
     /// Returns whether this machine is now to be active on its own.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        if parts.replaced.is_copy(&parts.port) || parts.disk.is_unreadable {
+        if parts.is_out() {
             parts.take_stance(Stance::Watching);
             return false;
         }
-        // A second machine that has been removed has no one left to stand in for.
-        if !parts.port.has_partner() {
-            return parts.port.machines.side == Side::First;
-        }
-        if parts.canvass.is_alone() {
+        if parts.canvass.is_alone() || !parts.port.has_partner() {
             return true;
         }
         if !self.tries_vote_first(&mut parts.port) && parts.port.is_due(&mut self.next_offer, OFFER_EVERY) {
@@ -111,14 +114,14 @@ impl Waiting {
                 if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
             parts.port.tell_partner(None, &offer);
         }
-        if is_fit(parts) && parts.port.has_waited_until(self.claim_at) {
-            parts.claim(parts.disk.position == Position::default());
+        if parts.disk.records().is_some() && parts.port.has_waited_until(self.claim_at) {
+            parts.claim();
         }
         false
     }
 
     fn candidate(&self, parts: &Parts) -> Candidate {
-        let gives_way = parts.port.time() < self.gives_way_until;
+        let gives_way = parts.port.time() < self.gives_way_until || parts.port.is_stopping;
         let &Parts { life, has_all_entries, .. } = parts;
         Candidate {
             life,
@@ -132,12 +135,5 @@ impl Waiting {
 }
 
 fn is_fit(parts: &Parts) -> bool {
-    let is_stalled = parts
-        .disk
-        .busy_since()
-        .is_some_and(|since| parts.port.time() >= since + parts.port.patience(DISK_LAG));
-    !is_stalled
-        && !parts.disk.is_unreadable
-        && parts.disk.records().is_some()
-        && !parts.replaced.is_copy(&parts.port)
+    !parts.disk.has_stalled(&parts.port) && parts.disk.records().is_some() && !parts.is_out()
 }

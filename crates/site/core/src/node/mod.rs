@@ -234,6 +234,15 @@ impl Node {
         self.progress = true;
     }
 
+    /// The highest number under which the witnesses know an earlier run to have written.
+    pub(crate) fn noted_incarnation(&self) -> u64 {
+        self.witnesses.noted_incarnation()
+    }
+
+    pub(crate) fn set_incarnation(&mut self, number: u64) {
+        self.witnesses.set_incarnation(&mut self.env, number);
+    }
+
     pub(crate) fn commit_soon(&mut self) {
         self.env.journal.hurry();
     }

@@ -35,11 +35,12 @@ impl NotesForOthers {
     pub fn record(&mut self, env: &mut Env, node: NodeId, run: RunId, note: Note, witness_run: RunId) {
         let kept = self.kept(node);
         let serial_ceiling = kept.note.serial_ceiling.max(note.serial_ceiling);
+        let incarnation = kept.note.incarnation.max(note.incarnation);
         let is_fresh = witness_run == kept.witness_run;
         if note.stamp.count > kept.note.stamp.count || (note.stamp == kept.note.stamp && is_fresh) {
             (kept.note, kept.first_hand) = (note, is_fresh);
         }
-        kept.note.serial_ceiling = serial_ceiling;
+        (kept.note.serial_ceiling, kept.note.incarnation) = (serial_ceiling, incarnation);
         env.journal.put(Record::WitnessNote(node), &kept.note);
         let reply = WitnessMessage::Recorded { run, kept: *kept };
         self.replies.push_back(env.journal.once_durable((node, reply)));

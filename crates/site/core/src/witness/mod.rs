@@ -119,6 +119,17 @@ impl Witnesses {
         self.note.serial_ceiling
     }
 
+    pub fn noted_incarnation(&self) -> u64 {
+        self.answers.first.values().map(|kept| kept.note.incarnation).max().unwrap_or(0)
+    }
+
+    /// The witnesses keep it for a later run, whose disk may be older than this one.
+    pub fn set_incarnation(&mut self, env: &mut Env, number: u64) {
+        if std::mem::replace(&mut self.note.incarnation, number) != number && self.has_begun {
+            self.write(env);
+        }
+    }
+
     /// The witnesses that have not noted the last two stamps.
     pub fn silent(&self, env: &Env) -> Vec<NodeId> {
         let is_behind = |kept: &KeptNote| kept.note.stamp.count.saturating_add(1) < self.note.stamp.count;
@@ -261,6 +272,7 @@ impl Witnesses {
             !kept.first_hand
                 || kept.note.stamp.count < note.stamp.count
                 || kept.note.serial_ceiling < note.serial_ceiling
+                || kept.note.incarnation < note.incarnation
         };
         for witness in env.config.witnesses.clone() {
             let message = match self.run_of(witness) {

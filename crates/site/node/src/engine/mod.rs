@@ -81,6 +81,9 @@ impl Engine {
         if store.had_crashed() {
             machine.handle(now(started), MachineEvent::Crashed);
         }
+        if config.is_dismissed() {
+            machine.handle(now(started), MachineEvent::Dismissed);
+        }
         let (sender, events) = mpsc::unbounded_channel();
         let handle = EngineHandle { events: sender, busy_nodes: Arc::default() };
         let devices = Devices::new(&config, handle.clone());
@@ -203,13 +206,16 @@ impl Engine {
                 self.devices.reconfigure(&config);
                 self.give(now, Input::Reconfigure(config.core.clone()));
                 self.machine.handle(now, MachineEvent::Rearrange(config.machines.clone()));
+                if config.is_dismissed() {
+                    self.machine.handle(now, MachineEvent::Dismissed);
+                }
                 self.config.send_replace(config);
                 let _ = caller.send(());
             }
             Event::Marker(marker) => drop(marker),
             Event::DiskFailed(error) => return Err(error),
             Event::Stop => {
-                self.machine.handle(now, MachineEvent::HandOver);
+                self.machine.handle(now, MachineEvent::Stopping);
                 self.stop_at = Some(now.micros + STOP_GRACE);
             }
         }

@@ -202,6 +202,7 @@ fn a_pause_a_restart_or_a_second_copy_finishes_nothing() {
         let fault = net.begin(fault);
         net.wait(20 * SECOND);
         net.end(fault);
+        net.world().restart_replaced();
         net.wait(20 * SECOND);
         assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
     }

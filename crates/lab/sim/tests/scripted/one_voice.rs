@@ -1,0 +1,322 @@
+//! Only a machine that is current speaks for its node, whatever the clocks say.
+
+use keybraid_core::{Event, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
+
+use crate::net::*;
+
+const FIRST: Which = Which::Side(Side::First);
+const SECOND_MACHINE: Which = Which::Side(Side::Second);
+const STANDBY: MachineId = MachineId { node: A, side: Side::Second };
+const OLD: &[NodeId] = &[R1];
+const NEW: &[NodeId] = &[R2, R3, R4];
+
+fn power_cut(node: NodeId, disk: DiskFate) -> Fault {
+    Fault::Kill(node, Crash { disk, silent: true, ..Crash::default() })
+}
+
+fn role(net: &mut Net, node: NodeId, side: Side) -> Role {
+    net.world().machine(MachineId { node, side }).expect("it is running").role()
+}
+
+fn roles(net: &mut Net) -> [Role; 2] {
+    [Side::First, Side::Second].map(|side| role(net, A, side))
+}
+
+/// `A` has a standby. Only its own two disks hold the pair's keys.
+fn covered(voters: &[NodeId]) -> (Net, Pair) {
+    let mut net = Net::warm();
+    net.world().reconfigure(A, |config| config.witnesses = voters.into());
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    assert!(net.status(A).machine.covered);
+    (net, Pair::new(0, A, A))
+}
+
+/// Draws on the reserves of the links between the pair's nodes.
+fn spend(net: &mut Net, pair: &Pair) {
+    let large = pair.clone().with(|request| request.count = 64);
+    for _ in 0..20 {
+        _ = net.try_ask(&large);
+        net.wait(100 * MILLISECOND);
+    }
+}
+
+#[track_caller]
+fn assert_one_wins_at_most(net: &mut Net) {
+    for _ in 0..2000 {
+        net.wait(MILLISECOND);
+        let is_alone = |side| net.world().machine(MachineId { node: A, side }).unwrap().is_alone();
+        assert_ne!([Side::First, Side::Second].map(is_alone), [true; 2], "both have won");
+    }
+}
+
+/// No copy runs, and nobody wins twice. The active machine is suspended, its standby serves, and all other machines are restored.
+fn sleep_through_a_takeover_and_a_restore(links: &[(NodeId, NodeId)], nodes: &[NodeId], sleeper: NodeId) {
+    let (mut net, pair) = (Net::warm_with(links, Default::default()), Pair::new(0, A, R1));
+    net.world().add_standby(sleeper);
+    net.wait(5 * SECOND);
+    net.begin(Fault::DevicesDown);
+    net.wait(3 * SECOND);
+    let snapshot = net.back_up();
+    // A suspended virtual machine receives nothing.
+    let suspended =
+        [Fault::Cut(sleeper, Cut::Everyone), Fault::Pause(sleeper)].map(|it| net.begin(it.at(FIRST)));
+    net.wait(SECOND);
+    assert_eq!(role(&mut net, sleeper, Side::Second), Role::Active);
+    spend(&mut net, &pair);
+
+    let others = nodes.iter().filter(|node| **node != sleeper);
+    let mut down = Vec::from_iter(others.map(|node| net.kill(*node, snapshot)));
+    down.push(net.begin(power_cut(sleeper, snapshot).at(SECOND_MACHINE)));
+    net.wait(10 * SECOND);
+    down.into_iter().for_each(|fault| net.end(fault));
+    net.wait(2 * SECOND);
+    suspended.into_iter().for_each(|fault| net.end(fault));
+    net.wait(3 * SECOND);
+    spend(&mut net, &pair);
+}
+
+#[test]
+fn a_machine_that_was_taken_over_from_does_not_tell_its_neighbour_that_key_is_unspent() {
+    sleep_through_a_takeover_and_a_restore(THREE_PATHS, &EVERY_NODE, R1);
+}
+
+#[test]
+fn a_machine_that_was_taken_over_from_does_not_thaw_a_link_that_it_leads() {
+    sleep_through_a_takeover_and_a_restore(THREE_PATHS, &EVERY_NODE, A);
+}
+
+#[test]
+fn a_machine_that_was_taken_over_from_does_not_vouch_as_a_witness() {
+    sleep_through_a_takeover_and_a_restore(&[(A, R1)], &[A, R1], R1);
+}
+
+/// A node with one machine needs no vote, and would get none from voters that wait to hear from the second.
+#[test]
+fn a_machine_whose_standby_is_removed_serves_although_its_voters_have_restarted() {
+    let (mut net, pair) = covered(NEW);
+    let voters = [R2, R3, R4].map(|node| net.kill(node, DiskFate::Kept));
+    net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    net.wait(SECOND);
+    voters.into_iter().for_each(|fault| net.end(fault));
+    net.world().remove_standby(A);
+    net.wait(SECOND);
+    net.rekey(&pair);
+}
+
+/// Only the first machine has the edition that drops the second, which is active.
+#[test]
+fn a_second_machine_that_has_been_dropped_does_not_win_against_the_first() {
+    let (mut net, pair) = covered(NEW);
+    net.world().hand_over(A);
+    net.wait(SECOND);
+    let keys = net.ask(&pair).unwrap();
+    net.world().command(MachineId::first(A), Event::Rearrange(Default::default()));
+    net.begin(Fault::Cut(A, Cut::Partner));
+    assert_one_wins_at_most(&mut net);
+    net.collect(&pair, &keys).unwrap();
+}
+
+#[test]
+fn a_machine_that_learns_that_it_is_shut_out_serves_no_more_even_if_it_was_alone() {
+    let dropped = Event::Rearrange(keybraid_core::Machines { side: Side::Second, ..Default::default() });
+    for event in [Event::Dismissed, dropped] {
+        let (mut net, pair) = covered(NEW);
+        net.begin(power_cut(A, DiskFate::Kept).at(FIRST));
+        net.rekey_for(SECOND, &pair);
+        net.world().command(STANDBY, event);
+        net.wait(SECOND);
+        net.world().take_over(STANDBY);
+        net.wait(SECOND);
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+    }
+}
+
+#[test]
+fn a_machine_that_stands_alone_cannot_lose_to_the_partner_that_is_then_shut_out() {
+    let (mut net, pair) = covered(NEW);
+    net.world().command(MachineId::first(A), Event::StandAlone(true));
+    net.rekey_for(SECOND, &pair);
+    assert!(net.status(A).machine.is_alone && roles(&mut net) == [Role::Active, Role::Standby]);
+    net.begin(Fault::Cut(A, Cut::Partner));
+    let pause = net.begin(Fault::Pause(A).at(FIRST));
+    net.wait(SECOND);
+    net.end(pause);
+    net.wait(SECOND);
+    assert_eq!(roles(&mut net), [Role::Active, Role::Waiting]);
+}
+
+#[test]
+fn cover_returns_if_the_operator_never_ends_standing_alone() {
+    let (mut net, pair) = covered(NEW);
+    net.world().command(MachineId::first(A), Event::StandAlone(true));
+    net.wait(59 * SECOND);
+    assert!(!net.status(A).machine.covered);
+    net.rekey_for(2 * SECOND, &pair);
+    assert!(net.status(A).machine.covered);
+}
+
+/// The loser of a vote is sent every record of the winner's. A machine that was alone still holds its grants.
+#[test]
+fn a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_later_one() {
+    for (was_alone, is_empty) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut net, pair) = covered(NEW);
+        let disk = if is_empty { DiskFate::Empty } else { net.back_up() };
+        net.wait(if was_alone { 60 * SECOND } else { 10 * MILLISECOND });
+        let keys = net.ask(&pair).unwrap();
+        let second = net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+        net.wait(if was_alone { 2 * SECOND } else { 0 });
+        let first = net.begin(power_cut(A, disk).at(FIRST));
+        net.wait(10 * SECOND);
+        net.end(first);
+        net.wait(2 * SECOND);
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        net.end(second);
+        net.wait(5 * SECOND);
+        net.collect_within(5 * SECOND, &pair, &keys);
+    }
+}
+
+/// Both machines lose power and come back together, so their disks alone decide which one overwrites the other.
+#[track_caller]
+fn assert_outlasts_a_restart_of_both(
+    net: &mut Net,
+    pair: &Pair,
+    keys: &Served,
+    away: keybraid_sim::world::FaultId,
+) {
+    let down = net.kill(A, DiskFate::Kept);
+    net.end(away);
+    net.end(down);
+    net.wait(2 * SECOND);
+    net.collect(pair, keys).expect("the disk that has the key is the later one");
+}
+
+#[test]
+fn a_machine_that_is_behind_does_not_outrank_its_partner_because_its_clock_is_ahead() {
+    let mut served = 0;
+    for delay in (0..1500).step_by(50) {
+        let (mut net, pair) = covered(NEW);
+        net.begin(Fault::ClockJump { node: A, by_ms: 1000 }.at(SECOND_MACHINE));
+        net.world().hand_over(A);
+        net.wait(delay);
+        let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(SECOND_MACHINE));
+        net.wait(2 * SECOND);
+        let Ok(keys) = net.ask(&pair) else { continue };
+        assert_outlasts_a_restart_of_both(&mut net, &pair, &keys, cut);
+        served += 1;
+    }
+    assert_eq!(served, 30);
+}
+
+/// The second machine served alone, with a fast clock and through restarts. The voters may have forgotten that.
+#[test]
+fn a_disk_that_took_over_on_an_operators_word_outranks_the_one_that_it_left_behind() {
+    for (disk, is_blackout) in
+        [DiskFate::Kept, DiskFate::Empty].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut net, pair) = covered(NEW);
+        net.begin(Fault::ClockJump { node: A, by_ms: 120_000 }.at(SECOND_MACHINE));
+        let first = net.begin(power_cut(A, disk).at(FIRST));
+        for _ in 0..3 {
+            net.wait(SECOND);
+            let restart = net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE));
+            net.end(restart);
+        }
+        net.wait(SECOND);
+        net.rekey(&pair);
+        let second = net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+        net.restart(if is_blackout { NEW } else { &[] }, DiskFate::Kept);
+        net.end(first);
+        net.wait(SECOND);
+        net.world().take_over(MachineId::first(A));
+        net.wait(SECOND);
+        let keys = net.ask(&pair).unwrap();
+        assert_outlasts_a_restart_of_both(&mut net, &pair, &keys, second);
+    }
+}
+
+#[test]
+fn a_history_that_was_abandoned_neither_stops_a_takeover_nor_outranks_the_present_one() {
+    let (mut net, pair) = covered(NEW);
+    let snapshot = net.back_up();
+    let ahead = net.begin(Fault::ClockJump { node: A, by_ms: 86_400_000 }.at(SECOND_MACHINE));
+    for _ in 0..5 {
+        net.world().hand_over(A);
+        net.wait(4 * SECOND);
+    }
+    let (abandoned, down) = (net.back_up(), net.kill(A, snapshot));
+    net.end(ahead);
+    net.end(down);
+    net.wait(3 * SECOND);
+    let keys = net.ask(&pair).unwrap();
+    let second = net.begin(power_cut(A, abandoned).at(SECOND_MACHINE));
+    net.rekey_for(2 * SECOND, &Pair::new(1, A, B));
+    assert_outlasts_a_restart_of_both(&mut net, &pair, &keys, second);
+}
+
+#[test]
+fn one_machine_wins_at_most_if_both_go_back_to_before_a_change_of_voters_and_one_goes_forward_again() {
+    let (mut net, _) = covered(OLD);
+    let (before, old_settings) = (net.back_up(), net.world().config(A).clone());
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.wait(5 * SECOND);
+    let (after, new_settings) = (net.back_up(), net.world().config(A).clone());
+    let down = net.kill(A, before);
+    net.world().reconfigure(A, |config| *config = old_settings);
+    net.end(down);
+    net.wait(5 * SECOND);
+    net.begin(Fault::Cut(A, Cut::Partner));
+    let down = net.begin(power_cut(A, after).at(FIRST));
+    net.world().configure(MachineId::first(A), &new_settings);
+    net.end(down);
+    assert_one_wins_at_most(&mut net);
+}
+
+#[test]
+fn one_machine_wins_at_most_if_both_lose_their_disks_during_a_change_of_voters_and_one_is_restored() {
+    let (mut net, _) = covered(OLD);
+    let (before, old_settings) = (net.back_up(), net.world().config(A).clone());
+    let down = net.kill(A, DiskFate::Empty);
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.end(down);
+    net.wait(5 * SECOND);
+    net.begin(Fault::Cut(A, Cut::Partner));
+    let down = net.begin(power_cut(A, before).at(FIRST));
+    net.world().configure(MachineId::first(A), &old_settings);
+    net.end(down);
+    assert_one_wins_at_most(&mut net);
+}
+
+/// The second machine reaches the voter's copy, and the first, once the copy has gone, the original.
+#[test]
+fn two_copies_of_one_voter_are_not_two_votes() {
+    let (mut net, _) = covered(OLD);
+    net.begin(Fault::Partition(Partition::of(vec![A, R1])));
+    let asleep = net.begin(Fault::Pause(R1));
+    let copy = net.begin(Fault::SecondCopy { node: R1, copy_is_left: false });
+    net.wait(5 * SECOND);
+    let apart = net.begin(Fault::Cut(A, Cut::Everyone).at(FIRST));
+    net.wait(2 * SECOND);
+    assert_eq!(roles(&mut net), [Role::Waiting, Role::Active]);
+    net.begin(Fault::Cut(A, Cut::Everyone).at(SECOND_MACHINE));
+    net.end(copy);
+    net.end(asleep);
+    net.end(apart);
+    assert_one_wins_at_most(&mut net);
+}
+
+#[test]
+fn a_machine_that_waits_for_the_vote_keeps_no_reply_to_a_call_that_it_has_refused() {
+    let (mut net, pair) = covered(NEW);
+    let keys = net.ask(&pair).unwrap();
+    NEW.iter().for_each(|voter| _ = net.kill(*voter, DiskFate::Kept));
+    net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    for _ in 0..100 {
+        let call = net.world().call_machine(MachineId::first(A), pair.collection(&keys), Delivery::Whole);
+        assert_eq!(refusal(&net.finish_collecting(&pair, &keys, call).unwrap()), Some(Refusal::CatchingUp));
+    }
+    net.wait(SECOND);
+    assert_eq!(net.world().machine(MachineId::first(A)).unwrap().held_replies(), 0);
+}
