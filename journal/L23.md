@@ -1,0 +1,21 @@
+# L23: a stale disk outranked the current one by a clock
+
+**Found by** a model testing the core, and by one testing stale processes.
+
+**How it showed.** A machine with a fast clock wrote to a disk that then fell behind. When both machines restarted, that disk was taken for the later one, and overwrote acknowledged keys.
+It needed no lost disk: a cut just after a handover, or `take-over`, was enough.
+
+**Cause.** Disks were ranked by the wall clock of the incarnation that last wrote to them.
+
+**Fix.** Incarnations are numbered, above all that the disk, the partner, the voters and the witnesses know. Voters forget in a restart, so witnesses store the number with their note. They answer only once the node runs,
+so the number on the disk can rise later. A machine that is not alone first finishes a commit, since the higher number could be its successor's. One that is alone steps by 1,024, over any incarnations that its partner began and never acted in.
+
+Stored positions need no migration: their clock readings go on as numbers.
+
+**What was rejected.** Keeping the clock as a lower bound lets a fast clock's first commit, which no witness has noted, outrank a later `take-over`. Ranking by the witnesses' stamp leaves ties for 4 s.
+
+**What is left.** If the witnesses' disks go back too, and the voters restart, nothing knows of an abandoned history. A backup from it can then outrank the present one, if both machines restart together.
+
+**Cost.** A few bytes in each motion and note.
+
+**Test.** In `one_voice`: `a_machine_that_is_behind_does_not_outrank_its_partner_because_its_clock_is_ahead` and `a_disk_that_took_over_on_an_operators_word_outranks_the_one_that_it_left_behind`.
