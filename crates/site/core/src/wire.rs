@@ -498,10 +498,22 @@ pub struct KeptNote {
     /// It has run since it took the note, so the note is not from a disk that may itself be old.
     pub first_hand: bool,
     pub witness_run: RunId,
+    /// The run that last raised the serial ceiling, and from where. This witness has given that range to no other.
+    pub lease: Option<(RunId, u64)>,
 }
 
-/// `run` is that of the node whose note it is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Who a node's witnesses are. The node stores it, and so does each of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Rises with each change.
+    pub term: u64,
+    pub list: Vec<NodeId>,
+    /// Lists that may not know of this one yet. They count as well until they do.
+    pub former: Vec<Vec<NodeId>>,
+}
+
+/// `run` is that of the node whose note it is. A note from before rosters were stored has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WitnessMessage {
     Ask {
         run: RunId,
@@ -509,16 +521,19 @@ pub enum WitnessMessage {
     Answer {
         run: RunId,
         kept: KeptNote,
+        roster: Option<Roster>,
     },
     Record {
         run: RunId,
         note: Note,
         witness_run: RunId,
+        roster: Option<Roster>,
     },
     /// What the witness durably holds after a `Record`.
     Recorded {
         run: RunId,
         kept: KeptNote,
+        roster: Option<Roster>,
     },
 }
 

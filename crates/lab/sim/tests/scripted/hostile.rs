@@ -137,7 +137,7 @@ fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
     net.world().inject(
         A,
         R1,
-        Packet::Witness(WitnessMessage::Record { run: 0, note, witness_run: 0 }).encode(),
+        Packet::Witness(WitnessMessage::Record { run: 0, note, witness_run: 0, roster: None }).encode(),
     );
     net.wait(10 * SECOND);
     let before = [net.rekey(&pair), net.rekey(&pair)];
@@ -150,7 +150,7 @@ fn ids_increase_after_a_witness_reports_an_absurd_ceiling() {
 fn a_node_can_report_its_status_after_a_witness_reports_an_absurd_stamp() {
     let mut net = Net::warm();
     let note = Note { stamp: Stamp { count: u64::MAX, nonce: 0 }, ..Note::default() };
-    let record = WitnessMessage::Record { run: net.status(A).run, note, witness_run: 0 };
+    let record = WitnessMessage::Record { run: net.status(A).run, note, witness_run: 0, roster: None };
     net.world().inject(A, R1, Packet::Witness(record).encode());
     net.wait(100 * MILLISECOND);
     assert!(!net.status(A).silent_witnesses.contains(&R1));

@@ -27,7 +27,10 @@ impl NotesForOthers {
     }
 
     pub fn answer(&mut self, env: &mut Env, node: NodeId, run: RunId) {
-        env.send(node, &Packet::Witness(WitnessMessage::Answer { run, kept: *self.kept(node) }));
+        env.send(
+            node,
+            &Packet::Witness(WitnessMessage::Answer { run, kept: *self.kept(node), roster: None }),
+        );
     }
 
     /// Notes only ever rise, so a late or repeated message does no harm. One that was meant for an
@@ -42,7 +45,7 @@ impl NotesForOthers {
         }
         (kept.note.serial_ceiling, kept.note.incarnation) = (serial_ceiling, incarnation);
         env.journal.put(Record::WitnessNote(node), &kept.note);
-        let reply = WitnessMessage::Recorded { run, kept: *kept };
+        let reply = WitnessMessage::Recorded { run, kept: *kept, roster: None };
         self.replies.push_back(env.journal.once_durable((node, reply)));
     }
 

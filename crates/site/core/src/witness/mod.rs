@@ -280,7 +280,7 @@ impl Witnesses {
                 Some(witness_run)
                     if self.has_begun && self.answers.latest.get(&witness).is_none_or(is_behind) =>
                 {
-                    WitnessMessage::Record { run, note, witness_run }
+                    WitnessMessage::Record { run, note, witness_run, roster: None }
                 }
                 Some(_) => continue,
             };
