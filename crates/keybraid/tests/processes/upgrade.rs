@@ -46,15 +46,20 @@ impl Released {
     }
 
     /// Its addresses are in signed files, so tests take turns with them.
-    async fn format_3() -> Self {
-        let _ports = eventually(async || UdpSocket::bind(("127.0.43.1", RECORDED_BASE_PORT))).await;
+    async fn signed(name: &str, host: &str) -> Self {
+        let _ports = eventually(async || UdpSocket::bind((host, RECORDED_BASE_PORT))).await;
         let machines = NODES.into_iter().chain(["east.standby"]).collect();
-        Self { _ports, scratch: unpack("format-3"), machines, stored_bytes: "frozen_bytes" }
+        Self { _ports, scratch: unpack(name), machines, stored_bytes: "frozen_bytes" }
+    }
+
+    async fn format_4() -> Self {
+        Self::signed("format-4", "127.0.44.1").await
     }
 
     async fn each(test: impl AsyncFn(Self)) {
         test(Self::format_2()).await;
-        test(Self::format_3().await).await;
+        test(Self::signed("format-3", "127.0.43.1").await).await;
+        test(Self::format_4().await).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -98,6 +103,24 @@ impl Released {
         let operator = Operator::open(&self.path("operator")).unwrap();
         let id = operator.node_id(node).unwrap();
         serde_json::to_value(eventually(async || operator.status(id).await).await.status).unwrap()
+    }
+
+    /// `key` is a line of `waiting.jsonl`.
+    async fn assert_is_collected(&self, key: &Value) {
+        let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
+        let slave = self.app(&key["slave"]);
+        let collected = eventually(async || slave.send(&request).await?.keys()).await;
+        assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
+    }
+
+    /// East refuses the certificate that was revoked under this name.
+    async fn assert_is_shut_out(&self, name: &str) {
+        let dir = self.path("operator");
+        let east = &Operator::open(&dir).unwrap().map.nodes[3].url;
+        let [cert, key] = ["pem", "key"].map(|extension| self.path(&format!("revoked/{name}.{extension}")));
+        let credentials = IdentityFiles { cert, key }.read().unwrap().credentials().unwrap();
+        let revoked = App::calling(east, &Layout::new(&dir).unwrap(), credentials);
+        assert!(matches!(revoked.enc_keys_status("alice").await, None | Some(401)), "{name} was let in");
     }
 
     /// Every entry that the release could find is there, with at least the fields that it had.
@@ -181,11 +204,7 @@ async fn start_the_network(released: Released) {
 
     let waiting = released.json("waiting.jsonl");
     for key in &waiting {
-        let id = &key["key_ID"];
-        let (slave, request) =
-            (released.app(&key["slave"]), Request::dec_keys(key["master"].as_str().unwrap(), &[id]));
-        let collected = eventually(async || slave.send(&request).await?.keys()).await;
-        assert_eq!(BASE64_STANDARD.encode(collected.keys[0].bytes.expose()), key["key"]);
+        released.assert_is_collected(key).await;
     }
 
     let earlier = [waiting, released.json("collected.jsonl")].concat();
@@ -217,13 +236,8 @@ async fn start_the_network(released: Released) {
     released.run("admin enrol erin --node east").succeeds();
     Pair::enrolled(&dir, "alice", "erin").rekey().await;
     keybraid(&["audit", "verify", "--dir", dir.to_str().unwrap()]).succeeds();
-    let east = &Operator::open(&dir).unwrap().map.nodes[3].url;
     for name in ["mallory", "bob"] {
-        let [cert, key] =
-            ["pem", "key"].map(|extension| released.path(&format!("revoked/{name}.{extension}")));
-        let credentials = IdentityFiles { cert, key }.read().unwrap().credentials().unwrap();
-        let revoked = App::calling(east, &Layout::new(&dir).unwrap(), credentials);
-        assert!(matches!(revoked.enc_keys_status("alice").await, None | Some(401)), "{name} was let in");
+        released.assert_is_shut_out(name).await;
     }
 }
 
@@ -244,10 +258,37 @@ fn the_export_verifies_and_can_be_searched() {
 
 #[test]
 fn a_signed_export_still_verifies() {
-    let released = unpack("format-3");
+    for released in ["format-3", "format-4"].map(unpack) {
     let [ca, export] = ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
     let verdict = keybraid(&["audit", "verify", "--ca", ca.to_str().unwrap(), export.to_str().unwrap()]);
     assert!(verdict.succeeds().stdout.contains("signed by node \"west\""));
+    }
+}
+
+/// Format 4 does not say how often a key's names had been revoked, which is not to say never.
+#[tokio::test]
+async fn a_name_that_was_revoked_and_enrolled_again_keeps_its_keys_through_two_starts() {
+    let released = Released::format_4().await;
+    let start = || Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    let (first, waiting) = (start(), released.json("waiting.jsonl"));
+    until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
+    drop(first);
+    let _nodes = start();
+
+    let to_frank = Vec::from_iter(waiting.iter().filter(|key| key["slave"] == "frank"));
+    let (alice, retry) = (released.app(&"alice".into()), Request::enc_keys("frank", 2, 256));
+    let retry = retry.with_idempotency_key("enrolled-again");
+    let again = eventually(async || alice.send(&retry).await?.keys()).await.keys;
+    assert_eq!(
+        Vec::from_iter(again.iter().map(|key| Value::from(key.id.to_string()))),
+        Vec::from_iter(to_frank.iter().map(|key| key["key_ID"].clone()))
+    );
+    let franks = waiting.iter().filter(|key| key["master"] == "frank").chain(to_frank);
+    assert_eq!(franks.clone().count(), 5);
+    for key in franks {
+        released.assert_is_collected(key).await;
+    }
+    released.assert_is_shut_out("frank").await;
 }
 
 #[tokio::test]
