@@ -259,9 +259,10 @@ fn the_export_verifies_and_can_be_searched() {
 #[test]
 fn a_signed_export_still_verifies() {
     for released in ["format-3", "format-4"].map(unpack) {
-    let [ca, export] = ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
-    let verdict = keybraid(&["audit", "verify", "--ca", ca.to_str().unwrap(), export.to_str().unwrap()]);
-    assert!(verdict.succeeds().stdout.contains("signed by node \"west\""));
+        let [ca, export] =
+            ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
+        let verdict = keybraid(&["audit", "verify", "--ca", ca.to_str().unwrap(), export.to_str().unwrap()]);
+        assert!(verdict.succeeds().stdout.contains("signed by node \"west\""));
     }
 }
 

@@ -1,5 +1,7 @@
 //! Nodes that lie, and messages that only TLS protects.
 
+mod lasting_harm;
+
 use keybraid_core::wire::*;
 use keybraid_core::{KeyId, LinkEnds, MILLISECOND, NodeId, SECOND};
 use keybraid_sim::world::{DiskFate, Fault, Partition};

@@ -10,6 +10,8 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 pub(crate) use keyring::Keyring;
 use liveness::Liveness;
 use stream::Stream;
@@ -24,6 +26,10 @@ const HELLO_SPACING: Micros = 30 * MILLISECOND;
 /// Anyone can replay a `Hello`, so a peer with a session gets this long to show that it has not lost
 /// its secrets.
 const DENIAL_WITHIN: Micros = 40 * MILLISECOND;
+
+/// A stock's secret comes through relays, so the two ends' copies may differ. One under which this many tags in a
+/// row are wrong is not offered in a `Hello`, until a tag under it is right.
+const FAILURES_TO_DOUBT: u32 = 3;
 
 pub(crate) enum Received {
     Nothing,
@@ -48,6 +54,8 @@ pub(crate) struct Channel {
     pub liveness: Liveness,
     challenge: u64,
     keyring: Keyring,
+    /// How many tags in a row have been wrong, for the secrets that have had any.
+    failures: BTreeMap<SecretId, u32>,
     session: Option<Session>,
     /// The peer's runs whose sessions with this run have ended.
     replaced_runs: Vec<RunId>,
@@ -81,6 +89,7 @@ impl Channel {
             liveness,
             challenge: env.random(),
             keyring: Keyring::default(),
+            failures: BTreeMap::new(),
             session: None,
             replaced_runs: Vec::new(),
             no_common_secret: true,
@@ -120,6 +129,7 @@ impl Channel {
 
     pub fn install_secret(&mut self, env: &mut Env, id: SecretId, secret: &[u8]) {
         self.keyring.install(id, Secret::copy_of(secret), self.secret_in_use());
+        self.failures.retain(|id, _| self.keyring.age(*id).is_some());
         env.journal.put(Record::Secrets(self.id), &self.keyring);
     }
 
@@ -200,7 +210,7 @@ impl Channel {
 
     pub fn on_hello(&mut self, env: &mut Env, hello: &Hello) {
         self.liveness.on_greeted(env.now, hello.run);
-        let common = self.keyring.ids().find(|id| hello.secrets.contains(id));
+        let common = self.sound_secrets().find(|id| hello.secrets.contains(id));
         if common.is_none() && !self.no_common_secret && self.is_open() {
             self.denial_due = env.now + DENIAL_WITHIN;
             self.probe(env);
@@ -224,7 +234,9 @@ impl Channel {
 
     /// `sealed` is the whole packet that `envelope` was read from.
     pub fn on_envelope(&mut self, env: &mut Env, envelope: Envelope, sealed: &[u8]) -> Received {
-        match self.keyring.verify(envelope.secret, sealed) {
+        let is_right = self.keyring.verify(envelope.secret, sealed);
+        self.note_tag(env, envelope.secret, is_right);
+        match is_right {
             Some(false) if !planted::has(Bug::SkipAuthentication) => return Received::Forged,
             Some(_) if envelope.from_leader == self.leads => return Received::Nothing,
             Some(_) if envelope.to_run == self.run => {}
@@ -268,6 +280,25 @@ impl Channel {
         }
     }
 
+    fn note_tag(&mut self, env: &mut Env, secret: SecretId, is_right: Option<bool>) {
+        match (is_right, self.id) {
+            (Some(true), _) => _ = self.failures.remove(&secret),
+            (Some(false), ChannelId::Stock(_)) => {
+                let failures = self.failures.entry(secret).or_default();
+                *failures = FAILURES_TO_DOUBT.min(*failures + 1);
+                if *failures == FAILURES_TO_DOUBT {
+                    self.greet(env);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Newest first.
+    fn sound_secrets(&self) -> impl Iterator<Item = SecretId> {
+        self.keyring.ids().filter(|id| self.failures.get(id) != Some(&FAILURES_TO_DOUBT))
+    }
+
     /// Ends the session. The peer will give up its end only for a new run.
     fn start_afresh(&mut self, env: &mut Env) {
         (self.run, self.session) = (env.random(), None);
@@ -283,7 +314,7 @@ impl Channel {
 
     pub fn send_hello(&mut self, env: &mut Env, is_reply: bool) {
         self.next_hello = env.now + HELLO_SPACING;
-        let secrets = self.keyring.ids().collect();
+        let secrets = self.sound_secrets().collect();
         let hello = Hello { channel: self.id, run: self.run, challenge: self.challenge, secrets, is_reply };
         env.send(self.peer, &Packet::Hello(hello));
     }

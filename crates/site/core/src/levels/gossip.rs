@@ -12,6 +12,13 @@ const REACH: u8 = 8;
 const EPOCH_SHIFT: u32 = 26;
 /// Leaves room for later epochs, however wrong the clock is.
 const MAX_CLOCK_EPOCH: u64 = 1 << 36;
+/// A false report can have any version, and none could outrank the highest. So a reporter does not follow one
+/// past here. It answers with the highest version of all, and later starts again from its clock.
+const MAX_OWN_VERSION: u64 = 3 << 61;
+const START_AGAIN_AFTER: Micros = 2 * LAPSE;
+/// A word with this version or more outranks lower ones only for this long.
+const LAPSING_VERSION: u64 = 1 << 63;
+const LAPSE: Micros = 10 * SECOND;
 const REPORT_SPACING: Micros = SECOND / 2;
 const REPORT_AT_LEAST: Micros = 10 * SECOND;
 /// A level is reported again once it has moved by this fraction.
@@ -50,6 +57,14 @@ struct Word {
     usable: bool,
     /// How much further it goes from here.
     reach: u8,
+    /// From then on it counts as unheard.
+    lapses_at: Option<Micros>,
+}
+
+impl Word {
+    fn has_lapsed(&self, now: Micros) -> bool {
+        self.lapses_at.is_some_and(|at| now >= at)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -101,10 +116,18 @@ impl Gossip {
         let has_moved = (has_filled && now > self.reported_at) || self.is_outdated(level, reading, now);
 
         let word = self.word_mut(me);
+        if word.has_lapsed(now) {
+            *word = Word::default();
+        }
         let is_new_epoch = word.usable != usable || word.version == 0;
         if is_new_epoch {
             let by_clock = (unix_ms / 1000).min(MAX_CLOCK_EPOCH) << EPOCH_SHIFT;
-            *word = Word { version: next_epoch(word.version.max(by_clock), usable), usable, reach: REACH };
+            *word = Word {
+                version: next_epoch(word.version.max(by_clock), usable),
+                usable,
+                reach: REACH,
+                ..*word
+            };
             self.filling_until = now + FILLING_TIME;
         } else if leads && usable && has_moved {
             word.version += 1;
@@ -122,10 +145,12 @@ impl Gossip {
     /// Takes a report that is newer than any from its reporter.
     pub fn hear(&mut self, link: &LinkSpec, report: LinkReport, now: Micros) -> Option<News> {
         let word = self.word_mut(report.reporter);
-        let is_new_epoch = report.version >> EPOCH_SHIFT != word.version >> EPOCH_SHIFT;
+        let is_new_epoch = report.version >> EPOCH_SHIFT != word.version >> EPOCH_SHIFT
+            || report.level.is_some() != word.usable;
         let can_wait = report.reach == 1 && word.usable && is_new_epoch;
         let reach = report.reach.saturating_sub(1);
-        *word = Word { version: report.version, usable: report.level.is_some(), reach };
+        let lapses_at = (report.version >= LAPSING_VERSION).then_some(now + LAPSE);
+        *word = Word { version: report.version, usable: report.level.is_some(), reach, lapses_at };
         if is_new_epoch {
             self.filling_until = now + FILLING_TIME;
         }
@@ -147,21 +172,29 @@ impl Gossip {
         })
     }
 
-    /// Outranks a report by an earlier run of this node, whose clock was ahead of this one's.
-    pub fn overrule(&mut self, own: LinkReport) -> News {
-        let word = self.word_mut(own.reporter);
-        (word.version, word.reach) = (next_epoch(own.version, word.usable), REACH);
-        News { report: self.report(own.reporter), is_urgent: true, can_wait: false }
+    /// Outranks a false report, or one by an earlier run of this node whose clock was ahead of this one's.
+    pub fn overrule(&mut self, own: LinkReport, now: Micros) -> News {
+        let (word, can_follow) = (self.word_mut(own.reporter), own.version < MAX_OWN_VERSION);
+        word.reach = REACH;
+        match can_follow {
+            true => word.version = next_epoch(own.version, word.usable),
+            false => word.lapses_at = Some(now + START_AGAIN_AFTER),
+        }
+        let version = if can_follow { word.version } else { u64::MAX };
+        News { report: LinkReport { version, ..self.report(own.reporter) }, is_urgent: true, can_wait: false }
     }
 
-    pub fn is_news(&self, report: &LinkReport) -> bool {
-        report.version > self.word(report.reporter).version
+    pub fn is_news(&self, report: &LinkReport, now: Micros) -> bool {
+        let word = self.word(report.reporter);
+        report.version > word.version || (word.has_lapsed(now) && report.version < LAPSING_VERSION)
     }
 
     /// The latest word from each end that has been heard.
-    pub fn reports(&self) -> impl Iterator<Item = LinkReport> {
-        let reports = [self.ends.leader, self.ends.follower].map(|end| self.report(end));
-        reports.into_iter().filter(|report| report.version > 0)
+    pub fn reports(&self, now: Micros) -> impl Iterator<Item = LinkReport> {
+        let ends = [self.ends.leader, self.ends.follower].into_iter();
+        ends.filter(move |end| !self.word(*end).has_lapsed(now))
+            .map(|end| self.report(end))
+            .filter(|report| report.version > 0)
     }
 
     fn has_filled(&self, level: u32) -> bool {
@@ -190,7 +223,7 @@ impl Gossip {
 
     fn report(&self, reporter: NodeId) -> LinkReport {
         let peer = if reporter == self.ends.leader { self.ends.follower } else { self.ends.leader };
-        let Word { version, usable, reach } = self.word(reporter);
+        let Word { version, usable, reach, .. } = self.word(reporter);
         LinkReport {
             reporter,
             peer,

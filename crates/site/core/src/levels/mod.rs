@@ -134,11 +134,11 @@ impl Levels {
     pub fn learn(&mut self, env: &Env, report: LinkReport) -> Option<News> {
         let link = self.topology.link_index(report.reporter, report.peer)?;
         let Known { gossip, sighting } = &mut self.links[link];
-        if !gossip.is_news(&report) {
+        if !gossip.is_news(&report, env.now) {
             return None;
         }
         if report.reporter == env.me() {
-            return Some(gossip.overrule(report));
+            return Some(gossip.overrule(report, env.now));
         }
         if report.reporter == gossip.ends.leader {
             *sighting = None;
@@ -149,8 +149,8 @@ impl Levels {
     }
 
     /// Everything known, for a neighbour that may have missed some of it.
-    pub fn all_reports(&self) -> Vec<LinkReport> {
-        self.links.iter().flat_map(|known| known.gossip.reports()).collect()
+    pub fn all_reports(&self, now: Micros) -> Vec<LinkReport> {
+        self.links.iter().flat_map(|known| known.gossip.reports(now)).collect()
     }
 
     fn sight(&mut self, link: usize, level: u32, now: Micros) {

@@ -28,13 +28,14 @@ pub(super) struct Payload {
 
 /// The most that a payload adds to its key.
 pub(super) fn overhead(stock: StockId, has_secret: bool) -> u32 {
-    u32::from(check_bytes(stock, u32::MAX)) + if has_secret { HMAC_SECRET_BYTES } else { 0 }
+    u32::from(check_bytes(stock, u32::MAX, has_secret)) + if has_secret { HMAC_SECRET_BYTES } else { 0 }
 }
 
-/// How many bytes the check value and the receipt take together.
-pub(super) fn check_bytes(stock: StockId, key_bytes: u32) -> u8 {
+/// How many bytes the check value and the receipt take together. A wrong secret costs far more than a wrong key.
+pub(super) fn check_bytes(stock: StockId, key_bytes: u32, has_secret: bool) -> u8 {
     match stock.grade.shielded {
         true => SHIELDED_CHECK_BYTES,
+        false if has_secret => MAX_CHECK_BYTES as u8,
         false => (key_bytes / KEY_BYTES_PER_CHECK_BYTE).clamp(1, MAX_CHECK_BYTES) as u8,
     }
 }

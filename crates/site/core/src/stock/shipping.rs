@@ -98,7 +98,7 @@ impl Shipment {
             stock,
             run,
             lanes: 1 + u8::from(second_path.is_some()),
-            check_bytes: payload::check_bytes(stock, contents.key.len() as u32),
+            check_bytes: payload::check_bytes(stock, contents.key.len() as u32, contents.has_secret),
             has_secret: contents.has_secret,
         };
         let total = manifest.header_bytes() + contents.key.len() as u32;

@@ -19,7 +19,7 @@ impl Link {
         if !self.is_usable(now) {
             self.briefing.is_complete = false;
         } else if !self.briefing.is_complete {
-            self.briefing = Briefing { is_complete: true, unsent: levels.all_reports() };
+            self.briefing = Briefing { is_complete: true, unsent: levels.all_reports(now) };
             self.channel.send_now();
             return true;
         }

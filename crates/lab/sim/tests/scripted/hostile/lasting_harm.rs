@@ -3,7 +3,7 @@
 use keybraid_core::planted;
 use keybraid_core::wire::*;
 use keybraid_core::{MILLISECOND, NodeId, SECOND};
-use keybraid_sim::world::DiskFate;
+use keybraid_sim::world::{DiskFate, Fault, Partition};
 
 use crate::lies::*;
 use crate::net::*;
@@ -38,10 +38,11 @@ fn a_node_can_still_start_after_another_has_had_it_shelve_an_empty_span() {
 #[test]
 fn links_come_back_whatever_version_a_false_report_of_them_had() {
     let highest_of_epoch = |net: &Net, reporter, peer| {
-        let gossip = net.sent.iter().flat_map(|sent| sent.packet.messages()).filter_map(|message| match message {
-            Message::Link(LinkMessage::Gossip(reports, ..)) => Some(reports),
-            _ => None,
-        });
+        let gossip =
+            net.sent.iter().flat_map(|sent| sent.packet.messages()).filter_map(|message| match message {
+                Message::Link(LinkMessage::Gossip(reports, ..)) => Some(reports),
+                _ => None,
+            });
         let reports = gossip.flatten().filter(|report| (report.reporter, report.peer) == (reporter, peer));
         reports.map(|report| report.version).max().unwrap() | 0x3ff_ffff
     };
@@ -67,21 +68,27 @@ fn links_come_back_whatever_version_a_false_report_of_them_had() {
 fn a_stock_recovers_from_a_secret_that_a_relay_has_altered() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let asking = net.begin_asking(&pair);
-    let is_it = |message: &Message| {
-        matches!(message, Message::Relay(RelayMessage::Frame(frame)) if frame.ticket.lane == 0 && frame.manifest.has_secret)
-    };
+    (0..2)
+        .for_each(|_| overhear(&mut net, |sent| matches!(sent.packet, Packet::Booked { .. }).then_some(())));
+    // The altered copy must arrive first.
+    let cut = net.begin(Fault::Partition(Partition { nodes: vec![A], one_way: true, stalls: true }));
+    let is_it = |message: &Message| matches!(message, Message::Relay(RelayMessage::Frame(frame)) if frame.ticket.lane == 0 && frame.manifest.has_secret);
     let (relay, mut sealed) = overhear(&mut net, |sent| {
-        (sent.from == A && sent.packet.messages().iter().any(is_it)).then_some((sent.to, envelope(sent)?.clone()))
+        (sent.from == A && sent.packet.messages().iter().any(is_it))
+            .then_some((sent.to, envelope(sent)?.clone()))
     });
     let Body::Stream(segment) = &mut sealed.body else { unreachable!() };
+    let mut check_bytes = 0;
     for message in &mut segment.messages {
         if let Message::Relay(RelayMessage::Frame(frame)) = message {
-            assert_eq!(frame.manifest.check_bytes, 8, "a shorter check value would let an accident through");
-            frame.ciphertext[8] ^= 1;
+            check_bytes = frame.manifest.check_bytes;
+            frame.ciphertext[usize::from(check_bytes)] ^= 1;
         }
     }
     planted::plant(Some(planted::Bug::SkipAuthentication));
-    net.world().inject_at_once(A, relay, [Packet::Sealed(sealed).encode(), vec![0; TAG_BYTES]].concat());
+    net.world().inject(A, relay, [Packet::Sealed(sealed).encode(), vec![0; TAG_BYTES]].concat());
+    net.wait(MILLISECOND);
+    net.end(cut);
     overhear(&mut net, |sent| match &sent.packet {
         Packet::Hello(hello) if sent.from == B && !hello.secrets.is_empty() => Some(()),
         _ => None,
@@ -98,4 +105,5 @@ fn a_stock_recovers_from_a_secret_that_a_relay_has_altered() {
     // The checker has seen the relay alter its lane.
     std::mem::forget(net);
     assert!(refused <= 3, "the pair was refused for {refused} s");
+    assert_eq!(check_bytes, 8, "a shorter check value would let an accident through");
 }
