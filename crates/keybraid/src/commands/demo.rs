@@ -15,8 +15,12 @@ const CUT_S: f64 = 20.0;
 const KILL_S: f64 = 40.0;
 const DURATION_S: f64 = 60.0;
 const ROW_S: f64 = 4.0;
+/// The 60 nodes need a core to idle on. Each further one carries this much of the load, with room for a takeover.
+const LOAD_PER_CORE: f64 = 0.2;
 
-/// Run Tidewater on real processes at full load, cut its busiest link, and kill a machine at its busiest site. It takes 90 s
+/// Run Tidewater on real processes, cut its busiest link, and kill a machine at its busiest site. It takes 90 s
+///
+/// With fewer than six cores, the pairs rekey less often.
 #[derive(clap::Args)]
 pub struct Args {
     /// Give a second machine to every node that is not relay_only [default: only to the busiest]
@@ -31,14 +35,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if args.standbys {
         steady.network.add_standbys();
     }
+    let cores = std::thread::available_parallelism()?.get();
+    let load = load_for(cores);
     let scenario =
         Scenario { name: "demo".into(), head_start_s: HEAD_START_S, duration_s: DURATION_S, ..steady };
-    let outcome = until_interrupted(show(scenario))?;
+    let caveat = (load < 1.0).then(|| {
+        let (percent, every_s) = (100.0 * load, 1.0 / load);
+        format!("This run is at {percent:.0}% of the full load, a rekey every {every_s:.1} s, since it has only {cores} of six cores.")
+    });
+    let outcome = until_interrupted(show(scenario.with_load(load)?, caveat.as_deref()))?;
     println!("\n{outcome}");
+    caveat.inspect(|caveat| println!("{caveat}"));
     Ok(outcome.report.exit_code())
 }
 
-async fn show(scenario: Scenario) -> Result<DrillReport> {
+fn load_for(cores: usize) -> f64 {
+    (LOAD_PER_CORE * (cores - 1) as f64).clamp(LOAD_PER_CORE / 2.0, 1.0)
+}
+
+async fn show(scenario: Scenario, caveat: Option<&str>) -> Result<DrillReport> {
     let (network, pairs) = (scenario.network.clone(), scenario.pairs());
     let (site, site_pairs) = busiest_site(&scenario);
     println!(
@@ -49,6 +64,7 @@ async fn show(scenario: Scenario) -> Result<DrillReport> {
         network.links.len(),
         pairs.len()
     );
+    caveat.inspect(|caveat| println!("{caveat}\n"));
     println!(
         "Starting a process for each node, and connecting {} applications over mutual TLS...",
         2 * pairs.len()
@@ -195,5 +211,15 @@ impl<'a> Table<'a> {
                 self.alarms.push(*alarm);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_cores_get_a_fifth_of_the_load_and_six_get_all() {
+        assert_eq!([1, 2, 6, 32].map(load_for), [0.1, 0.2, 1.0, 1.0]);
     }
 }
