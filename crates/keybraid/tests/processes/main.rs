@@ -7,6 +7,7 @@ mod applications;
 mod apply;
 mod atomic;
 mod audit;
+mod balancer;
 mod bundles;
 mod certificates;
 mod checked_first;
