@@ -8,7 +8,7 @@ use clap::Parser;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-use stream::{Application, Cipher, GO_ON, Message, START_AGAIN};
+use stream::{Application, Cipher, GO_ON, Message, START_AGAIN, insist};
 
 const MAX_LINE_BYTES: u64 = 4096;
 
@@ -28,7 +28,7 @@ async fn main() -> Result<()> {
     println!("listening on {}", listener.local_addr()?);
     let mut socket = BufReader::new(listener.accept().await?.0);
 
-    let collect = async |id| client.collect_key(&args.application.peer, id).await;
+    let collect = async |id| insist(|| client.collect_key(&args.application.peer, id)).await;
 
     let mut cipher = loop {
         let mut opening = receive(&mut socket, 0).await?;

@@ -12,11 +12,11 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use stream::{Application, Cipher, Message, START_AGAIN};
+use stream::{Application, Cipher, Message, START_AGAIN, insist};
 
 const KEY_LIFE: Duration = Duration::from_secs(1);
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(20);
-/// As long as the receiver tries to collect a key. One that objects any later stops the stream.
+/// A receiver that objects any later stops the stream.
 const OBJECTION_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
@@ -38,7 +38,7 @@ async fn main() -> Result<()> {
     socket.set_nodelay(true)?;
     let (client, peer) = (args.application.client()?, args.application.peer);
     let mut cipher = loop {
-        let key = fetch(&client, &peer).await?;
+        let key = insist(|| client.new_key(&peer)).await?;
         let (cipher, mut answer) = (Cipher::new(key.id, key)?, String::new());
         send(&mut socket, &cipher, 0, Vec::new()).await?;
         let _ = timeout(OBJECTION_WITHIN, BufReader::new(&mut socket).read_line(&mut answer)).await;
@@ -76,16 +76,7 @@ async fn main() -> Result<()> {
 async fn fetch_ahead(client: Client, peer: String, count: u64, supply: mpsc::Sender<Result<Key, Error>>) {
     for _ in 0..count {
         let Ok(slot) = supply.reserve().await else { return };
-        slot.send(fetch(&client, &peer).await);
-    }
-}
-
-async fn fetch(client: &Client, peer: &str) -> Result<Key, Error> {
-    loop {
-        match client.new_key(peer).await {
-            Err(error) if error.is_temporary() => eprintln!("still no key: {error}"),
-            outcome => return outcome,
-        }
+        slot.send(insist(|| client.new_key(&peer)).await);
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use keybraid_client::{Client, Key, Uuid};
+use keybraid_client::{Client, Error, Key, Uuid};
 
 #[derive(clap::Args)]
 pub struct Application {
@@ -25,6 +25,16 @@ pub struct Application {
 impl Application {
     pub fn client(&self) -> Result<Client> {
         Ok(Client::open(&self.url, &self.ca, &self.cert, &self.key)?)
+    }
+}
+
+/// The stream waits out a refusal, or a node that is down.
+pub async fn insist<F: Future<Output = Result<Key, Error>>>(ask: impl Fn() -> F) -> Result<Key, Error> {
+    loop {
+        match ask().await {
+            Err(error) if error.is_temporary() => eprintln!("still no key: {error}"),
+            outcome => return outcome,
+        }
     }
 }
 

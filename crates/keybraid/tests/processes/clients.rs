@@ -136,6 +136,19 @@ async fn the_settlement_stream_sends_nothing_without_a_key() {
     assert!(received.ends_with("under 5 keys"), "{received}");
 }
 
+#[tokio::test]
+async fn the_settlement_receiver_waits_for_its_node() {
+    let mut net = Net::start(SMALL).await;
+    let stream = recorded_stream(&net).await;
+    net.kill("east");
+    let mut receiver = settlement(&net, "receiver", "bob", "alice");
+    let mut receiver = Program::start(receiver.args(["--listen", "127.0.0.1:0"]).stderr(Stdio::piped()));
+    let mut socket = std::net::TcpStream::connect(receiver.next_line().replace("listening on ", "")).unwrap();
+    socket.write_all(stream[0].as_bytes()).unwrap();
+    let complaint = BufReader::new(receiver.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(complaint.starts_with("still no key"), "{complaint}");
+}
+
 /// The lines of a whole stream under one key, which no receiver has seen.
 async fn recorded_stream(net: &Net) -> Vec<String> {
     let wire = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -142,10 +142,10 @@ impl Identity {
         !revoked.is_empty() && self.chain.iter().any(|certificate| certificate.is_among(revoked))
     }
 
-    /// The certificate, or a CA's that came with it, if that is still good but should be renewed.
+    /// The certificate, or a CA's that came with it, if that should be renewed or has expired.
     pub fn due_certificate(&self, now_unix_s: i64) -> Option<&Certificate> {
         let mut chain = self.chain.iter().take_while(|_| now_unix_s > self.first_due_unix_s);
-        chain.find(|link| (link.due_unix_s() + 1..=link.not_after_unix_s).contains(&now_unix_s))
+        chain.find(|link| now_unix_s > link.due_unix_s())
     }
 
     /// Whether a client that dials this DNS name or IP address would accept the certificate.

@@ -134,3 +134,10 @@ async fn a_chain_that_would_take_a_long_search_is_refused_unsearched() {
     })
     .await;
 }
+
+#[test]
+fn a_certificate_that_has_just_expired_is_not_taken_for_a_renewed_one() {
+    let caller =
+        Authority::create("test").unwrap().issue(Role::Application, "a", &[]).unwrap().credentials().unwrap();
+    assert!(caller.identity.due_certificate(caller.identity.not_after_unix_s + 1).is_some());
+}
