@@ -3,7 +3,7 @@
 use std::thread::available_parallelism;
 
 use keybraid_check::Excuse;
-use keybraid_sim::search::{Trial, search};
+use keybraid_sim::search::{ROLE_SEEDS, Trial, search};
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
@@ -14,6 +14,12 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     assert!(summary.reached.values().all(|seeds| *seeds > 0), "{summary}");
     let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
     assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");
+}
+
+#[test]
+fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
+    let summary = search(ROLE_SEEDS..ROLE_SEEDS + 400, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]
@@ -32,11 +38,15 @@ mod planted {
     use super::*;
 
     fn is_caught(bug: Bug, kinds: &[ViolationKind]) {
+        is_caught_in(0..2000, bug, kinds);
+    }
+
+    fn is_caught_in(mut seeds: std::ops::Range<u64>, bug: Bug, kinds: &[ViolationKind]) {
         plant(Some(bug));
         let shows_bug = |seed: &u64| {
             Trial::draw(*seed).run(None).violations.iter().any(|found| kinds.contains(&found.kind))
         };
-        let seed = (0..2000).find(shows_bug).expect("some seed shows the bug");
+        let seed = seeds.find(shows_bug).expect("some seed shows the bug");
         plant(None);
         assert_eq!(Trial::draw(seed).run(None).violations, [], "the bug is what fails seed {seed}");
         println!("{bug:?} is first caught by seed {seed}");
@@ -90,6 +100,21 @@ mod planted {
     #[test]
     fn leaving_the_old_list_of_voters_open() {
         is_caught(Bug::KeepOldListOpen, &[Driver]);
+    }
+
+    #[test]
+    fn claiming_with_any_disk() {
+        is_caught_in(ROLE_SEEDS..ROLE_SEEDS + 400, Bug::ClaimWithAnyDisk, &[NotDurable]);
+    }
+
+    #[test]
+    fn claiming_although_unfit_to_serve() {
+        is_caught_in(ROLE_SEEDS..ROLE_SEEDS + 400, Bug::ClaimUnfit, &[Hang]);
+    }
+
+    #[test]
+    fn vouching_without_the_standbys_confirmation() {
+        is_caught_in(ROLE_SEEDS..ROLE_SEEDS + 400, Bug::VouchUnconfirmed, &[PadReused, KeyBytesReused]);
     }
 
     #[test]

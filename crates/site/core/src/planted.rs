@@ -37,6 +37,8 @@ pub enum Bug {
     KeepOldListOpen,
     /// Let any process win a vote, whatever it knows of its disk.
     ClaimWithAnyDisk,
+    /// Claim although stopping, or without showing that the disk works and the voters are heard.
+    ClaimUnfit,
     /// Open sessions and deal with witnesses without the standby's confirmation.
     VouchUnconfirmed,
     /// Carry on from memory with a partner that may have been active since.

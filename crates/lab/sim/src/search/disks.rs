@@ -31,7 +31,7 @@ impl Watch {
             let is_alone = world.second_copy(node).is_none();
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
             let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
-            let holds = is_alone && disks.any(|machine| entry(world, machine, ends, id).flatten().is_some());
+            let holds = is_alone && disks.any(|machine| holds(world, machine, ends, id));
             self.was_erased |= *held && !holds && is_alone && is_running && struck != Some(node);
             *held = holds;
         }
@@ -59,6 +59,10 @@ pub(super) fn lacking(world: &World, ends: Ends, keys: &[(KeyId, Secret)]) -> Op
     };
     let standby = Some(active.partner()).filter(|id| in_role(*id, Role::Standby).is_some());
     Some(active).filter(lacks).or(standby.filter(lacks).filter(|_| serving.status().machine.covered))
+}
+
+pub(super) fn holds(world: &World, machine: MachineId, ends: Ends, id: KeyId) -> bool {
+    entry(world, machine, ends, id).flatten().is_some()
 }
 
 fn is_running(world: &World, node: NodeId) -> bool {

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use super::changes::{self, Change};
 use super::mishaps::{Mishaps, Planned};
 use super::moves::{self, Move};
+use super::roles::{self, ROLE_SEEDS};
 use super::{feeds, restores, standbys};
 use crate::seconds;
 
@@ -27,6 +28,10 @@ pub struct Trial {
     pub(super) pairs: Vec<Habits>,
     /// It begins with a [drill](feeds::DRILL).
     pub(super) has_drill: bool,
+    /// The part of that in which no rekey may be missed.
+    pub(super) must_serve: Range<Micros>,
+    /// One of each site's disks is never lost, so its node must not start without a key that is on either.
+    pub(super) must_keep_keys: bool,
     pub(super) faults: Vec<Planned>,
     pub(super) moves: Vec<Move>,
     pub(super) changes: Vec<(Micros, Change)>,
@@ -60,6 +65,9 @@ pub(super) struct Habits {
 
 impl Trial {
     pub fn draw(seed: u64) -> Self {
+        if (ROLE_SEEDS..2 * ROLE_SEEDS).contains(&seed) {
+            return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
+        }
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let (mut network, ring) = draw_network(&mut rng);
@@ -120,6 +128,8 @@ impl Trial {
             sync_time,
             pairs,
             has_drill,
+            must_serve: feeds::DRILL,
+            must_keep_keys: false,
             faults,
             moves,
             changes,

@@ -13,6 +13,7 @@ mod order;
 mod record;
 mod recovery;
 mod restores;
+mod roles;
 mod standbys;
 mod trial;
 mod workers;
@@ -29,6 +30,7 @@ use strum::IntoEnumIterator;
 
 pub use self::coverage::Reached;
 pub use self::draw::Trial;
+pub use self::roles::ROLE_SEEDS;
 pub use self::trial::Verdict;
 pub use self::workers::current_seed;
 

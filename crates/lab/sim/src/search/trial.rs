@@ -57,8 +57,14 @@ impl Trial {
         }
         let nodes: Vec<_> = self.scenario.network.node_ids().collect();
         let recorder = Recorder::new(&self.faults, &standbys);
-        let mut run =
-            Run { lab, recorder, clients: Clients::new(&self), coverage: Coverage::new(nodes.len()), nodes };
+        let mut run = Run {
+            lab,
+            recorder,
+            clients: Clients::new(&self),
+            coverage: Coverage::new(nodes.len()),
+            nodes,
+            must_keep_keys: self.must_keep_keys,
+        };
 
         if self.has_drill {
             run.drill(&self);
@@ -89,6 +95,7 @@ struct Run {
     clients: Clients,
     coverage: Coverage,
     nodes: Vec<NodeId>,
+    must_keep_keys: bool,
 }
 
 impl Run {
@@ -96,7 +103,7 @@ impl Run {
     fn drill(&mut self, trial: &Trial) {
         while self.advance() < DRILL.end && self.lab.safety.violations().is_empty() {}
         self.coverage.add(Reached::Drill);
-        let miss = self.clients.misses(DRILL).next();
+        let miss = self.clients.misses(trial.must_serve.clone()).next();
         let miss = miss.map(|(pair, at)| format!("pair {pair} missed a rekey at {:.3} s", seconds(at)));
         // Witnesses that have just restarted themselves cannot vouch for a disk.
         let frozen = self.frozen_node().filter(|_| feeds::has_enough_voters(&trial.scenario.network));
@@ -168,7 +175,7 @@ impl Run {
 
     /// Runs to the next check, and returns its time.
     fn advance(&mut self) -> Micros {
-        let Self { lab, recorder, clients, coverage, nodes } = self;
+        let Self { lab, recorder, clients, coverage, nodes, must_keep_keys } = self;
         let until = lab.world.now() + CHECK_EVERY;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
@@ -189,6 +196,13 @@ impl Run {
                 }
                 Some((notice, _)) => {
                     recorder.note(lab.world.now(), &notice, &mut lab.safety.outages);
+                    if let Notice::Started(node) = notice
+                        && let Some(id) =
+                            must_keep_keys.then(|| clients.left_behind(&lab.world, node)).flatten()
+                    {
+                        let what = format!("node {} started without {id}, which its other disk has", node.0);
+                        lab.fail(ViolationKind::NotDurable, what);
+                    }
                     let struck = match &notice {
                         Notice::Began(fault)
                             if matches!(fault.kind(), Fault::SecondCopy { .. } | Fault::Kill(..)) =>

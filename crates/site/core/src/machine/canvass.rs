@@ -7,6 +7,7 @@ use super::directory::Directory;
 use super::port::Port;
 use super::roll::Roll;
 use super::vote::Stance;
+use crate::planted::{self, Bug};
 use crate::quorum::majority;
 use crate::wire::{MachineMessage, Motion, Position, Tally};
 use crate::{MILLISECOND, Micros, NodeId, SECOND};
@@ -179,7 +180,7 @@ impl Canvass {
             return;
         }
         let heard = self.answers.values().filter(|answer| answer.at >= self.listening_since).count();
-        let hears = heard >= majority(self.roll.voters.len());
+        let hears = heard >= majority(self.roll.voters.len()) || planted::has(Bug::ClaimUnfit);
         let is_claiming = matches!(self.stance, Stance::Claiming { .. });
         if self.withdraw_at.take_if(|at| port.reached(*at)).is_some()
             || is_claiming

@@ -11,6 +11,7 @@ use super::reach::Reach;
 use super::replaced::Replaced;
 use super::vote::Stance;
 use super::votes::Votes;
+use crate::planted::{self, Bug};
 use crate::stock::Unissued;
 use crate::wire::{Incarnation, Position};
 
@@ -46,11 +47,12 @@ impl Parts {
     /// back, so one that could not serve must take none.
     pub fn claim(&mut self) {
         let Self { port, disk, directory, canvass, reach, .. } = self;
-        if port.is_stopping || disk.has_stalled(port) {
+        let is_rash = planted::has(Bug::ClaimUnfit);
+        if (port.is_stopping || disk.has_stalled(port)) && !is_rash {
             return canvass.take(port, directory, Stance::Watching);
         }
         let since = canvass.want(port.time());
-        let may_claim = disk.has_worked_since(since) && !reach.should_yield(port);
+        let may_claim = (is_rash || disk.has_worked_since(since)) && !reach.should_yield(port);
         canvass.claim(port, directory, may_claim, disk.position == Position::default());
     }
 
