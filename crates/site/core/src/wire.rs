@@ -289,6 +289,8 @@ pub enum RelayMessage {
         ticket: Ticket,
         path: Path,
         levels: Vec<u32>,
+        /// That link has no session just now, so its level says nothing of its key.
+        is_down: bool,
     },
     /// Travels forward, freeing a booking that will not be used.
     Release(Ticket),

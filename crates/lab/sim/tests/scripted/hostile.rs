@@ -312,7 +312,8 @@ fn relays_that_decline_every_booking_and_report_plenty_get_only_a_few_tries() {
             let Message::Relay(RelayMessage::Book(Booking { ticket, path, .. })) = message else { continue };
             if declined.insert(ticket) {
                 let (_, last) = last.iter_mut().find(|(relay, _)| *relay == to).unwrap();
-                let decline = RelayMessage::Declined { ticket, path, levels: vec![1 << 20; 2] };
+                let decline =
+                    RelayMessage::Declined { ticket, path, levels: vec![1 << 20; 2], is_down: false };
                 lie(&mut net, (to, A), last.clone(), vec![Message::Relay(decline)]);
                 let Body::Stream(segment) = &mut last.body else { unreachable!() };
                 segment.messages.push(Message::Unknown);

@@ -130,7 +130,7 @@ impl Carrier {
                     self.book(env, booking);
                 }
             }
-            RelayMessage::Declined { ticket, path, levels } => {
+            RelayMessage::Declined { ticket, path, levels, .. } => {
                 if after(env.me(), &path) == Some(from) {
                     if let Some(link) = self.link(from) {
                         link.release(ticket);
@@ -191,7 +191,9 @@ impl Carrier {
 
     fn decline(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>) {
         match before(env.me(), &path) {
-            Some(previous) => self.send(previous, RelayMessage::Declined { ticket, path, levels }),
+            Some(previous) => {
+                self.send(previous, RelayMessage::Declined { ticket, path, levels, is_down: false })
+            }
             None => {
                 self.levels.sight_path(&path, &levels, env.now);
                 self.events.push(CarrierEvent::Declined(ticket));
