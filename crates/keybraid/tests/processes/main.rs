@@ -14,6 +14,7 @@ mod checked_first;
 mod clients;
 mod command_line;
 mod daemon;
+mod departures;
 mod devices;
 mod drills;
 mod editions;

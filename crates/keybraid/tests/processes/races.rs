@@ -71,7 +71,7 @@ async fn a_lost_move_off_a_retired_node_is_kept_and_nobody_is_revoked() {
     }
     run_in(&copy, "admin enrol carol --node n0").succeeds();
     fleet.admin("pull").fails(1, "\"carol\" is at \"n0\", which is retired");
-    assert_eq!(client_in(&fleet.dir, "alice").collect_key("bob", key.id).await.unwrap(), key);
+    assert_eq!(client_in(&fleet.dir, "alice").collect_key("bob", key.id).await.unwrap().bytes, key.bytes);
 
     fleet.admin("move carol --node n3").succeeds();
     run_in(&copy, "admin pull").succeeds();
@@ -88,7 +88,7 @@ async fn what_the_losing_side_has_issued_keys_under_is_kept() {
     until("the move is finished", async || run_in(&copy, "admin sync").code == Some(0)).await;
     fleet.admin("pull").succeeds();
     assert_eq!(home(&fleet.dir, "alice").as_deref(), Some("n1"));
-    assert_eq!(client_in(&fleet.dir, "dave").collect_key("alice", key.id).await.unwrap(), key);
+    assert_eq!(client_in(&fleet.dir, "dave").collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
     assert!(client_in(&fleet.dir, "alice").new_key("dave").await.unwrap().id > key.id);
 }
 
@@ -100,6 +100,17 @@ async fn a_pull_that_is_cut_short_is_finished_by_the_next_command() {
     drop(pull(Deployment::open(&fleet.dir).unwrap(), false).await.unwrap());
     fleet.admin("sync").succeeds();
     assert!(fleet.operator().map.nodes[NODES.len()].retired);
+}
+
+#[tokio::test]
+async fn a_node_that_is_down_during_a_pull_can_follow_it_from_the_losing_side() {
+    let (mut fleet, copy) = with_two_operators().await;
+    let add = format!("add-node centre --host {}", fleet.new_host());
+    split(&mut fleet, 1, &[&add], (&copy, &["drain n3"])).await;
+    fleet.kill(&["n0"]);
+    fleet.admin("pull").fails(1, "node \"n0\"");
+    fleet.revive_and_wait(&["n0"]).await;
+    fleet.admin("sync").succeeds();
 }
 
 #[tokio::test]

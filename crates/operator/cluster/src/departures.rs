@@ -44,6 +44,8 @@ struct Departure {
     is_signed: bool,
     /// Some node has it in force, so holding it back would save nothing.
     has_spread: bool,
+    /// Only the losing side of a race has it, so voters on the other do not know that its site votes.
+    is_stray: bool,
     /// The node's other machine, if that stays.
     survivor: Option<MachineId>,
     /// It runs from its bundle in the directory, as under `up`, which ends it once that has gone.
@@ -64,6 +66,7 @@ impl Departures {
         let mut known = Vec::from_iter(
             deployment.last_saved_snapshot()?.map(|it| (it, survey.holders.contains_key(last.id()))),
         );
+        let saved = Vec::from_iter(known.iter().flat_map(|(saved, _)| saved.map.machines()));
         known.extend(deployment.losers()?.into_iter().map(|loser| (loser.held, loser.was_in_force)));
         for (id, _) in newest.changes().filter(|(id, _)| *id != last.id() && survey.holders.contains_key(*id))
         {
@@ -84,16 +87,16 @@ impl Departures {
                 let is_revoked =
                     |revoked| certificate.as_ref().is_some_and(|own: &Identity| own.is_revoked(revoked));
                 let has_partner = then.map.nodes[machine.node.index()].standby.is_some();
+                let is_signed =
+                    deployment.editions.all().any(|it: &Edition| is_revoked(&it.revocations.certs));
                 let departure = Departure {
                     machine,
                     kind,
                     former: former.clone(),
                     report: None,
+                    is_stray: kind == Kind::Unpaired && !is_signed && !saved.contains(&machine),
                     runs_in_place: deployment.inventory.placement == Placement::Loopback,
-                    is_signed: deployment
-                        .editions
-                        .all()
-                        .any(|it: &Edition| is_revoked(&it.revocations.certs)),
+                    is_signed,
                     has_spread: known
                         .iter()
                         .any(|(it, is_held)| *is_held && is_revoked(&it.map.revoked_certs)),
@@ -127,14 +130,14 @@ impl Departures {
             let name = it.name();
             Some(anyhow!("{name:?} cannot leave yet: {cause:#}. To remove it whatever is lost, add --force"))
         };
-        let checked = join_all(free.iter().map(|departure| departure.check(deployment))).await;
+        let checked = join_all(free.iter().map(|departure| departure.check(deployment, self))).await;
         free.iter().zip(checked).find_map(refusal).map_or(Ok(()), Err)?;
         let secured = join_all(free.iter().map(|departure| departure.secure())).await;
         if let Some(refusal) = free.iter().zip(secured).find_map(refusal) {
             return Err(self.call_off(refusal).await);
         }
         let attempt = async |it: &&Departure| {
-            let checked = if it.survivor.is_none() { it.check(deployment).await } else { Ok(()) };
+            let checked = if it.survivor.is_none() { it.check(deployment, self).await } else { Ok(()) };
             let secured =
                 timeout(BEST_EFFORT, it.secure()).await.context("its partner was not ready in time");
             let cause = checked.and(secured.flatten()).err().filter(|_| it.report.is_some())?;
@@ -154,7 +157,9 @@ impl Departures {
     /// Undoes [`make_safe`](Self::make_safe), since nothing is to be saved. Returns the error to report.
     pub async fn call_off(&self, cause: anyhow::Error) -> anyhow::Error {
         let restore = async |it: &Departure| {
-            let Some(_) = it.survivor else { return Ok(()) };
+            let Some(survivor) = it.survivor else { return Ok(()) };
+            // It lapses by itself.
+            let _ = it.former.stand_alone(survivor, false).await;
             if it.role() == Some(Role::Active) { it.former.hand_over(it.machine).await } else { Ok(()) }
         };
         match join_all(self.0.iter().map(restore)).await.into_iter().find_map(Result::err) {
@@ -177,6 +182,17 @@ impl Departures {
         // One that is replaced in place would find its successor's certificate, and take it for its own.
         let running = running.filter(|it| !it.runs_in_place || it.kind == Kind::Retired);
         join_all(running.map(dismiss)).await.into_iter().filter_map(Result::err).collect()
+    }
+
+    /// Lets each partner that has `edition` in force be covered again.
+    pub async fn release(&self, edition: &Edition) {
+        let release = async |it: &Departure| {
+            let survivor = it.survivor?;
+            let in_force = it.former.machine_status(survivor).await.ok()?.revision.editions;
+            in_force.first().filter(|id| *id == edition.id())?;
+            it.former.stand_alone(survivor, false).await.ok()
+        };
+        join_all(self.0.iter().map(release)).await;
     }
 }
 
@@ -224,9 +240,11 @@ impl Departure {
     }
 
     /// Changes nothing.
-    async fn check(&self, deployment: &Deployment) -> Result<()> {
+    async fn check(&self, deployment: &Deployment, all: &Departures) -> Result<()> {
         let (operator, name) = (&self.former, self.name());
-        let Some(survivor) = self.survivor else { return self.check_nothing_is_only_here(deployment).await };
+        let Some(survivor) = self.survivor else {
+            return self.check_nothing_is_only_here(deployment, all).await;
+        };
         let partner = operator.map.machine_name(survivor);
         if self.report.is_some() {
             operator.machine_status(survivor).await.with_context(|| format!("{partner:?} must run first"))?;
@@ -258,7 +276,7 @@ impl Departure {
     fn needs_vote(&self) -> bool {
         let has_voters =
             |it: &StatusReport| it.status.voters.as_ref().is_none_or(|all| !all.in_force.is_empty());
-        self.kind == Kind::Replaced || self.report.as_ref().is_none_or(has_voters)
+        self.kind == Kind::Replaced || !self.is_stray && self.report.as_ref().is_none_or(has_voters)
     }
 
     /// Once the partner holds the vote, the order in which nodes hear cannot give it to the machine that leaves.
@@ -277,11 +295,14 @@ impl Departure {
         {
             return Ok(());
         }
-        Ok(())
+        if self.is_stray {
+            let _ = timeout(TAKEOVER, operator.win_vote(survivor)).await;
+        }
+        if self.needs_vote() { operator.win_vote(survivor).await } else { Ok(()) }
     }
 
     /// For a node's last machine. One that is silent is dead, on the operator's word.
-    async fn check_nothing_is_only_here(&self, deployment: &Deployment) -> Result<()> {
+    async fn check_nothing_is_only_here(&self, deployment: &Deployment, all: &Departures) -> Result<()> {
         let Some(report) = self.report.as_ref().filter(|it| it.status.machine.role == Role::Active) else {
             return Ok(());
         };
@@ -296,10 +317,23 @@ impl Departure {
                 );
             }
         }
-        if report.status.uncollected_keys == 0 {
-            return Ok(());
+        let slaves_at =
+            |node| deployment.applications.iter().filter(move |app| deployment.has_lived_at(&app.name, node));
+        let has_other_copies = |it: &&Departure| {
+            it.survivor.is_none() && it.machine.node != node && slaves_at(it.machine.node).next().is_some()
+        };
+        if let Some(other) =
+            all.0.iter().find(has_other_copies).filter(|_| report.status.uncollected_keys > 0)
+        {
+            bail!(
+                "it has uncollected keys, whose other copies {:?} may have. Remove one node at a time",
+                other.name()
+            );
         }
-        let slaves = deployment.applications.iter().filter(|app| deployment.has_lived_at(&app.name, node));
+        // A master's node has the last copy for a slave that has left a retired one.
+        let slaves = deployment.applications.iter().filter(|app| {
+            !app.revoked && (deployment.has_lived_at(&app.name, node) || !app.moved_from.is_empty())
+        });
         let questions = Vec::from_iter(slaves.map(|app| (&app.name, node)));
         let request = Request::post(TESTIMONY_PATH, serde_json::to_vec(&questions)?);
         let said: Vec<Testimony> = self.former.call_machine(self.machine, &request).await?.json()?;

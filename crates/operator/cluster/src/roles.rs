@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use keybraid_core::{MachineId, NodeId, Role, Side, Voters};
 use keybraid_etsi::Request;
 use keybraid_model::Exposure;
-use keybraid_node::admin_api::{HAND_OVER_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
+use keybraid_node::admin_api::{HAND_OVER_PATH, STAND_ALONE_PATH, STOP_PATH, StatusReport, TAKE_OVER_PATH};
 use tokio::time::{Instant, sleep};
 
 use crate::inventory::hosts_of;
@@ -114,6 +114,18 @@ impl Operator {
         self.wait_for(machine, "active", |report| report.status.machine.role == Role::Active)
             .await
             .context(Begun)
+    }
+
+    /// Returns once this active machine holds the vote, which it keeps for a while although its partner follows.
+    pub(crate) async fn win_vote(&self, machine: MachineId) -> Result<()> {
+        self.stand_alone(machine, true).await?;
+        self.wait_for(machine, "backed by most of its voters", |report| report.status.machine.is_alone).await
+    }
+
+    pub(crate) async fn stand_alone(&self, machine: MachineId, stands: bool) -> Result<()> {
+        self.call_machine(machine, &Request::post(STAND_ALONE_PATH, serde_json::to_vec(&stands)?))
+            .await
+            .map(drop)
     }
 
     /// Returns once the machine has copied every audit entry that only its partner had.

@@ -33,6 +33,9 @@ pub const HAND_OVER_PATH: &str = "/admin/v1/hand-over";
 pub const TAKE_OVER_PATH: &str = "/admin/v1/take-over";
 /// Like SIGTERM. Only a node's second machine obeys, before it is removed.
 pub const STOP_PATH: &str = "/admin/v1/stop";
+/// `POST` `true`: the active machine wins the vote although its partner follows, and keeps it for a minute or
+/// until `false`. It comes before that partner is removed.
+pub const STAND_ALONE_PATH: &str = "/admin/v1/stand-alone";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
 pub const METRICS_PATH: &str = "/metrics";
 /// 200 while the node runs.

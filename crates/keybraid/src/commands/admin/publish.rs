@@ -68,6 +68,9 @@ impl Publication {
         let settled = moves::settle(deployment, offline, self.stopped.as_deref()).await;
         let is_settled = settled.map_err(|cause| failures.push(cause)).unwrap_or(false);
         let sent = if offline { Ok(true) } else { send(deployment, &newcomers, survey).await };
+        if let Some(edition) = deployment.edition() {
+            departures.release(edition).await;
+        }
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
         Ok(sent.context(Begun)? && is_settled && failures.is_empty() && (force || warnings.is_empty()))

@@ -109,6 +109,14 @@ impl Fleet {
         let operator = self.operator();
         eventually(async || operator.machine_status(operator.map.machine_named(machine)?).await).await
     }
+
+    /// An application that calls this one machine.
+    pub fn app_at(&self, name: &str, machine: &str) -> App {
+        let Operator { layout, map, .. } = self.operator();
+        let machine = map.machine_named(machine).unwrap();
+        let url = map.nodes[machine.node.index()].url_of(machine.side).unwrap();
+        App::calling(url, &layout, layout.application(name).read().unwrap().credentials().unwrap())
+    }
 }
 
 /// For every machine of the application's node, as this directory has them now.

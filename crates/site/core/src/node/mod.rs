@@ -210,7 +210,7 @@ impl Node {
         Testimony {
             ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
             is_leased: self.is_ready(),
-            sole_copies: self.stocks.common.ledger.sole_copies(me, application),
+            sole_copies: self.stocks.common.ledger.sole_copies(&self.env, application),
             ..Testimony::of_configuration(&self.env.config.moves, application)
         }
     }

@@ -16,8 +16,8 @@ use tokio::task::spawn_blocking;
 use super::Api;
 use crate::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
-    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, STATUS_PATH, STOP_PATH,
-    TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, Update,
+    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, STAND_ALONE_PATH, STATUS_PATH,
+    STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -75,6 +75,11 @@ impl Api {
             }
             (&Method::POST, TAKE_OVER_PATH) => {
                 self.obey(caller, "take-over", || self.engine.tell(Event::TakeOver)).await
+            }
+            (&Method::POST, STAND_ALONE_PATH) => {
+                let stands = json_body(&request)?;
+                let kind = if stands { "stand-alone" } else { "stand-down" };
+                self.obey(caller, kind, || self.engine.tell(Event::StandAlone(stands))).await
             }
             (&Method::POST, STOP_PATH) if config.machines.side == Side::Second => {
                 self.obey(caller, "stop", || self.engine.stop()).await

@@ -47,10 +47,17 @@ impl Ledger {
         accounts.map(|(_, account)| account.complete_to.serial()).max()
     }
 
-    /// The keys between two of this node's own applications that may be waiting for `slave`.
-    pub fn sole_copies(&self, me: NodeId, slave: &str) -> u64 {
-        let own = self.accounts.iter().filter(|(stock, _)| (stock.source, stock.destination) == (me, me));
-        let keys = own.flat_map(|(_, account)| account.entries.values()).map(|held| &held.stored);
+    /// The keys that may be waiting for `slave`, and whose other end is this node too or is retired.
+    pub fn sole_copies(&self, env: &Env, slave: &str) -> u64 {
+        let has_no_copy = |end: NodeId| end == env.me() || env.is_retired(end);
+        let own = self
+            .accounts
+            .iter()
+            .filter(|(stock, _)| has_no_copy(stock.source) && has_no_copy(stock.destination));
+        let keys = own.flat_map(|(stock, account)| {
+            account.entries.values().filter(|held| stock.source != env.me() || held.may_be_issued())
+        });
+        let keys = keys.map(|held| &held.stored);
         let may_be_theirs =
             keys.filter(|key| key.issued.as_ref().is_none_or(|issued| *issued.slave == *slave));
         may_be_theirs.filter(|key| !key.is_handed_over).count() as u64

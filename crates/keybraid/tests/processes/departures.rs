@@ -1,0 +1,202 @@
+//! A machine leaves only once nothing depends on it, and then serves no more.
+
+use keybraid_client::Want;
+use keybraid_core::Role;
+use keybraid_model::Network;
+use keybraid_node::config::NetworkMap;
+
+use crate::harness::*;
+
+/// `alice` and `carol` are at `west`, and `bob` at `east`.
+fn diamond(has_standby: bool) -> String {
+    let with_carol =
+        SMALL.replace("apps = [\"alice\"]", &format!("standby = {has_standby}, apps = ['alice', 'carol']"));
+    with_carol.replace("link = [", "link = [{ ends = ['north', 'south'], kbps = 30.0 },")
+}
+
+async fn is_shut_out(app: &App) {
+    assert_ne!(app.enc_keys_status("carol").await, Some(200));
+}
+
+/// Issues a key that no other node has, and returns the check that it can still be collected.
+async fn leave_a_key(fleet: &Fleet) -> impl AsyncFnOnce(&Fleet) + use<> {
+    let key = client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
+    async move |fleet: &Fleet| {
+        let carol = client_in(&fleet.dir, "carol");
+        assert_eq!(carol.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+        carol.close().await;
+        assert!(client_in(&fleet.dir, "alice").new_key("carol").await.unwrap().id > key.id);
+    }
+}
+
+#[tokio::test]
+async fn the_partner_of_a_running_machine_holds_the_site_before_that_is_replaced() {
+    let mut fleet = Fleet::start(&diamond(true)).await;
+    // One at a new address, and one whose change is made first and sent later.
+    let at_new_host = format!("replace west --host {}", fleet.new_host());
+    for (old, partner, words) in
+        [("west", "west.standby", &*at_new_host), ("west.standby", "west", "--offline replace west.standby")]
+    {
+        fleet.admin(&format!("hand-over west --to {old}")).succeeds();
+        let (at_old, collect) = (fleet.app_at("alice", old), leave_a_key(&fleet).await);
+        fleet.admin(words).succeeds();
+        fleet.admin("sync").fails(1, old);
+
+        let status = fleet.report(partner).await.status.machine;
+        assert!(status.role == Role::Active && status.is_alone, "{status:?}");
+        is_shut_out(&at_old).await;
+        collect(&fleet).await;
+        fleet.install(&fleet.dir.clone(), old);
+        fleet.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn a_nodes_only_machine_is_replaced_once_it_has_no_only_copy_and_is_told() {
+    let fleet = Fleet::start(&diamond(false)).await;
+    let (at_old, key) =
+        (fleet.app_at("alice", "west"), client_in(&fleet.dir, "alice").new_key("carol").await.unwrap());
+    fleet.admin("replace west").fails(2, "the only copy");
+    fleet
+        .app_at("carol", "west")
+        .dec_keys("alice", &keybraid_etsi::Key { id: key.id, bytes: key.bytes })
+        .await
+        .unwrap();
+    until("the key is finished", async || fleet.admin("replace west").code == Some(0)).await;
+    is_shut_out(&at_old).await;
+}
+
+#[tokio::test]
+async fn without_the_vote_no_machine_of_a_site_leaves_and_none_is_stopped() {
+    let mut fleet =
+        Fleet::start(&diamond(true).replace("apps = [\"bob", "standby = true, apps = [\"bob")).await;
+    let (file, edition) = (fleet.folder("edited.toml"), fleet.report("west").await.revision.edition);
+    let mut network = Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap();
+    network.nodes.iter_mut().for_each(|node| (node.standby, node.standby_host) = (false, None));
+    std::fs::write(&file, network.to_toml()).unwrap();
+    fleet.admin("hand-over west --to west").succeeds();
+
+    fleet.kill(&["east"]);
+    fleet.admin(&format!("apply --yes {}", file.display())).fails(2, "\"east\" must run");
+    fleet.kill(&["north", "south"]);
+    fleet.admin("remove-standby west").fails(2, "voters");
+
+    let (first, second) = (fleet.report("west").await, fleet.report("west.standby").await);
+    assert_eq!((first.status.machine.role, second.status.machine.role), (Role::Active, Role::Standby));
+    assert_eq!(first.revision.edition, edition);
+    leave_a_key(&fleet).await(&fleet).await;
+}
+
+#[tokio::test]
+async fn an_active_standby_that_is_edited_out_of_the_map_hands_over_and_is_revoked() {
+    let mut fleet = Fleet::start(&diamond(true)).await;
+    fleet.admin("hand-over west --to west.standby").succeeds();
+    let (collect, mut map) = (leave_a_key(&fleet).await, fleet.operator().map);
+    map.nodes[0].standby = None;
+    std::fs::write(fleet.dir.join("map.json"), map.to_text()).unwrap();
+    fleet.admin("sync").succeeds();
+
+    assert_eq!(fleet.operator().map.revoked_certs.len(), 1);
+    until("it has stopped", async || fleet.processes.get_mut("west.standby").unwrap().has_ended()).await;
+    collect(&fleet).await;
+}
+
+#[tokio::test]
+async fn a_standby_whose_change_loses_a_race_is_stopped_and_revoked() {
+    let mut fleet = Fleet::start(&diamond(false)).await;
+    let (copy, host, rest) = (fleet.copy(), fleet.new_host(), ["north", "south", "east"]);
+    fleet.kill(&rest);
+    fleet.admin(&format!("add-standby west --host {host}")).fails(1, "north");
+    fleet.kill(&["west"]);
+    fleet.revive(&rest);
+    until("the rest have the other change", async || {
+        run_in(&copy, "admin drain north").stdout.contains("4 of 5")
+    })
+    .await;
+    fleet.revive(&["west"]);
+    fleet.install(&fleet.dir.clone(), "west.standby");
+    until("it is in step", async || fleet.report("west.standby").await.status.machine.role == Role::Standby)
+        .await;
+    let collect = leave_a_key(&fleet).await;
+
+    run_in(&copy, "admin pull").succeeds();
+    until("it has stopped", async || fleet.processes.get_mut("west.standby").unwrap().has_ended()).await;
+    fleet.admin("pull").succeeds();
+    let NetworkMap { nodes, revoked_certs, .. } = fleet.operator().map;
+    assert!(nodes[0].standby.is_none() && revoked_certs.len() == 1);
+    collect(&fleet).await;
+}
+
+#[tokio::test]
+async fn a_standby_is_not_removed_before_a_new_first_machine_has_the_whole_trail() {
+    let mut fleet = Fleet::start(&diamond(true)).await;
+    let (alice, carol) = (client_in(&fleet.dir, "alice"), client_in(&fleet.dir, "carol"));
+    let mut last = Vec::new();
+    for _ in 0..60 {
+        last = Vec::from_iter(
+            alice
+                .new_keys("carol", Want { count: 128, ..Want::default() })
+                .await
+                .unwrap()
+                .keys
+                .iter()
+                .map(|key| key.id),
+        );
+        carol.collect_keys("alice", &last).await.unwrap();
+    }
+    let query = ["audit", "query", "--dir", fleet.dir.to_str().unwrap(), "--id", &last[0].to_string()]
+        .map(String::from);
+    fleet.admin("hand-over west --to west.standby").succeeds();
+    fleet.kill(&["west"]);
+    fleet.admin("replace west").succeeds();
+    fleet.install(&fleet.dir.clone(), "west");
+    until("it is in step", async || fleet.report("west").await.status.machine.role == Role::Standby).await;
+
+    fleet.admin("remove-standby west").succeeds();
+    assert!(keybraid(&query).succeeds().stdout.contains("issued"));
+}
+
+#[tokio::test]
+async fn a_running_node_is_retired_only_after_its_applications_and_keys_have_left() {
+    let fleet = Fleet::start(&diamond(false).replace("relay_only = true", "relay_only = false")).await;
+    let (at_old, file) = (fleet.app_at("alice", "west"), fleet.folder("edited.toml"));
+    let key = client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
+    let mut network = Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap();
+    network.nodes[1].apps = std::mem::take(&mut network.nodes[0].apps);
+    let moved = network.to_toml();
+    let retired = Vec::from_iter(moved.lines().filter(|line| !line.contains("\"west\""))).join("\n");
+    let apply = |text: &str| {
+        std::fs::write(&file, text).unwrap();
+        fleet.admin(&format!("apply --yes {}", file.display()))
+    };
+    apply(&retired).fails(2, "has yet to finish moving");
+    apply(&moved).succeeds();
+    apply(&retired).fails(2, "the only copy");
+    let carol = client_in(&fleet.dir, "carol");
+    assert_eq!(carol.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+    carol.close().await;
+
+    let said = eventually(async || Some(apply(&retired)).filter(|it| it.code == Some(0)).ok_or("refused"))
+        .await
+        .stdout;
+    is_shut_out(&at_old).await;
+    let trail = said.lines().find_map(|line| line.strip_prefix("Audit trail: ")).unwrap();
+    let found = keybraid(&["audit", "query", "--export", trail, "--id", &key.id.to_string()]);
+    assert!(found.stdout.contains("issued"), "{found:?}");
+}
+
+#[tokio::test]
+async fn the_two_nodes_that_hold_a_key_are_not_both_retired() {
+    let fleet = Fleet::start(&diamond(false).replace("relay_only = true", "relay_only = false")).await;
+    let key = client_in(&fleet.dir, "alice").new_key("bob").await.unwrap();
+    for change in ["move alice --node north", "move carol --node north", "move bob --node south"] {
+        fleet.admin(change).succeeds();
+    }
+    let (file, network) = (fleet.folder("edited.toml"), fleet.admin("export").succeeds().stdout);
+    let kept = network.lines().filter(|line| !line.contains("\"west\"") && !line.contains("\"east\""));
+    std::fs::write(&file, Vec::from_iter(kept).join("\n")).unwrap();
+    fleet.admin(&format!("apply --yes {}", file.display())).fails(2, "one node at a time");
+    fleet.admin("retire-node east").succeeds();
+    fleet.admin("retire-node west").fails(2, "the only copy");
+    assert_eq!(client_in(&fleet.dir, "bob").collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+}
