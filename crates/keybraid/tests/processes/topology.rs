@@ -105,3 +105,69 @@ async fn a_dead_machine_is_replaced_and_its_identity_shut_out() {
     assert_eq!(read(old.join("node.key")), key);
     assert_eq!(pair.slave.enc_keys_status("alice").await, Some(503));
 }
+
+/// A device table for the network's own simulator, under names that it does not know, so that it yields nothing.
+fn dry_device(net: &Net, shown: &str) -> String {
+    let (url, dir) = (net.cluster.settings("n0").unwrap().devices.remove(0).url, net.dir().display());
+    let own = format!("{dir}/nodes/{shown}/node");
+    let end = |id| format!("{{ url = '{url}', sae_id = '{id}', cert = '{own}.pem', key = '{own}.key' }}");
+    format!("ca = '{dir}/ca.pem'\nends = [{}, {}]\n", end("near"), end("far"))
+}
+
+#[tokio::test]
+async fn no_key_is_served_from_devices_that_have_been_replaced() {
+    let (net, scratch) = (Net::start(&chain(3, 20.0)).await, Scratch::new());
+    let (mut pair, file) = (net.pair(), scratch.path().join("device.toml"));
+    until("the stock has key", async || {
+        pair.rekey().await;
+        net.status("n0").await.stocks.iter().any(|stock| stock.working_bytes >= 64)
+    })
+    .await;
+    let (waiting, _) = pair.issue().await;
+    std::fs::write(&file, dry_device(&net, "n0")).unwrap();
+    net.run("admin retire-link n1 n2").succeeds();
+    net.run(&format!("admin add-link n1 n2 --kbps 20 --device {}", file.display())).succeeds();
+    assert!(pair.try_issue().await.is_err());
+    pair.collect(&waiting).await;
+}
+
+#[test]
+fn a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then() {
+    let (net, scratch) = (Net::prepare(&chain(2, 20.0), Default::default()), Scratch::new());
+    let (device, renewed) = (dry_device(&net, "n0"), dry_device(&net, "n1"));
+    let other = device.replace("'far'", "'other'");
+    let file = scratch.path().join("network.toml");
+    let nodes = chain(2, 20.0).split("[[link]]").next().unwrap().to_owned();
+    let mut last = 0;
+    let mut has_changed = || {
+        let generation = Operator::open(net.dir()).unwrap().map.links[0].generation;
+        for node in ["n0", "n1"] {
+            assert!(net.cluster.settings(node).unwrap().devices.iter().all(|it| it.generation == generation));
+        }
+        std::mem::replace(&mut last, generation) != generation
+    };
+    for (devices, has_left) in [
+        (vec![&device], true),
+        (vec![&renewed], false),
+        (vec![&renewed, &other], false),
+        (vec![&other, &renewed], true),
+        (vec![&other], true),
+    ] {
+        let link = |device| format!("[[link]]\nends = ['n0', 'n1']\nkbps = 20\n[link.device]\n{device}");
+        std::fs::write(&file, nodes.clone() + &String::from_iter(devices.iter().map(link))).unwrap();
+        net.run(&format!("admin --offline apply --yes {}", file.display())).succeeds();
+        assert_eq!(has_changed(), has_left, "{devices:?}");
+    }
+
+    let settings = net.layout().node("n1").config();
+    for (from, to, has_left) in [
+        ("[[device]]", "[[device]]\nstore_keys = 9", false),
+        ("https://127.0.0.1:", "https://localhost:", true),
+    ] {
+        let text = std::fs::read_to_string(&settings).unwrap();
+        assert!(text.contains(from), "{text}");
+        std::fs::write(&settings, text.replace(from, to)).unwrap();
+        net.run("admin --offline sync").succeeds();
+        assert_eq!(has_changed(), has_left, "{to}");
+    }
+}

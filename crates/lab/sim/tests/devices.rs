@@ -92,14 +92,16 @@ fn a_device_of_small_keys_is_drawn_again_at_once_while_it_has_more() {
 /// Bugs can be planted only with debug assertions on.
 #[cfg(debug_assertions)]
 #[test]
-fn the_fault_search_catches_a_node_that_forgets_device_keys() {
-    use keybraid_check::ViolationKind::PadReused;
+fn the_fault_search_catches_a_node_that_forgets_device_keys_or_keeps_those_of_a_device_that_has_left() {
+    use keybraid_check::ViolationKind::{PadReused, UnknownPad};
     use keybraid_core::planted::{Bug, plant};
     use keybraid_sim::search::Trial;
 
     let violations = |seed| Trial::draw(seed).run(None).violations;
-    plant(Some(Bug::ForgetDeviceKeys));
-    let seed = (0..2000).find(|seed| violations(*seed).iter().any(|found| found.kind == PadReused));
-    plant(None);
-    assert_eq!(violations(seed.expect("some seed shows the bug")), []);
+    for (bug, kind) in [(Bug::ForgetDeviceKeys, PadReused), (Bug::KeepOldDevicesKey, UnknownPad)] {
+        plant(Some(bug));
+        let seed = (0..2000).find(|seed| violations(*seed).iter().any(|found| found.kind == kind));
+        plant(None);
+        assert_eq!(violations(seed.expect("some seed shows the bug")), []);
+    }
 }

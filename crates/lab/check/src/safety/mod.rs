@@ -8,7 +8,7 @@ mod repeats;
 
 use std::collections::BTreeMap;
 
-use keybraid_core::wire::Packet;
+use keybraid_core::wire::{BlockId, Packet};
 use keybraid_core::{KeyId, Limits, LinkEnds, NodeId};
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
@@ -88,6 +88,16 @@ impl Safety {
         if self.has_wire {
             self.wire.link(link).handed_out(id, bytes, diverged);
         }
+    }
+
+    /// The blocks of this link's key that may still be used.
+    pub fn link_blocks(&mut self, link: LinkEnds) -> Vec<BlockId> {
+        self.wire.link(link).blocks()
+    }
+
+    /// From now on no frame may be sent under these blocks, since their devices have left the link.
+    pub fn distrust(&mut self, link: LinkEnds, blocks: Vec<BlockId>) {
+        self.wire.link(link).distrusted_blocks.extend(blocks);
     }
 
     /// A packet as its sender sent it, before any loss or tampering.

@@ -16,6 +16,7 @@ pub(crate) struct Link {
     device_keys: FxHashMap<Uuid, (Box<[u8]>, bool)>,
     blocks: FxHashMap<BlockId, KnownBytes>,
     diverged_blocks: FxHashSet<BlockId>,
+    pub distrusted_blocks: FxHashSet<BlockId>,
     /// The device keys of each of `blocks`.
     offers: FxHashMap<BlockId, Vec<Uuid>>,
     seen: Seen,
@@ -83,6 +84,9 @@ impl Link {
             if self.diverged_blocks.contains(&block) {
                 return Err((Kind::DivergedPad, format!("sent under block {block:x}, which diverged")));
             }
+            if self.distrusted_blocks.contains(&block) {
+                return Err((Kind::UnknownPad, format!("sent under block {block:x}, whose device has left")));
+            }
             let fresh = self.change(block, |block| block.take(span).map(|pad| text.extend_from_slice(pad)));
             if fresh.flatten().is_none() {
                 let what =
@@ -102,6 +106,10 @@ impl Link {
         self.frames.note(at_s);
         text.iter_mut().zip(&frame.ciphertext).for_each(|(pad, hidden)| *pad ^= hidden);
         Ok(Some(text))
+    }
+
+    pub fn blocks(&self) -> Vec<BlockId> {
+        self.blocks.keys().copied().collect()
     }
 
     pub fn release_block(&mut self, block: BlockId) {

@@ -1,10 +1,12 @@
-//! An operator's changes to the terms of keys, among a seed's faults: a longer lifetime, and a name that is
-//! revoked and enrolled again. News of that reaches each machine in its own time.
+//! An operator's changes, among a seed's faults: a longer lifetime, a name that is revoked and enrolled again,
+//! and a link's devices that are replaced or renumbered.
+//! News of that reaches each machine in its own time.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use keybraid_core::{AppName, Limits, MILLISECOND, MachineId, Micros, NodeId, Revocations, SECOND};
+use keybraid_core::wire::BlockId;
+use keybraid_core::{AppName, Limits, LinkEnds, MILLISECOND, MachineId, Micros, NodeId, Revocations, SECOND};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,11 +14,25 @@ use super::draw::{Habits, pick};
 use crate::agenda::Agenda;
 use crate::lab::Lab;
 
+/// A machine that was paused has read its news this long after the last fault.
+const RESUMED_WITHIN: Micros = 10 * MILLISECOND;
+
 #[derive(Clone, Debug)]
 pub(super) enum Change {
     RaiseLifetime(u64),
     Revoke(AppName),
     Tell(MachineId),
+    /// `link` counts round the network's links. Every machine has heard `by` then.
+    ReplaceDevices {
+        link: usize,
+        by: Micros,
+    },
+    RenumberDevices {
+        link: usize,
+    },
+    TellGenerations(MachineId),
+    /// These blocks came from devices that every machine knows to have left.
+    Distrust(LinkEnds, Vec<BlockId>),
 }
 
 pub(super) fn draw(
@@ -35,7 +51,23 @@ pub(super) fn draw(
         let request = &pairs[rng.random_range(0..pairs.len())].request;
         changes.push(Change::Revoke(pick(&mut rng, &[&request.master, &request.slave]).clone()));
     }
-    changes.into_iter().map(|change| (rng.random_range(window.start..=window.end), change)).collect()
+    let timed = changes.into_iter().map(|change| (rng.random_range(window.start..=window.end), change));
+    timed.chain(draw_devices(seed, window.clone())).collect()
+}
+
+fn draw_devices(seed: u64, window: Range<Micros>) -> Vec<(Micros, Change)> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(41);
+    let count = pick(&mut rng, &[0, 0, 0, 0, 0, 0, 0, 0, 1, 3]);
+    let change = |_| {
+        let link = rng.random_range(0..1000);
+        let change = match rng.random_ratio(1, 3) {
+            true => Change::RenumberDevices { link },
+            false => Change::ReplaceDevices { link, by: window.end },
+        };
+        (rng.random_range(window.start..=window.end), change)
+    };
+    (0..count).map(change).collect()
 }
 
 pub(super) struct Changing {
@@ -76,6 +108,23 @@ impl Changing {
                     self.steps.add(now + self.rng.random_range(0..within), Change::Tell(machine));
                 }
             }
+            Change::ReplaceDevices { link, by } => {
+                let link = link % lab.world.topology().links().len();
+                let ends = lab.world.topology().links()[link].ends;
+                lab.world.replace_devices(link);
+                for machine in machines {
+                    let within = pick(&mut self.rng, &[MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
+                    let at = now + self.rng.random_range(0..within);
+                    self.steps.add(at.min(by), Change::TellGenerations(machine));
+                }
+                self.steps.add(by + RESUMED_WITHIN, Change::Distrust(ends, lab.safety.link_blocks(ends)));
+            }
+            Change::RenumberDevices { link } => {
+                let link = link % lab.world.topology().links().len();
+                lab.world.device_habits(link).number += 1;
+            }
+            Change::TellGenerations(machine) => lab.world.tell_generations(machine),
+            Change::Distrust(link, blocks) => lab.safety.distrust(link, blocks),
             Change::Tell(machine) => {
                 let revocations = Arc::new(self.revocations.clone());
                 lab.world.reconfigure_machine(machine, |config| config.revocations = revocations);

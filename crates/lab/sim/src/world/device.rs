@@ -1,11 +1,12 @@
 //! The link devices: what each yields, and its ETSI 014 store.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use keybraid_core::{
-    DeviceKey, DeviceKeyId, DeviceState, Input, LinkEnds, MAX_KEYS_PER_DRAW, MILLISECOND, Micros, NodeId,
-    SECOND, Secret,
+    DeviceKey, DeviceKeyId, DeviceState, Input, LinkEnds, LinkSpec, MAX_KEYS_PER_DRAW, MILLISECOND,
+    MachineId, Micros, NodeId, SECOND, Secret, Topology,
 };
 use keybraid_model::{DeviceSizes, LinkFault, LinkYield, Scenario};
 use rand::{Rng, RngCore};
@@ -199,6 +200,23 @@ impl World {
         &mut self.devices[link].habits
     }
 
+    /// Gives the link its next generation. Each machine has yet to be [told](Self::tell_generations).
+    pub fn replace_devices(&mut self, link: usize) {
+        let mut links = self.topology.links().to_vec();
+        links[link].generation += 1;
+        self.topology = Arc::new(Topology::new(links, Default::default()));
+    }
+
+    pub fn tell_generations(&mut self, machine: MachineId) {
+        let all = self.topology.clone();
+        self.reconfigure_machine(machine, |config| {
+            let is_known =
+                |link: &&LinkSpec| config.topology.link_index(link.ends.leader, link.ends.follower).is_some();
+            let links = all.links().iter().filter(is_known).copied().collect();
+            config.topology = Arc::new(Topology::new(links, Default::default()));
+        });
+    }
+
     /// Moves the devices of one link to another, with the keys that they may serve again.
     pub fn move_devices(&mut self, from: usize, to: usize) {
         self.devices[to].served = std::mem::take(&mut self.devices[from].served);
@@ -207,7 +225,7 @@ impl World {
 
     /// This node may have lost its record of the keys that it has taken. Devices go on repeating each one until both
     /// ends of their link have, when nothing could know it again.
-    pub(super) fn excuse_repeats(&mut self, node: NodeId) {
+    pub(super) fn on_record_lost(&mut self, node: NodeId) {
         for Device { link, served, unfetched, .. } in &mut self.devices {
             let Some(end) = [link.leader, link.follower].iter().position(|end| *end == node) else {
                 continue;
@@ -252,7 +270,7 @@ impl World {
         // Neither copy of a node knows what the other has taken.
         for end in [process.node, peer] {
             if self.second_copy(end).is_some() {
-                self.excuse_repeats(end);
+                self.on_record_lost(end);
             }
         }
         let leads = process.node < peer;

@@ -230,7 +230,7 @@ impl World {
         }
         if crash.disk != DiskFate::Kept {
             let node = host.config.id;
-            self.excuse_repeats(node);
+            self.on_record_lost(node);
         }
         self.break_calls(id, crash.silent);
         self.close_connections(id, crash.silent);

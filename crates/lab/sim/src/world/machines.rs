@@ -102,7 +102,7 @@ impl World {
             self.note_incarnation(spare);
         }
         self.stop(self.spare_host(node), Crash::default());
-        self.excuse_repeats(node);
+        self.on_record_lost(node);
     }
 
     pub(super) fn hosts_of(&self, node: NodeId) -> std::ops::Range<HostId> {

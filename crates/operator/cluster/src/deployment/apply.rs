@@ -1,11 +1,11 @@
 //! Edits the directory until it is what a network file says.
 
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use keybraid_core::{MachineId, NodeId};
-use keybraid_model::{Device, Link, Network};
+use keybraid_model::{Device, DeviceEnd, Link, Network};
 use keybraid_node::config::sha256_hex;
 
 use super::Deployment;
@@ -141,8 +141,7 @@ impl Deployment {
                 None if self.leaves(self.retirement_of(a, b), false, "add-link", unseen) => {}
                 None => self.add_link(&link)?,
                 Some(old) if devices_of(&old)? != devices_of(&link)? => {
-                    let all_stay = identities_of(&link)?.starts_with(&identities_of(&old)?);
-                    let kept = self.generation(&link).filter(|_| all_stay);
+                    let kept = if all_stay(&old, &link)? { self.generation(&link) } else { None };
                     self.retire_link(a, b)?;
                     match kept {
                         Some(generation) => {
@@ -232,11 +231,21 @@ fn devices_of(link: &Link) -> Result<Vec<Option<Device>>> {
     link.parts().iter().map(comparable).collect()
 }
 
-/// The same, less what can change while a device stays the one that it was: its limits, and how nodes log in to it.
-fn identities_of(link: &Link) -> Result<Vec<Option<Device>>> {
-    let identity = |Device { ca, mut ends, .. }| {
-        ends.iter_mut().for_each(|end| end.cert.clear());
-        Device { ca, ends, key_bits: None, max_keys_per_request: None, store_keys: None, id_series: None }
+/// Whether each of the old link's devices keeps its place in the new. Its limits, the certificate that a node shows
+/// it and all but one of its CAs may change.
+fn all_stay(old: &Link, new: &Link) -> Result<bool> {
+    let ends_of = |link| {
+        let ends = |device: Device| device.ends.map(|end| DeviceEnd { cert: PathBuf::new(), ..end });
+        devices_of(link).map(|all| Vec::from_iter(all.into_iter().map(|device| device.map(ends))))
     };
-    Ok(devices_of(link)?.into_iter().map(|device| device.map(identity)).collect())
+    let cas_of = |device: &Device| anyhow::Ok(pem::parse_many(files::read_certificates(&device.ca)?)?);
+    for (old, new) in old.parts().iter().zip(new.parts()) {
+        if let (Some(old), Some(new)) = (&old.device, &new.device) {
+            let (old, new) = (cas_of(old)?, cas_of(new)?);
+            if !old.iter().any(|ca| new.contains(ca)) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(ends_of(new)?.starts_with(&ends_of(old)?))
 }

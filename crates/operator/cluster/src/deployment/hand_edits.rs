@@ -33,7 +33,8 @@ impl Deployment {
                 self.take_edited_applications()?;
             }
             edition.revocations.check_kept_by(&Revocations::of(&self.map, &self.applications))?;
-            self.take_edited_map()
+            self.take_edited_map()?;
+            self.take_edited_devices()
         };
         take().with_context(|| {
             format!("a file was edited by hand; the last signed copies are in {}", signed.display())

@@ -1,13 +1,14 @@
 //! Adding and retiring links, with their devices or their place in a link simulator.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Error, Result, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::{LinkEnds, MachineId, NodeId};
 use keybraid_links::LinkConfig;
 use keybraid_model::{Device, Link};
-use keybraid_node::config::{DeviceSettings, MapLink};
+use keybraid_node::config::{DeviceSettings, MapLink, NodeSettings};
 
 use super::Deployment;
 use crate::IdentityFiles;
@@ -16,10 +17,8 @@ use crate::layout::{CA, stem};
 impl Deployment {
     /// If the nodes have a link already, the new devices feed that one, and its rate grows.
     pub fn add_link(&mut self, link: &Link) -> Result<()> {
-        // Nodes may still hold key from an earlier link between the two. A number that is drawn needs no record of
-        // that link, and differs between two operators' copies.
-        let is_new_network = !self.layout.map().exists();
-        let fresh = if is_new_network { 0 } else { rand::random::<NonZeroU32>().get() };
+        // Nodes may still hold key from an earlier link between the two.
+        let fresh = if self.layout.is_provisioned() { new_generation() } else { 0 };
         self.add_link_in(link, self.generation(link).unwrap_or(fresh))
     }
 
@@ -89,6 +88,45 @@ impl Deployment {
         Ok(())
     }
 
+    /// Gives a new generation to each link that an edit of a `node.toml` has taken a device from, and the link's
+    /// generation to each device that an edit has added.
+    pub(super) fn take_edited_devices(&mut self) -> Result<()> {
+        let Some(records) = self.last_saved_records()? else { return Ok(()) };
+        let (mut renewed, mut edited) = (BTreeSet::new(), BTreeSet::new());
+        for node in self.nodes_in_service() {
+            let path = self.layout.node(self.name(node)).config();
+            let Some(saved) = records.get(path.strip_prefix(self.layout.root())?) else { continue };
+            // A file that cannot be read is reported where it is needed.
+            let Ok(now) = self.read_settings(MachineId::first(node)) else { continue };
+            let (was, now) = (NodeSettings::parse(saved)?.devices, now.devices);
+            let link_of =
+                |device: &DeviceSettings| Some(LinkEnds::new(node, self.node_id(&device.peer).ok()?));
+            let has_left = |old: &&DeviceSettings| !now.iter().any(|new| is_same_device(old, new));
+            renewed.extend(was.iter().filter(has_left).filter_map(link_of));
+            edited.extend(was.iter().chain(&now).filter(|_| was != now).filter_map(link_of));
+        }
+        for ends in edited {
+            let (a, b) = (ends.leader, ends.follower);
+            let names = [a, b].map(|end| self.name(end).to_owned());
+            let is_it = |link: &&mut MapLink| names.iter().all(|name| link.ends.contains(name));
+            let Some(link) = self.map.links.iter_mut().find(is_it) else { continue };
+            if renewed.contains(&ends) {
+                link.generation = new_generation();
+            }
+            let generation = link.generation;
+            for (node, peer) in [(a, &names[1]), (b, &names[0])] {
+                let is_behind =
+                    |device: &DeviceSettings| device.peer == *peer && device.generation != generation;
+                if self.read_settings(MachineId::first(node))?.devices.iter().any(is_behind) {
+                    let devices =
+                        self.settings(node)?.devices.iter_mut().filter(|device| device.peer == *peer);
+                    devices.for_each(|device| device.generation = generation);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Copies one end's certificates into its bundle.
     fn real_device(
         &mut self,
@@ -123,4 +161,13 @@ impl Deployment {
             max_keys_per_request: device.max_keys_per_request,
         })
     }
+}
+
+/// A number that is drawn needs no record of earlier ones, and differs between two operators' copies.
+fn new_generation() -> u32 {
+    rand::random::<NonZeroU32>().get()
+}
+
+fn is_same_device(a: &DeviceSettings, b: &DeviceSettings) -> bool {
+    (&a.peer, &a.url, &a.peer_sae_id, &a.server_name) == (&b.peer, &b.url, &b.peer_sae_id, &b.server_name)
 }
