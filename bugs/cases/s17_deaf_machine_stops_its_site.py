@@ -24,7 +24,7 @@ def nft(text: str) -> None:
     must(run("nft", "-f", "-", input=text))
 
 
-@bug("S17", "by-timing", "hears nothing", seconds=70, cores=2, root=True, programs=["nft"])
+@bug("S17", "fixed", "hears nothing", seconds=70, cores=2, root=True, programs=["nft"])
 def one_machine_hears_nothing(control: bool) -> Faults:
     with up(replace(diamond(standbys=["west"]), links=paths(30, "north", "south", "centre"))) as net:
         nft(TABLE)

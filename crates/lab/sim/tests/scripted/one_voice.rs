@@ -147,6 +147,22 @@ fn a_machine_that_stands_alone_cannot_lose_to_the_partner_that_is_then_shut_out(
     assert_eq!(roles(&mut net), [Role::Active, Role::Waiting]);
 }
 
+/// Nothing has prepared for it, as with a CRL, and neither the voters nor the revoked machine have the edition yet.
+#[test]
+fn a_machine_that_hangs_up_on_a_revoked_partner_wins_the_vote() {
+    for side in [Side::First, Side::Second] {
+        let ((mut net, pair), survivor) = (covered(NEW), MachineId { node: A, side });
+        net.wait(SECOND / 2);
+        net.begin(Fault::Cut(A, Cut::Partner));
+        net.begin(Fault::SlowDisk { node: A, sync_time: 5 * MILLISECOND }.at(Which::Side(side)));
+        net.world().command(survivor, Event::PartnerRevoked);
+        net.world().command(survivor.partner(), Event::Disconnected(survivor));
+        net.wait(SECOND);
+        assert_eq!(role(&mut net, A, side), Role::Active);
+        net.rekey(&pair);
+    }
+}
+
 #[test]
 fn cover_returns_if_the_operator_never_ends_standing_alone() {
     let (mut net, pair) = covered(NEW);

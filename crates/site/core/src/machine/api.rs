@@ -70,6 +70,8 @@ pub enum Event {
     Stopping,
     /// An operator has revoked this machine, or dropped it from the map. It never serves again.
     Dismissed,
+    /// An edition has revoked the partner's certificate, and this machine is hanging up on it.
+    PartnerRevoked,
     /// Whether the active machine is to hold the vote although its partner follows, which lasts for a minute at
     /// most. The partner can then be shut out without winning meanwhile.
     StandAlone(bool),

@@ -70,6 +70,8 @@ pub(super) struct Canvass {
     wanting_since: Option<Micros>,
     /// Since when its voters must have answered, for it to make a claim or to keep one up.
     listening_since: Micros,
+    /// The partner must not win, so the next claim goes at once, while the partner still shows that it could serve.
+    pub is_last_resort: bool,
     withdraw_at: Option<Micros>,
     next_claim: Micros,
     /// The witnesses that have refused the latest claim because they have granted the partner's, or know a later disk.
@@ -92,6 +94,7 @@ impl Canvass {
             listening_since: 0,
             next_ask: 0,
             wanting_since: None,
+            is_last_resort: false,
             withdraw_at: None,
             next_claim: 0,
             against: BTreeSet::new(),
@@ -158,7 +161,7 @@ impl Canvass {
 
     /// Ends any claim. `stance` must not be a new one.
     pub fn take(&mut self, port: &mut Port, directory: &Directory, stance: Stance) {
-        self.wanting_since = None;
+        (self.wanting_since, self.is_last_resort) = (None, false);
         self.against.clear();
         if self.stance != stance {
             self.change(port, directory, stance);
@@ -192,7 +195,11 @@ impl Canvass {
             let longest = (port.time() - wanting_since).clamp(CONTEST, ASK_EVERY);
             self.next_claim = port.time() + port.random() % longest;
             (self.listening_since, self.next_ask) = (port.time() + 1, self.next_claim);
-        } else if !is_claiming && !self.is_alone() && port.reached(self.next_claim) && hears && may_claim {
+        } else if !is_claiming
+            && !self.is_alone()
+            && port.reached(self.next_claim)
+            && (std::mem::take(&mut self.is_last_resort) || hears && may_claim)
+        {
             self.listening_since = port.time() + 1;
             let stance = Stance::Claiming { claim: port.random(), only_if_held, granted_by: BTreeSet::new() };
             self.change(port, directory, stance);

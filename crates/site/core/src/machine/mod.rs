@@ -151,6 +151,10 @@ impl Machine {
                 self.parts.port.is_dismissed = true;
                 self.step_down();
             }
+            Event::PartnerRevoked => {
+                self.end_session();
+                self.parts.canvass.is_last_resort = true;
+            }
             Event::StandAlone(is_wanted) => {
                 if let State::Active(active) = &mut self.state {
                     active.stand_alone(now.micros, is_wanted);

@@ -202,7 +202,9 @@ impl Engine {
                     .send(stays.iter().map(|(name, home)| self.machine.testimony(name, *home)).collect());
             }
             Event::Reconfigure(config, caller) => {
-                self.peers.reconfigure(&config);
+                if self.peers.reconfigure(&config) {
+                    self.machine.handle(now, MachineEvent::PartnerRevoked);
+                }
                 self.devices.reconfigure(&config);
                 self.give(now, Input::Reconfigure(config.core.clone()));
                 self.machine.handle(now, MachineEvent::Rearrange(config.machines.clone()));

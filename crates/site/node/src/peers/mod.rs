@@ -193,13 +193,18 @@ impl Peers {
     }
 
     /// Call before `new` is in force. Closes each connection whose certificate it does not accept.
-    pub fn reconfigure(&mut self, new: &Loaded) {
+    /// Returns whether it has hung up on the partner.
+    pub fn reconfigure(&mut self, new: &Loaded) -> bool {
         let same_trust = new.trust_digest == self.config.borrow().trust_digest;
         let accepted =
             |identity: &_| new.admit_node(identity).is_ok() && (same_trust || new.trust.accepts(identity));
-        for peer in self.peers.values_mut() {
+        let mut has_hung_up = false;
+        for (machine, peer) in &mut self.peers {
+            let was_connected = !peer.connections.is_empty();
             peer.connections.retain(|open| accepted(&open.identity));
             peer.dial_not_before = None;
+            has_hung_up |= *machine == new.me().partner() && was_connected && peer.connections.is_empty();
         }
+        has_hung_up
     }
 }
