@@ -24,7 +24,6 @@ class Excuse(StrEnum):
     DOUBT = "a marked repeat of a key whose finishing a fault could undo"
     MOVING = "either node answered as the caller's own during its move"
     UNAWARE = "a machine that a half-made move had missed answered as before"
-    MOVE_CLOSED = "a move closed a connection"
     MACHINE_DOWN = "a call failed at a machine that was down"
     DEAD_CONNECTION = "a connection had outlived its machine"
     COPY_GONE = "a second copy dropped a call"
@@ -102,6 +101,9 @@ class Excuses:
         self.unaware = cache(
             lambda app: [f for f in self.faults if (f.kind, f.app) == ("unaware", app)]
         )
+        self.turned_away = [
+            c for c in record.calls if c.status == 401 and c.op != "steal"
+        ]
         self.parting = cache(self.find_parting)
         self.upsets = cache(self.find_upsets)
 
@@ -156,6 +158,19 @@ class Excuses:
             for f in self.unaware(app)
         )
         return Excuse.UNAWARE if missed else None
+
+    def was_sent_here(self, app: str, call: Call) -> bool:
+        """Whether this is its new node, and the old one had already turned it away."""
+        return any(
+            move.nodes[0] == node_of(call.machine)
+            and call.start <= move.end
+            and (earlier.pair, earlier.op == "enc") == (call.pair, call.op == "enc")
+            and node_of(earlier.machine) != move.nodes[0]
+            and move.start <= earlier.start
+            and earlier.end <= call.start
+            for move in self.record.moves(app)
+            for earlier in self.turned_away
+        )
 
     def moves(self, pair: Pair, start: float, end: float) -> list[Fault]:
         moves = self.record.moves(pair.master) + self.record.moves(pair.slave)

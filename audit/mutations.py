@@ -177,6 +177,12 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
             "unexplained-error",
             replace(base, calls=[shut_out], faults=[move, others]),
         )
+    under_way = move._replace(end=now + 9)
+    sent_on = enc._replace(status=401, start=now - 1, end=now - 1)
+    both_refuse = replace(base, calls=[sent_on, shut_out], faults=[under_way])
+    yield "unexplained-error", both_refuse
+    closed = enc._replace(status=BROKEN, opened=now - 3, found_dead=True)
+    yield "dropped-call", replace(base, calls=[closed], faults=[under_way])
     dropped = shut_out._replace(status=BROKEN, opened=now - 0.5)
     yield "dropped-call", replace(base, calls=[dropped], faults=[move])
     copies = Fault("second-copy", ["a", "b"], now - 1, now + 1, "old")

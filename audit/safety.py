@@ -58,11 +58,6 @@ def check_failure(call: Call, excuses: Excuses) -> str:
         return Excuse.MACHINE_DOWN
     if excuses.outlived_machine(call):
         return Excuse.DEAD_CONNECTION
-    # A node may close a connection whose caller was not its own.
-    since_dialled = call._replace(start=call.opened)
-    app, at_home = caller_and_home(since_dialled, excuses.record)
-    if call.found_dead and (not at_home or excuses.moving(app, since_dialled)):
-        return Excuse.MOVE_CLOSED
     if call.status == TIMED_OUT:
         return "hang"
     return Excuse.COPY_GONE if call.machine.endswith(COPY) else "dropped-call"
@@ -89,6 +84,8 @@ def check_reply(call: Call, excuses: Excuses) -> Iterator[str]:
     elif call.status == 401:
         if at_home:
             yield excuses.moving(app, call) or "unexplained-error"
+        elif call.op != "steal" and excuses.was_sent_here(app, call):
+            yield "unexplained-error"
     elif call.status > 0:
         if call.status != 503 or call.note not in REASONS:
             yield "unexplained-error"

@@ -356,3 +356,65 @@ async fn what_a_revoked_operator_slips_to_one_node_spreads_no_further_and_is_und
     assert!(is_admitted(&alice).await && is_admitted(&bob).await);
     assert!(!net.has_alarm("east", AlarmKind::ConfigConflict).await);
 }
+
+/// Retries only what the manual says to, and returns the first other status.
+async fn final_status(app: &App, request: &Request) -> u16 {
+    let ask = async || {
+        app.send(request).await.ok().map(|reply| reply.status.as_u16()).filter(|status| *status != 503)
+    };
+    eventually(async || ask().await.ok_or("no final answer")).await
+}
+
+/// Only `west` is told, and passes the news on a second later.
+#[tokio::test]
+async fn a_node_that_has_yet_to_hear_of_an_enrolment_gives_no_final_answer() {
+    let net = Running::start().await;
+    let bob = App::enrolled(net.dir(), "bob");
+    for (round, changes) in
+        [&["enrol erin --node west"][..], &["revoke erin", "enrol erin --node west"]].iter().enumerate()
+    {
+        changes
+            .iter()
+            .for_each(|change| _ = run_in(net.dir(), &format!("admin --offline {change}")).succeeds());
+        assert_eq!(net.post("west", &update_from(net.dir())).await.status, 200);
+        let mut pair = Pair::enrolled(net.dir(), "erin", "bob");
+        let (key, _) = pair.issue().await;
+        assert_eq!(final_status(&bob, &Request::dec_keys("erin", &[key.id])).await, 200, "round {round}");
+    }
+    run_in(net.dir(), "admin --offline enrol fred --node east").succeeds();
+    assert_eq!(net.post("west", &update_from(net.dir())).await.status, 200);
+    assert_eq!(final_status(&App::enrolled(net.dir(), "fred"), &Request::status("alice")).await, 200);
+    assert_eq!(final_status(&bob, &Request::status("nobody")).await, 400);
+}
+
+#[tokio::test]
+async fn a_final_answer_waits_for_the_node_that_could_know_better() {
+    let mut net = Running::start().await;
+    let Operator { layout, map, .. } = Operator::open(net.dir()).unwrap();
+    let east = &map.nodes.iter().find(|node| node.name == "east").unwrap().url;
+    let astray =
+        App::calling(east, &layout, layout.application("alice").read().unwrap().credentials().unwrap());
+    let carol = App::enrolled(net.dir(), "carol");
+    let (key, _) = Pair::enrolled(net.dir(), "alice", "bob").issue().await;
+    let calls = [(&carol, Request::dec_keys("alice", &[key.id])), (&astray, Request::status("bob"))];
+    for (app, request) in &calls {
+        assert_eq!(final_status(app, request).await, 401);
+    }
+    net.kill("west").await;
+    for (app, request) in &calls {
+        assert_eq!(app.send(request).await.unwrap().status, 503);
+    }
+    assert_eq!(final_status(&carol, &Request::status("nobody")).await, 400);
+}
+
+#[tokio::test]
+async fn a_machine_with_no_role_gives_no_final_answer() {
+    let mut net = Net::start(&chain(2, 20.0).replace("['bob']", "['bob']\nstandby = true")).await;
+    net.pair().rekey().await;
+    let east = net.id("n1");
+    net.cluster.kill(keybraid_core::MachineId::first(east).partner()).unwrap();
+    net.kill("n0");
+    net.restart("n1");
+    let bob = net.app("bob");
+    assert_eq!(eventually(async || bob.send(&Request::status("nobody")).await).await.status, 503);
+}

@@ -26,6 +26,8 @@ const PASS_ON_AFTER: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 /// With nothing to tell, a node still compares with one of its contacts this often.
 const COMPARE_EVERY: Duration = Duration::from_secs(60);
+/// An edition that cannot be taken must not be fetched for every call.
+const FETCH_SPACING: Duration = Duration::from_millis(100);
 const EXCHANGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_EXCHANGES: usize = 32;
 /// A node has one, and one for each side of a race.
@@ -42,9 +44,10 @@ pub struct CatchUp {
 
 impl CatchUp {
     /// Returns once the node has heard what it missed while it was down, or has nobody to hear it from.
-    pub async fn start(self, callers: mpsc::Receiver<(MachineId, Stream)>) {
+    pub async fn start(self, callers: mpsc::Receiver<(MachineId, Stream)>, ahead: mpsc::Receiver<MachineId>) {
         let (heard, has_heard) = oneshot::channel();
         tokio::spawn(self.clone().answer(callers));
+        tokio::spawn(self.clone().fetch(ahead));
         tokio::spawn(self.call(heard));
         let _ = has_heard.await;
     }
@@ -62,6 +65,20 @@ impl CatchUp {
                 }));
                 exchanges.insert(peer, exchange).inspect(|earlier| earlier.abort());
             }
+        }
+    }
+
+    /// A call has been refused for want of each of these machines' editions.
+    async fn fetch(self, mut ahead: mpsc::Receiver<MachineId>) {
+        let mut fetches = BTreeMap::<MachineId, tokio::task::JoinHandle<_>>::new();
+        while let Some(peer) = ahead.recv().await {
+            fetches.retain(|_, fetch| !fetch.is_finished());
+            let this = self.clone();
+            let fetch = async move {
+                this.exchange_with(peer).await;
+                sleep(FETCH_SPACING).await
+            };
+            fetches.entry(peer).or_insert_with(|| tokio::spawn(fetch));
         }
     }
 

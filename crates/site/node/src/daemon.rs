@@ -136,7 +136,9 @@ async fn serve(
     );
     // Before the first application is served, since it may have been revoked while the node was down.
     // Until then a caller is refused its connection, and not left to wait.
-    CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }.start(catch_up_callers).await;
+    CatchUp { config: inlets.config, reconfigurer: api.reconfigurer.clone() }
+        .start(catch_up_callers, inlets.ahead)
+        .await;
     let accepting = tokio::spawn(api.clone().serve(api_port.open()?));
     if let Some(port) = monitor_port {
         tokio::spawn(api.clone().serve_monitor(Strangers::new(port.open()?, allowance.scrapers)));

@@ -15,7 +15,7 @@ pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -
 }
 
 async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
-    let caller = keys.admit(caller).map_err(api_error)?;
+    let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let keybraid_etsi::Call { peer, action } = keybraid_etsi::Call::of(&request, &LIMITS)?;
     let ask = match action {
         Action::Status => Ask::Supply,

@@ -24,7 +24,7 @@ pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -
 }
 
 async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
-    let caller = keys.admit(caller).map_err(api_error)?;
+    let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
         Request::Capabilities => return Ok(capabilities(&caller, keys.peers(&caller))),
         Request::Entropy { bytes } => return entropy(bytes),

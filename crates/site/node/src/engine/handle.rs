@@ -11,6 +11,7 @@ use keybraid_store::StoreError;
 use tokio::sync::{mpsc, oneshot};
 
 use super::busy::BusyNodes;
+use super::editions::Doubt;
 use super::receipt::Receipt;
 use crate::admin_api::StatusReport;
 use crate::config::Loaded;
@@ -33,6 +34,7 @@ pub(super) enum Event {
     Machine(keybraid_core::Event),
     Call(KeyRequest, oneshot::Sender<Answer>),
     StockBytes(NodeId, Grade, oneshot::Sender<u64>),
+    Doubt(Doubt, oneshot::Sender<bool>),
     Status(oneshot::Sender<StatusReport>),
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
@@ -78,6 +80,11 @@ impl EngineHandle {
     /// Also warns the core that a request for this stock is likely.
     pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
         self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.unwrap_or(0)
+    }
+
+    /// Whether the machines in question hold no edition that this one lacks.
+    pub async fn has_latest(&self, doubt: Doubt) -> bool {
+        self.ask(|sender| Event::Doubt(doubt, sender)).await.unwrap_or(false)
     }
 
     /// A call for a key from `source` has met this backlog.

@@ -5,6 +5,7 @@ mod busy;
 mod calls;
 mod devices;
 mod disk;
+mod editions;
 mod handle;
 mod receipt;
 mod report;
@@ -18,8 +19,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use keybraid_core::Event as MachineEvent;
-use keybraid_core::wire::Incarnation;
-use keybraid_core::{Action, AlarmKind, Input, MILLISECOND, Machine, Micros, Now, Output, Role, SECOND};
+use keybraid_core::wire::{Incarnation, Packet};
+use keybraid_core::{
+    Action, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Now, Output, Role, SECOND,
+};
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -27,6 +30,8 @@ use tokio::time::{Instant, sleep_until};
 use calls::Calls;
 use devices::Devices;
 use disk::{Disk, Job};
+pub use editions::Doubt;
+use editions::Inquiries;
 use handle::Event;
 pub use handle::{DiskFailure, EngineHandle, KeyRequest};
 pub use receipt::Receipt;
@@ -57,6 +62,7 @@ pub struct Engine {
     peer_events: mpsc::Receiver<PeerEvent>,
     calls: Calls,
     stock_queries: StockQueries,
+    inquiries: Inquiries,
     peers: Peers,
     devices: Devices,
     disk: Disk,
@@ -70,6 +76,8 @@ pub struct Inlets {
     pub peer_events: PeerEvents,
     pub config: Current,
     pub role: watch::Receiver<Role>,
+    /// Machines that have been found to hold a later edition.
+    pub ahead: mpsc::Receiver<MachineId>,
 }
 
 impl Engine {
@@ -92,7 +100,9 @@ impl Engine {
         let peers = Peers::new(current.clone(), peer_sender.clone());
         let disk = Disk::start(store, handle.clone())?;
         let role = watch::Sender::new(machine.role());
+        let (found_ahead, ahead) = mpsc::channel(1);
         let inlets = Inlets {
+            ahead,
             role: role.subscribe(),
             engine: handle.clone(),
             peer_events: peer_sender,
@@ -111,6 +121,7 @@ impl Engine {
                 peer_events,
                 calls,
                 stock_queries: StockQueries::default(),
+                inquiries: Inquiries::new(found_ahead),
                 peers,
                 devices,
                 disk,
@@ -139,8 +150,15 @@ impl Engine {
             .await;
             let now = now(self.started);
             for event in peer_events.drain(..) {
-                if let Some(event) = self.peers.handle(event) {
-                    self.machine.handle(now, event);
+                match self.peers.handle(event) {
+                    Some(MachineEvent::Message { from, bytes })
+                        if let Some(Ok(message)) = Packet::editions_message(&bytes) =>
+                    {
+                        let config = self.config.borrow().clone();
+                        self.inquiries.on_message(&config, &mut self.peers, from, message)
+                    }
+                    Some(event) => self.machine.handle(now, event),
+                    None => {}
                 }
             }
             for event in events.drain(..) {
@@ -150,6 +168,7 @@ impl Engine {
             self.follow_role();
             actions.drain(..).for_each(|action| self.act(now.micros, action));
             self.stock_queries.answer(now.micros, &self.machine);
+            let ask_at = self.inquiries.poll(now.micros, &mut self.peers);
 
             let stop_at = self.stop_at.filter(|_| !self.committing);
             let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
@@ -158,7 +177,7 @@ impl Engine {
                 return self.finish();
             }
 
-            let wake_at = self.machine.wake_at().min(stop_at).min(now.micros + 60 * SECOND);
+            let wake_at = self.machine.wake_at().min(stop_at).min(ask_at).min(now.micros + 60 * SECOND);
             let wake_at = self.started + Duration::from_micros(wake_at);
             if timer.is_elapsed() || wake_at < timer.deadline() || wake_at > timer.deadline() + TIMER_SLACK {
                 // A timer that is only reset to a later time still wakes its thread at the first.
@@ -196,6 +215,9 @@ impl Engine {
                 self.give(now, Input::Expect { node, grade });
                 self.stock_queries.add(now.micros, node, grade, caller);
             }
+            // One with no role may have been replaced, and then hears of no change.
+            Event::Doubt(_, caller) if self.machine.role() == Role::Waiting => _ = caller.send(false),
+            Event::Doubt(doubt, caller) => self.inquiries.add(now.micros, doubt, caller),
             Event::Status(caller) => drop(caller.send(self.report())),
             Event::Testimony(stays, caller) => {
                 let _ = caller

@@ -2,25 +2,27 @@
 //! for applications is an adapter that makes a [`Call`] and words the [`Answer`].
 
 mod call;
+mod finality;
 mod refused;
 mod shedding;
 mod shut_out;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES, Refusal};
-use keybraid_https::{Backlog, Turn};
+use keybraid_https::{Backlog, Standing, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
-use keybraid_tls::Identity;
+use keybraid_tls::{Identity, Role};
 
 use crate::admin_api::RefusedPairs;
 use crate::config::{Current, Loaded};
 pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
 pub use call::{Answer, Ask, Call, Rejection, Supply};
+use finality::Needs;
 use refused::{Asker, Cause, Refused};
 use shut_out::ShutOutCallers;
 
@@ -62,16 +64,31 @@ impl KeyService {
     }
 
     /// The application that a certificate stands for, if it may call this node.
-    pub fn admit(&self, identity: &Identity) -> Result<AppName, Rejection> {
-        let config = self.config.borrow();
-        config.admit_application(identity).map_err(|cause| {
-            self.audit.refused(Caller::Known(identity.to_string()), &cause);
-            let mut names = [&identity.name].into_iter().chain(&identity.alternative_names);
-            if let Some(name) = names.find(|name| config.directory.find(name).is_some()) {
-                self.shut_out.note(Instant::now(), AppName::new(name), cause.to_string());
-            }
-            Rejection::Forbidden(cause.to_string())
-        })
+    pub async fn admit(&self, identity: &Identity, waited: Duration) -> Result<AppName, Rejection> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        let cause = match config.admit_application(identity) {
+            Ok(name) => return Ok(name),
+            Err(cause) => cause,
+        };
+        let name = config.name_of(identity);
+        let home = config.directory.find(name).map(|enrolment| enrolment.node);
+        // No later edition brings back a revoked certificate, but one may enrol a revoked name again.
+        if config.admit(identity, Role::Application).is_ok() {
+            let needs = match home {
+                _ if !matches!(config.standing(identity), Standing::Good(_)) => {
+                    Needs::Nobody(Vec::from_iter(home))
+                }
+                Some(home) => Needs::EachOf(vec![home]),
+                None => Needs::AnyOther,
+            };
+            self.confirm(&config, waited, needs).await?;
+        }
+        self.audit.refused(Caller::Known(identity.to_string()), &cause);
+        let mut names = [&identity.name].into_iter().chain(&identity.alternative_names);
+        if let Some(name) = names.find(|name| config.directory.find(name).is_some()) {
+            self.shut_out.note(Instant::now(), AppName::new(name), cause.to_string());
+        }
+        Err(Rejection::Forbidden(cause.to_string()))
     }
 
     /// The applications that this one may pair with, or `None` if it is not restricted.
@@ -82,32 +99,45 @@ impl KeyService {
 
     /// Collected keys come with a receipt, which the adapter must tell how far its reply gets.
     pub async fn answer(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
-        let caller = call.caller.clone();
-        self.decide(call).await.inspect_err(|rejection| {
-            if let Rejection::Forbidden(why) = rejection {
-                self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
-                // That says nothing about the caller's own keys.
-                if why != WRONG_PAIR {
-                    self.shut_out.note(Instant::now(), caller, why.clone());
-                }
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        let (caller, began, waited) = (call.caller.clone(), Instant::now(), call.turn.waited);
+        if caller == call.peer {
+            return Err(Rejection::Invalid(format!(
+                "{caller:?} is the caller: name the other SAE of the pair"
+            )));
+        }
+        let sources = match &call.ask {
+            Ask::Collect(ids) => Some(Vec::from_iter(ids.iter().filter_map(|id| Some(id.origin()?.0)))),
+            Ask::Supply | Ask::NewKeys { .. } => None,
+        };
+        let rejection = match self.decide(&config, call).await {
+            Err(rejection) if !matches!(rejection, Rejection::Refused(_)) => rejection,
+            answer => return answer,
+        };
+        let needs = match (&rejection, sources) {
+            (Rejection::NotFound, sources) => Needs::Nobody(sources.unwrap_or_default()),
+            (_, Some(sources)) => Needs::EachOf(sources),
+            (_, None) => Needs::AnyOther,
+        };
+        self.confirm(&config, waited + began.elapsed(), needs).await?;
+        if let Rejection::Forbidden(why) = &rejection {
+            self.audit.refused(Caller::Known(format!("application {caller:?}")), why);
+            // That says nothing about the caller's own keys.
+            if why != WRONG_PAIR {
+                self.shut_out.note(Instant::now(), caller, why.clone());
             }
-        })
+        }
+        Err(rejection)
     }
 
-    async fn decide(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
-        let config: Arc<Loaded> = self.config.borrow().clone();
+    async fn decide(&self, config: &Loaded, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let retry = call.retry_token();
         let Call { caller, peer, ask, shows_marks, mut turn, .. } = call;
         let own = config.directory.find(&caller).filter(|own| own.node == config.core.id);
-        let own =
-            own.ok_or_else(|| Rejection::Forbidden(format!("{caller:?} is not enrolled at this node")))?;
+        // It has only just been admitted.
+        let own = own.ok_or(Rejection::Refused(Refusal::CatchingUp))?;
         let other = config.directory.find(&peer);
         let other = other.ok_or_else(|| Rejection::Invalid(format!("no SAE is called {peer:?}")))?;
-        if caller == peer {
-            return Err(Rejection::Invalid(format!(
-                "{peer:?} is the caller: name the other SAE of the pair"
-            )));
-        }
         if !config.directory.may_pair(own, other) {
             return Err(Rejection::Forbidden(format!("application {caller:?} may not pair with {peer:?}")));
         }

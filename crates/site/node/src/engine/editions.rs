@@ -1,0 +1,117 @@
+//! Asks other machines whether they hold an edition that this one lacks. Calls that wait together share a question.
+
+use std::collections::BTreeMap;
+
+use keybraid_core::wire::{EditionsMessage, Packet};
+use keybraid_core::{Line, MILLISECOND, MachineId, Micros, SECOND};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::config::Loaded;
+use crate::peers::Peers;
+
+const ASK_SPACING: Micros = 2 * MILLISECOND;
+/// A machine that has owed an answer for this long is asked again, and is waited for only if it is needed.
+const SILENT_AFTER: Micros = 50 * MILLISECOND;
+/// Silence towards an older question than this says nothing of the next.
+const SILENCE_COUNTS_FOR: Micros = SECOND;
+
+/// Whom a call must hear from.
+pub struct Doubt {
+    pub asked: Vec<MachineId>,
+    /// Groups of those, of each of which one must answer.
+    pub needed: Vec<Vec<MachineId>>,
+    /// How long the call can wait.
+    pub within: Micros,
+}
+
+struct Waiting {
+    doubt: Doubt,
+    since: Micros,
+    caller: oneshot::Sender<bool>,
+}
+
+#[derive(Default)]
+struct Informant {
+    asked_at: Micros,
+    owes_since: Option<Micros>,
+    /// When the last question that it has answered was put, and whether it had such an edition.
+    answered: Option<(Micros, bool)>,
+}
+
+pub struct Inquiries {
+    waiting: Vec<Waiting>,
+    informants: BTreeMap<MachineId, Informant>,
+    /// Takes the machines from which to fetch.
+    ahead: mpsc::Sender<MachineId>,
+}
+
+impl Inquiries {
+    pub fn new(ahead: mpsc::Sender<MachineId>) -> Self {
+        Self { waiting: Vec::new(), informants: BTreeMap::new(), ahead }
+    }
+
+    /// `caller` is told whether this machine's editions are the latest.
+    pub fn add(&mut self, now: Micros, doubt: Doubt, caller: oneshot::Sender<bool>) {
+        self.waiting.push(Waiting { doubt, since: now, caller });
+    }
+
+    pub fn on_message(&mut self, config: &Loaded, peers: &mut Peers, from: Line, message: EditionsMessage) {
+        match message {
+            EditionsMessage::Which(asked_at) => {
+                let these = EditionsMessage::These(asked_at, config.revision.editions.clone());
+                peers.send(from.machine, Some(from.serial), &Packet::Editions(these).encode());
+            }
+            EditionsMessage::These(asked_at, ids) => {
+                let Some(informant) = self.informants.get_mut(&from.machine) else { return };
+                let known = || config.editions.all().flat_map(|edition| edition.changes());
+                let is_ahead = ids.iter().any(|id| known().all(|(known, _)| known != id));
+                informant.answered =
+                    informant.answered.max(Some((asked_at.min(informant.asked_at), is_ahead)));
+                informant.owes_since = None;
+                if is_ahead {
+                    let _ = self.ahead.try_send(from.machine);
+                }
+            }
+        }
+    }
+
+    /// Asks, and answers the calls that need wait no longer. Returns when to do so again.
+    pub fn poll(&mut self, now: Micros, peers: &mut Peers) -> Micros {
+        for Waiting { doubt, since, caller } in std::mem::take(&mut self.waiting) {
+            let mut is_owed = false;
+            for machine in &doubt.asked {
+                let informant = self.informants.entry(*machine).or_default();
+                if informant.says(since).is_none() {
+                    informant.ask(now, *machine, peers);
+                    is_owed |= informant.owes_since.is_none_or(|at| now < at + SILENT_AFTER);
+                }
+            }
+            let says = |machine: &MachineId| self.informants.get(machine)?.says(since);
+            let is_behind = doubt.asked.iter().any(|machine| says(machine) == Some(true));
+            let has_enough =
+                doubt.needed.iter().all(|group| group.iter().any(|machine| says(machine).is_some()));
+            if is_behind || has_enough && !is_owed || now >= since + doubt.within {
+                let _ = caller.send(has_enough && !is_behind);
+            } else {
+                self.waiting.push(Waiting { doubt, since, caller });
+            }
+        }
+        if self.waiting.is_empty() { Micros::MAX } else { now + ASK_SPACING }
+    }
+}
+
+impl Informant {
+    /// Whether it is ahead, if it has answered a question that was put no earlier than this.
+    fn says(&self, since: Micros) -> Option<bool> {
+        self.answered.filter(|(asked_at, _)| *asked_at >= since).map(|(_, is_ahead)| is_ahead)
+    }
+
+    fn ask(&mut self, now: Micros, machine: MachineId, peers: &mut Peers) {
+        self.owes_since.take_if(|_| now >= self.asked_at + SILENCE_COUNTS_FOR);
+        if now >= self.asked_at + if self.owes_since.is_some() { SILENT_AFTER } else { ASK_SPACING } {
+            self.asked_at = now;
+            self.owes_since.get_or_insert(now);
+            peers.send(machine, None, &Packet::Editions(EditionsMessage::Which(now)).encode());
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A 400 or 401 tells an application to stop trying, and this machine's directory may be old. So such an answer
+//! is given only once the machines that could know better have said that they hold no later edition.
+//!
+//! Every contact is asked, and one that does not answer is done without. These must answer:
+//!
+//! | The call                                     | Needs                          |
+//! |----------------------------------------------|--------------------------------|
+//! | is from an application that lives elsewhere  | that node                      |
+//! | names keys                                   | the nodes that issued them     |
+//! | is from a revoked name, or its keys are gone | nobody                         |
+//! | is any other                                 | some other node                |
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keybraid_core::{NodeId, Refusal};
+
+use super::{KeyService, Rejection};
+use crate::config::Loaded;
+use crate::engine::Doubt;
+
+const UNSURE: Rejection = Rejection::Refused(Refusal::CatchingUp);
+/// Counted from when the call came.
+const DEADLINE: Duration = Duration::from_millis(180);
+const LEAST_WAIT: Duration = Duration::from_millis(4);
+
+pub(super) enum Needs {
+    /// Their word is welcome, and the answer stands without it.
+    Nobody(Vec<NodeId>),
+    EachOf(Vec<NodeId>),
+    AnyOther,
+}
+
+impl KeyService {
+    /// Fails with `catching_up` if an answer that was decided under `config` may be wrong.
+    pub(super) async fn confirm(
+        &self,
+        config: &Loaded,
+        waited: Duration,
+        needs: Needs,
+    ) -> Result<(), Rejection> {
+        let machines = |node: &NodeId| Vec::from_iter(config.other_machines(*node));
+        let mut asked: BTreeSet<_> = config.contacts();
+        let others = Vec::from_iter(asked.iter().copied().filter(|machine| machine.node != config.core.id));
+        let mut needed = match &needs {
+            Needs::Nobody(nodes) => {
+                asked.extend(nodes.iter().flat_map(machines));
+                Vec::new()
+            }
+            _ if config.is_behind() => return Err(UNSURE),
+            Needs::EachOf(nodes) => {
+                let nodes = BTreeSet::from_iter(nodes.iter().filter(|node| **node != config.core.id));
+                // A node that is not in the map may have been added since.
+                nodes
+                    .into_iter()
+                    .map(|node| Some(machines(node)).filter(|own| !own.is_empty()).unwrap_or(others.clone()))
+                    .collect()
+            }
+            Needs::AnyOther => vec![others],
+        };
+        needed.retain(|group| !group.is_empty());
+        asked.extend(needed.iter().flatten());
+        let within = DEADLINE.saturating_sub(waited).max(LEAST_WAIT).as_micros() as u64;
+        let is_latest =
+            self.engine.has_latest(Doubt { asked: asked.into_iter().collect(), needed, within }).await;
+        match is_latest && self.config.borrow().revision == config.revision {
+            true => Ok(()),
+            false => Err(UNSURE),
+        }
+    }
+}
