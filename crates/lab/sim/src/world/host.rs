@@ -295,6 +295,12 @@ impl World {
         self.hosts[host].trail.get_or_insert_default()
     }
 
+    /// Deletes every record of one kind from the disk of a machine that is down.
+    pub fn delete_records(&mut self, machine: MachineId, kind: u8) {
+        let host = self.host_of(machine);
+        self.hosts[host].records.iter_mut().for_each(|records| records.retain(|name, _| name[0] != kind));
+    }
+
     /// Takes the copy that [`DiskFate::CopyFrom`] restores, given the present time.
     pub fn copy_disk(&mut self, id: NodeId) {
         let hosts = self.hosts_of(id);

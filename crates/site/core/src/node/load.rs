@@ -30,7 +30,8 @@ impl Node {
             | Record::Watermark(_)
             | Record::Terms(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
-            Record::Position | Record::Debts | Record::BlindSlaves => {}
+            Record::Debts => self.masters.load_debts(env.now, value)?,
+            Record::Position | Record::BlindSlaves => {}
         }
         Some(())
     }

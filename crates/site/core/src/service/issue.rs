@@ -16,6 +16,11 @@ pub(crate) struct Masters {
 }
 
 impl Masters {
+    /// Returns `None` if the record is damaged.
+    pub fn load_debts(&mut self, now: Micros, value: &[u8]) -> Option<()> {
+        self.caps.load(now, value)
+    }
+
     pub fn submit(&mut self, now: Micros, id: RequestId, request: IssueRequest) {
         let deadline = now + REQUEST_DEADLINE.saturating_sub(request.waited);
         self.arrived.push(Order { id, request, arrived: now, deadline });
@@ -29,6 +34,7 @@ impl Masters {
             self.answer(env, stocks);
         }
         self.arrived = arrived;
+        self.caps.store(env);
     }
 
     /// Answers the orders that the stocks have filled or refused.
@@ -72,7 +78,7 @@ impl Masters {
                 false => self.defer(env, order, Refusal::CatchingUp),
             };
         }
-        if !self.caps.admit(env.now, request) {
+        if !self.caps.admit(env, request) {
             return env.refuse(order.id, Refusal::RateLimit);
         }
         stocks.order(env, order);

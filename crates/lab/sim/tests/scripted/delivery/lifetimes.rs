@@ -31,14 +31,13 @@ fn a_raised_lifetime_holds_for_waiting_keys_and_for_those_that_were_bound_ahead(
 }
 
 #[test]
-fn a_lowered_lifetime_holds_only_for_later_keys_even_across_a_restart() {
+fn a_lowered_lifetime_holds_only_for_later_keys() {
     let (mut net, pair) = with_lifetime(900);
     let waiting = net.ask(&pair).unwrap();
     set_lifetime(&mut net, &[A, B], 10);
     let later = net.ask(&pair).unwrap();
     net.wait(15 * SECOND);
     assert_eq!(net.collect(&pair, &later).unwrap_err(), Denied::NotFound);
-    net.restart(&[A, B], DiskFate::Kept);
     net.wait(800 * SECOND);
     net.collect(&pair, &waiting).unwrap();
 }

@@ -52,3 +52,18 @@ fn greedy_batches_cost_a_modest_pair_nothing() {
     }
     assert!((100..400).contains(&refused), "{refused}");
 }
+
+#[test]
+fn a_debt_outlasts_a_restart_until_it_is_paid() {
+    let mut net = Net::warm();
+    let pair =
+        Pair::a_to_b().with(|request| (request.count, request.max_bits_per_s) = (30, 256.try_into().ok()));
+    net.rekey(&pair);
+    net.wait(SECOND);
+    for (rest_s, expected) in [(0, Some(Refusal::RateLimit)), (30, None)] {
+        net.wait(rest_s * SECOND);
+        net.restart(&[A], keybraid_sim::world::DiskFate::Kept);
+        net.wait(SECOND / 2);
+        assert_eq!(refusal(&net.ask(&pair)), expected);
+    }
+}

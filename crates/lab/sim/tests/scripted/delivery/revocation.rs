@@ -82,3 +82,29 @@ fn a_node_that_knows_of_fewer_revocations_erases_nothing() {
     net.wait(10 * SECOND);
     net.collect(&heirs, &keys).unwrap();
 }
+
+/// Format 4 had neither counts in its tags nor records of terms.
+#[test]
+fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
+    const TERMS_RECORD: u8 = 12;
+    let (mut net, with_token) =
+        (Net::warm(), |pair: Pair| pair.with(|request| request.retry = Some([1; 16])));
+    let retried = net.ask(&with_token(Pair::a_to_b())).unwrap();
+    let [first, second, third] = [(); 3].map(|()| net.ask(&Pair::a_to_b()).unwrap());
+    net.wait(3 * SECOND);
+    let down = [A, B].map(|node| net.kill(node, DiskFate::Kept));
+    [A, B].into_iter().for_each(|node| net.world().delete_records(node.into(), TERMS_RECORD));
+    let pair = revoke(&mut net, &EVERY_NODE, [2, 1]);
+    down.into_iter().for_each(|down| net.end(down));
+    net.wait(10 * SECOND);
+    net.collect(&pair, &first).unwrap();
+    assert_eq!(net.ask(&with_token(pair.clone())).unwrap().keys, retried.keys);
+    net.rekey(&pair);
+
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(10 * SECOND);
+    net.restart(&[A, B], DiskFate::Kept);
+    net.collect_within(5 * SECOND, &pair, &second);
+    let heirs = revoke(&mut net, &[B], [3, 1]);
+    assert_eq!(net.collect(&heirs, &third).unwrap_err(), Denied::NotFound);
+}

@@ -65,10 +65,7 @@ impl Account {
 
     /// Call before keys are entered, so that their commit has the terms too.
     pub(super) fn open_terms(&mut self, env: &mut Env, stock: StockId) {
-        self.terms.review(env);
-        if !self.holds_keys() {
-            self.terms.forget_before(Micros::MAX);
-        }
+        self.review_terms(env, stock);
         self.terms.store(env, stock);
     }
 

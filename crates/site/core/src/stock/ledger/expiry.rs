@@ -82,7 +82,6 @@ impl Ledger {
             } else {
                 account.is_being_swept = false;
                 account.terms.forget_before(place.oldest);
-                account.terms.store(env, stock);
             }
             ended += due.len();
             stocks.extend((!due.is_empty()).then_some(stock));

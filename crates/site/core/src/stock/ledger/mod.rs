@@ -36,7 +36,7 @@ use crate::planted::{self, Bug};
 use crate::wire::StockId;
 use crate::{AuditEvent, IssueRequest, KeyId, Micros, RetryToken, SECOND, Secret, Served};
 
-/// Most keys are finished this soon after they are issued, and need no record of their owners. Without one a
+/// Most keys for another node are finished this soon after they are issued, and need no record of their owners. Without one a
 /// key is still dead once its pair is revoked, and is only erased later.
 const OWNER_STORED_AFTER: Micros = 2 * SECOND;
 
@@ -258,8 +258,10 @@ impl Ledger {
         self.retries.remember(stock, &entry.stored);
         account.uncollected += usize::from(entry.is_uncollected());
         account.first_expiry = account.first_expiry.min(account.terms.expiry(entry));
+        let has_own_record = entry.has_own_record;
         match retry {
             Some(_) => self.store_alone(env, stock, untagged),
+            None if stock.destination == stock.source && !has_own_record => self.pages.touch(stock, untagged),
             None => self.new_owners.push_back((env.now + OWNER_STORED_AFTER, stock, untagged)),
         }
         (id, key)

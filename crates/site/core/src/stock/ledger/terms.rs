@@ -1,6 +1,7 @@
 //! What a stock's keys were promised: how long they wait, and whose they were at an upgrade.
 //!
 //! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
+//! A restart enters it again, with the lifetime that is then in force.
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
 
 use std::sync::Arc;
@@ -25,7 +26,6 @@ struct Upgrade {
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Stored {
-    longest_s: u64,
     sources_s: u64,
     upgrade: Option<Upgrade>,
 }
@@ -70,8 +70,7 @@ impl Terms {
 
     /// Writes them if they have changed.
     pub fn store(&mut self, env: &mut Env, stock: StockId) {
-        let (longest_s, upgrade) = (self.longest_since(0), self.upgrade.clone());
-        let stored = Stored { longest_s, sources_s: self.sources_s, upgrade };
+        let stored = Stored { sources_s: self.sources_s, upgrade: self.upgrade.clone() };
         if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
             env.journal.put(Record::Terms(stock), self.stored.insert(stored));
         }
@@ -87,9 +86,8 @@ impl Ledger {
     /// Returns `None` if the record is damaged.
     pub fn load_terms(&mut self, stock: StockId, value: &[u8]) -> Option<()> {
         let stored: Stored = journal::decode(value)?;
-        let (lifetime_s, sources_s, upgrade) = (stored.longest_s, stored.sources_s, stored.upgrade.clone());
-        self.account(stock).terms =
-            Terms { lifetime_s, sources_s, earlier: Vec::new(), upgrade, stored: Some(stored) };
+        let (sources_s, upgrade) = (stored.sources_s, stored.upgrade.clone());
+        self.account(stock).terms = Terms { sources_s, upgrade, stored: Some(stored), ..Terms::default() };
         Some(())
     }
 
@@ -101,8 +99,7 @@ impl Ledger {
                 account.terms.upgrade = Some(Upgrade { last_key: account.complete_to, counts });
                 env.journal.hurry();
             }
-            account.terms.review(env);
-            account.terms.store(env, *stock);
+            account.review_terms(env, *stock);
         }
     }
 
