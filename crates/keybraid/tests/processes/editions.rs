@@ -416,5 +416,7 @@ async fn a_machine_with_no_role_gives_no_final_answer() {
     net.kill("n0");
     net.restart("n1");
     let bob = net.app("bob");
-    assert_eq!(eventually(async || bob.send(&Request::status("nobody")).await).await.status, 503);
+    for request in ["nobody", "alice"].map(Request::status) {
+        assert_eq!(eventually(async || bob.send(&request).await).await.status, 503);
+    }
 }

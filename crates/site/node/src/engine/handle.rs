@@ -33,7 +33,7 @@ pub(super) enum Event {
     Input(Input),
     Machine(keybraid_core::Event),
     Call(KeyRequest, oneshot::Sender<Answer>),
-    StockBytes(NodeId, Grade, oneshot::Sender<u64>),
+    StockBytes(NodeId, Grade, oneshot::Sender<Option<u64>>),
     Doubt(Doubt, oneshot::Sender<bool>),
     Status(oneshot::Sender<StatusReport>),
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
@@ -77,9 +77,9 @@ impl EngineHandle {
         answer.unwrap_or(Err(Denied::Refused(Refusal::Overloaded)))
     }
 
-    /// Also warns the core that a request for this stock is likely.
-    pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
-        self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.unwrap_or(0)
+    /// Also warns the core that a request for this stock is likely. `None` if this machine has no role.
+    pub async fn stock_bytes(&self, destination: NodeId, grade: Grade) -> Option<u64> {
+        self.ask(|sender| Event::StockBytes(destination, grade, sender)).await.flatten()
     }
 
     /// Whether the machines in question hold no edition that this one lacks.

@@ -162,10 +162,11 @@ impl KeyService {
 
         let request = match ask {
             Ask::Supply => {
+                let stock_bytes = self.engine.stock_bytes(other.node, grade).await;
                 let supply = Supply {
                     node: config.name(config.core.id).into(),
                     peer_node: config.name(other.node).into(),
-                    stock_bytes: self.engine.stock_bytes(other.node, grade).await,
+                    stock_bytes: stock_bytes.ok_or(Rejection::Refused(Refusal::CatchingUp))?,
                     quota_keys: config.core.limits.quota_keys,
                     min_key_bytes,
                 };
