@@ -4,6 +4,6 @@
 
 **Cause.** Owed keys went newest first, asked for or not, and each round scanned them all.
 
-**Fix.** Keys that a slave asks for go first. A round looks at the next 1,024, and a key that is too large for the links no longer holds up smaller ones.
+**Fix.** Keys that a slave asks for go first. A round looks at the next 1,024.
 
 **Test.** `the_key_that_a_slave_asks_for_goes_ahead_of_a_backlog` in `crates/lab/sim/tests/scripted/delivery/resending.rs`.

@@ -86,6 +86,10 @@ impl Moves {
         self.at(node).filter_map(|(_, history)| history.floor()).max().unwrap_or(0)
     }
 
+    pub(crate) fn has_brought_any_to(&self, node: NodeId) -> bool {
+        self.at(node).next().is_some()
+    }
+
     /// Whether an application has come back to this node since `before`.
     pub(crate) fn has_returns(&self, node: NodeId, before: &Self) -> bool {
         self.at(node).any(|(name, history)| {

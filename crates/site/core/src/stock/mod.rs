@@ -223,6 +223,9 @@ impl Stocks {
     }
 
     pub fn apply(&mut self, env: &mut Env, ruling: Ruling) {
+        if matches!(ruling, Ruling::RolledBack) {
+            self.common.ledger.on_old_disk(env);
+        }
         self.table.each(|end| {
             end.shared.pool.apply(env, &mut end.shared.channel, ruling);
             true

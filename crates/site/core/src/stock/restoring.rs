@@ -4,6 +4,7 @@
 //! way: the newest go as normal traffic, and the rest only on link key that bulk could have.
 //!
 //! A key that took two paths goes again over two. It takes one only for a slave that is waiting, if its pair allows that.
+//! One that is too large for what the links hold goes in parts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::from_fn;
@@ -15,8 +16,10 @@ use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
-use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, StockId, StockMessage};
-use crate::{AuditEntry, AuditEvent, KeyId, MILLISECOND, Micros, Priority, RetryToken, Secret};
+use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, Span, StockId, StockMessage};
+use crate::{
+    AuditEntry, AuditEvent, KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, Priority, RetryToken, Secret,
+};
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
 /// 40 kB a second.
@@ -27,14 +30,17 @@ const SHIPMENTS_AT_ONCE: usize = 4;
 const NEWEST_BYTES: u32 = 16 << 10;
 /// A shipment is chosen from this many of the next keys, however many are owed.
 const LOOK_AHEAD: usize = 1024;
+/// Busy links never hold much at once, so a shipment asks them for no more of a key than this.
+const LEAST_PART_BYTES: u32 = 32;
 
 /// An owed key that could go now.
 #[derive(Clone, Copy)]
 struct Candidate {
     stock: StockId,
     id: KeyId,
+    /// What has yet to arrive.
+    offset: u32,
     bytes: u32,
-    is_wanted: bool,
     takes_one_path: bool,
 }
 
@@ -46,6 +52,8 @@ pub(super) struct Restoring {
     handed_over: BTreeSet<KeyId>,
     /// The keys that this node has asked for, likewise.
     asked: BTreeMap<KeyId, bool>,
+    /// Where the other node has the first parts of keys.
+    parts: BTreeMap<KeyId, Vec<Span>>,
     next_try: Micros,
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,
@@ -92,6 +100,10 @@ impl Restoring {
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let finished = self.parts.extract_if(.., |id, _| copy(&cx.common.ledger, shared, *id).is_none());
+        for (_, spans) in Vec::from_iter(finished) {
+            shared.channel.send(Message::Pool(PoolMessage::Discard(spans)));
+        }
         let now = cx.env.now;
         let has_room = |Shared { shipping, .. }: &Shared| {
             shipping.recently_stalled(now).count().max(shipping.live().count()) < SHIPMENTS_AT_ONCE
@@ -135,19 +147,27 @@ impl Restoring {
         let took_one_path = lot.second.len == 0 && !lot.mixed;
         for key in keys {
             let spans = vec![heads.split_front(key.head_bytes), tails.split_front(key.tail_bytes)];
-            match copy(ledger, shared, key.id).filter(|_| self.settle(key.id)) {
-                Some((_, stored)) => {
-                    let blank = TagKey::default();
-                    let tag_key = ledger.get(shared.id, key.id).map_or(&blank, |own| &own.stored.tag_key);
-                    let single_path = stored.single_path || took_one_path;
-                    let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
-                    if let Some(binding) = shared.binding(vec![cut], tag_key) {
-                        shared.send(StockMessage::Restore(binding, stored.read_under.clone()));
-                    }
+            let is_next = self.owes(key.id) && self.arrived_bytes(key.id) == key.offset;
+            let Some((_, stored)) = copy(ledger, shared, key.id).filter(|_| is_next) else {
+                shared.channel.send(Message::Pool(PoolMessage::Discard(spans)));
+                continue;
+            };
+            self.parts.entry(key.id).or_default().extend(spans);
+            if stored.key.as_ref().is_some_and(|whole| whole.len() as u32 == self.arrived_bytes(key.id)) {
+                self.settle(key.id);
+                let (spans, blank) = (self.parts.remove(&key.id).unwrap_or_default(), TagKey::default());
+                let tag_key = ledger.get(shared.id, key.id).map_or(&blank, |own| &own.stored.tag_key);
+                let single_path = stored.single_path || took_one_path;
+                let cut = KeySpans { id: key.id, spans, single_path, paths: Some(stored.paths.clone()) };
+                if let Some(binding) = shared.binding(vec![cut], tag_key) {
+                    shared.send(StockMessage::Restore(binding, stored.read_under.clone()));
                 }
-                None => shared.channel.send(Message::Pool(PoolMessage::Discard(spans))),
             }
         }
+    }
+
+    fn arrived_bytes(&self, id: KeyId) -> u32 {
+        self.parts.get(&id).into_iter().flatten().map(|span| span.len).sum()
     }
 
     /// Takes back keys that this node had lost, and takes in guests.
@@ -186,7 +206,10 @@ impl Restoring {
     fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
         let mut keys = self.candidates(&cx.common.ledger, shared, claim == Claim::Essential);
         let route_for = |key: &Candidate| {
-            let least = key.bytes + payload::overhead(shared.id, false);
+            // Each part needs a byte for each lane.
+            let least =
+                if key.bytes < LEAST_PART_BYTES + MIN_KEY_BYTES { key.bytes } else { LEAST_PART_BYTES };
+            let least = least + payload::overhead(shared.id, false);
             let query = Query {
                 to: shared.channel.peer,
                 claim,
@@ -200,19 +223,23 @@ impl Restoring {
             let route = policy::route(cx.env, cx.carrier.levels(), &query).ok();
             route.filter(|route| route.second.is_some() || key.takes_one_path)
         };
-        // A key that cannot go holds up no other, except that the rest leave it the link key if a slave waits for it.
-        let first = *keys.first()?;
-        let rivals = || keys.iter().filter(|key| key.is_wanted == first.is_wanted);
-        let smallest = rivals().min_by_key(|key| key.bytes).filter(|key| key.bytes < first.bytes);
-        let hardiest = rivals().find(|key| key.takes_one_path).filter(|_| !first.takes_one_path);
-        let route = [&first].into_iter().chain(smallest).chain(hardiest).find_map(route_for)?;
+        // A key that waits for a second path holds up no other.
+        let first = keys.first()?;
+        let hardiest = keys.iter().find(|key| key.takes_one_path).filter(|_| !first.takes_one_path);
+        let route = [first].into_iter().chain(hardiest).find_map(route_for)?;
         keys.retain(|key| route.second.is_some() || key.takes_one_path);
+        let mut room = route.bytes;
+        if let Some(first) = keys.first_mut().filter(|first| first.bytes > room) {
+            first.bytes = room.min(first.bytes - MIN_KEY_BYTES);
+        }
+        keys.retain(|key| room.checked_sub(key.bytes).map(|left| room = left).is_some());
 
         let ledger = &mut cx.common.ledger;
-        let bytes_of = |key: &Candidate| Some((key.id, ledger.get(key.stock, key.id)?.stored.key.as_ref()?));
-        let mut room = route.bytes;
-        keys.retain(|key| room.checked_sub(key.bytes).map(|left| room = left).is_some());
-        let contents = load(keys.iter().filter_map(bytes_of));
+        let part = |&Candidate { stock, id, offset, bytes, .. }: &Candidate| {
+            let key = ledger.get(stock, id)?.stored.key.as_ref()?;
+            Some((id, offset, &key.expose()[offset as usize..][..bytes as usize]))
+        };
+        let contents = load(keys.iter().filter_map(part));
         if route.second.is_none() {
             keys.iter().for_each(|key| ledger.mark_single_path(cx.env, key.stock, key.id));
         }
@@ -243,8 +270,8 @@ impl Restoring {
                 Some((stock, stored @ StoredKey { key: Some(key), .. })) => candidates.push(Candidate {
                     stock,
                     id,
-                    bytes: key.len() as u32,
-                    is_wanted: wish.is_some(),
+                    offset: self.arrived_bytes(id),
+                    bytes: key.len() as u32 - self.arrived_bytes(id),
                     takes_one_path: stored.single_path || wish == Some(true) && !stored.refuses_single_path,
                 }),
                 _ => _ = self.settle(id),
@@ -287,11 +314,11 @@ fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
     env.journal.hurry();
 }
 
-fn load<'a>(keys: impl Iterator<Item = (KeyId, &'a Secret)>) -> Contents {
+fn load<'a>(keys: impl Iterator<Item = (KeyId, u32, &'a [u8])>) -> Contents {
     let (mut heads, mut tails, mut resent) = (Vec::new(), Vec::new(), Vec::new());
-    for (id, key) in keys {
-        let (head, tail) = key.expose().split_at(key.len() - key.len().div_ceil(THIN_LANE as usize));
-        resent.push(Resent { id, head_bytes: head.len() as u32, tail_bytes: tail.len() as u32 });
+    for (id, offset, key) in keys {
+        let (head, tail) = key.split_at(key.len() - key.len().div_ceil(THIN_LANE as usize));
+        resent.push(Resent { id, offset, head_bytes: head.len() as u32, tail_bytes: tail.len() as u32 });
         heads.push(head);
         tails.push(tail);
     }

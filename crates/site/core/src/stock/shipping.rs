@@ -50,6 +50,8 @@ pub(super) enum Purpose {
 #[derive(PartialEq, Eq)]
 pub(super) struct Resent {
     pub id: KeyId,
+    /// Where in the key this part of it begins.
+    pub offset: u32,
     pub head_bytes: u32,
     pub tail_bytes: u32,
 }

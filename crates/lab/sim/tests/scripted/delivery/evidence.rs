@@ -121,3 +121,21 @@ fn a_crash_just_after_a_moved_slave_has_a_key_leaves_it_in_the_trail() {
         trail.iter().any(|entry| entry.id.untagged() == keys.keys[0].0.untagged() && is_trace(entry.event))
     );
 }
+
+#[test]
+fn a_disk_that_was_found_to_be_old_delivers_nothing_after_a_second_restart_either() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let [read, waiting] = [(); 2].map(|()| net.ask(&pair).unwrap());
+    let old = net.back_up();
+    net.collect(&pair, &read).unwrap();
+    net.wait(10 * SECOND);
+    let down = net.kill(A, DiskFate::Kept);
+    for disk in [old, DiskFate::Kept] {
+        net.restart(&[B], disk);
+        net.wait(10 * SECOND);
+        assert!(refusal(&net.collect(&pair, &read)).is_some());
+    }
+    net.end(down);
+    net.collect_within(10 * SECOND, &pair, &waiting);
+    assert_eq!(net.collect(&pair, &read).unwrap_err(), Denied::NotFound);
+}

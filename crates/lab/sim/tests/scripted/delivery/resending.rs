@@ -1,6 +1,7 @@
 //! A key that is sent again after a lost disk is no weaker than its pair allows, and comes first if it is asked for.
 
-use keybraid_core::{Limits, NodeId, Refusal, SECOND, Topology};
+use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND, Topology};
+use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::DiskFate;
 
@@ -67,4 +68,53 @@ fn a_node_that_only_has_no_links_is_still_asked_for_its_keys() {
         let reply = net.collect(&moved, &keys);
         assert!(if is_served { reply.is_ok() } else { refusal(&reply).is_some() }, "{reply:?}");
     }
+}
+
+/// A critical pair takes whatever the links to `to` make, while `done` is tried now and then.
+fn while_links_are_drained(
+    net: &mut Net,
+    to: NodeId,
+    limit_s: u64,
+    mut done: impl FnMut(&mut Net) -> bool,
+) -> bool {
+    let greedy =
+        Pair::new(7, A, to).with(|request| (request.grade.priority, request.count) = (Priority::Critical, 4));
+    let until = net.now() + limit_s * SECOND;
+    while net.now() < until {
+        for _ in 0..20 {
+            for _ in 0..4 {
+                net.begin_asking(&greedy);
+            }
+            net.wait(25 * MILLISECOND);
+        }
+        if done(net) {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_large_key_comes_back_over_links_that_never_hold_so_much_and_blocks_no_other() {
+    let mut net = Net::warm_with(TWO_PATHS, Limits { quota_keys: 1 << 20, ..Limits::default() });
+    let (small, large) = (Pair::a_to_b(), Pair::new(1, A, B).with(|request| request.key_bytes = 1024));
+    let keys = [small, large].map(|pair| (net.ask(&pair).unwrap(), pair));
+    [R1, R2].into_iter().for_each(|relay| _ = net.break_link(A, relay, LinkFault::Slow(0.1)));
+    while_links_are_drained(&mut net, R1, 20, |_| false);
+    net.restart(&[B], DiskFate::Empty);
+    for (keys, pair) in keys {
+        assert!(while_links_are_drained(&mut net, R1, 60, |net| net.collect(&pair, &keys).is_ok()));
+    }
+}
+
+#[test]
+fn a_moved_slave_gets_its_key_although_its_class_is_being_refused() {
+    let mut net = Net::warm_with(TWO_PATHS, Limits { quota_keys: 1 << 20, ..Limits::default() });
+    let bulk = |to| Pair::new(0, A, to).with(|request| request.grade.priority = Priority::Bulk);
+    net.wait(20 * SECOND);
+    let (keys, mut mover) = (net.ask(&bulk(A)).unwrap(), Mover::default());
+    while_links_are_drained(&mut net, B, 40, |_| false);
+    mover.relocate(&"slave-0".into(), A, B);
+    EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+    assert!(while_links_are_drained(&mut net, B, 10, |net| net.collect(&bulk(B), &keys).is_ok()));
 }

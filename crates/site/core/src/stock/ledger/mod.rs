@@ -290,7 +290,8 @@ impl Ledger {
 
     /// Whether the key came from a disk that may be old, and so may have been finished long ago.
     pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
-        env.disk_may_be_old
+        (env.disk_may_be_old
+            || self.find_account(stock).is_some_and(|account| account.terms.is_from_old_disk))
             && !self.is_caught_up(stock)
             && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
     }

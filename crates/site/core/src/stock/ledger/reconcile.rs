@@ -110,6 +110,10 @@ impl Ledger {
         let account = self.account(stock);
         account.store_watermark(env, stock, theirs.complete_to);
         account.is_caught_up = true;
+        if std::mem::take(&mut account.terms.is_from_old_disk) {
+            account.terms.store(env, stock);
+            self.store_pages(env);
+        }
         (owed, lost)
     }
 }

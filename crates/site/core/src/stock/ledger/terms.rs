@@ -1,4 +1,4 @@
-//! What a stock's keys were promised: how long they wait, and whose they were at an upgrade.
+//! What a stock's keys were promised: how long they wait, and whose they were at an upgrade. Also whether to believe them.
 //!
 //! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
 //! A restart enters it again, with the lifetime that is then in force.
@@ -28,6 +28,7 @@ struct Upgrade {
 struct Stored {
     sources_s: u64,
     upgrade: Option<Upgrade>,
+    is_from_old_disk: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +39,8 @@ pub(super) struct Terms {
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
     upgrade: Option<Upgrade>,
+    /// A run found its disk to be old, and the ledgers have not been compared since.
+    pub is_from_old_disk: bool,
     /// It is written with the stock's first key, so keys without it are of format 4.
     stored: Option<Stored>,
 }
@@ -70,7 +73,11 @@ impl Terms {
 
     /// Writes them if they have changed.
     pub fn store(&mut self, env: &mut Env, stock: StockId) {
-        let stored = Stored { sources_s: self.sources_s, upgrade: self.upgrade.clone() };
+        let stored = Stored {
+            sources_s: self.sources_s,
+            upgrade: self.upgrade.clone(),
+            is_from_old_disk: self.is_from_old_disk,
+        };
         if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
             env.journal.put(Record::Terms(stock), self.stored.insert(stored));
         }
@@ -87,7 +94,13 @@ impl Ledger {
     pub fn load_terms(&mut self, stock: StockId, value: &[u8]) -> Option<()> {
         let stored: Stored = journal::decode(value)?;
         let (sources_s, upgrade) = (stored.sources_s, stored.upgrade.clone());
-        self.account(stock).terms = Terms { sources_s, upgrade, stored: Some(stored), ..Terms::default() };
+        self.account(stock).terms = Terms {
+            sources_s,
+            upgrade,
+            is_from_old_disk: stored.is_from_old_disk,
+            stored: Some(stored),
+            ..Terms::default()
+        };
         Some(())
     }
 
@@ -100,6 +113,16 @@ impl Ledger {
                 env.journal.hurry();
             }
             account.review_terms(env, *stock);
+        }
+    }
+
+    /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
+    pub fn on_old_disk(&mut self, env: &mut Env) {
+        for (stock, account) in &mut self.accounts {
+            if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
+                account.terms.is_from_old_disk = true;
+                account.terms.store(env, *stock);
+            }
         }
     }
 

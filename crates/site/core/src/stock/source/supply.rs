@@ -200,8 +200,14 @@ impl Supply {
     }
 
     fn claim(&self, cx: &Context, shared: &Shared, size: Size, modest_rate: Option<u32>) -> Claim {
-        // Acknowledged keys cannot be restored without a session.
-        if shared.channel.needs_seed(cx.env.now) && cx.common.ledger.holds_keys(shared.id) {
+        // Acknowledged keys cannot be restored without a session, nor be sought by a slave's new home.
+        let may_be_sought = || {
+            shared.is_asked_for_secret(cx.env.now)
+                && cx.env.config.moves.has_brought_any_to(shared.id.destination)
+        };
+        if shared.channel.needs_seed(cx.env.now)
+            && (cx.common.ledger.holds_keys(shared.id) || may_be_sought())
+        {
             return Claim::Essential;
         }
         // Pairs that ask at one instant would otherwise all be shipped for before any had been counted.
