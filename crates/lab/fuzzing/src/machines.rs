@@ -54,6 +54,7 @@ fn local_request() -> IssueRequest {
         max_bits_per_s: None,
         waited: 0,
         revoked: [0; 2],
+        slave_accepts_single_path: false,
         retry: None,
     }
 }

@@ -83,6 +83,7 @@ fn issue(shielded: bool) -> IssueRequest {
         max_bits_per_s: None,
         waited: 0,
         revoked: [0; 2],
+        slave_accepts_single_path: false,
         retry: None,
     }
 }

@@ -202,6 +202,8 @@ pub struct IssueRequest {
     pub waited: Micros,
     /// As the machine that admitted the caller knew them.
     pub revoked: Revoked,
+    /// The slave may have such a key even by a reply that cannot say so.
+    pub slave_accepts_single_path: bool,
 }
 
 impl IssueRequest {

@@ -17,7 +17,7 @@
 //! let request = IssueRequest {
 //!     master: "alice".into(), slave: "bob".into(), slave_node: id, grade: Grade::default(),
 //!     count: 1, key_bytes: 32, refuse_single_path: false, retry: None, max_bits_per_s: None, waited: 0,
-//!     revoked: [0; 2],
+//!     revoked: [0; 2], slave_accepts_single_path: false,
 //! };
 //! node.handle(now, Input::Issue(RequestId(1), request));
 //!

@@ -415,8 +415,8 @@ pub enum StockMessage {
     Upgraded(KeyId, Vec<(AppName, u32)>),
     /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
     Wanted(KeyId, bool),
-    /// Whether this slave's calls can be told that a key took one path.
-    SeesMarks(AppName, bool),
+    /// This slave has called by an interface whose replies cannot say that a key took one path.
+    Blind(AppName),
 }
 
 /// An ID as a slave has named it, with its tag.

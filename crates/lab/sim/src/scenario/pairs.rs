@@ -116,6 +116,7 @@ impl PairState {
                     max_bits_per_s: None,
                     waited: 0,
                     revoked: [0; 2],
+                    slave_accepts_single_path: false,
                     retry: None,
                 };
                 *self.last_issue.insert(world.call(from, Request::Issue(request), Delivery::Whole))

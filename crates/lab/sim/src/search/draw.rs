@@ -212,6 +212,7 @@ fn draw_pair(
         max_bits_per_s: None,
         waited: 0,
         revoked: [0; 2],
+        slave_accepts_single_path: false,
         retry: None,
     };
     let mut other_request = request.clone();

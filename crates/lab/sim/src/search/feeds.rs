@@ -70,6 +70,7 @@ pub(super) fn light_pair(index: usize, ring: &[NodeId], rng: &mut impl Rng) -> H
         max_bits_per_s: None,
         waited: 0,
         revoked: [0; 2],
+        slave_accepts_single_path: false,
         retry: None,
     };
     Habits {

@@ -54,6 +54,7 @@ impl Pair {
             max_bits_per_s: None,
             waited: 0,
             revoked: [0; 2],
+            slave_accepts_single_path: false,
             retry: None,
         };
         Self { number, node, request }

@@ -189,6 +189,7 @@ impl KeyService {
                 retry,
                 max_bits_per_s: config.directory.max_bits_per_s(own),
                 waited: 0,
+                slave_accepts_single_path: other.accept_single_path,
                 revoked,
             }),
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
