@@ -58,17 +58,17 @@ class Slow(Devices):
         return super().dec_keys(wanted)
 
 
-@bug("P12", "open", "shortage", seconds=28)
+@bug("P12", "fixed", seconds=28)
 def replies_of_ten_keys(control: bool) -> Faults:
     yield from at_60_percent(Short(10, control))
 
 
-@bug("P12", "open", "shortage", seconds=28)
+@bug("P12", "fixed", seconds=28)
 def replies_of_one_key(control: bool) -> Faults:
     yield from at_60_percent(Short(1, control))
 
 
-@bug("P12", "open", "shortage", seconds=28)
+@bug("P12", "fixed", seconds=28)
 def empty_replies_and_a_contradictory_status(control: bool) -> Faults:
     class Empty(Devices):
         capacity = 100
@@ -82,7 +82,7 @@ def empty_replies_and_a_contradictory_status(control: bool) -> Faults:
     yield from at_60_percent(Empty(40))
 
 
-@bug("P12", "open", "shortage", seconds=28)
+@bug("P12", "fixed", seconds=28)
 def a_status_that_counts_to_ten(control: bool) -> Faults:
     class Capped(Devices):
         def status(self, end: int) -> Answer:
@@ -91,7 +91,7 @@ def a_status_that_counts_to_ten(control: bool) -> Faults:
     yield from at_60_percent(Devices(40) if control else Capped(40))
 
 
-@bug("P12", "open", "shortage", seconds=28)
+@bug("P12", "fixed", seconds=28)
 def a_status_that_hangs_up(control: bool) -> Faults:
     class Mute(Devices):
         def answer(self, end: int, verb: str, query: dict[str, Any]) -> Answer | None:
@@ -102,13 +102,13 @@ def a_status_that_hangs_up(control: bool) -> Faults:
     yield from at_60_percent(Mute(40))
 
 
-@bug("P12", "open", "shortage", seconds=37, cores=2)
+@bug("P12", "fixed", seconds=37, cores=2)
 def one_key_in_each_4_5_ms(control: bool) -> Faults:
     """The manual asks for a round trip under 6 ms."""
     yield from at_80_percent(Slow(0 if control else 0.0045))
 
 
-@bug("P12", "open", "shortage", seconds=40, cores=2)
+@bug("P12", "fixed", seconds=40, cores=2)
 def keys_reach_the_far_end_late(control: bool) -> Faults:
     """The manual allows 2.5 s."""
     yield from at_80_percent(Slow(0 if control else 0.002, far_end_s=2.3))

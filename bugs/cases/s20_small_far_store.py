@@ -10,7 +10,7 @@ from collections import Counter
 from bugs.rig import Devices, Faults, Key, bug, deploy, paced, pair, rekey
 
 
-@bug("S20", "open", "shortage", seconds=43)
+@bug("S20", "fixed", seconds=43)
 def stops_the_link(control: bool) -> Faults:
     class Small(Devices):
         capacity = 100

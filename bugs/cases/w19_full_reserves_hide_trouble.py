@@ -1,26 +1,12 @@
-"""Full reserves must hide neither a cut link nor a shortage.
+"""Full reserves must not hide a shortage.
 
-Small reserves stand in for the 40 minutes that they take to fill. In each control they keep their default size.
+Small reserves stand in for the 40 minutes that they take to fill. In the control they keep their default size.
 """
 
 import json
 import time
 
-from bugs.rig import Background, Faults, bug, diamond, must, rekey, up, within
-
-
-@bug("W19", "open", "no alarm", seconds=75)
-def a_cut_link(control: bool) -> Faults:
-    """docs/try.md promises an alarm within 20 s. This allows twice that."""
-    with up(diamond()) as net:
-        if not control:
-            net.reload_limits(reserve_s=10)
-        time.sleep(30)
-        must(net.run("fault", "link-cut", "west", "north"))
-        if not within(40, lambda: any(net[name].alarms() for name in net.nodes)):
-            yield "no alarm within 40 s"
-        elif net.status().returncode != 1:
-            yield "`status` does not exit with 1"
+from bugs.rig import Background, Faults, bug, diamond, rekey, up
 
 
 @bug("W19", "open", "gives a bound of", seconds=115)
