@@ -4,4 +4,5 @@
 - **How it showed.** After a hand edit or a lost race, both issued keys. Keys were lost and IDs went back.
 - **Cause.** Only `remove-standby` and `apply` stopped a standby, and nothing revoked this one.
 - **Fix.** A hand edit is made as its command would make it, and `pull` revokes a machine that only the losing side has. Both then take the order of [L11](L11.md).
+- **In the core.** A first machine that loses its partner from the map closes the vote before it goes on alone, and a second machine without a partner stops serving. The tests are in `one_voice`.
 - **Test.** In `crates/keybraid/tests/processes/departures.rs`: `an_active_standby_that_is_edited_out_of_the_map_hands_over_and_is_revoked`, `a_standby_whose_change_loses_a_race_is_stopped_and_revoked`.

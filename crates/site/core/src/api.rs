@@ -285,7 +285,7 @@ pub enum AlarmKind {
     ConfigBehind,
     /// A pair whose slave is at this destination has been refused for leaving too many keys uncollected.
     Quota,
-    /// Two processes have been running as one machine. The earlier one stops serving.
+    /// Two processes have been running as one machine. The one that lost serves no more until it is restarted.
     SecondCopy,
     /// This node has a standby that could not take over now.
     NoCover,

@@ -1,7 +1,7 @@
 //! Only a machine that is current speaks for its node, whatever the clocks say.
 
 use keybraid_core::{Event, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side};
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -90,6 +90,30 @@ fn a_machine_that_was_taken_over_from_does_not_thaw_a_link_that_it_leads() {
 #[test]
 fn a_machine_that_was_taken_over_from_does_not_vouch_as_a_witness() {
     sleep_through_a_takeover_and_a_restore(&[(A, R1)], &[A, R1], R1);
+}
+
+/// It wakes to a confirmation from before the takeover, and to a call. Keys that it stored for a retry of that call
+/// would be given out once its disk is the later one, under IDs below its successor's.
+#[test]
+fn a_confirmation_that_waited_through_a_pause_does_not_let_the_machine_store_keys_for_a_retry() {
+    let (mut net, pair) = covered(NEW);
+    net.rekey(&pair);
+    let old_disk = net.back_up();
+    let first = MachineId::first(A);
+    net.world().call_machine(first, Request::Issue(pair.request.clone()), Delivery::Broken);
+    net.wait(850);
+    let asleep = [Fault::Cut(A, Cut::Everyone), Fault::Pause(A)].map(|it| net.begin(it.at(FIRST)));
+    net.wait(SECOND);
+    let last = net.rekey(&pair).keys[0].0;
+    let retrying = pair.with(|request| request.retry = Some([7; 16]));
+    net.world().call_machine(first, Request::Issue(retrying.request.clone()), Delivery::Broken);
+    let down = net.begin(power_cut(A, old_disk).at(SECOND_MACHINE));
+    net.wait(SECOND);
+    net.end(asleep[1]);
+    net.wait(SECOND / 2);
+    [down, asleep[0]].into_iter().for_each(|fault| net.end(fault));
+    net.wait(SECOND);
+    assert!(net.rekey(&retrying).keys[0].0 > last);
 }
 
 /// A node with one machine needs no vote, and would get none from voters that wait to hear from the second.

@@ -12,6 +12,8 @@ use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey
 
 /// A standby takes over once a beat is overdue, so a machine beats faster while it has calls to serve.
 pub(super) const IDLE_BEAT: Micros = 45 * MILLISECOND;
+/// How long past a beat's time it does. One rekey's 200 ms may have to hold that at both its ends.
+pub(super) const OVERDUE: Micros = 50 * MILLISECOND;
 const BRISK_BEAT: Micros = 20 * MILLISECOND;
 const BRISK_FOR: Micros = 2 * SECOND;
 /// Only a reply needs to know at once that the follower has gone, so most beats ask for no answer.
@@ -38,7 +40,10 @@ struct Copying {
 pub(super) struct Follower {
     pub line: u64,
     pub session: u64,
+    /// When it last showed that it follows. An offer does not, nor an answer that waited through a stall here.
     pub heard: Micros,
+    /// The first `Lead` since this machine last stalled for long enough to be taken over from.
+    first_since_stall: Mark,
     /// Since when it has owed an answer, and said nothing.
     pub silent_since: Option<Micros>,
     pub confirmed: Mark,
@@ -75,7 +80,8 @@ impl Follower {
         Self {
             line,
             session: candidate.session,
-            heard: now,
+            heard: 0,
+            first_since_stall: FIRST_MARK,
             silent_since: None,
             confirmed: 0,
             synced: 0,
@@ -150,7 +156,11 @@ impl Follower {
         let now = port.time();
         port.lateness.note(now, self.transit.delay(now, follow.sent_at));
         self.received += 1;
-        (self.heard, self.could_win, self.wanted) = (now, follow.could_win, follow.wanted);
+        self.note_any_stall(port);
+        if follow.confirmed >= self.first_since_stall {
+            self.heard = now;
+        }
+        (self.could_win, self.wanted) = (follow.could_win, follow.wanted);
         (self.confirmed, self.synced) = (follow.confirmed.min(self.sent), follow.synced.min(self.sent));
         self.silent_since = (self.confirmed < self.answer_owed).then_some(now);
         follow.number == self.received
@@ -189,7 +199,14 @@ impl Follower {
         self.push(port, Order::Copied);
     }
 
+    fn note_any_stall(&mut self, port: &Port) {
+        if port.time() >= self.sent_at + self.beat + port.patience(OVERDUE) {
+            self.first_since_stall = self.sent + 1;
+        }
+    }
+
     fn send(&mut self, port: &mut Port) {
+        self.note_any_stall(port);
         self.sent += 1;
         (self.order_bytes, self.replies, self.is_urgent, self.sent_at) = (0, 0, false, port.time());
         let needs_no_answer =

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::canvass::Runs;
 use super::disk::{Records, apply};
-use super::follower::IDLE_BEAT;
+use super::follower::{IDLE_BEAT, OVERDUE};
 use super::lateness::Transit;
 use super::messages::{Call, Follow, Lead, Order, ToPartner};
 use super::parts::Parts;
@@ -14,10 +14,8 @@ use super::roll::Roll;
 use super::vote::Stance;
 use crate::encoding::encode_secret;
 use crate::journal::decode;
-use crate::{Batch, Denied, Grade, MILLISECOND, Micros, NodeId, Refusal, SECOND};
+use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};
 
-/// How long past a beat's time this machine takes over. One rekey's 200 ms may have to hold that at both its ends.
-const OVERDUE: Micros = 50 * MILLISECOND;
 /// Commits must not pile up in memory behind a disk that has hung.
 const DISK_HUNG: Micros = 5 * SECOND;
 /// Keeps a message within its limit, since a call names up to 128 keys.
