@@ -63,6 +63,7 @@ impl Mover {
                 place,
                 machines: world.machines_of(stay.node).count(),
                 witnesses: &world.config(stay.node).witnesses,
+                retired: &Default::default(),
                 heard: &Vec::from_iter(asked.iter().filter_map(ask)),
                 has_stopped,
                 unix_ms: if self.has_clock { world.unix_ms() } else { 0 },

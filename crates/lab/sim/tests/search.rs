@@ -3,7 +3,7 @@
 use std::thread::available_parallelism;
 
 use keybraid_check::Excuse;
-use keybraid_sim::search::{ROLE_SEEDS, Trial, search};
+use keybraid_sim::search::{ROLE_SEEDS, Trial, WITNESS_SEEDS, search};
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
@@ -19,6 +19,12 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
     let summary = search(ROLE_SEEDS..ROLE_SEEDS + 400, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn four_hundred_seeds_that_aim_at_witnesses_and_restores_break_no_promise() {
+    let summary = search(WITNESS_SEEDS..WITNESS_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
@@ -115,6 +121,20 @@ mod planted {
     #[test]
     fn vouching_without_the_standbys_confirmation() {
         is_caught_in(ROLE_SEEDS..ROLE_SEEDS + 400, Bug::VouchUnconfirmed, &[PadReused, KeyBytesReused]);
+    }
+
+    #[test]
+    fn leaving_witnesses_untold() {
+        is_caught_in(
+            WITNESS_SEEDS..WITNESS_SEEDS + 400,
+            Bug::LeaveWitnessesUntold,
+            &[PadReused, KeyBytesReused],
+        );
+    }
+
+    #[test]
+    fn trusting_memory_among_restored_witnesses() {
+        is_caught_in(WITNESS_SEEDS..WITNESS_SEEDS + 400, Bug::TrustMemory, &[PadReused, KeyBytesReused]);
     }
 
     #[test]

@@ -77,14 +77,17 @@ impl Operator {
         has_stopped: impl Fn(&OpenStay) -> bool,
     ) -> Vec<Finding> {
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let retired = self.map.nodes.iter().zip(0..).filter(|(node, _)| node.retired);
+        let retired = BTreeSet::from_iter(retired.map(|(_, id)| NodeId(id)));
         let judge = |(index, stay): (usize, &OpenStay)| {
-            let heard = Vec::from_iter(answers.iter().map(|(node, said)| (*node, said[index])));
+            let heard = Vec::from_iter(answers.iter().map(|(node, said)| (*node, said[index].clone())));
             let own = heard.iter().find(|(node, said)| *node == stay.node && said.ceiling.is_some());
             let inquiry = Inquiry {
                 node: stay.node,
                 place: stay.place,
                 machines: self.machines_of(stay.node).count(),
                 witnesses: &stay.witnesses,
+                retired: &retired,
                 heard: &heard,
                 has_stopped: stay.is_shut_out || has_stopped(stay),
                 unix_ms,

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
+use crate::wire::Roster;
 use crate::{Moves, NodeId, quorum, serials};
 
 /// What one machine can say of an application's stay at some node.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Testimony {
     /// How many of the application's stays it knows to have ended.
     pub stays_ended: usize,
@@ -21,6 +22,8 @@ pub struct Testimony {
     /// What its disk says of its own node's ceiling, while it is not serving. Witnesses that are new would not know.
     #[serde(default)]
     pub stored_ceiling: u64,
+    /// Who it knows that node's witnesses to be. They may not yet be those of its settings.
+    pub roster: Option<Roster>,
 }
 
 impl Testimony {
@@ -47,9 +50,11 @@ pub struct Inquiry<'a> {
     pub node: NodeId,
     /// Its place in the application's history.
     pub place: usize,
-    /// How many machines the node has, and its witnesses.
+    /// How many machines the node has, and the witnesses of its settings.
     pub machines: usize,
     pub witnesses: &'a [NodeId],
+    /// The nodes that are not waited for.
+    pub retired: &'a BTreeSet<NodeId>,
     /// From any machines that answered.
     pub heard: &'a [(NodeId, Testimony)],
     /// An operator's word that the node issues no more keys to the application.
@@ -72,10 +77,15 @@ impl Inquiry<'_> {
             return Ok(highest);
         }
         let answered: BTreeSet<_> = ceilings.map(|(node, _)| node).collect();
-        let silent: Vec<_> = self.witnesses.iter().copied().filter(|node| !answered.contains(node)).collect();
-        match silent.is_empty() || silent.len() < quorum::half(self.witnesses.len()) {
-            true => Ok(highest.max(serials::from_clock(self.unix_ms))),
-            false => Err(Unsettled::SilentWitnesses(silent)),
+        // A majority of any earlier list would have named its successor.
+        let latest = self.heard.iter().filter_map(|(_, said)| said.roster.as_ref()).max_by_key(|it| it.term);
+        for list in latest.into_iter().flat_map(Roster::lists).map(Vec::as_slice).chain([self.witnesses]) {
+            let asked = list.iter().copied().filter(|node| !self.retired.contains(node));
+            let silent = Vec::from_iter(asked.clone().filter(|node| !answered.contains(node)));
+            if !silent.is_empty() && silent.len() >= quorum::half(asked.count()) {
+                return Err(Unsettled::SilentWitnesses(silent));
+            }
         }
+        Ok(highest.max(serials::clock_bound(self.unix_ms)))
     }
 }

@@ -13,6 +13,7 @@ use super::changes::{self, Change};
 use super::mishaps::{Mishaps, Planned};
 use super::moves::{self, Move};
 use super::roles::{self, ROLE_SEEDS};
+use super::witnesses::{self, WITNESS_SEEDS};
 use super::{feeds, restores, standbys};
 use crate::seconds;
 
@@ -63,11 +64,27 @@ pub(super) struct Habits {
     pub flakiness: f64,
 }
 
+/// Which disks a seed may lose.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Losses {
+    /// Not most of a node's witnesses' with its own, and none in a takeover or a change of witnesses. A restore
+    /// takes seconds. The lower seeds keep to this, so that they keep their runs.
+    Few,
+    Any,
+}
+
 impl Trial {
     pub fn draw(seed: u64) -> Self {
         if (ROLE_SEEDS..2 * ROLE_SEEDS).contains(&seed) {
             return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
         }
+        match seed >= WITNESS_SEEDS {
+            true => witnesses::redraw(Self::draw_losing(seed, Losses::Any)),
+            false => Self::draw_losing(seed, Losses::Few),
+        }
+    }
+
+    fn draw_losing(seed: u64, losses: Losses) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let (mut network, ring) = draw_network(&mut rng);
@@ -105,11 +122,11 @@ impl Trial {
         };
         let mut sync_time = pick(&mut rng, &[100, 500, 500, 2000, 10_000]);
         standbys::give(&mut network, &pairs, has_drill, window.end, &mut standby_rng);
-        let mut faults = Mishaps::draw(&network, &pairs, window.clone(), slowness, &mut rng);
-        standbys::draw(&network, &pairs, window, &mut faults, &mut standby_rng);
+        let mut faults = Mishaps::draw(&network, &pairs, window.clone(), slowness, losses, &mut rng);
+        standbys::draw(&network, &pairs, window, losses, &mut faults, &mut standby_rng);
         let mut restore_rng = ChaCha8Rng::seed_from_u64(seed);
         restore_rng.set_stream(7);
-        restores::draw(&network, pairs[0].node, quiet_until, &mut faults, &mut restore_rng);
+        restores::draw(&network, pairs[0].node, quiet_until, losses, &mut faults, &mut restore_rng);
         let healed_at = faults.iter().map(Planned::over_by).max().unwrap_or(0);
         let moves = moves::draw(seed, &ring, &pairs, &faults, quiet_until.min(healed_at)..healed_at);
         let changes = changes::draw(seed, limits, &pairs, quiet_until.min(healed_at)..healed_at);

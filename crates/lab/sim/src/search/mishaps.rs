@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::draw::{Habits, pick};
+use super::draw::{Habits, Losses, pick};
 use crate::world::{Crash, DiskFate, Fault, Noise, Partition};
 
 pub(super) struct Planned {
@@ -32,6 +32,7 @@ pub(super) struct Mishaps<'a> {
     candidates: Candidates,
     pairs: &'a [Habits],
     slowness: u64,
+    losses: Losses,
     rng: &'a mut ChaCha8Rng,
     /// Nodes that will lose or roll back a disk.
     losers: Vec<NodeId>,
@@ -45,6 +46,7 @@ impl<'a> Mishaps<'a> {
         pairs: &'a [Habits],
         window: Range<Micros>,
         slowness: u64,
+        losses: Losses,
         rng: &'a mut ChaCha8Rng,
     ) -> Vec<Planned> {
         let topology = network.topology();
@@ -55,6 +57,7 @@ impl<'a> Mishaps<'a> {
             candidates: network.candidates(),
             pairs,
             slowness,
+            losses,
             rng,
             losers: Vec::new(),
             planned: Vec::new(),
@@ -166,12 +169,15 @@ impl<'a> Mishaps<'a> {
     }
 
     fn crash(&mut self, node: NodeId, disk: DiskFate) -> Crash {
-        let disk = if disk == DiskFate::Kept || self.may_lose_disk(node) { disk } else { DiskFate::Kept };
+        let disk = if disk == DiskFate::Kept || self.losses == Losses::Any || self.may_lose_disk(node) {
+            disk
+        } else {
+            DiskFate::Kept
+        };
         Crash { disk, unsynced_survives: self.rng.random(), silent: self.rng.random_ratio(1, 3) }
     }
 
-    /// These outages can be too short for the clock to keep IDs in order, so most of a node's witnesses
-    /// keep their disks. [`restores`](super::restores) draws the other cases.
+    /// Whether most of each loser's witnesses would keep their disks.
     fn may_lose_disk(&mut self, node: NodeId) -> bool {
         self.losers.push(node);
         let within_limit = self.losers.iter().all(|loser| {

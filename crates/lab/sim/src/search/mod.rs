@@ -16,6 +16,7 @@ mod restores;
 mod roles;
 mod standbys;
 mod trial;
+mod witnesses;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub use self::coverage::Reached;
 pub use self::draw::Trial;
 pub use self::roles::ROLE_SEEDS;
 pub use self::trial::Verdict;
+pub use self::witnesses::WITNESS_SEEDS;
 pub use self::workers::current_seed;
 
 /// How many failing seeds a printed summary describes.

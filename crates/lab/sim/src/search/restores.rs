@@ -6,28 +6,27 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::draw::pick;
+use super::draw::{Losses, pick};
 use super::mishaps::Planned;
 use crate::world::{Crash, DiskFate, Fault};
 
-/// With every disk old, the order of IDs rests on the clock, and a start can use up this much of it.
+/// With [`Losses::Few`], a restore lasts this long for each start before it.
 const CLOCK_PER_START: Micros = 2400 * MILLISECOND;
 
-/// Adds to a seed's `faults`, unless they move a clock, or restore a machine that has changed its voters: that is
-/// safe only while its partner keeps its disk. `master` is a node that spends key.
+/// Adds to a seed's `faults`. `master` is a node that spends key.
 pub(super) fn draw(
     network: &Network,
     master: NodeId,
     copied_at: Micros,
+    losses: Losses,
     faults: &mut Vec<Planned>,
     rng: &mut ChaCha8Rng,
 ) {
     let has = |is_it: &dyn Fn(&Fault) -> bool| faults.iter().any(|planned| is_it(&planned.fault));
-    if !rng.random_ratio(1, 4)
-        || has(&|fault| matches!(fault.kind(), Fault::Witnesses { .. }))
-            && has(&|fault| fault.loses_disk_of(master))
-        || has(&|fault| matches!(fault.kind(), Fault::ClockJump { .. }))
-    {
+    let changes = has(&|fault| matches!(fault.kind(), Fault::Witnesses { .. }));
+    let is_many = changes && has(&|fault| fault.loses_disk_of(master))
+        || has(&|fault| matches!(fault.kind(), Fault::ClockJump { .. }));
+    if !rng.random_ratio(1, 4) || is_many && losses == Losses::Few {
         return;
     }
     let mut nodes: Vec<_> = network.node_ids().collect();
@@ -43,12 +42,12 @@ pub(super) fn draw(
     // A restart empties the working pools, so even light traffic must draw on the reserves.
     faults.push(restart(master, drought_from + 100 * MILLISECOND));
     let disk = pick(rng, &[DiskFate::CopyFrom(copied_at), DiskFate::CopyFrom(copied_at), DiskFate::Kept]);
-    let mut at = restore(faults, &nodes, spent_at, disk) + rng.random_range(0..2 * SECOND);
+    let mut at = restore(faults, &nodes, spent_at, disk, losses) + rng.random_range(0..2 * SECOND);
 
     if let Some(copied_at) = second_copy {
         // Restored nodes must not vouch for a copy from the history that was abandoned.
         let (neighbour, _) = pick(rng, network.topology().neighbours(master));
-        at = restore(faults, &[master, neighbour], at, DiskFate::CopyFrom(copied_at));
+        at = restore(faults, &[master, neighbour], at, DiskFate::CopyFrom(copied_at), losses);
     } else if rng.random_ratio(2, 3) {
         // Nor come to vouch for one another by restarting in turn.
         for &node in &all {
@@ -71,9 +70,18 @@ fn restart(node: NodeId, at: Micros) -> Planned {
 }
 
 /// Returns when the nodes are back.
-fn restore(faults: &mut Vec<Planned>, nodes: &[NodeId], at: Micros, disk: DiskFate) -> Micros {
+fn restore(
+    faults: &mut Vec<Planned>,
+    nodes: &[NodeId],
+    at: Micros,
+    disk: DiskFate,
+    losses: Losses,
+) -> Micros {
     let starts = |node: &NodeId| faults.iter().filter(|planned| planned.fault.restarts(*node)).count() as u64;
-    let lasts = CLOCK_PER_START * (1 + nodes.iter().map(starts).max().unwrap_or(0));
+    let lasts = match losses {
+        Losses::Few => CLOCK_PER_START * (1 + nodes.iter().map(starts).max().unwrap_or(0)),
+        Losses::Any => 100 * MILLISECOND,
+    };
     let kill = |&node| Planned { at, lasts, fault: Fault::Kill(node, Crash { disk, ..Crash::default() }) };
     faults.extend(nodes.iter().map(kill));
     at + lasts

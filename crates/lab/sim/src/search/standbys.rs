@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::draw::{Habits, pick};
+use super::draw::{Habits, Losses, pick};
 use super::feeds;
 use super::mishaps::Planned;
 use crate::world::{Crash, Cut, DiskFate, Fault, Partition, Which};
@@ -18,6 +18,7 @@ const TAKEOVER: Micros = 120 * MILLISECOND;
 
 struct Draw<'a> {
     network: &'a Network,
+    losses: Losses,
     faults: &'a mut Vec<Planned>,
     rng: &'a mut ChaCha8Rng,
 }
@@ -62,11 +63,12 @@ pub(super) fn draw(
     network: &Network,
     pairs: &[Habits],
     window: Range<Micros>,
+    losses: Losses,
     faults: &mut Vec<Planned>,
     rng: &mut ChaCha8Rng,
 ) {
     let (ends, paired) = (ends(pairs), of(network));
-    let mut draw = Draw { network, faults, rng };
+    let mut draw = Draw { network, losses, faults, rng };
     draw.narrow_to_one_machine(&paired);
     for _ in 0..draw.rng.random_range(1..=3) {
         let busy = pick(draw.rng, &ends);
@@ -78,9 +80,10 @@ pub(super) fn draw(
         let at = draw.rng.random_range(window.clone());
         draw.faults.extend(feeds::loss(&paired, at, true, draw.rng));
     }
-    // New witnesses know nothing yet, so with them a lost disk could leave only the clock to keep IDs in order.
     let keeps_disks = !draw.faults.iter().any(|planned| planned.fault.loses_disk_of(ends[0]));
-    if keeps_disks && draw.rng.random_ratio(1, if paired.is_empty() { 6 } else { 1 }) {
+    if (keeps_disks || losses == Losses::Any)
+        && draw.rng.random_ratio(1, if paired.is_empty() { 6 } else { 1 })
+    {
         let at = draw.rng.random_range(window.clone());
         draw.change_witnesses(ends[0], at);
     }
@@ -104,7 +107,12 @@ impl Draw<'_> {
     /// One machine fails, and often more goes wrong before its partner has taken over or it has caught up.
     fn takeover(&mut self, node: NodeId, mut at: Micros) {
         for _ in 0..pick(self.rng, &[1, 1, 2, 3, 5]) {
-            let (lasts, crash) = (self.length(), self.crash());
+            let (lasts, mut crash) = (self.length(), self.crash());
+            if self.losses == Losses::Any {
+                let age = pick(self.rng, &[50 * MILLISECOND, SECOND, 5 * SECOND, at]).min(at);
+                let copy = DiskFate::CopyFrom(at - self.rng.random_range(1..=age));
+                crash.disk = pick(self.rng, &[DiskFate::Kept, DiskFate::Kept, copy, DiskFate::Empty]);
+            }
             let fault = match self.rng.random_range(0..18) {
                 0..=2 => Fault::Kill(node, crash).at(self.which()),
                 3 => Fault::KillAtWrite {
@@ -182,7 +190,7 @@ impl Draw<'_> {
             self.faults.iter().any(|planned| planned.fault.loses_disk_of(other))
                 && candidates.witnesses(other).contains(&node)
         });
-        if is_needed || self.rng.random_ratio(1, 4) {
+        if is_needed && self.losses == Losses::Few || self.rng.random_ratio(1, 4) {
             let within = pick(self.rng, &[MILLISECOND, 25 * MILLISECOND, SECOND]);
             let at = agreed_at + self.rng.random_range(0..within);
             return self.takeover(node, at);

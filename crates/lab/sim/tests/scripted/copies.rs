@@ -351,5 +351,5 @@ fn a_process_that_slept_through_its_copy_does_not_spend_the_same_reserve() {
     assert_eq!(net.status(A).machine.role, Role::Replaced);
     net.world().restart_replaced();
     spend(&mut net);
-    assert!(net.status(A).frozen_bytes > 0);
+    assert_eq!(net.link(A, R1).reserve_bytes, 0);
 }

@@ -102,13 +102,17 @@ fn witnesses_do_not_vouch_for_a_copy_from_an_abandoned_history() {
     assert_eq!(net.pool_bytes(A, R1), 0);
 }
 
+/// It may have slept while a copy of it spent that key.
 #[test]
-fn a_peer_that_kept_running_thaws_the_key_that_it_shares() {
+fn a_peer_that_kept_running_does_not_thaw_the_key_that_it_shares() {
     let (mut net, _) = on_reserves();
     let before = net.link(A, R1).reserve_bytes;
     net.restart(&[A, R2, R3, R4, B], DiskFate::Kept);
     net.wait(SECOND);
-    assert_eq!((net.pool_bytes(A, R1), net.pool_bytes(A, R2)), (before, 0));
+    assert_eq!((net.pool_bytes(A, R1), net.pool_bytes(A, R2)), (0, 0));
+    net.begin(Fault::Thaw { discard: false });
+    net.wait(SECOND);
+    assert_eq!(net.pool_bytes(A, R1), before);
 }
 
 #[test]

@@ -465,6 +465,8 @@ impl Active {
             if parts.disk.is_shared(&parts.port) {
                 node.set_incarnation(self.numbering.current.number);
             }
+            node.set_gone(&parts.port.machines.gone);
+            parts.replaced.set_witnesses(node.witnesses());
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
             if let Some(follower) = self.follower.as_mut().filter(|_| !node.uncommitted_audit().is_empty()) {

@@ -21,6 +21,8 @@ const ALARM_LASTS: Micros = 60 * SECOND;
 pub(super) struct Replaced {
     /// This process's latest incarnation.
     own: Incarnation,
+    /// Those in force when its node last ran.
+    witnesses: Vec<NodeId>,
     /// When each witness last said that it has been replaced, and by which machine.
     words: BTreeMap<NodeId, (Micros, Side)>,
     /// Enough have said so at once. This incarnation must end, since it may hold key that the other has spent.
@@ -40,12 +42,19 @@ impl Replaced {
         (self.is_replaced, self.doubt_until) = (false, 0);
     }
 
+    pub fn set_witnesses(&mut self, witnesses: &[NodeId]) {
+        if self.witnesses != witnesses {
+            self.witnesses = witnesses.into();
+            self.words.retain(|witness, _| witnesses.contains(witness));
+        }
+    }
+
     pub fn on_word(&mut self, port: &Port, from: NodeId, replaced: Incarnation, by: Side) {
         if replaced != self.own {
             return;
         }
         self.doubt_until = port.time() + DOUBT_LASTS;
-        if port.config.witnesses.contains(&from) {
+        if self.witnesses.contains(&from) {
             self.words.insert(from, (port.time(), by));
             self.is_replaced |= self.is_said(port, |_| true);
             self.is_copy |= self.is_said(port, |by| by == port.machines.side);
@@ -70,7 +79,7 @@ impl Replaced {
         if (is_waiting || is_running && self.is_in_doubt(port.time()))
             && port.is_due(&mut self.next_ask, ASK_EVERY)
         {
-            for witness in port.config.witnesses.clone() {
+            for &witness in &self.witnesses {
                 directory.tell(
                     port,
                     witness,
@@ -84,6 +93,6 @@ impl Replaced {
 
     fn is_said(&self, port: &Port, by: impl Fn(Side) -> bool) -> bool {
         let words = self.words.values().filter(|(at, side)| port.time() < at + WORD_LASTS && by(*side));
-        words.count() >= quorum::half(port.config.witnesses.len()).max(1)
+        words.count() >= quorum::half(self.witnesses.len()).max(1)
     }
 }

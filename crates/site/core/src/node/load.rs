@@ -12,8 +12,8 @@ impl Node {
     pub(super) fn load(&mut self, record: Record, stored: Arc<Secret>) -> Option<()> {
         let (env, value) = (&mut self.env, stored.expose());
         match record {
-            Record::OwnNote => self.witnesses.load(&mut self.stocks.common.serials, journal::decode(value)?),
-            Record::WitnessNote(node) => self.notes_for_others.load(node, journal::decode(value)?),
+            Record::OwnNote => self.witnesses.load(&mut self.stocks.common.serials, value)?,
+            Record::WitnessNote(node) => self.notes_for_others.load(node, value)?,
             Record::Intake { .. } | Record::Taken { .. } => self.carrier.spent.load(record, value)?,
             Record::Generations => self.generations = journal::decode(value)?,
             Record::Secrets(ChannelId::Link(ends))

@@ -52,13 +52,14 @@ impl Node {
         now: Now,
     ) -> Result<Self, DamagedRecord> {
         let mut env = Env::new(config, rng, now);
+        let witness_run = env.random();
         let mut node = Self {
             carrier: Carrier::new(&mut env),
             stocks: Stocks::new(env.now),
             masters: Masters::default(),
             slaves: Slaves::default(),
-            witnesses: Witnesses::new(&mut env),
-            notes_for_others: NotesForOthers::new(env.random()),
+            witnesses: Witnesses::new(&mut env, witness_run),
+            notes_for_others: NotesForOthers::new(witness_run),
             generations: Generations::default(),
             first_generations: Generations::default(),
             env,
@@ -113,6 +114,9 @@ impl Node {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);
                 stocks.on_reconfigured(env, &before);
+                if before.witnesses != env.config.witnesses {
+                    env.config.witnesses.iter().for_each(|it| self.witnesses.on_connected(env, *it));
+                }
                 self.progress = true;
                 carrier.reconfigure(env);
                 self.follow_links();
@@ -148,7 +152,9 @@ impl Node {
     }
 
     pub(crate) fn inherit(&mut self, unissued: Unissued, is_heir: bool) {
-        self.witnesses.is_heir = is_heir;
+        if is_heir {
+            self.witnesses.inherit(&mut self.notes_for_others);
+        }
         self.stocks.inherit(&mut self.env, unissued);
         if self.first_generations != self.generations {
             let (first, topology) = (&self.first_generations, self.env.config.topology.clone());
@@ -207,7 +213,10 @@ impl Node {
         } else {
             self.notes_for_others.serial_ceiling(home)
         };
+        let roster =
+            if home == me { Some(self.witnesses.roster()) } else { self.notes_for_others.roster(home) };
         Testimony {
+            roster: roster.cloned(),
             ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
             is_leased: self.is_ready(),
             sole_copies: self.stocks.common.ledger.sole_copies(&self.env, application),
@@ -241,6 +250,15 @@ impl Node {
 
     pub(crate) fn set_incarnation(&mut self, number: u64) {
         self.witnesses.set_incarnation(&mut self.env, number);
+    }
+
+    /// The list in force.
+    pub(crate) fn witnesses(&self) -> &[NodeId] {
+        &self.witnesses.roster().list
+    }
+
+    pub(crate) fn set_gone(&mut self, gone: &Arc<BTreeSet<NodeId>>) {
+        self.witnesses.gone.clone_from(gone);
     }
 
     pub(crate) fn commit_soon(&mut self) {
@@ -338,7 +356,7 @@ impl Node {
     }
 
     fn review_waiting(&mut self) {
-        if let Some(ruling) = self.witnesses.judge(&mut self.env) {
+        while let Some(ruling) = self.witnesses.judge(&mut self.env) {
             self.apply(ruling);
         }
         let Self { env, carrier, stocks, witnesses, .. } = self;

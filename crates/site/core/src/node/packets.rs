@@ -42,13 +42,10 @@ impl Node {
         let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, &mut self.stocks.common.serials);
         match message {
             WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
-            WitnessMessage::Record { run, note, witness_run, .. } => {
-                self.notes_for_others.record(env, from, run, note, witness_run)
+            WitnessMessage::Record { run, note, witness_run, roster } => {
+                self.notes_for_others.record(env, (from, run), note, roster, witness_run)
             }
-            WitnessMessage::Answer { run, kept, .. } => witnesses.on_answer(env, serials, from, run, kept),
-            WitnessMessage::Recorded { run, kept, .. } => {
-                witnesses.on_recorded(env, serials, from, run, kept)
-            }
+            reply => witnesses.on_reply(env, serials, from, reply),
         }
         self.progress = true;
     }

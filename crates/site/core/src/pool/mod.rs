@@ -3,8 +3,8 @@
 //!
 //! Only the working pool is ever used, and a crash empties it. Key leaves the reserve by a grant,
 //! which completes once both ends have durably erased it and the leader's witnesses have noted
-//! that. So a piece is unspent if either end has held it in memory all along, or if the leader's
-//! witnesses vouch for the disk that holds it.
+//! that. So a piece is unspent if the leader's witnesses know of no later state of the disk that
+//! holds it. Neither end's memory shows as much, since a copy of its process may have run.
 
 mod reserve;
 mod working;
@@ -35,6 +35,10 @@ pub(crate) enum Ruling {
     /// The node must go on without knowing.
     Unvouched,
     RolledBack,
+    /// The witnesses can no longer rule out that a copy of this process has spent key.
+    Unwitnessed,
+    /// The node has left witnesses without their knowing, who would vouch for a backup of any key that it has.
+    Abandoned,
     /// An operator says that it is no restored copy.
     Thaw,
     /// An operator gives up the frozen key.
@@ -129,7 +133,9 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
 
     pub fn open_session(&mut self, channel: &mut Channel) {
         (self.working, self.grants, self.has_compared) = (WorkingPool::default(), Grants::new(), false);
-        tell_unspent(channel, self.reserve.usable.spans());
+        if channel.leads {
+            tell_unspent(channel, self.reserve.usable.spans());
+        }
         channel.send(Message::Pool(PoolMessage::Holdings(
             self.reserve.pieces().map(|(span, _)| *span).collect(),
         )));
@@ -138,13 +144,17 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     /// A follower's erasures are not witnessed, so only the leader's disk can be vouched for.
     pub fn apply(&mut self, env: &mut Env, channel: &mut Channel, ruling: Ruling) {
         match ruling {
-            Ruling::RolledBack if channel.leads => {
-                self.trim(env, channel, 0);
+            Ruling::RolledBack | Ruling::Unwitnessed | Ruling::Abandoned if channel.leads => {
+                self.discard(env, channel, self.reserve.usable.spans());
+                if ruling != Ruling::Unwitnessed {
+                    self.discard(env, channel, self.reserve.frozen.spans());
+                }
                 // A second copy of this node may have spent what this run has begun to grant.
                 self.discard(env, channel, self.grants.spans.iter().copied().collect());
                 self.grants.erasing.clear();
             }
             Ruling::RolledBack => self.is_rolled_back = true,
+            Ruling::Unwitnessed | Ruling::Abandoned => {}
             _ if !channel.leads => {}
             Ruling::Vouched => self.thaw(env, channel, self.reserve.frozen_since_start()),
             Ruling::Unvouched if !planted::has(Bug::ThawUnvouched) => self.reserve.list_frozen(env),

@@ -16,7 +16,7 @@ use std::ops::Range;
 
 pub(crate) use loans::{Lender, Loan};
 
-use crate::{Micros, NodeId, SECOND};
+use crate::{MILLISECOND, Micros, NodeId, SECOND};
 
 /// Hours' worth at full speed.
 const ORDINARY: u64 = 1 << 30;
@@ -28,6 +28,10 @@ const LOAN: u64 = 1 << 11;
 const HIGHEST_FLOOR: u64 = 3 << 60;
 /// A request is no longer kept waiting for a first lease this long after the node started.
 const LEASE_PATIENCE: Micros = SECOND;
+/// Each start takes a lease, so quick ones run ahead of the clock. They may by this much, and then wait for it.
+const LEAD: u64 = 1024 * LEASE;
+/// No start waits longer than this. A lead that it would not make up for shows that the clock is wrong.
+const LONGEST_WAIT_MS: u64 = 2100;
 
 fn is_ordinary(serial: u64) -> bool {
     serial % LEASE < ORDINARY
@@ -50,17 +54,24 @@ pub(crate) fn lease_end(serial: u64) -> u64 {
 
 /// The clock is a second guard, for when the witnesses have lost their disks too. A lease is worth a
 /// second of it.
-pub(crate) fn from_clock(unix_ms: u64) -> u64 {
+fn from_clock(unix_ms: u64) -> u64 {
     const YEAR_2020_MS: u64 = 1_577_836_800_000;
     const UNTIL_2063_MS: u64 = 5 << 38;
     let ms = unix_ms.saturating_sub(YEAR_2020_MS).min(UNTIL_2063_MS);
     ms / 1024 * LEASE + ms % 1024 * (ORDINARY / 1024)
 }
 
+/// No lease that was taken by this time began higher, if the clocks are right.
+pub(crate) fn clock_bound(unix_ms: u64) -> u64 {
+    from_clock(unix_ms) + LEAD
+}
+
 #[derive(Default)]
 pub(crate) struct Serials {
     started: Micros,
     has_read_clock: bool,
+    /// Since when a new lease has waited for the clock.
+    waiting_since: Option<Micros>,
     next: u64,
     /// A quorum of witnesses knows that this node may have used any serial below this.
     leased: Option<u64>,
@@ -104,6 +115,15 @@ impl Serials {
 
     pub fn is_leased(&self) -> bool {
         self.leased.is_some()
+    }
+
+    pub fn is_leased_to(&self, ceiling: u64) -> bool {
+        self.leased == Some(ceiling)
+    }
+
+    /// The lowest serial that it could use, and has no lease for.
+    pub fn first_unleased(&self) -> u64 {
+        self.next.max(self.leased.unwrap_or(0))
     }
 
     /// Whether to ask this destination for spares.
@@ -170,10 +190,22 @@ impl Serials {
         self.next = ordinary_from(ceiling.min((1 << 62) - 4 * LEASE));
     }
 
-    pub fn start_above_clock(&mut self, unix_ms: u64) {
-        if !std::mem::replace(&mut self.has_read_clock, true) {
-            self.raise(from_clock(unix_ms));
-        }
+    pub fn has_read_clock(&self) -> bool {
+        self.has_read_clock
+    }
+
+    /// `is_known` if witnesses that cannot have lost a lease have said how far earlier runs got.
+    pub fn start_above_clock(&mut self, unix_ms: u64, is_known: bool) {
+        self.has_read_clock = true;
+        self.raise(if is_known { from_clock(unix_ms) } else { clock_bound(unix_ms) });
+    }
+
+    /// When a [renewal](Self::renewal) may be asked for, so that it begins within the [clock's bound](clock_bound).
+    pub fn renewal_time(&mut self, now: Micros, unix_ms: u64) -> Micros {
+        let wait_ms =
+            (0..LONGEST_WAIT_MS).find(|wait| self.next <= clock_bound(unix_ms.saturating_add(*wait)));
+        let latest = *self.waiting_since.get_or_insert(now) + LONGEST_WAIT_MS * MILLISECOND;
+        latest.min(now + wait_ms.unwrap_or(0) * MILLISECOND)
     }
 
     /// A new ceiling to ask for, once the ordinary serials below `ceiling` are running out.
@@ -185,7 +217,7 @@ impl Serials {
     /// `ceiling` must need no [renewal](Self::renewal).
     pub fn on_leased(&mut self, ceiling: u64) {
         self.raise(self.aim);
-        self.leased = Some(ceiling);
+        (self.leased, self.waiting_since) = (Some(ceiling), None);
         self.borrowed.clear();
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::quorum::{half, majority};
-use crate::wire::{KeptNote, Note};
+use crate::quorum::majority;
+use crate::wire::{KeptNote, RunId};
 use crate::{Micros, NodeId, SECOND};
 
 #[derive(Default)]
@@ -12,10 +12,16 @@ pub(super) struct Answers {
     pub first: BTreeMap<NodeId, KeptNote>,
     /// What each has durably noted during this run.
     pub latest: BTreeMap<NodeId, KeptNote>,
+    /// The term of the roster that each holds.
+    pub terms: BTreeMap<NodeId, u64>,
     /// For each that owes an answer, when it was first and last sent something.
     pub awaited: BTreeMap<NodeId, (Micros, Micros)>,
+    /// The runs that would know of any rival's grant in this lineage. No other is given a note as first-hand.
+    pub trusted: BTreeMap<NodeId, RunId>,
 }
 
+/// A witness that has owed an answer for this long is no longer waited for.
+const PATIENCE: Micros = 5 * SECOND;
 /// Whatever is sent to a paused witness piles up, so after this long it is sent less.
 const LONG_SILENCE: Micros = 10 * SECOND;
 const LONG_SILENT_RESEND: Micros = 4 * SECOND;
@@ -31,12 +37,34 @@ impl Answers {
         is_due
     }
 
-    pub fn all_answered(&self, witnesses: &[NodeId]) -> bool {
-        witnesses.iter().all(|witness| self.first.contains_key(witness))
+    pub fn has_answered(&self, witness: NodeId) -> bool {
+        self.first.contains_key(&witness)
     }
 
-    pub fn half_answered(&self, witnesses: &[NodeId]) -> bool {
-        self.first.len() >= half(witnesses.len())
+    pub fn is_silent(&self, now: Micros, witness: NodeId) -> bool {
+        self.awaited.get(&witness).is_some_and(|(first, _)| now >= first + PATIENCE)
+    }
+
+    /// It has answered, and has not fallen silent since.
+    pub fn is_present(&self, now: Micros, witness: NodeId) -> bool {
+        self.has_answered(witness) && !self.is_silent(now, witness)
+    }
+
+    pub fn has_noted(&self, witness: NodeId, holds: impl Fn(&KeptNote) -> bool) -> bool {
+        self.latest.get(&witness).is_some_and(holds)
+    }
+
+    pub fn run_of(&self, witness: NodeId) -> Option<RunId> {
+        self.latest.get(&witness).or(self.first.get(&witness)).map(|kept| kept.witness_run)
+    }
+
+    /// The run of each that has answered.
+    pub fn runs(&self) -> BTreeMap<NodeId, RunId> {
+        self.first.keys().filter_map(|witness| Some((*witness, self.run_of(*witness)?))).collect()
+    }
+
+    pub fn is_trusted(&self, witness: NodeId) -> bool {
+        self.run_of(witness).is_some_and(|run| self.trusted.get(&witness) == Some(&run))
     }
 
     /// Whether any witness holds a stamp from an earlier run.
@@ -44,17 +72,16 @@ impl Answers {
         self.first.values().any(|answer| answer.note.stamp.count > 0)
     }
 
-    /// Whether a later stamp of this lineage, if there were one, would have been reported. A witness
-    /// that has only its disk to go by may have been rolled back too, so it does not count.
-    pub fn vouch_for(&self, witnesses: &[NodeId], lineage: u64) -> bool {
-        let answers = witnesses.iter().filter_map(|witness| self.first.get(witness));
-        answers.filter(|answer| answer.first_hand && answer.note.lineage == lineage).count()
-            >= majority(witnesses.len())
+    /// The runs that held this lineage first-hand when they first answered. A witness that has only its disk to go
+    /// by may have been rolled back too.
+    pub fn vouchers(&self, lineage: u64) -> BTreeMap<NodeId, RunId> {
+        let vouchers = self.first.iter().filter(|(_, kept)| kept.first_hand && kept.note.lineage == lineage);
+        vouchers.map(|(witness, kept)| (*witness, kept.witness_run)).collect()
     }
 
-    /// Whether half have recorded a note for which `holds` is true.
-    pub fn has_noted(&self, witnesses: &[NodeId], holds: impl Fn(&Note) -> bool) -> bool {
-        let answers = witnesses.iter().filter_map(|witness| self.latest.get(witness));
-        answers.filter(|answer| holds(&answer.note)).count() >= half(witnesses.len())
+    /// Whether a later stamp of this lineage, if there were one, would have been reported.
+    pub fn vouch_for(&self, witnesses: &[NodeId], lineage: u64) -> bool {
+        let vouchers = self.vouchers(lineage);
+        witnesses.iter().filter(|witness| vouchers.contains_key(witness)).count() >= majority(witnesses.len())
     }
 }

@@ -4,48 +4,86 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::NodeId;
 use crate::env::Env;
-use crate::journal::{Pending, Record};
-use crate::wire::{KeptNote, Note, Packet, RunId, WitnessMessage};
+use crate::journal::{self, Pending, Record};
+use crate::wire::{KeptNote, Note, Packet, Roster, RunId, WitnessMessage};
+
+/// With the run that held the note first-hand, if one did.
+type Stored = (Note, Option<Roster>, Option<RunId>);
 
 pub(crate) struct NotesForOthers {
+    /// An heir keeps its predecessor's, since no disk stands between them.
     run: RunId,
-    notes: BTreeMap<NodeId, KeptNote>,
+    notes: BTreeMap<NodeId, (KeptNote, Option<Roster>)>,
+    /// The runs that held the loaded notes first-hand.
+    holders: BTreeMap<NodeId, RunId>,
     replies: VecDeque<Pending<(NodeId, WitnessMessage)>>,
 }
 
 impl NotesForOthers {
     pub fn new(run: RunId) -> Self {
-        Self { run, notes: BTreeMap::new(), replies: VecDeque::new() }
+        Self { run, notes: BTreeMap::new(), holders: BTreeMap::new(), replies: VecDeque::new() }
     }
 
-    pub fn load(&mut self, node: NodeId, note: Note) {
-        self.kept(node).note = note;
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, node: NodeId, value: &[u8]) -> Option<()> {
+        let (note, roster, holder): Stored = journal::decode(value)?;
+        self.notes.insert(node, (KeptNote { note, witness_run: self.run, ..KeptNote::default() }, roster));
+        self.holders.extend(holder.map(|run| (node, run)));
+        Some(())
+    }
+
+    /// Carries on as `run`, whose records these are, straight from memory.
+    pub fn inherit(&mut self, run: RunId) {
+        self.run = run;
+        for (node, (kept, _)) in &mut self.notes {
+            (kept.witness_run, kept.first_hand) = (run, self.holders.get(node) == Some(&run));
+        }
     }
 
     pub fn serial_ceiling(&self, node: NodeId) -> u64 {
-        self.notes.get(&node).map_or(0, |kept| kept.note.serial_ceiling)
+        self.notes.get(&node).map_or(0, |(kept, _)| kept.note.serial_ceiling)
+    }
+
+    pub fn roster(&self, node: NodeId) -> Option<&Roster> {
+        self.notes.get(&node)?.1.as_ref()
     }
 
     pub fn answer(&mut self, env: &mut Env, node: NodeId, run: RunId) {
-        env.send(
-            node,
-            &Packet::Witness(WitnessMessage::Answer { run, kept: *self.kept(node), roster: None }),
-        );
+        let (kept, roster) = self.kept(node).clone();
+        env.send(node, &Packet::Witness(WitnessMessage::Answer { run, kept, roster }));
     }
 
-    /// Notes only ever rise, so a late or repeated message does no harm. One that was meant for an
-    /// earlier run of this node may be older than a note that was lost, so it is not first-hand.
-    pub fn record(&mut self, env: &mut Env, node: NodeId, run: RunId, note: Note, witness_run: RunId) {
-        let kept = self.kept(node);
-        let serial_ceiling = kept.note.serial_ceiling.max(note.serial_ceiling);
-        let incarnation = kept.note.incarnation.max(note.incarnation);
+    /// Notes only ever rise, so a late or repeated message does no harm. One that does not name this
+    /// run may be older than a note that was lost, so it is not first-hand.
+    pub fn record(
+        &mut self,
+        env: &mut Env,
+        (node, run): (NodeId, RunId),
+        note: Note,
+        roster: Option<Roster>,
+        witness_run: RunId,
+    ) {
+        if roster.as_ref().is_some_and(|roster| roster.names(node)) {
+            return;
+        }
+        let (kept, kept_roster) = self.kept(node);
+        let before = kept.note;
         let is_fresh = witness_run == kept.witness_run;
-        if note.stamp.count > kept.note.stamp.count || (note.stamp == kept.note.stamp && is_fresh) {
+        if note.stamp.count > before.stamp.count || (note.stamp == before.stamp && is_fresh) {
             (kept.note, kept.first_hand) = (note, is_fresh);
         }
-        (kept.note.serial_ceiling, kept.note.incarnation) = (serial_ceiling, incarnation);
-        env.journal.put(Record::WitnessNote(node), &kept.note);
-        let reply = WitnessMessage::Recorded { run, kept: *kept, roster: None };
+        kept.note.serial_ceiling = before.serial_ceiling.max(note.serial_ceiling);
+        kept.note.incarnation = before.incarnation.max(note.incarnation);
+        if note.serial_ceiling > before.serial_ceiling && kept.lease.is_none_or(|(holder, _)| holder != run) {
+            kept.lease = Some((run, before.serial_ceiling));
+        }
+        let term = |roster: &Option<Roster>| roster.as_ref().map(|roster| roster.term);
+        if term(&roster) > term(kept_roster) {
+            *kept_roster = roster;
+        }
+        let stored: Stored = (kept.note, kept_roster.clone(), kept.first_hand.then_some(kept.witness_run));
+        env.journal.put(Record::WitnessNote(node), &stored);
+        let reply = WitnessMessage::Recorded { run, kept: *kept, roster: stored.1 };
         self.replies.push_back(env.journal.once_durable((node, reply)));
     }
 
@@ -55,7 +93,7 @@ impl NotesForOthers {
         }
     }
 
-    fn kept(&mut self, node: NodeId) -> &mut KeptNote {
-        self.notes.entry(node).or_insert(KeptNote { witness_run: self.run, ..KeptNote::default() })
+    fn kept(&mut self, node: NodeId) -> &mut (KeptNote, Option<Roster>) {
+        self.notes.entry(node).or_insert((KeptNote { witness_run: self.run, ..KeptNote::default() }, None))
     }
 }

@@ -3,23 +3,30 @@
 //! The disk carries a stamp, which moves on only after a quorum of witnesses has noted the last
 //! one. A disk is old if any witness knows a later stamp, or a different one with the same count.
 //! A run that nobody vouches for begins a new lineage of stamps, which says nothing of any other.
+//!
+//! Memory can be old too: a copy of this process may have run while it was paused. So a stamp counts only once a
+//! quorum has it first-hand, and a witness that has restarted joins those only after they have confirmed a later one.
 
 mod answers;
 mod for_others;
+mod leasing;
+mod roster;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use answers::Answers;
 pub(crate) use for_others::NotesForOthers;
 
 use crate::env::Env;
-use crate::journal::{Pending, Record};
+use crate::journal::{self, Pending, Record};
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
-use crate::quorum::{list_hash, majority};
 use crate::serials::Serials;
-use crate::wire::{KeptNote, Note, Packet, RunId, Stamp, WitnessMessage};
+use crate::wire::{KeptNote, Note, Packet, Roster, RunId, Stamp, WitnessMessage};
 use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND};
 
-/// How long to wait for every witness before settling for half.
+/// How long to wait for every witness before settling for a quorum.
 const GRACE: Micros = 150 * MILLISECOND;
 const RESEND: Micros = 200 * MILLISECOND;
 /// A rollback by less than this may go unseen, but only if no reserve was spent meanwhile.
@@ -28,23 +35,38 @@ const SILENT_AFTER: Micros = SECOND;
 const SILENCE_ALARM_AFTER: Micros = 5 * SECOND;
 const ROLLBACK_ALARM: Micros = 60 * SECOND;
 
+/// With the roster, and the node's run as a witness. Store format 4 has only the note.
+type Stored = (Note, Option<Roster>, Option<RunId>);
+
 pub(crate) struct Witnesses {
     pub run: RunId,
-    /// Its records are the last run's, straight from memory, so witnesses need only not contradict them.
-    pub is_heir: bool,
+    /// The nodes that an operator has said will not come back.
+    pub gone: Arc<BTreeSet<NodeId>>,
+    /// Its records are the last run's, straight from memory.
+    is_heir: bool,
+    /// The name under which this node keeps notes for others, and the one that the last run did.
+    witness_run: RunId,
+    last_witness_run: Option<RunId>,
     started: Micros,
     /// The note that this run started with.
     start_note: Note,
     /// The witnesses that it started with, until they have vouched for the disk or shown it to be old.
-    judges: Option<Vec<NodeId>>,
+    judges: Option<Roster>,
+    roster: Roster,
+    /// It does not wait for those of the former lists that are gone.
+    has_given_up: bool,
     /// What the disk holds, and the write that put it there.
     note: Note,
     written: Pending,
     stamp_written: Pending,
     stamped_at: Micros,
+    /// A quorum has taken the stamp first-hand.
+    is_confirmed: bool,
     /// Enough witnesses have told of earlier runs for this one to take a lease and move the stamp on.
     has_begun: bool,
     answers: Answers,
+    /// The witnesses' runs that had answered before the stamp was made.
+    candidates: BTreeMap<NodeId, RunId>,
     /// The highest count of any stamp that shows the disk to be old.
     conflict: Option<u64>,
     next_send: Micros,
@@ -52,66 +74,98 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(env: &mut Env) -> Self {
+    pub fn new(env: &mut Env, witness_run: RunId) -> Self {
+        let roster = Roster { list: env.config.witnesses.clone(), ..Roster::default() };
         Self {
             run: env.random(),
+            gone: Arc::default(),
             is_heir: false,
+            witness_run,
+            last_witness_run: None,
             started: env.now,
             start_note: Note::default(),
-            judges: Some(env.config.witnesses.clone()),
+            judges: Some(roster.clone()),
+            roster,
+            has_given_up: false,
             note: Note::default(),
             written: Pending::default(),
             stamp_written: Pending::default(),
             stamped_at: env.now,
+            is_confirmed: false,
             has_begun: false,
             answers: Answers::default(),
+            candidates: BTreeMap::new(),
             conflict: None,
             next_send: 0,
             alarm_until: 0,
         }
     }
 
-    pub fn load(&mut self, serials: &mut Serials, note: Note) {
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, serials: &mut Serials, value: &[u8]) -> Option<()> {
+        let (note, roster, witness_run): Stored = journal::decode(value)?;
         (self.note, self.start_note) = (note, note);
+        self.last_witness_run = witness_run;
+        if let Some(roster) = roster {
+            (self.judges, self.roster) = (Some(roster.clone()), roster);
+        }
         serials.resume(note.serial_ceiling);
+        Some(())
     }
 
-    pub fn on_answer(&mut self, env: &Env, serials: &mut Serials, from: NodeId, run: RunId, kept: KeptNote) {
-        if self.is_for_this_run(env, from, run) && !self.answers.first.contains_key(&from) {
-            self.answers.awaited.remove(&from);
-            self.answers.first.insert(from, kept);
-            if self.has_begun {
-                self.next_send = 0;
-            }
-            self.compare(serials, kept.note, self.start_note.stamp);
+    /// The records are the last run's, straight from memory. So this one carries on as the same witness.
+    pub fn inherit(&mut self, notes: &mut NotesForOthers) {
+        self.is_heir = true;
+        if let Some(run) = self.last_witness_run {
+            self.witness_run = run;
+            notes.inherit(run);
         }
     }
 
-    pub fn on_recorded(
-        &mut self,
-        env: &Env,
-        serials: &mut Serials,
-        from: NodeId,
-        run: RunId,
-        kept: KeptNote,
-    ) {
-        if self.is_for_this_run(env, from, run) {
-            if self.run_of(from) != Some(kept.witness_run) {
-                self.next_send = 0;
+    /// Takes an `Answer` or a `Recorded`.
+    pub fn on_reply(&mut self, env: &Env, serials: &mut Serials, from: NodeId, reply: WitnessMessage) {
+        let (kept, roster, ours) = match reply {
+            _ if !self.members(env).contains(&from) => return,
+            WitnessMessage::Answer { run, kept, roster }
+                if run == self.run && !self.answers.has_answered(from) =>
+            {
+                self.answers.first.insert(from, kept);
+                if self.has_begun {
+                    self.next_send = 0;
+                }
+                (kept, roster, self.start_note.stamp)
             }
-            self.answers.awaited.remove(&from);
-            self.answers.latest.insert(from, kept);
-            self.compare(serials, kept.note, self.note.stamp);
+            WitnessMessage::Recorded { run, kept, roster } if run == self.run => {
+                if self.answers.run_of(from) != Some(kept.witness_run) {
+                    self.next_send = 0;
+                }
+                self.answers.latest.insert(from, kept);
+                (kept, roster, self.note.stamp)
+            }
+            _ => return,
+        };
+        self.answers.awaited.remove(&from);
+        let theirs = kept.note;
+        if theirs.serial_ceiling > self.note.serial_ceiling {
+            serials.raise(theirs.serial_ceiling);
+        }
+        if self.on_roster(env.me(), from, roster) || theirs.stamp.count >= ours.count && theirs.stamp != ours
+        {
+            self.conflict = self.conflict.max(Some(theirs.stamp.count));
         }
     }
 
-    /// The witness may have restarted, and could then not vouch for this node until it is told again.
+    /// The witness may have restarted, or is newly wanted. It must answer again before it is counted on.
     pub fn on_connected(&mut self, env: &Env, peer: NodeId) {
-        if env.config.witnesses.contains(&peer) {
+        if self.members(env).contains(&peer) {
             self.next_send = 0;
             self.answers.awaited.remove(&peer);
             self.answers.latest.entry(peer).and_modify(|kept| kept.first_hand = false);
         }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     /// Above every serial number that this disk's runs have used.
@@ -137,36 +191,13 @@ impl Witnesses {
         let is_silent = |witness: &NodeId| {
             self.answers.latest.get(witness).is_none_or(|kept| is_behind(kept) || is_overdue(kept))
         };
-        env.config.witnesses.iter().copied().filter(is_silent).collect()
+        self.members(env).into_iter().filter(is_silent).collect()
     }
 
-    fn is_for_this_run(&self, env: &Env, from: NodeId, run: RunId) -> bool {
-        run == self.run && env.config.witnesses.contains(&from)
-    }
-
-    fn run_of(&self, witness: NodeId) -> Option<RunId> {
-        self.answers.latest.get(&witness).or(self.answers.first.get(&witness)).map(|kept| kept.witness_run)
-    }
-
-    fn compare(&mut self, serials: &mut Serials, theirs: Note, ours: Stamp) {
-        if theirs.serial_ceiling > self.note.serial_ceiling {
-            serials.raise(theirs.serial_ceiling);
-        }
-        if theirs.stamp.count >= ours.count && theirs.stamp != ours {
-            self.conflict = self.conflict.max(Some(theirs.stamp.count));
-        }
-    }
-
-    /// What has just become known of the key on the disk. The caller must apply it before the next
-    /// commit, so that it goes in the same write as any new stamp.
+    /// What has just become known of the key on the disk. The caller must ask until there is no more, and apply each
+    /// before the next commit, so that it goes in the same write as any new stamp.
     #[must_use]
     pub fn judge(&mut self, env: &mut Env) -> Option<Ruling> {
-        let witnesses = &env.config.witnesses;
-        let have_answered = self.answers.all_answered(witnesses);
-        let is_vouched = |judges: &mut Vec<NodeId>| {
-            (self.is_heir && self.answers.first.len() >= majority(witnesses.len()))
-                || self.answers.vouch_for(judges, list_hash(self.start_note.lineage, judges))
-        };
         if let Some(count) = self.conflict.take() {
             (env.disk_may_be_old, self.judges) = (true, None);
             self.alarm_until = env.now + ROLLBACK_ALARM;
@@ -174,24 +205,48 @@ impl Witnesses {
             self.begin_lineage(env);
             return Some(if planted::has(Bug::TrustOldDisk) { Ruling::Thaw } else { Ruling::RolledBack });
         }
-        if self.judges.take_if(is_vouched).is_some() {
-            env.disk_may_be_old = false;
-            (self.has_begun, self.next_send, self.stamped_at) = (true, 0, env.now);
-            return Some(Ruling::Vouched);
+        self.hear_vouchers(env).or_else(|| self.review_roster(env)).or_else(|| match self.has_begun {
+            true => self.review_trust(env),
+            false => self.begin_unvouched(env),
+        })
+    }
+
+    fn hear_vouchers(&mut self, env: &mut Env) -> Option<Ruling> {
+        let lineage = self.start_note.lineage;
+        let judges =
+            self.judges.take_if(|it| it.lists().all(|list| self.answers.vouch_for(list, lineage)))?;
+        env.disk_may_be_old = false;
+        // One witness alone could be a process that slept while its copy noted a later disk.
+        let is_sure = self.is_heir || judges.lists().all(|list| list.len() > 1);
+        if !std::mem::replace(&mut self.has_begun, true) && is_sure {
+            self.answers.trusted = self.answers.vouchers(lineage);
         }
-        if self.has_begun {
-            return None;
-        }
-        let half_answered = self.answers.half_answered(witnesses);
+        (self.next_send, self.stamped_at) = (0, env.now);
+        Some(Ruling::Vouched)
+    }
+
+    fn begin_unvouched(&mut self, env: &mut Env) -> Option<Ruling> {
+        let have_answered = self.roster.lists().flatten().all(|witness| self.answers.has_answered(*witness));
         let is_late = !self.answers.first.is_empty() && env.reached(self.started + GRACE);
-        let begins = have_answered || (half_answered && is_late);
-        if self.judges.is_some() && (begins || (is_late && self.answers.any_stamp())) {
+        let begins = have_answered || is_late && self.is_quorum(|witness| self.answers.has_answered(witness));
+        if self.judges.is_some() && (begins || is_late && self.answers.any_stamp()) {
             env.disk_may_be_old = false;
         }
         begins.then(|| {
             self.has_begun = true;
             self.begin_lineage(env);
             Ruling::Unvouched
+        })
+    }
+
+    /// Starts afresh once so many witnesses have restarted together that the rest cannot confirm a stamp.
+    fn review_trust(&mut self, env: &mut Env) -> Option<Ruling> {
+        let is_present = |witness| self.answers.is_present(env.now, witness);
+        let can_confirm = |witness| is_present(witness) && self.answers.is_trusted(witness);
+        (self.is_quorum(is_present) && !self.is_quorum(can_confirm)).then(|| {
+            self.judges = None;
+            self.begin_lineage(env);
+            if planted::has(Bug::TrustMemory) { Ruling::Vouched } else { Ruling::Unwitnessed }
         })
     }
 
@@ -205,31 +260,24 @@ impl Witnesses {
         }
     }
 
-    fn advance_lease(&mut self, env: &mut Env, serials: &mut Serials) {
-        serials.start_above_clock(env.unix_ms);
-        if let Some(ceiling) = serials.renewal(self.note.serial_ceiling) {
-            self.note.serial_ceiling = ceiling;
-            self.write(env);
-        }
-        if self.is_noted(env, |note| note.serial_ceiling >= self.note.serial_ceiling) {
-            serials.on_leased(self.note.serial_ceiling);
-        }
-    }
-
     fn advance_stamp(&mut self, env: &mut Env) {
-        let stamp_noted = self.is_noted(env, |note| note.stamp == self.note.stamp);
-        if stamp_noted {
+        let confirms = |kept: &KeptNote| kept.first_hand && kept.note.stamp == self.note.stamp;
+        self.is_confirmed = self.is_confirmed
+            || env.journal.is_done(&self.written)
+                && self.is_quorum(|witness| self.answers.has_noted(witness, confirms));
+        if self.is_confirmed {
             env.journal.on_witnessed(&self.stamp_written);
-            if env.journal.awaits_witnesses() || env.now >= self.stamped_at + STAMP_EVERY {
+            for (witness, run) in std::mem::take(&mut self.candidates) {
+                if self.answers.trusted.insert(witness, run) != Some(run) {
+                    self.next_send = 0;
+                }
+            }
+            let has_newcomer = self.answers.first.keys().any(|witness| !self.answers.is_trusted(*witness));
+            if env.journal.awaits_witnesses() || has_newcomer || env.now >= self.stamped_at + STAMP_EVERY {
                 self.restamp(env);
             }
         }
-        env.may_grant = stamp_noted || env.now < self.stamped_at + SILENT_AFTER;
-    }
-
-    /// Whether this node's note is on its disk, and a quorum of witnesses has one that `holds`.
-    fn is_noted(&self, env: &Env, holds: impl Fn(&Note) -> bool) -> bool {
-        env.journal.is_done(&self.written) && self.answers.has_noted(&env.config.witnesses, holds)
+        env.may_grant = self.is_confirmed || env.now < self.stamped_at + SILENT_AFTER;
     }
 
     pub fn tick(&self, env: &mut Env) {
@@ -244,7 +292,9 @@ impl Witnesses {
         self.has_begun && now >= self.started + SILENCE_ALARM_AFTER
     }
 
+    /// No key that the node leads may be usable, so whichever witnesses have answered can be trusted.
     fn begin_lineage(&mut self, env: &mut Env) {
+        self.answers.trusted = self.answers.runs();
         if !planted::has(Bug::OneLineage) {
             self.note.lineage = env.random();
         }
@@ -255,34 +305,34 @@ impl Witnesses {
         self.note.stamp = Stamp { count: self.note.stamp.count.saturating_add(1), nonce: env.random() };
         self.write(env);
         self.stamp_written = self.written.hold(());
-        self.stamped_at = env.now;
+        (self.stamped_at, self.is_confirmed, self.candidates) = (env.now, false, self.answers.runs());
     }
 
     fn write(&mut self, env: &mut Env) {
-        env.journal.put(Record::OwnNote, &self.note);
+        let stored: Stored = (self.note, Some(self.roster.clone()), Some(self.witness_run));
+        env.journal.put(Record::OwnNote, &stored);
         self.written = env.journal.once_durable(());
         self.next_send = 0;
     }
 
     fn send(&mut self, env: &mut Env) {
         self.next_send = env.now + RESEND;
-        let (run, note) =
-            (self.run, Note { lineage: list_hash(self.note.lineage, &env.config.witnesses), ..self.note });
-        let is_behind = |kept: &KeptNote| {
-            !kept.first_hand
-                || kept.note.stamp.count < note.stamp.count
-                || kept.note.serial_ceiling < note.serial_ceiling
-                || kept.note.incarnation < note.incarnation
-        };
-        for witness in env.config.witnesses.clone() {
-            let message = match self.run_of(witness) {
-                None => WitnessMessage::Ask { run },
-                Some(witness_run)
-                    if self.has_begun && self.answers.latest.get(&witness).is_none_or(is_behind) =>
-                {
-                    WitnessMessage::Record { run, note, witness_run, roster: None }
-                }
-                Some(_) => continue,
+        let (run, note) = (self.run, self.note);
+        for witness in self.members(env) {
+            let is_behind = |kept: &KeptNote| {
+                !kept.first_hand && self.answers.is_trusted(witness)
+                    || kept.note.stamp.count < note.stamp.count
+                    || kept.note.serial_ceiling < note.serial_ceiling
+                    || kept.note.incarnation < note.incarnation
+                    || !self.has_roster(witness)
+            };
+            let message = if !self.answers.has_answered(witness) {
+                WitnessMessage::Ask { run }
+            } else if self.has_begun && self.answers.latest.get(&witness).is_none_or(is_behind) {
+                let witness_run = self.answers.trusted.get(&witness).copied().unwrap_or_default();
+                WitnessMessage::Record { run, note, witness_run, roster: Some(self.roster.clone()) }
+            } else {
+                continue;
             };
             if self.answers.take_turn(env.now, witness, !env.may_grant) {
                 env.send(witness, &Packet::Witness(message));

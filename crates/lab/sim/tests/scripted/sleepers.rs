@@ -1,0 +1,67 @@
+//! A machine with no standby sleeps while a copy of it runs, and wakes among nodes that have been restored.
+
+use keybraid_core::{MILLISECOND, NodeId, SECOND};
+use keybraid_sim::world::{DiskFate, Fault, Partition};
+
+use crate::net::*;
+
+/// The checker would see any pad come round again.
+fn sleep_through_a_copy_and_a_restore(links: &[(NodeId, NodeId)], sleeper: NodeId) {
+    let mut net = Net::warm_with(links, Default::default());
+    let others = links.iter().flat_map(|(a, b)| [*a, *b]).filter(|node| *node != sleeper);
+    let others = Vec::from_iter(std::collections::BTreeSet::from_iter(others));
+    let large = Pair::new(0, others[0], sleeper).with(|request| request.count = 64);
+    let spend = |net: &mut Net| {
+        let ask = |_: &u32| {
+            net.wait(100 * MILLISECOND);
+            net.ask(&large).is_ok()
+        };
+        (0..20).filter(ask).count()
+    };
+    net.wait(10 * SECOND);
+    net.begin(Fault::DevicesDown);
+    let (backup, pause) = (net.back_up(), net.begin(Fault::Pause(sleeper)));
+    // The word that it was replaced is lost.
+    let deaf = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(others.clone()) }));
+    let copy = net.begin(Fault::SecondCopy { node: sleeper, copy_is_left: false });
+    net.wait(300 * MILLISECOND);
+    net.end(deaf);
+    net.wait(SECOND);
+    net.begin(Fault::Thaw { discard: false });
+    assert!(spend(&mut net) > 0 || others.len() == 1, "the copy spends nothing");
+    net.end(copy);
+    let down = Vec::from_iter(others.iter().map(|node| net.kill(*node, backup)));
+    net.end(pause);
+    net.wait(100 * MILLISECOND);
+    down.into_iter().for_each(|fault| net.end(fault));
+    spend(&mut net);
+}
+
+#[test]
+fn it_does_not_spend_a_reserve_that_it_leads() {
+    sleep_through_a_copy_and_a_restore(THREE_PATHS, A);
+    sleep_through_a_copy_and_a_restore(&[(A, R1)], A);
+}
+
+#[test]
+fn its_word_does_not_thaw_a_reserve_that_it_follows() {
+    sleep_through_a_copy_and_a_restore(THREE_PATHS, R1);
+}
+
+#[test]
+fn it_does_not_vouch_as_the_only_witness() {
+    sleep_through_a_copy_and_a_restore(&[(A, R1)], R1);
+}
+
+#[test]
+fn witnesses_that_restart_in_turn_cost_no_reserve() {
+    let mut net = Net::warm();
+    net.begin(Fault::DevicesDown);
+    net.wait(3 * SECOND);
+    let before = net.link(A, R1).reserve_bytes;
+    for witness in [R2, R3, R4, B, R2, R3, R4] {
+        net.restart(&[witness], DiskFate::Kept);
+        net.wait(100 * MILLISECOND);
+    }
+    assert!(before > 0 && net.link(A, R1).reserve_bytes == before);
+}
