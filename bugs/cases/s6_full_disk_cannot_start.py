@@ -6,7 +6,7 @@ import time
 from bugs.rig import Faults, bug, must, now, rekey, ring, run, scratch, stage, up
 
 
-@bug("S6", "open", "the disk is full", seconds=40, root=True)
+@bug("S6", "fixed", seconds=40, root=True)
 def with_lower_megabytes() -> Faults:
     with up(ring(a=["alice", "amy"], b=[], c=[])) as net:
         node, volume = net["a"], scratch()

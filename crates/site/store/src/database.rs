@@ -1,22 +1,26 @@
 //! The SQLite database, which holds what has outlived the journal.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{File, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::rows::{self, Rows};
 use crate::audit::{Encoded, Entry, Event, Retention, table};
 use crate::error::Failure;
 use crate::journal::Commit;
-use crate::migrate::{OLDEST_FORMAT, Step, latest_format};
+use crate::migrate::{OLDEST_FORMAT, SEALED_FORMAT, Step, latest_format};
 use crate::packs::{self, Packs};
 use crate::seal::{Context, Sealer};
 use crate::{Records, StoreError};
 
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"KBst");
 pub const PAGE_BYTES: usize = 4096;
+/// How much of the trail is dropped at once on a full disk. Deleting needs as much room again.
+const BACKLOG_STEP_BYTES: u64 = 256 << 10;
 
 /// A rollback journal, cut to nothing after each transaction, leaves no old pages behind.
 const SETTINGS: &str = "
@@ -48,28 +52,29 @@ pub struct Database {
     retention: Retention,
     summary: Summary,
     packs: Packs,
+    /// Time until this has been added to the trail's running time.
+    counted_until: Instant,
 }
 
 impl Database {
-    /// Builds the file under another name, so that a crash cannot leave half of one.
-    pub fn create(path: &Path, sealer: &Sealer, format: i32) -> Result<(), StoreError> {
-        let draft = path.with_extension("new");
-        let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft);
-        let file = file.map_err(StoreError::io("create", &draft))?;
+    /// Nothing may use the file before this returns.
+    pub fn create(draft: &Path, sealer: &Sealer, format: i32) -> Result<(), StoreError> {
+        let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(draft);
+        let file = file.map_err(StoreError::io("create", draft))?;
         let summary =
             sealer.seal(Context::Summary, &Summary { folded: 0, packs_digest: 0, trail: table::Head::new() });
         let build = |connection: Connection| {
             connection.execute_batch(&format!(
                 "PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
-                 PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {format}; {SCHEMA} {} {}",
+                 PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {format}; {SCHEMA} {} {} {}",
                 packs::SCHEMA,
-                table::SCHEMA
+                table::SCHEMA,
+                rows::SCHEMA
             ))?;
             connection.execute("INSERT INTO summary VALUES (?, ?)", (sealer.fingerprint().as_ref(), summary))
         };
-        Connection::open(&draft).and_then(build).map_err(StoreError::sqlite(&draft))?;
-        file.sync_all().map_err(StoreError::io("sync", &draft))?;
-        fs::rename(&draft, path).map_err(StoreError::io("create", path))
+        Connection::open(draft).and_then(build).map_err(StoreError::sqlite(draft))?;
+        file.sync_all().map_err(StoreError::io("sync", draft))
     }
 
     pub fn open(path: &Path, sealer: Sealer, retention: Retention, latest: i32) -> Result<Self, StoreError> {
@@ -95,8 +100,10 @@ impl Database {
 
         let row = connection.query_row("SELECT identity, sealed FROM summary", [], |row| row.try_into());
         let (identity, sealed): (Vec<u8>, Vec<u8>) = row.map_err(&failed)?;
-        let summary =
-            sealer.open(Context::Summary, &sealed).and_then(|text| postcard::from_bytes(&text).ok());
+        // An earlier format lacks the trail's last two numbers, which its migration sets.
+        let lacking: &[u8] = if format < SEALED_FORMAT { &[0, 0] } else { &[] };
+        let summary = sealer.open(Context::Summary, &sealed);
+        let summary = summary.and_then(|text| postcard::from_bytes(&[&text, lacking].concat()).ok());
         let summary: Summary = summary.ok_or_else(|| match identity == sealer.fingerprint().as_ref() {
             true => StoreError::damaged(path, "its summary fails authentication"),
             false => StoreError::WrongIdentity(path.into()),
@@ -105,15 +112,28 @@ impl Database {
         if packs.digest != summary.packs_digest {
             return Err(StoreError::damaged(path, "records are missing or out of date"));
         }
-        Ok(Self { connection, path: path.into(), format, sealer, retention, summary, packs })
+        Ok(Self {
+            connection,
+            path: path.into(),
+            format,
+            sealer,
+            retention,
+            summary,
+            packs,
+            counted_until: Instant::now(),
+        })
+    }
+
+    pub fn format(&self) -> i32 {
+        self.format
     }
 
     pub fn folded(&self) -> u64 {
         self.summary.folded
     }
 
-    pub fn trail(&self) -> &table::Head {
-        &self.summary.trail
+    pub fn trail(&self) -> Rows<'_> {
+        Rows { connection: &self.connection, sealer: &self.sealer, head: &self.summary.trail }
     }
 
     pub fn records(&self) -> Result<Records, StoreError> {
@@ -122,7 +142,7 @@ impl Database {
 
     /// Whether the trail's last entry says that the node stopped in good order.
     pub fn was_stopped(&self) -> Result<bool, StoreError> {
-        let last = table::last_entry(&self.connection).map_err(StoreError::sqlite(&self.path))?;
+        let last = self.trail().last_entry().map_err(StoreError::sqlite(&self.path))?;
         Ok(matches!(last, Some(Entry::Event(event)) if event.kind == Event::STOPPED))
     }
 
@@ -132,7 +152,7 @@ impl Database {
         let mut take_steps = || {
             let transaction = self.connection.transaction()?;
             for step in &steps[(from - OLDEST_FORMAT) as usize..] {
-                step(&transaction, &mut self.packs)?;
+                step(&transaction, &mut self.packs, &mut self.summary.trail)?;
             }
             self.summary.packs_digest = self.packs.digest;
             self.summary.write(&transaction, &self.sealer)?;
@@ -150,23 +170,52 @@ impl Database {
     /// Applies the commits that follow [`folded`](Self::folded) in one synced transaction, and
     /// drops audit entries that are past their retention. With nothing to do, it writes nothing.
     pub fn apply(&mut self, commits: Vec<Commit<Encoded>>) -> Result<(), StoreError> {
-        self.transact(commits).map_err(|failure| failure.at(&self.path))
+        self.transact(commits, 0).map(drop).map_err(|failure| failure.at(&self.path))
     }
 
-    fn transact(&mut self, commits: Vec<Commit<Encoded>>) -> Result<(), Failure> {
-        let transaction = self.connection.transaction()?;
-        let mut added = 0;
+    /// Drops all that is past its retention, in transactions that a nearly full disk has room for.
+    pub fn drop_backlog(&mut self) -> Result<(), StoreError> {
+        while self.transact(Vec::new(), BACKLOG_STEP_BYTES).map_err(|failure| failure.at(&self.path))? {}
+        Ok(())
+    }
+
+    /// A transaction that would lengthen the file by more than `bytes` fails as on a full disk.
+    pub fn limit_growth(&self, bytes: u64) -> Result<(), StoreError> {
+        let pages = self.connection.pragma_query_value(None, "page_count", |row| row.get::<_, u32>(0));
+        let most = pages
+            .map(|pages| pages.saturating_add((bytes / PAGE_BYTES as u64).try_into().unwrap_or(u32::MAX)));
+        most.and_then(|most| self.connection.pragma_update(None, "max_page_count", most))
+            .map_err(StoreError::sqlite(&self.path))
+    }
+
+    /// Returns whether it dropped any of the trail. That keeps pace with what is added, plus `drop_bytes`.
+    fn transact(&mut self, commits: Vec<Commit<Encoded>>, drop_bytes: u64) -> Result<bool, Failure> {
+        let (transaction, summary, sealer) =
+            (self.connection.transaction()?, &mut self.summary, &self.sealer);
+        let elapsed = self.counted_until.elapsed();
+        self.counted_until += elapsed;
+        summary.trail.running_ms += elapsed.as_millis() as u64;
+        let (has_commits, bytes_before, mut added) = (!commits.is_empty(), summary.trail.bytes, Vec::new());
         if let Some(last) = commits.last() {
-            self.summary.folded = last.number;
+            summary.folded = last.number;
             let mut changes = packs::Changes::new();
             changes.extend(commits.iter().flat_map(|commit| commit.writes.iter().copied()));
             self.packs.apply(&transaction, &changes)?;
-            self.summary.packs_digest = self.packs.digest;
+            summary.packs_digest = self.packs.digest;
             let entries: Vec<_> = commits.into_iter().flat_map(|commit| commit.audit).collect();
-            added = self.summary.trail.append(&transaction, &entries)?;
-            self.summary.write(&transaction, &self.sealer)?;
+            added = summary.trail.append(&transaction, &entries)?;
         }
-        self.summary.trail.trim(&transaction, self.retention, crate::unix_ms(), added)?;
-        Ok(transaction.commit()?)
+        let mut has_dropped = false;
+        // Otherwise the migration, which comes next, seals every row.
+        if self.format >= SEALED_FORMAT {
+            added.iter().try_for_each(|row| row.seal(&transaction, sealer, summary.trail.id))?;
+            let pace = summary.trail.bytes - bytes_before + drop_bytes;
+            has_dropped = summary.trail.trim(&transaction, sealer, self.retention, crate::unix_ms(), pace)?;
+        }
+        if has_commits || has_dropped {
+            summary.write(&transaction, sealer)?;
+        }
+        transaction.commit()?;
+        Ok(has_dropped)
     }
 }

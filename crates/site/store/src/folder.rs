@@ -6,6 +6,7 @@
 //! | the next commits, with no gap | crash before a fold | fold them |
 //! | an unreadable commit with none after it | torn write, never acknowledged | drop it |
 //! | a gap before a readable commit | damage to a synced commit | refuse to start |
+//! | a journal that has no header, or less than its header says | synced commits may be lost | refuse to start |
 
 use std::borrow::Cow;
 use std::fs::{DirBuilder, File, TryLockError};
@@ -22,11 +23,13 @@ use serde_bytes::Bytes;
 use crate::audit::{Entry, Event, Refusals, Retention, Stored};
 use crate::database::Database;
 use crate::journal::{Commit, Journal};
-use crate::migrate::{Step, latest_format};
+use crate::migrate::{SEALED_FORMAT, Step, latest_format};
+use crate::reserve::Reserve;
 use crate::seal::{self, Context, Sealer};
 use crate::{Records, StoreError};
 
 pub const DATABASE: &str = "store.db";
+const DRAFT: &str = "store.new";
 pub const JOURNALS: [&str; 2] = ["journal-a", "journal-b"];
 /// How long deleted bytes stay in the files, plus the time that a fold takes. A collected key's erasure may
 /// take 3 s of its 5 to reach its source's journal. It varies so that nodes on one machine do not fold together.
@@ -62,8 +65,9 @@ pub struct Front {
 
 pub struct Back {
     pub(crate) database: Database,
-    /// All zeros, except during a fold.
+    /// Holds no commit, except during a fold.
     spare: Journal,
+    reserve: Reserve,
 }
 
 impl Folder {
@@ -77,27 +81,30 @@ impl Folder {
         let dir = &std::path::absolute(dir).map_err(StoreError::io("find", dir))?;
         let lock = create_and_lock(dir)?;
         let path = dir.join(DATABASE);
-        let is_new = !path.try_exists().map_err(StoreError::io("find", &path))?;
-        let open_journals = || JOURNALS.map(|name| Journal::open(&dir.join(name), is_new));
-        if is_new {
-            for journal in open_journals() {
-                // The journals get their first bytes only once the database is there.
-                if journal?.used() > 0 {
-                    return Err(StoreError::damaged(dir, format!("{DATABASE} is missing")));
-                }
-            }
-            sync_dir(dir)?;
-            Database::create(&path, &sealer, latest_format(steps))?;
+        if !path.try_exists().map_err(StoreError::io("find", &path))? {
+            create(dir, &sealer, latest_format(steps))?;
         }
         let mut database = Database::open(&path, sealer.clone(), retention, latest_format(steps))?;
         // Also when the folder is not new: a killed process may have left its names unsynced.
         sync_dir(dir)?;
+        let mut reserve = Reserve::open(dir)?;
+        database.limit_growth(reserve.room()?)?;
+        if !reserve.is_held() {
+            database.drop_backlog()?;
+        }
 
-        let [journal, spare] = open_journals();
+        let [journal, spare] = JOURNALS.map(|name| Journal::open(dir, name, false));
         let (mut journal, mut spare) = (journal?, spare?);
-        replay(dir, &sealer, &[journal.read()?, spare.read()?], &mut database)?;
-        journal.wipe()?;
-        spare.wipe()?;
+        if database.format() < SEALED_FORMAT {
+            replay(dir, &sealer, &[journal.read_whole()?, spare.read_whole()?], 0, &mut database)?;
+            journal.start(&sealer)?;
+            spare.start(&sealer)?;
+        } else {
+            let synced = journal.check(&sealer)?.max(spare.check(&sealer)?);
+            replay(dir, &sealer, &[journal.read()?, spare.read()?], synced, &mut database)?;
+            journal.wipe()?;
+            spare.wipe()?;
+        }
         database.migrate(steps)?;
 
         let (records, committed, unix_ms) = (database.records()?, database.folded(), crate::unix_ms());
@@ -114,7 +121,7 @@ impl Folder {
             sealer,
             front: Mutex::new(Front { journal, committed, closing: false }),
             due: Condvar::new(),
-            back: Mutex::new(Back { database, spare }),
+            back: Mutex::new(Back { database, spare, reserve }),
             refusals: Mutex::default(),
             failure: OnceLock::new(),
             _lock: lock,
@@ -133,7 +140,11 @@ impl Folder {
         let mut front = self.front.lock();
         self.unless_failed(|| {
             let commit = Commit { number: front.committed + 1, writes, audit };
-            front.journal.append(&self.sealer.seal(Context::Commit, &commit))?;
+            front.journal.append(
+                &self.sealer,
+                &self.sealer.seal(Context::Commit, &commit),
+                commit.number - 1,
+            )?;
             front.committed = commit.number;
             Ok(())
         })?;
@@ -180,17 +191,17 @@ impl Folder {
     /// meanwhile, in the other journal.
     pub fn fold(&self) -> Result<MutexGuard<'_, Back>, StoreError> {
         let mut back = self.back.lock();
-        let Back { database, spare } = &mut *back;
+        let Back { database, spare, reserve } = &mut *back;
         self.unless_failed(|| {
             let committed = {
                 let mut front = self.front.lock();
                 std::mem::swap(&mut front.journal, spare);
                 front.committed
             };
-            replay(&self.dir, &self.sealer, &[spare.read()?], database)?;
-            if database.folded() < committed {
-                return Err(unreadable(&self.dir, database.folded() + 1));
+            if !reserve.is_held() {
+                database.limit_growth(reserve.room()?)?;
             }
+            replay(&self.dir, &self.sealer, &[spare.read()?], committed, database)?;
             spare.wipe()
         })?;
         Ok(back)
@@ -204,11 +215,26 @@ impl Folder {
     }
 }
 
-/// Applies every commit in `journals` that the database lacks.
+/// The database gets its name last, so a crash leaves a whole folder, or one with a draft that is made again.
+fn create(dir: &Path, sealer: &Sealer, format: i32) -> Result<(), StoreError> {
+    let (path, draft) = (dir.join(DATABASE), dir.join(DRAFT));
+    let [journal, spare] = JOURNALS.map(|name| Journal::open(dir, name, true));
+    let mut journals = [journal?, spare?];
+    if journals.iter().any(|journal| journal.used() > 0) && !draft.exists() {
+        return Err(StoreError::damaged(dir, format!("{DATABASE} is missing")));
+    }
+    Database::create(&draft, sealer, format)?;
+    sync_dir(dir)?;
+    journals.iter_mut().try_for_each(|journal| journal.start(sealer))?;
+    std::fs::rename(&draft, &path).map_err(StoreError::io("create", &path))
+}
+
+/// Applies every commit in `journals` that the database lacks. They must reach the number `synced`.
 fn replay(
     dir: &Path,
     sealer: &Sealer,
     journals: &[Vec<u8>],
+    synced: u64,
     database: &mut Database,
 ) -> Result<(), StoreError> {
     let mut texts = Vec::new();
@@ -226,6 +252,10 @@ fn replay(
     if let Some((_, missing)) = commits.iter().zip(database.folded() + 1..).find(|(c, due)| c.number != *due)
     {
         return Err(unreadable(dir, missing));
+    }
+    let next = database.folded() + commits.len() as u64 + 1;
+    if next <= synced {
+        return Err(unreadable(dir, next));
     }
     if torn > 0 {
         tracing::warn!("dropped an unfinished write at the end of the journal in {}", dir.display());

@@ -11,6 +11,7 @@ mod folder;
 mod journal;
 mod migrate;
 mod packs;
+mod reserve;
 mod seal;
 #[cfg(test)]
 mod tests;

@@ -26,7 +26,7 @@ type Record<'a> = (&'a Bytes, &'a Bytes);
 pub type Changes<'a> = HashMap<&'a Bytes, Option<&'a Bytes>>;
 
 pub struct Packs {
-    sealer: Sealer,
+    pub sealer: Sealer,
     /// The pack that holds each record.
     places: HashMap<RecordKey, i64>,
     /// The XOR of every pack's tag, which shows if one has gone or an old one has come back.

@@ -22,6 +22,7 @@ pub enum Context {
     Commit,
     Summary,
     Pack,
+    JournalHeader,
 }
 
 impl Context {
@@ -45,6 +46,12 @@ impl Sealer {
     /// Names the identity without revealing anything that opens a text.
     pub fn fingerprint(&self) -> hmac::Tag {
         hmac::sign(&self.0, b"fingerprint")
+    }
+
+    /// Vouches for a value that is stored in the clear.
+    pub fn tag(&self, value: &impl serde::Serialize) -> [u8; TAG_BYTES] {
+        let text = postcard::to_extend(value, b"tag".to_vec()).expect("plain data serialises");
+        *hmac::sign(&self.0, &text).as_ref().first_chunk().expect("HMAC-SHA-256 gives 32 bytes")
     }
 
     pub fn text_key(&self, header: &[u8]) -> hmac::Tag {

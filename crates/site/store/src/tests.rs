@@ -11,10 +11,14 @@ use rand_chacha::ChaCha8Rng;
 use serde_bytes::Bytes;
 use tempfile::tempdir;
 
+use crate::audit::{Encoded, Event, GapCause, rows, table};
 use crate::carve::Carving;
 use crate::folder::{DATABASE, Folder, JOURNALS};
+use crate::journal::FIRST_COMMIT_AT;
 use crate::migrate::{STEPS, Step};
-use crate::{Records, Retention, StoreError, seal};
+use crate::reserve::RESERVE;
+use crate::seal::{self, Sealer};
+use crate::{AuditQuery, AuditReader, Records, Retention, StoreError};
 
 const IDENTITY: &[u8] = &[7; 32];
 
@@ -38,7 +42,10 @@ fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
 
 fn snapshot(dir: &Path) -> Vec<(std::path::PathBuf, Vec<u8>)> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    paths
+        .filter(|path| !path.ends_with(RESERVE))
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect()
 }
 
 fn restore(files: &[(std::path::PathBuf, Vec<u8>)]) {
@@ -167,7 +174,7 @@ fn a_write_torn_at_any_byte_loses_only_its_own_commit() {
     for cut in start + 1..end {
         restore(&files);
         edit(&journal, |bytes| match cut % 3 {
-            0 => bytes.truncate(cut),
+            0 => bytes[cut..].iter_mut().for_each(|byte| *byte = !*byte),
             1 => bytes[start..cut].fill(0),
             _ => bytes[cut..end].iter_mut().for_each(|byte| *byte ^= 0x55),
         });
@@ -307,7 +314,7 @@ fn disk_use_levels_off() {
 }
 
 /// Doubles every value, so that a step taken twice or in part would show.
-const DOUBLE: Step = |connection, packs| {
+const DOUBLE: Step = |connection, packs, _| {
     let records = packs.records(connection)?;
     let doubled: Vec<_> = records.iter().map(|(key, value)| (key, value.expose().repeat(2))).collect();
     let changes = doubled.iter().map(|(key, value)| (Bytes::new(key), Some(Bytes::new(value))));
@@ -317,7 +324,7 @@ const DOUBLE: Step = |connection, packs| {
 #[test]
 fn a_migration_cut_short_by_a_crash_happens_exactly_once() {
     /// Copies the folder as a crash would leave it, with half of the transaction in the database.
-    const CRASH: Step = |connection, _| {
+    const CRASH: Step = |connection, _, _| {
         connection.cache_flush()?;
         let dir = Path::new(connection.path().unwrap()).parent().unwrap();
         let files = snapshot(dir);
@@ -343,7 +350,72 @@ fn a_migration_cut_short_by_a_crash_happens_exactly_once() {
     assert_eq!(open_with(&dir, &[DOUBLE, CRASH]).unwrap().1, doubled);
     assert_eq!(open_with(&crashed, &[]).unwrap().1, workload.records(), "the old release cannot go on");
     for dir in [&dir, &crashed, &crashed] {
-        assert_eq!(open_with(dir, &[DOUBLE, |_, _| Ok(())]).unwrap().1, doubled);
+        assert_eq!(open_with(dir, &[DOUBLE, |_, _, _| Ok(())]).unwrap().1, doubled);
     }
     assert!(matches!(open_with(&dir, &[]), Err(StoreError::Format { found: 4, supported: 2, .. })));
+}
+
+#[test]
+fn synced_commits_that_turn_to_zeros_are_missed() {
+    let dir = tempdir().unwrap();
+    let [_, start, ..] = three_commits(dir.path());
+    edit(&dir.path().join(JOURNALS[0]), |bytes| bytes[start..].fill(0));
+    assert!(keys(dir.path()).unwrap_err().to_string().contains("commit 3 was synced"));
+}
+
+#[test]
+fn a_torn_header_loses_nothing() {
+    let dir = tempdir().unwrap();
+    three_commits(dir.path());
+    let files = snapshot(dir.path());
+    for at in (0..FIRST_COMMIT_AT as usize).step_by(16) {
+        restore(&files);
+        edit(&dir.path().join(JOURNALS[0]), |bytes| bytes[at] ^= 1);
+        assert_eq!(keys(dir.path()).unwrap(), [[1], [2], [3]], "byte {at}");
+    }
+}
+
+#[test]
+fn a_crash_before_a_new_database_has_its_name_is_harmless() {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("store.new"), "half of a database").unwrap();
+    fs::write(dir.path().join(JOURNALS[0]), "half of a header").unwrap();
+    put(&open(dir.path()).unwrap().0, b"key", b"value").unwrap();
+    assert_eq!(keys(dir.path()).unwrap(), [b"key"]);
+}
+
+#[test]
+fn entries_go_only_when_the_wall_clock_and_the_running_time_agree() {
+    const MONTH_MS: u64 = 31 * 86_400_000;
+    let (connection, sealer) =
+        (rusqlite::Connection::open_in_memory().unwrap(), Sealer::new(IDENTITY).unwrap());
+    connection.execute_batch(&format!("{} {}", table::SCHEMA, rows::SCHEMA)).unwrap();
+    let mut trail = table::Head::new();
+    for row in trail.append(&connection, &[Encoded { bytes: &[1, 5], unix_ms: 5, is_gap: false }]).unwrap() {
+        row.seal(&connection, &sealer, trail.id).unwrap();
+    }
+    let mut drops = |wall_ms, running_ms| {
+        trail.running_ms = running_ms;
+        trail.trim(&connection, &sealer, Retention::default(), wall_ms, 0).unwrap()
+    };
+    assert!(!drops(MONTH_MS, 5000), "a jump of the clock dropped it");
+    assert!(!drops(5000, MONTH_MS));
+    assert!(drops(MONTH_MS, MONTH_MS));
+}
+
+#[test]
+fn a_migration_seals_only_the_rows_that_are_sound() {
+    let dir = tempdir().unwrap();
+    let (folder, _) = Folder::open(dir.path(), IDENTITY, Retention::default(), &STEPS[..2]).unwrap();
+    for kind in ["first", "second", "third"] {
+        drop(folder.fold().unwrap());
+        folder.record([Event::new(kind, "ann")]).unwrap();
+    }
+    let damage = "DROP TABLE audit_seals; UPDATE audit SET max_ms = 5 WHERE first = 2";
+    folder.back.lock().database.connection.execute_batch(damage).unwrap();
+    drop(folder);
+    let reader = AuditReader(open(dir.path()).unwrap().0.into());
+    let page = reader.query(&AuditQuery { events: Some(vec![]), ..AuditQuery::default() }).unwrap();
+    assert_eq!(Vec::from_iter(page.events.iter().map(|(_, it)| &it.kind)), ["first", "third", "started"]);
+    assert_eq!(page.gaps.iter().filter(|gap| gap.cause == GapCause::Damage).count(), 1);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keybraid_core::{AuditEntry, AuditEvent, KeyId, NodeId};
 use keybraid_dashboard::{printable, word};
 use keybraid_store::AuditPage;
@@ -64,6 +64,7 @@ impl<Out: Write> Answer<Out> {
         // Every trail has a beginning, and the latest bounds them all.
         let beginnings = self.gaps.iter().filter(|((cause, _), _)| *cause == GapCause::Beginning);
         let latest = beginnings.max_by_key(|(_, (_, last_ms))| last_ms).map(|(key, _)| key);
+        let mut damaged = Vec::new();
         for (key @ (cause, node), (count, last_ms)) in &self.gaps {
             let time = time_of(*last_ms);
             let when =
@@ -80,8 +81,14 @@ impl<Out: Write> Answer<Out> {
                 GapCause::OldDisk => eprintln!(
                     "warning: {node:?} found its disk old or empty {when}: earlier entries are missing"
                 ),
+                GapCause::Damage => damaged.push(format!("{node:?}")),
             }
         }
+        ensure!(
+            damaged.is_empty(),
+            "entries may be missing: part of the trail is damaged on the disk of {}",
+            damaged.join(", ")
+        );
         Ok(())
     }
 

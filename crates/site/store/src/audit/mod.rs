@@ -8,6 +8,7 @@ mod census;
 mod event;
 mod reader;
 mod refusals;
+pub(crate) mod rows;
 mod search;
 mod stored;
 pub(crate) mod table;
@@ -102,7 +103,7 @@ impl std::fmt::Display for Hash {
 }
 
 /// One line of an export.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Block {
     /// Drawn at random when the node starts with an empty disk.

@@ -1,15 +1,15 @@
 //! Adds events to the trail, and reads it a bounded page at a time. Reading holds up no commit.
 
 use std::collections::HashSet;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use keybraid_core::AuditEntry;
-use rusqlite::{OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 
-use super::table::{clamp, decode, decompress};
-use super::{AuditPage, AuditQuery, Block, Caller, Entry, Event, GapCause, Hash};
+use super::rows::Piece;
+use super::table::decode;
+use super::{AuditPage, AuditQuery, Block, Caller, Entry, Event, Gap, GapCause};
 use crate::StoreError;
 use crate::folder::Folder;
 
@@ -17,17 +17,15 @@ use crate::folder::Folder;
 const PAGE_ENTRIES: usize = 5000;
 /// A page also ends after looking through this many entries, so a search cannot hold up erasure.
 const SCAN_ENTRIES: u64 = 200_000;
+/// And after checking this many rows, each of which may hold only one entry.
+const SCAN_ROWS: usize = 20_000;
 const RUN_GAP_MS: u64 = 600_000;
 
-/// Blocks from the one that holds entry ?1 up to entry ?2, in a time range. One with a gap comes
-/// with the latest time in the block before it.
-const SELECT: &str = "
-    SELECT first, previous, hash, body, iif(min_ms = 0,
-        coalesce((SELECT max_ms FROM audit WHERE first < this.first ORDER BY first DESC LIMIT 1), 0), NULL)
-    FROM audit AS this
-    WHERE first >= coalesce((SELECT max(first) FROM audit WHERE first <= ?1), 0) AND first < ?2
-        AND max_ms >= ?3 AND min_ms < ?4
-    ORDER BY first";
+enum Found {
+    /// With the latest time in the block before, as [`AuditQuery::search`] wants it.
+    Block(Box<Block>, u64),
+    Damage(Range<u64>),
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -64,32 +62,36 @@ impl AuditReader {
 
     pub fn query(&self, query: &AuditQuery) -> Result<AuditPage, StoreError> {
         let mut page = AuditPage::default();
-        page.next = self.scan(query, |block, previous_ms| {
-            query.search(block, previous_ms, &mut page);
+        page.next = self.scan(query, |found| {
+            match found {
+                Found::Block(block, previous_ms) => query.search(*block, previous_ms, &mut page),
+                Found::Damage(_) => {
+                    page.gaps.push(Gap { cause: GapCause::Damage, before_ms: crate::unix_ms() })
+                }
+            }
             page.len()
         })?;
         // After the scan, so that it also covers what retention dropped meanwhile.
-        let back = self.0.back.lock();
-        let oldest = "SELECT first, max_ms FROM audit ORDER BY first LIMIT 1";
-        let oldest = back.database.connection.query_row(oldest, [], |row| <(i64, i64)>::try_from(row));
-        let oldest = oldest.optional().map_err(StoreError::sqlite(&back.database.path))?;
-        let (first, unix_ms) = oldest
-            .map_or((back.database.trail().end, crate::unix_ms()), |(first, ms)| (first as u64, ms as u64));
+        let database = &self.0.back.lock().database;
+        let first = database.trail().head.start;
+        let oldest = database.trail().holding(first).map_err(StoreError::sqlite(&database.path))?;
+        let unix_ms = oldest.map_or_else(crate::unix_ms, |row| row.max_ms);
         page.gaps.splice(..0, query.gap(GapCause::Beginning, unix_ms).filter(|_| query.from < first));
         Ok(page)
     }
 
     /// Every entry about a key in this time, from entry number `from`, and where the next page starts.
+    /// It leaves out what is damaged, so that no copy gives that a good hash.
     pub fn keys(&self, time_ms: Range<u64>, from: u64) -> Result<(Vec<AuditEntry>, Option<u64>), StoreError> {
         let (since_ms, until_ms, mut keys) = (Some(time_ms.start), Some(time_ms.end), Vec::new());
-        let next =
-            self.scan(&AuditQuery { since_ms, until_ms, from, ..AuditQuery::default() }, |block, _| {
-                keys.extend(block.entries.into_iter().filter_map(|entry| match entry {
-                    Entry::Key(key) if time_ms.contains(&key.unix_ms) => Some(key),
-                    _ => None,
-                }));
-                keys.len()
-            })?;
+        let next = self.scan(&AuditQuery { since_ms, until_ms, from, ..AuditQuery::default() }, |found| {
+            let Found::Block(block, _) = found else { return keys.len() };
+            keys.extend(block.entries.into_iter().filter_map(|entry| match entry {
+                Entry::Key(key) if time_ms.contains(&key.unix_ms) => Some(key),
+                _ => None,
+            }));
+            keys.len()
+        })?;
         Ok((keys, next))
     }
 
@@ -116,11 +118,16 @@ impl AuditReader {
         Ok(keys.len())
     }
 
-    /// The page has yet to be [attested](ExportPage::attest).
+    /// The page has yet to be [attested](ExportPage::attest). Damage becomes a block that fails its hash.
     pub fn export(&self, query: &ExportQuery) -> Result<ExportPage, StoreError> {
         let (mut blocks, mut entries) = (Vec::new(), 0);
         let from = query.since_ms.map_or(Ok(0), |since_ms| self.first_since(since_ms))?.max(query.from);
-        let next = self.scan(&AuditQuery { from, ..AuditQuery::default() }, |block, _| {
+        let trail = self.0.back.lock().database.trail().head.id;
+        let next = self.scan(&AuditQuery { from, ..AuditQuery::default() }, |found| {
+            let block = match found {
+                Found::Block(block, _) => *block,
+                Found::Damage(lost) => Block { trail, first: lost.start, ..Block::default() },
+            };
             entries += block.entries.len();
             blocks.push(block);
             entries
@@ -128,63 +135,70 @@ impl AuditReader {
         Ok(ExportPage { blocks, next })
     }
 
-    /// Where the first block with an entry this late starts, or else the last block.
+    /// Where the first block that may have an entry this late starts, or else the last block.
     fn first_since(&self, since_ms: u64) -> Result<u64, StoreError> {
-        let database = &self.0.fold()?.database;
-        let first = "SELECT coalesce((SELECT first FROM audit WHERE max_ms >= ? ORDER BY first LIMIT 1),
-            (SELECT max(first) FROM audit), 0)";
-        let first = database.connection.query_row(first, [clamp(since_ms)], |row| row.get::<_, i64>(0));
-        Ok(first.map_err(StoreError::sqlite(&database.path))? as u64)
+        let mut query = AuditQuery { since_ms: Some(since_ms), ..AuditQuery::default() };
+        loop {
+            let mut first = None;
+            let next = self.scan(&query, |found| {
+                first = Some(match found {
+                    Found::Block(block, _) => block.first,
+                    Found::Damage(lost) => lost.start,
+                });
+                PAGE_ENTRIES
+            })?;
+            match (first, next) {
+                (Some(first), _) => return Ok(first),
+                (None, Some(next)) => query.from = next,
+                (None, None) => return Ok(self.0.back.lock().database.trail().head.end.saturating_sub(1)),
+            }
+        }
     }
 
-    /// Gives `take` each block that may match, as [`AuditQuery::search`] wants it. That returns how
-    /// many entries the page now has. Returns where the next page starts.
+    /// Gives `take` each block that may match. That returns how many entries the page now has.
+    /// Returns where the next page starts.
     fn scan(
         &self,
         query: &AuditQuery,
-        mut take: impl FnMut(Block, u64) -> usize,
+        mut take: impl FnMut(Found) -> usize,
     ) -> Result<Option<u64>, StoreError> {
-        let back = self.0.fold()?;
-        let (connection, trail) = (&back.database.connection, back.database.trail());
-        let read = |row: &Row| {
-            let body = decompress(row.get_ref(3)?.as_blob()?);
-            let before_gap_ms: Option<i64> = row.get(4)?;
-            let lacks = |needle| memchr::memmem::find(&body, needle).is_none();
-            if before_gap_ms.is_none() && query.needle().is_some_and(lacks) {
+        let database = &self.0.fold()?.database;
+        let rows = database.trail();
+        let read = |piece: Piece| -> rusqlite::Result<Option<Found>> {
+            let row = match piece {
+                Piece::Row(row) => row,
+                Piece::Damage(lost) => return Ok(Some(Found::Damage(lost))),
+            };
+            if row.max_ms < query.since_ms.unwrap_or(0) || row.min_ms >= query.until_ms.unwrap_or(u64::MAX) {
                 return Ok(None);
             }
-            let block = Block {
-                trail: trail.id,
-                first: row.get::<_, i64>(0)? as u64,
-                previous: Hash(row.get(1)?),
-                hash: Hash(row.get(2)?),
-                entries: decode(&body),
-                node: None,
-                attestation: None,
-            };
-            Ok(Some((block, before_gap_ms.unwrap_or(0) as u64)))
-        };
-        let mut scan_page = || {
-            let first_from = "SELECT coalesce(min(first), ?2) FROM audit WHERE first >= ?1";
-            let block_from =
-                |from: i64| connection.query_row(first_from, (from, clamp(trail.end)), |row| row.get(0));
-            let from = clamp(query.from);
-            let stop: i64 = block_from(i64::saturating_add(block_from(from)?, clamp(SCAN_ENTRIES)))?;
-            let times = (query.since_ms.map_or(0, clamp), query.until_ms.map_or(i64::MAX, clamp));
-            let mut select = connection.prepare_cached(SELECT)?;
-            for block in select.query_map((from, stop, times.0, times.1), read)? {
-                let Some((block, previous_ms)) = block? else { continue };
-                let after = clamp(block.first).saturating_add(1);
-                if take(block, previous_ms) >= PAGE_ENTRIES {
-                    return block_from(after);
-                }
+            let Some(body) = rows.body(&row)? else { return Ok(Some(Found::Damage(row.first..row.end))) };
+            let has_gap = row.min_ms == 0;
+            if !has_gap && query.needle().is_some_and(|needle| memchr::memmem::find(&body, needle).is_none())
+            {
+                return Ok(None);
             }
-            Ok(stop)
+            let before =
+                row.first.checked_sub(1).filter(|_| has_gap).map_or(Ok(None), |at| rows.holding(at))?;
+            let (trail, first, previous, hash) = (rows.head.id, row.first, row.previous, row.hash);
+            let block = Block { trail, first, previous, hash, entries: decode(&body), ..Block::default() };
+            Ok(Some(Found::Block(block.into(), before.map_or(0, |before| before.max_ms))))
         };
-        if query.from >= trail.end {
-            return Ok(None);
-        }
-        let next = scan_page().map_err(StoreError::sqlite(&back.database.path))? as u64;
-        Ok((next < trail.end).then_some(next))
+        let (stop, mut checked) = (query.from.max(rows.head.start).saturating_add(SCAN_ENTRIES), 0);
+        let next = rows.walk(query.from, |piece| {
+            checked += 1;
+            let is_far = checked >= SCAN_ROWS || matches!(&piece, Piece::Row(row) if row.end >= stop);
+            let found = read(piece)?;
+            if let Some(Found::Damage(Range { start, end })) = &found {
+                tracing::error!(
+                    "{}: audit entries {start} to {} are damaged",
+                    database.path.display(),
+                    end - 1
+                );
+            }
+            let is_full = found.map(&mut take).is_some_and(|entries| entries >= PAGE_ENTRIES);
+            Ok(if is_full || is_far { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        });
+        Ok(Some(next.map_err(StoreError::sqlite(&database.path))?).filter(|next| *next < rows.head.end))
     }
 }

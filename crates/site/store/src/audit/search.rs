@@ -49,6 +49,8 @@ pub enum GapCause {
     Beginning,
     Crash,
     OldDisk,
+    /// Part of the stored trail is not as it was written, and was not searched.
+    Damage,
 }
 
 impl AuditPage {

@@ -1,13 +1,16 @@
 //! Adds blocks to the trail and drops old ones.
 
-use rusqlite::{Connection, OptionalExtension};
+use std::ops::ControlFlow;
+
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::rows::{self, Piece, Row, Rows};
 use super::{Encoded, Entry, Hash, Retention, Stored};
+use crate::seal::Sealer;
 
-/// `position` is the size of all blocks before this one, dropped or not. `body` is compressed.
-/// `min_ms` is 0 in a block with a gap, since the entries that were lost may be of any age.
+/// `body` is compressed, and [`Row`] describes the rest.
 pub const SCHEMA: &str = "
     CREATE TABLE audit (
         first INTEGER PRIMARY KEY, position INTEGER NOT NULL, min_ms INTEGER NOT NULL,
@@ -23,83 +26,118 @@ const EXTRA_DROPS_PER_FOLD: usize = 16;
 const ZSTD_LEVEL: i32 = 1;
 const DAY_MS: u64 = 86_400_000;
 
-/// Where the trail ends.
+/// Where the trail begins and ends.
 #[derive(Serialize, Deserialize)]
 pub struct Head {
     pub id: Uuid,
     /// The number of the next entry.
     pub end: u64,
     hash: Hash,
-    bytes: u64,
+    /// The size of all blocks, dropped or not.
+    pub bytes: u64,
+    /// The number of the first entry that retention has not dropped.
+    pub start: u64,
+    /// Advances with the monotonic clock, while the store is open.
+    pub running_ms: u64,
 }
 
 impl Head {
     pub fn new() -> Self {
         let id = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
-        Self { id, end: 0, hash: Hash::default(), bytes: 0 }
+        Self { id, end: 0, hash: Hash::default(), bytes: 0, start: 0, running_ms: 0 }
     }
 
-    /// Returns the bytes added.
-    pub fn append(&mut self, connection: &Connection, entries: &[Encoded]) -> rusqlite::Result<u64> {
-        let before = self.bytes;
+    /// Returns the new rows, which have yet to be sealed.
+    pub fn append(&mut self, connection: &Connection, entries: &[Encoded]) -> rusqlite::Result<Vec<Row>> {
         let mut insert = connection.prepare_cached("INSERT INTO audit VALUES (?, ?, ?, ?, ?, ?, ?)")?;
-        for block in entries.chunks(MAX_BLOCK_ENTRIES) {
+        let add = |block: &[Encoded]| {
             let mut body = postcard::to_stdvec(&block.len()).expect("a number serialises");
             block.iter().for_each(|entry| body.extend_from_slice(entry.bytes));
-            let hash = Hash::of_block(self.id, self.end, self.hash, &body);
-            let body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("any bytes can be compressed");
-            let times = block.iter().map(|entry| clamp(entry.unix_ms));
-            let (min_ms, max_ms) = (
-                if block.iter().any(|entry| entry.is_gap) { Some(0) } else { times.clone().min() },
-                times.max(),
-            );
-            insert.execute((
-                clamp(self.end),
-                clamp(self.bytes),
+            let (min_ms, max_ms) = time_span(block.iter().map(|entry| (entry.unix_ms, entry.is_gap)));
+            let row = Row {
+                first: self.end,
+                end: self.end + block.len() as u64,
+                position: self.bytes,
                 min_ms,
                 max_ms,
-                self.hash.0,
-                hash.0,
-                &body,
-            ))?;
-            self.end += block.len() as u64;
+                stored_ms: self.running_ms,
+                previous: self.hash,
+                hash: Hash::of_block(self.id, self.end, self.hash, &body),
+            };
+            let body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("any bytes can be compressed");
+            let [first, position, min_ms, max_ms] = [row.first, row.position, min_ms, max_ms].map(clamp);
+            insert.execute((first, position, min_ms, max_ms, row.previous.0, row.hash.0, &body))?;
+            (self.end, self.hash) = (row.end, row.hash);
             self.bytes += body.len() as u64 + ROW_BYTES;
-            self.hash = hash;
-        }
-        Ok(self.bytes - before)
+            Ok(row)
+        };
+        entries.chunks(MAX_BLOCK_ENTRIES).map(add).collect()
     }
 
-    /// Drops blocks from the start only, so what remains has no gap. It keeps pace with the `added`
-    /// bytes, and works off anything more over several folds.
+    /// Drops blocks from the start only, so what remains has no gap, and returns whether there were any.
+    /// It drops `pace` bytes and a few blocks at most, and works off anything more over several folds.
+    ///
+    /// A block is old only when the wall clock and the running time both say so, since the first can jump.
     pub fn trim(
-        &self,
+        &mut self,
         connection: &Connection,
+        sealer: &Sealer,
         keep: Retention,
         now_ms: u64,
-        added: u64,
-    ) -> rusqlite::Result<()> {
-        let min_position = clamp(self.bytes.saturating_sub(u64::from(keep.megabytes) * 1_000_000));
-        let min_ms = clamp(now_ms.saturating_sub(u64::from(keep.days) * DAY_MS));
-        let mut oldest =
-            connection.prepare_cached("SELECT first, position, max_ms FROM audit ORDER BY first LIMIT 1")?;
-        let (mut start, mut extra) = (None, 0);
-        while let Some((first, position, max_ms)) =
-            oldest.query_row([], |row| <(i64, i64, i64)>::try_from(row)).optional()?
-        {
-            extra += usize::from(position - *start.get_or_insert(position) >= clamp(added));
-            if (position >= min_position && max_ms >= min_ms) || extra > EXTRA_DROPS_PER_FOLD {
-                break;
+        pace: u64,
+    ) -> rusqlite::Result<bool> {
+        let min_position = self.bytes.saturating_sub(u64::from(keep.megabytes) * 1_000_000);
+        let keep_ms = u64::from(keep.days) * DAY_MS;
+        let (mut start, mut oldest, mut extra) = (self.start, None, 0);
+        Rows { connection, sealer, head: self }.walk(self.start, |piece| {
+            // Damage has no age, and goes with the block after it.
+            let Piece::Row(row) = piece else { return Ok(ControlFlow::Continue(())) };
+            let is_old = row.max_ms + keep_ms < now_ms && row.stored_ms + keep_ms <= self.running_ms;
+            extra += usize::from(row.position - *oldest.get_or_insert(row.position) >= pace);
+            if (row.position >= min_position && !is_old) || extra > EXTRA_DROPS_PER_FOLD {
+                return Ok(ControlFlow::Break(()));
             }
-            connection.prepare_cached("DELETE FROM audit WHERE first = ?")?.execute([first])?;
+            start = row.end;
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if start == std::mem::replace(&mut self.start, start) {
+            return Ok(false);
+        }
+        for delete in ["DELETE FROM audit WHERE first < ?", "DELETE FROM audit_seals WHERE first < ?"] {
+            connection.prepare_cached(delete)?.execute([clamp(start)])?;
+        }
+        Ok(true)
+    }
+
+    /// For a trail from before rows had seals. A row that its own block belies gets none, and reads as damage.
+    pub fn seal_rows(&mut self, connection: &Connection, sealer: &Sealer) -> rusqlite::Result<()> {
+        connection.execute_batch(rows::SCHEMA)?;
+        let oldest = "SELECT coalesce(min(first), ?1) FROM audit WHERE first BETWEEN 0 AND ?1";
+        self.start = connection.query_row(oldest, [clamp(self.end)], |row| row.get::<_, i64>(0))? as u64;
+        let mut select = connection.prepare(
+            "SELECT first, first, position, min_ms, max_ms, 0, previous, hash, body FROM audit ORDER BY first",
+        )?;
+        let (mut found, began_ms) = (select.query([])?, crate::unix_ms());
+        while let Some(columns) = found.next()? {
+            let (Ok(row), Ok(body)) = (Row::parse(columns), columns.get::<_, Vec<u8>>(8)) else { continue };
+            let Some(entries) = row.open(self.id, &body).map(|body| decode(&body)) else { continue };
+            if time_span(entries.iter().map(|it| (it.unix_ms(), it.is_gap()))) == (row.min_ms, row.max_ms) {
+                // The node is taken to have run from each entry until its last.
+                self.running_ms = self.running_ms.max(row.max_ms.min(began_ms));
+                let end = row.first + entries.len() as u64;
+                Row { end, stored_ms: self.running_ms, ..row }.seal(connection, sealer, self.id)?;
+            }
         }
         Ok(())
     }
 }
 
-pub fn last_entry(connection: &Connection) -> rusqlite::Result<Option<Entry>> {
-    let last = "SELECT body FROM audit ORDER BY first DESC LIMIT 1";
-    let body: Option<Vec<u8>> = connection.query_row(last, [], |row| row.get(0)).optional()?;
-    Ok(body.and_then(|body| decode(&decompress(&body)).pop()))
+/// A row's `min_ms` and `max_ms`, from each entry's time and whether it is a gap.
+fn time_span(entries: impl Iterator<Item = (u64, bool)>) -> (u64, u64) {
+    entries.fold((u64::MAX, 0), |(min_ms, max_ms), (unix_ms, is_gap)| {
+        let unix_ms = clamp(unix_ms) as u64;
+        (if is_gap { 0 } else { min_ms.min(unix_ms) }, max_ms.max(unix_ms))
+    })
 }
 
 /// For a trail from before `min_ms` showed gaps.

@@ -1,0 +1,52 @@
+//! Keeps some of the disk for a start that finds it full, since even deleting needs room.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use crate::StoreError;
+
+pub const RESERVE: &str = "reserve";
+const RESERVE_BYTES: u64 = 2 << 20;
+
+/// A file that holds the space. While it does not, the database must leave as much free.
+pub struct Reserve {
+    dir: PathBuf,
+    is_held: bool,
+}
+
+impl Reserve {
+    /// Gives the space back if the disk is nearly full.
+    pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        let path = dir.join(RESERVE);
+        let size = fs::metadata(&path).map_or(0, |file| file.len());
+        let is_held = size == RESERVE_BYTES && free_bytes(dir)? >= RESERVE_BYTES;
+        if !is_held && size > 0 {
+            fs::remove_file(&path).map_err(StoreError::io("remove", &path))?;
+        }
+        Ok(Self { dir: dir.into(), is_held })
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    /// Takes the space if the disk can spare it, and returns how many bytes the database may grow by.
+    pub fn room(&mut self) -> Result<u64, StoreError> {
+        if !self.is_held {
+            let (path, free) = (self.dir.join(RESERVE), free_bytes(&self.dir)?);
+            if free < 2 * RESERVE_BYTES {
+                return Ok(free.saturating_sub(RESERVE_BYTES));
+            }
+            let fill = |mut file: File| file.write_all(&vec![0; RESERVE_BYTES as usize]);
+            File::create(&path).and_then(fill).map_err(StoreError::io("write", &path))?;
+            self.is_held = true;
+        }
+        Ok(u64::MAX)
+    }
+}
+
+fn free_bytes(dir: &Path) -> Result<u64, StoreError> {
+    let disk = rustix::fs::statvfs(dir).map_err(|error| StoreError::io("measure", dir)(error.into()))?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}

@@ -1,0 +1,119 @@
+//! What the store makes of files that are not as it left them.
+
+use std::fs;
+use std::path::Path;
+
+use keybraid_core::{AuditEntry, AuditEvent, Batch, KeyId, Secret};
+use keybraid_store::audit::{Finding, GapCause, Verifier};
+use keybraid_store::{AuditQuery, ExportQuery, Retention, Store, StoreError};
+use tempfile::tempdir;
+use uuid::Uuid;
+
+fn open(dir: &Path) -> Result<Store, StoreError> {
+    Store::open(dir, &[7; 32], Retention::default()).map(|(store, _)| store)
+}
+
+fn now_ms() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Stores a block of ten entries for each of `blocks`, and returns them all.
+fn fill(store: &Store, blocks: u64, start_ms: u64) -> Vec<AuditEntry> {
+    let entry = |index| AuditEntry {
+        unix_ms: start_ms + index,
+        event: AuditEvent::Issued,
+        id: KeyId(Uuid::from_u64_pair(index, index.wrapping_mul(0x9e37_79b9_7f4a_7c15))),
+        master: "alice".into(),
+        slave: "bob".into(),
+        key_bits: 256,
+        paths: vec![],
+        path_bits: vec![],
+    };
+    let entries = Vec::from_iter((0..blocks * 10).map(entry));
+    for block in entries.chunks(10) {
+        store.records().unwrap();
+        store.commit(&Batch { writes: vec![], audit: block.to_vec() }).unwrap();
+    }
+    entries
+}
+
+fn copy(from: &Path, to: &Path) {
+    for name in ["store.db", "journal-a", "journal-b"] {
+        fs::copy(from.join(name), to.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_journal_that_was_emptied_cut_or_swapped_is_refused() {
+    let dir = tempdir().unwrap();
+    let write = Batch { writes: vec![(b"key".to_vec(), Some(Secret::copy_of(b"value")))], audit: vec![] };
+    open(dir.path()).unwrap().commit(&write).unwrap();
+    type Change = fn(&mut Vec<u8>, Vec<u8>);
+    let changes: [Change; 5] = [
+        |bytes, _| bytes.clear(),
+        |bytes, _| bytes.truncate(256),
+        |bytes, _| bytes.truncate(4096),
+        |bytes, _| bytes.fill(0),
+        |bytes, other| *bytes = other,
+    ];
+    for (name, other) in [("journal-a", "journal-b"), ("journal-b", "journal-a")] {
+        for (index, change) in changes.iter().enumerate() {
+            let damaged = tempdir().unwrap();
+            copy(dir.path(), damaged.path());
+            let read = |name| fs::read(dir.path().join(name)).unwrap();
+            let mut bytes = read(name);
+            change(&mut bytes, read(other));
+            fs::write(damaged.path().join(name), bytes).unwrap();
+            assert!(
+                matches!(open(damaged.path()), Err(StoreError::Damaged { .. })),
+                "{name}, change {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_database_that_is_older_than_its_journals_is_refused() {
+    let dir = tempdir().unwrap();
+    drop(open(dir.path()).unwrap());
+    let old = fs::read(dir.path().join("store.db")).unwrap();
+    fill(&open(dir.path()).unwrap(), 2, now_ms());
+    fs::write(dir.path().join("store.db"), old).unwrap();
+    assert!(matches!(open(dir.path()), Err(StoreError::Damaged { .. })));
+}
+
+#[test]
+fn damage_to_the_trail_is_reported_and_never_copied() {
+    let (dir, start_ms) = (tempdir().unwrap(), now_ms() + 60_000);
+    let entries = fill(&open(dir.path()).unwrap(), 3, start_ms);
+    let changes = [
+        "UPDATE audit SET max_ms = 5",
+        "UPDATE audit SET min_ms = 1 << 60",
+        "UPDATE audit SET first = first + 1",
+        "UPDATE audit SET first = first + 4096",
+        "UPDATE audit SET hash = 'text'",
+        "UPDATE audit SET body = x'00'",
+        "UPDATE audit SET body = (SELECT body FROM audit AS other WHERE first = iif(audit.first = 1, 11, 1))",
+        "DELETE FROM audit",
+    ];
+    for (change, block) in changes.iter().flat_map(|change| [0, 1, 2].map(|block| (change, block))) {
+        let (damaged, first) = (tempdir().unwrap(), block * 10 + 1);
+        copy(dir.path(), damaged.path());
+        let sql = format!("{change} WHERE first = {first}");
+        let database = rusqlite::Connection::open(damaged.path().join("store.db")).unwrap();
+        assert_eq!(database.execute(&sql, []), Ok(1));
+        drop(database);
+
+        let (store, mut sound) = (open(damaged.path()).unwrap(), entries.clone());
+        sound.drain(block * 10..block * 10 + 10);
+        let (since_ms, until_ms) = (Some(start_ms), Some(start_ms + 100));
+        let page = store.audit().query(&AuditQuery { since_ms, until_ms, ..AuditQuery::default() }).unwrap();
+        assert_eq!(Vec::from_iter(page.gaps.iter().map(|gap| gap.cause)), [GapCause::Damage], "{sql}");
+        assert_eq!(Vec::from_iter(page.entries.into_iter().map(|(_, entry)| entry)), sound, "{sql}");
+        assert_eq!(store.audit().keys(0..u64::MAX, 0).unwrap().0, sound, "{sql}");
+        let export = store.audit().export(&ExportQuery { since_ms, ..ExportQuery::default() }).unwrap();
+        let mut verifier = Verifier::default();
+        let findings = Vec::from_iter(export.blocks.iter().flat_map(|block| verifier.check(block)));
+        assert!(findings.contains(&Finding::Altered { first: first as u64 }), "{sql}: {findings:?}");
+    }
+}
