@@ -5,7 +5,7 @@ import signal
 import sys
 from pathlib import Path
 
-from bugs import known_issues, releases, runner
+from bugs import known_issues, runner
 from bugs.case import ROOT, Case, all_cases
 
 
@@ -16,9 +16,7 @@ def parser() -> argparse.ArgumentParser:
     run.add_argument("--keybraid", type=Path, default=ROOT / "target/debug/keybraid", help="the program to test")
     run.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
     run.add_argument("--logs", type=Path, default=ROOT / "target/bugs", help="the folder for the scripts' output")
-    prepare = commands.add_parser("prepare", help="only build the earlier releases that scripts need")
-    for command in run, prepare:
-        command.add_argument("words", nargs="*", help="IDs, kinds, expectations, or names of files or functions")
+    run.add_argument("words", nargs="*", help="IDs, kinds, expectations, or names of files or functions")
     commands.add_parser("list", help="list the open bugs and their tests, in Rust too")
     commands.add_parser("known-issues", help="check the README's known issues against that list")
     return top
@@ -43,10 +41,6 @@ def main() -> int:
         print("\n".join(problems) or "The README lists exactly the open bugs.")
         return bool(problems)
     cases = select(args.words)
-    for commit in sorted({commit for case in cases for commit in case.releases}):
-        releases.build(commit)
-    if args.command == "prepare":
-        return 0
     if not args.keybraid.is_file():
         sys.exit(f"{args.keybraid} is missing: run `cargo build --workspace --bins`.")
     # Exit by an exception, so that the runner ends its scripts.

@@ -42,7 +42,6 @@ class Case:
     cores: int = 0
     root: bool = False
     programs: Sequence[str] = ()
-    releases: Sequence[str] = ()
 
     @property
     def name(self) -> str:
@@ -88,14 +87,13 @@ def bug(
     cores: int = 0,
     root: bool = False,
     programs: Sequence[str] = (),
-    releases: Sequence[str] = (),
 ) -> Callable[[Callable[..., Faults]], Case]:
     """Declares a script. README.md says what each argument means."""
     if not re.fullmatch(r"[A-Z]\d+", id):
         raise ValueError(f"{id!r} is not a bug's ID")
     if expectation != "fixed" and not (reasons and all(reasons)):
         raise ValueError(f"{id} must state how it fails")
-    return lambda script: Case(script, id, expectation, reasons, seconds, cores, root, programs, releases)
+    return lambda script: Case(script, id, expectation, reasons, seconds, cores, root, programs)
 
 
 def cases_in(module: str) -> list[Case]:

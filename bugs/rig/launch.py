@@ -30,21 +30,21 @@ def up_from(net: Net, *arguments: object) -> Net:
     return net
 
 
-def bundle(shape: Shape, *options: object, hosts: int = 0, program: Path = KEYBRAID) -> Net:
+def bundle(shape: Shape, *options: object, hosts: int = 0) -> Net:
     """Only writes the directory. Machines are spread over so many loopback addresses, or each has its own."""
-    net = Net(program)
+    net = Net()
     net.file.write_text(shape.text(None if hosts else net.new_host))
     if hosts:
         options += "--hosts", ",".join(net.new_host() for _ in range(hosts))
     if not all(link.devices for link in shape.links):
         options += "--link-hosts", net.new_host()
-    must(run(program, "bundle", net.file, "--dir", net.dir, "--base-port", BASE_PORT, *options))
+    must(run(KEYBRAID, "bundle", net.file, "--dir", net.dir, "--base-port", BASE_PORT, *options))
     return net
 
 
-def deploy(shape: Shape, *options: object, hosts: int = 0, program: Path = KEYBRAID) -> Net:
+def deploy(shape: Shape, *options: object, hosts: int = 0) -> Net:
     """From bundles, so that machines' folders are apart from the directory."""
-    net = bundle(shape, *options, hosts=hosts, program=program)
+    net = bundle(shape, *options, hosts=hosts)
     net.install_all()
     # The status is not clean until simulated links have made key. A script's devices may never let it be.
     if not any(link.devices for link in shape.links):

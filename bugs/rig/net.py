@@ -26,8 +26,8 @@ BASE_PORT = 10_000
 class Net:
     """`net[name]` is a machine: NODE, NODE.standby or LINKS. Leaving `with net` ends every process."""
 
-    def __init__(self, program: Path = KEYBRAID, shim: bool = False) -> None:
-        self.program, self.root, self.hosts = program, scratch(), itertools.count(1)
+    def __init__(self, shim: bool = False) -> None:
+        self.root, self.hosts = scratch(), itertools.count(1)
         self.dir, self.file = self.root / "net", self.root / "network.toml"
         self.machines: dict[str, Machine] = {}
         self.others: dict[str, subprocess.Popen[bytes]] = {}
@@ -74,7 +74,7 @@ class Net:
     def add(self, name: str, folder: Path) -> Machine:
         """A machine with this folder, not yet started."""
         kind = "links" if name == LINKS else "node"
-        command = [str(self.program), kind, "--config", str(folder / f"{kind}.toml")]
+        command = [str(KEYBRAID), kind, "--config", str(folder / f"{kind}.toml")]
         self.machines[name] = Machine(folder, command, self.root / f"{name}.log", self.env)
         return self[name]
 
@@ -172,7 +172,7 @@ class Net:
 
     def run(self, command: str, *words: object, dir: Path | None = None, **options: Any) -> Done:
         """A command that takes the directory, such as "admin" or "audit query"."""
-        return run(self.program, *command.split(), "--dir", dir or self.dir, *words, **options)
+        return run(KEYBRAID, *command.split(), "--dir", dir or self.dir, *words, **options)
 
     def admin(self, *words: object, **options: Any) -> Done:
         return self.run("admin", *words, **options)

@@ -92,7 +92,13 @@ impl Change {
     }
 
     pub fn may_cut_off(&self) -> bool {
-        matches!(self, Self::InstallCert { .. } | Self::TrustCa { .. } | Self::DropOldCas { .. })
+        matches!(
+            self,
+            Self::InstallCert { .. }
+                | Self::Sign { role: Role::Node, .. }
+                | Self::TrustCa { .. }
+                | Self::DropOldCas { .. }
+        )
     }
 
     /// Returns what to tell the operator once the change is saved. `signed` gets a certificate to write then.

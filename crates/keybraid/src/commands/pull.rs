@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keybraid_cluster::{Deployment, Operator, Survey, changes_beyond, pull};
+use keybraid_cluster::{Deployment, Operator, Survey, Verdict, changes_beyond, pull};
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
 use keybraid_node::config::Change;
@@ -34,8 +34,8 @@ pub fn has_been_told(survey: &Survey) -> bool {
 }
 
 /// The directory comes back unsaved, if there was a race to settle.
-pub async fn run(dir: &Path, force: bool) -> Result<(Deployment, Survey)> {
-    let (deployment, pulled, survey) = pull(Deployment::open(dir)?, force).await?;
+pub async fn run(dir: &Path, force: bool, verdict: Option<Verdict>) -> Result<(Deployment, Survey)> {
+    let (deployment, pulled, survey) = pull(Deployment::open(dir)?, force, verdict).await?;
     for (heading, changes) in [
         ("Took these changes from the nodes", &pulled.taken),
         ("These lost a race. Their revocations hold; make the rest again", &pulled.lost),
@@ -53,6 +53,10 @@ pub async fn run(dir: &Path, force: bool) -> Result<(Deployment, Survey)> {
         println!("Another directory has a newer key in place of the one now at {}.", key.display());
     }
     Ok((deployment, survey))
+}
+
+pub fn parse_verdict(text: &str) -> Result<Verdict> {
+    Ok(serde_json::from_value(text.into())?)
 }
 
 fn list(changes: &[Change]) -> String {

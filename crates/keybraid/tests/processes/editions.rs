@@ -351,7 +351,8 @@ async fn what_a_revoked_operator_slips_to_one_node_spreads_no_further_and_is_und
     until("east notices", async || net.has_alarm("east", AlarmKind::ConfigConflict).await).await;
     assert!(is_admitted(&alice).await && !net.has_alarm("west", AlarmKind::ConfigConflict).await);
 
-    let pulled = run_in(net.dir(), "admin pull").succeeds();
+    run_in(net.dir(), "admin pull").fails(2, "--revoked-operator drop");
+    let pulled = run_in(net.dir(), "admin pull --revoked-operator drop").succeeds();
     assert!(pulled.stdout.contains("operator who is revoked"), "{pulled:?}");
     assert!(is_admitted(&alice).await && is_admitted(&bob).await);
     assert!(!net.has_alarm("east", AlarmKind::ConfigConflict).await);

@@ -97,7 +97,7 @@ async fn a_pull_that_is_cut_short_is_finished_by_the_next_command() {
     let (mut fleet, copy) = with_two_operators().await;
     let add = format!("add-node centre --host {}", fleet.new_host());
     split(&mut fleet, 2, &[&add], (&copy, &["drain n3"])).await;
-    drop(pull(Deployment::open(&fleet.dir).unwrap(), false).await.unwrap());
+    drop(pull(Deployment::open(&fleet.dir).unwrap(), false, None).await.unwrap());
     fleet.admin("sync").succeeds();
     assert!(fleet.operator().map.nodes[NODES.len()].retired);
 }

@@ -9,8 +9,9 @@ use std::process::Command;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use keybraid_cluster::{IdentityFiles, Layout, Operator};
-use keybraid_core::Role;
+use keybraid_core::{NodeId, Role};
 use keybraid_etsi::Request;
+use keybraid_model::{Link, Network};
 use keybraid_node::admin_api::TAKE_OVER_PATH;
 use keybraid_store::{Retention, Store};
 use serde_json::Value;
@@ -256,6 +257,21 @@ fn the_export_verifies_and_can_be_searched() {
     assert!(found.contains("alice -> bob  256 bits  via west > "), "{found}");
 }
 
+#[tokio::test]
+async fn two_exports_that_name_no_machine_are_not_taken_for_one_machines() {
+    let released = Released::format_2();
+    let (_east, dir) = (released.start_alone("east").await, released.path("operator"));
+    let export = keybraid(&["audit", "export", "--node", "east", "--dir", dir.to_str().unwrap()]).succeeds();
+    // The first blocks are those that the release wrote.
+    let as_released = values(&export.stdout).into_iter().take(3).map(|mut block| {
+        block.as_object_mut().unwrap().retain(|member, _| member != "node" && member != "attestation");
+        format!("{block}\n")
+    });
+    let [west, east] = ["west.jsonl", "east.jsonl"].map(|name| released.path(name));
+    std::fs::write(&east, String::from_iter(as_released)).unwrap();
+    keybraid(&["audit", "verify", west.to_str().unwrap(), east.to_str().unwrap()]).succeeds();
+}
+
 #[test]
 fn a_signed_export_still_verifies() {
     for released in ["format-3", "format-4"].map(unpack) {
@@ -324,6 +340,48 @@ async fn restore_the_backup(released: Released) {
         let config = restored.join(format!("nodes/{node}/node.toml"));
         keybraid(&["node", "--check", "--config", config.to_str().unwrap()]).succeeds();
     }
+}
+
+/// Each release refuses a map with a member that it does not know, and so leaves the whole directory alone.
+#[tokio::test]
+async fn the_first_change_gives_the_directory_a_format_and_a_later_one_is_refused() {
+    Released::each(async |released| {
+        released.run("admin --offline sync").succeeds();
+        for (name, from, to, refusal) in [
+            ("map.json", "\"format\": 1", "\"format\": 2", "later release"),
+            ("inventory.json", "\"valid_days\"", "\"later\": 1, \"valid_days\"", "unknown field"),
+        ] {
+            let path = released.path("operator").join(name);
+            let text = std::fs::read_to_string(&path).unwrap();
+            std::fs::write(&path, text.replace(from, to)).unwrap();
+            released.run("admin --offline sync").fails(2, refusal);
+            std::fs::write(&path, text).unwrap();
+        }
+    })
+    .await;
+}
+
+/// The release restricted `carol` by a command, and may have retired any link.
+#[tokio::test]
+async fn no_file_loosens_an_earlier_releases_directory_until_one_has_agreed_with_it() {
+    Released::each(async |released| {
+        let (file, exported) = (released.path("network.toml"), released.run("admin --offline export").stdout);
+        let apply = |edit: &dyn Fn(&mut Network)| {
+            let mut network = Network::parse(&exported, "exported").unwrap();
+            edit(&mut network);
+            std::fs::write(&file, network.to_toml()).unwrap();
+            released.run(&format!("admin --offline apply --yes {}", file.display()))
+        };
+        let unrestrict = |network: &mut Network| network.nodes[0].apps[1].peers = None;
+        let link =
+            |network: &mut Network| network.links.push(Link::simulated(NodeId(0), NodeId(3), 9.0, 0.0));
+        apply(&unrestrict).fails(2, "the restriction of application \"carol\"");
+        apply(&link).fails(2, "the retirement of link \"east\" to \"west\"");
+        apply(&|_| {}).succeeds();
+        apply(&|network| [unrestrict, link].iter().for_each(|edit| edit(network))).succeeds();
+        assert!(!released.run("admin --offline export").stdout.contains("peers"));
+    })
+    .await;
 }
 
 /// Nothing that the release wrote is signed, so only the revocations show which copy is the older.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_node::config::{Application, MapLink, MapNode, NetworkMap};
+use keybraid_tls::is_from_a_crl;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -59,8 +60,13 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
             None => Some(Difference::new(format!("add {subject} at {} kbit/s", link.kbps))),
         });
     }
-    let revoked = new.revoked_certs.difference(&old.revoked_certs);
-    found.extend(revoked.map(|cert| Difference::removal(format!("revoke certificate {cert}"))));
+    let (listed, named): (Vec<_>, Vec<_>) =
+        new.revoked_certs.difference(&old.revoked_certs).partition(|name| is_from_a_crl(name));
+    let (was, is) = (&old.withdrawn, &new.withdrawn);
+    let revoked = (named.iter().map(|cert| format!("revoke certificate {cert}")))
+        .chain(listed.first().map(|_| format!("revoke what CRLs list: {} more", listed.len())))
+        .chain(is.auditors.beyond(&was.auditors).map(|name| format!("revoke auditor {name:?}")));
+    found.extend(revoked.map(Difference::removal));
     found
 }
 

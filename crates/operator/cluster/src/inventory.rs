@@ -14,6 +14,7 @@ use crate::Layout;
 use crate::files;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Inventory {
     /// Of the network file that the directory was made from.
     pub network_sha256: String,
@@ -51,8 +52,25 @@ pub(crate) struct Inventory {
     /// What a command has limited or retired. A network file leaves it so until it says the same.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub set_by_command: BTreeSet<String>,
+    /// It is from a release that may have kept no such list, and no network file has agreed with it since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub commands_are_unknown: bool,
     #[serde(default)]
     pub auditors: BTreeSet<String>,
+    #[serde(default)]
+    pub keys: KeyRecord,
+}
+
+/// The keys that people and applications have had certificates for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct KeyRecord {
+    /// By name, how each key's ID begins, and how often the name had been revoked when it got that key.
+    pub applications: BTreeMap<String, BTreeMap<String, u32>>,
+    /// By name, oldest first.
+    pub auditors: BTreeMap<String, Vec<Fingerprint>>,
+    /// By an operator's key, the one that it took the place of under the same name.
+    pub operators: BTreeMap<Fingerprint, Fingerprint>,
 }
 
 /// Which machines the processes run on.

@@ -42,6 +42,6 @@ pub use measure::{Measured, measure};
 pub use moving::Finding;
 pub use operator::{Begun, Operator};
 pub use process::{die_with_parent, take_turns};
-pub use pull::{Pulled, adopt_edition, changes_beyond, pull};
+pub use pull::{Pulled, Verdict, adopt_edition, changes_beyond, pull};
 pub use survey::Survey;
 pub use transaction::Unfinished;

@@ -20,7 +20,7 @@ use crate::inventory::Inventory;
 use crate::{Layout, Placement, files, transaction};
 
 /// A paused node accepts a connection and then says nothing.
-const CALL_LIMIT: Duration = Duration::from_secs(5);
+pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) const NODES_AT_ONCE: usize = 128;
 
 /// Marks an error that came after something had been changed.
@@ -34,6 +34,8 @@ pub struct Operator {
     pub map: NetworkMap,
     pub(crate) machines: BTreeMap<MachineId, Mutex<KeepAlive>>,
     pub(crate) simulators: Vec<RemoteSimulator>,
+    /// The CAs that it knows the machines by, revoked ones too.
+    pub(crate) cas: Trust,
 }
 
 pub(crate) struct RemoteSimulator {
@@ -53,6 +55,11 @@ impl Operator {
     /// For the machines of another map than the directory's, even if it has since revoked them.
     pub(crate) fn with_map(dir: &Path, map: NetworkMap) -> Result<Self> {
         let layout = Layout::new(dir)?;
+        let cas = Trust::load([layout.ca()])?;
+        Self::trusting(layout, map, cas)
+    }
+
+    pub(crate) fn trusting(layout: Layout, map: NetworkMap, cas: Trust) -> Result<Self> {
         let (own, simulators, is_local) = if layout.auditor().cert.exists() {
             (layout.auditor(), Default::default(), false)
         } else {
@@ -60,7 +67,6 @@ impl Operator {
             (layout.operator(), inventory.simulators, inventory.placement == Placement::Loopback)
         };
         let own = Credentials::load(&own.cert, &own.key)?;
-        let cas = Trust::load([layout.ca()])?;
         let trust = cas.without(&map.revoked_certs)?;
         let tls = api_client(&own, &trust, Role::Node)?;
         let machines = map.machines().map(|machine| {
@@ -77,6 +83,7 @@ impl Operator {
             simulators: simulators.collect::<Result<_>>()?,
             layout,
             map,
+            cas,
         })
     }
 

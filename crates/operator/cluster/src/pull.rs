@@ -3,13 +3,15 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keybraid_core::NodeId;
-use keybraid_model::first_few;
-use keybraid_node::config::{ASIDE_FILE, Change, EDITION_FILE, Edition, NetworkMap, Revocations, SharedFile};
+use keybraid_model::{first_few, first_lines};
+use keybraid_node::config::{
+    ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
+};
 use keybraid_tls::Pem;
 
-use crate::deployment::{Loser, Records};
+use crate::deployment::{Loser, Race, Records};
 use crate::race::{self, Side};
 use crate::snapshot::{Files, Snapshot};
 use crate::transaction::Transaction;
@@ -23,25 +25,41 @@ pub struct Pulled {
     pub taken: Vec<Change>,
     /// They lost a race. Their revocations hold, and what [`Deployment::kept_from_race`] lists.
     pub lost: Vec<Change>,
-    /// Their signer is revoked, so nothing of them holds.
+    /// Their signer is revoked, and nothing of them holds.
     pub overruled: Vec<Change>,
     /// Private keys that were renamed, since another directory has issued a newer certificate.
     pub superseded_keys: Vec<PathBuf>,
+}
+
+/// The operator's word on what an operator who is now revoked has signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    /// It counts as any other change does.
+    Keep,
+    /// It counts for nothing, and its revocations are undone.
+    Drop,
 }
 
 /// Takes the side that most nodes are on, in one commit. If others raced with it, the directory comes back
 /// with them merged in, and its next save signs an edition that follows them all.
 ///
 /// Unless `force`, it refuses to settle a race that silent nodes could decide.
-pub async fn pull(deployment: Deployment, force: bool) -> Result<(Deployment, Pulled, Survey)> {
-    let operator = Operator::open(deployment.layout.root())?;
+pub async fn pull(
+    deployment: Deployment,
+    force: bool,
+    verdict: Option<Verdict>,
+) -> Result<(Deployment, Pulled, Survey)> {
+    let mut operator = Operator::open(deployment.layout.root())?;
     let mut survey = operator.survey(false).await?;
+    if let Some(wider) = operator.with_new_cas(&survey).await? {
+        (survey, operator) = (wider.survey(false).await?, wider);
+    }
     if survey.is_unanswered() {
         return Err(survey.silent.pop().context("there is no node")?.context("no node answers"));
     }
     let own = deployment.edition().cloned();
-    let mut tips = survey.missed.clone();
-    tips.extend(own.clone().filter(|own| !survey.missed.iter().any(|missed| missed.supersedes(own))));
+    let tips = judge(&deployment, &mut survey, verdict)?;
     let is_own = |edition: &Edition| own.as_ref().is_some_and(|own| own.id() == edition.id());
     let mut rivals = race::sides(&tips, own.as_ref(), &survey);
     let winner = rivals.pop_if(|last| own.is_some() || !last.nodes.is_empty());
@@ -78,7 +96,8 @@ pub async fn pull(deployment: Deployment, force: bool) -> Result<(Deployment, Pu
             "nothing was changed, since only nodes that do not answer can have one side of the race: {names}. {remedy}"
         );
     }
-    let mut losers = deployment.losers()?;
+    let Race { mut losers, mut overruled } = deployment.race()?;
+    overruled.extend(survey.overruled.iter().map(|edition| edition.id().into()));
     for (rival, held) in rivals.iter().zip(held) {
         let was_in_force = !rival.nodes.is_empty() || !silent.is_empty();
         losers.extend(held.map(|held| Loser { held, was_in_force }));
@@ -105,10 +124,72 @@ pub async fn pull(deployment: Deployment, force: bool) -> Result<(Deployment, Pu
     rivals.extend(survey.overruled.iter().chain(&deployment.editions.aside).cloned());
     if !rivals.is_empty() {
         change.update(deployment.layout.edition_folder().join(ASIDE_FILE), &serde_json::to_string(&rivals)?);
-        change.update(deployment.layout.losers(), &serde_json::to_string(&losers)?);
+        change.update(deployment.layout.losers(), &serde_json::to_string(&Race { losers, overruled })?);
     }
     change.commit(deployment.layout.root())?;
     Ok((deployment.reopen().context(Begun)?, pulled, survey))
+}
+
+/// The last edition of each side that counts. Those that do not are left in `survey.overruled`.
+///
+/// A key may have been revoked long after it signed, or because a thief signed with it. Only the operator knows which.
+fn judge(deployment: &Deployment, survey: &mut Survey, verdict: Option<Verdict>) -> Result<Vec<Edition>> {
+    let mut tips = Editions { in_force: None, aside: survey.missed.clone() };
+    if let Some(own) = deployment.edition().filter(|own| tips.is_news(own)).cloned() {
+        if survey.missed.iter().any(|missed| own.has_signer_in(&missed.revocations)) {
+            survey.genuine.insert(own.id().into());
+            survey.overruled.push(own);
+        } else {
+            tips.aside.push(own);
+        }
+    }
+    let decided = deployment.race()?.overruled;
+    let is_open =
+        |edition: &Edition| survey.genuine.contains(edition.id()) && !decided.contains(edition.id());
+    let open = Vec::from_iter(survey.overruled.iter().filter(|edition| is_open(edition)).cloned());
+    let mut kept = Revocations::of(&deployment.map, &deployment.applications);
+    if deployment.edition().is_some_and(is_open) {
+        kept = Revocations::default();
+    }
+    tips.all().for_each(|tip| kept.add(&tip.revocations));
+    match verdict {
+        Some(Verdict::Drop) => {}
+        Some(Verdict::Keep) => {
+            let own = deployment.operator_credentials(&Transaction::default())?.identity;
+            for edition in open {
+                ensure!(
+                    !own.is_revoked(&edition.revocations.certs),
+                    "{edition} revokes this directory's operator"
+                );
+                survey.overruled.retain(|other| other.id() != edition.id());
+                tips.set_aside(edition);
+            }
+        }
+        None => {
+            let undone = BTreeSet::from_iter(open.iter().flat_map(|it| it.revocations.missing_from(&kept)));
+            let held = survey.holders.iter().filter(|(id, _)| open.iter().any(|edition| edition.id() == *id));
+            let is_widely_held =
+                2 * held.map(|(_, all)| all.len()).sum::<usize>() > survey.certificates.len();
+            if is_widely_held || !undone.is_empty() {
+                let changes = changes_beyond(&open, tips.aside.first());
+                let changes = Vec::from_iter(
+                    changes.iter().flat_map(|change| &change.what).map(|it| format!("{it:?}")),
+                );
+                bail!(
+                    "nothing was changed, since nodes have changes by an operator who is now revoked:\n{}\
+                     If those were made in good faith, add `--revoked-operator keep`. If not, `--revoked-operator drop` \
+                     undoes them, and lets back in: {}",
+                    first_lines(&changes, "  "),
+                    if undone.is_empty() {
+                        "nobody".into()
+                    } else {
+                        first_few(&Vec::from_iter(undone), NAMES_SHOWN)
+                    }
+                );
+            }
+        }
+    }
+    Ok(tips.aside)
 }
 
 /// Their names. One that only some sides have added has no say, since the others' are not asked.

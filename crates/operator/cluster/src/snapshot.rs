@@ -23,6 +23,7 @@ pub(crate) struct Snapshot {
     pub inventory: Inventory,
     records: Records,
     directory: String,
+    pub ca: String,
 }
 
 impl Snapshot {
@@ -33,7 +34,8 @@ impl Snapshot {
             records.get(Layout::relative().inventory().as_path()).context("it has no inventory")?;
         let inventory: Inventory = serde_json::from_str(inventory)?;
         inventory.check_covers(&map)?;
-        Ok(Self { map, inventory, records, directory: files[&SharedFile::Directory].clone() })
+        let [directory, ca] = [SharedFile::Directory, SharedFile::Ca].map(|file| files[&file].clone());
+        Ok(Self { map, inventory, records, directory, ca })
     }
 
     pub fn applications(&self) -> Result<Vec<Application>> {

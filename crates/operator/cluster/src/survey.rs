@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, stream};
 use keybraid_core::MachineId;
-use keybraid_etsi::Request;
+use keybraid_etsi::{Endpoint, Request};
 use keybraid_node::admin_api::EDITIONS_PATH;
 use keybraid_node::config::{EDITION_FILE, Edition, Editions, Revocations};
-use keybraid_tls::Trust;
+use keybraid_tls::{Trust, api_client_of_strangers};
 
 use crate::Operator;
+use crate::operator::{CALL_LIMIT, NODES_AT_ONCE};
 use crate::transaction::is_same_file;
 
 /// A node holds one edition for each side in a race.
@@ -21,6 +23,8 @@ pub struct Survey {
     pub missed: Vec<Edition>,
     /// Likewise, but their signers are revoked.
     pub overruled: Vec<Edition>,
+    /// The IDs of those of them that an operator of this network did sign. Anyone can show a revoked certificate.
+    pub(crate) genuine: HashSet<String>,
     /// By an edition's ID, the machines that have it in force.
     pub(crate) holders: BTreeMap<String, Vec<MachineId>>,
     /// The fingerprint of the certificate of each machine that answered.
@@ -40,10 +44,35 @@ impl Survey {
 }
 
 impl Operator {
+    /// With any CAs that the silent machines' editions introduce, since they may have moved to one. `None` if there are none.
+    pub(crate) async fn with_new_cas(&self, survey: &Survey) -> Result<Option<Self>> {
+        let (revoked, before) = (Revocations::of(&self.map, &[]), self.cas.without(&self.map.revoked_certs)?);
+        let tls = api_client_of_strangers(&self.layout.operator().read()?.credentials()?, &before)?;
+        let ask = async |machine: MachineId| {
+            let url = self.map.nodes[machine.node.index()].url_of(machine.side)?;
+            let (endpoint, request) = (Endpoint::new(url, tls.clone()).ok()?, Request::get(EDITIONS_PATH));
+            let reply = tokio::time::timeout(CALL_LIMIT, endpoint.send(&request)).await.ok()?.ok()?;
+            reply.json::<Vec<Edition>>().ok()?.into_iter().next()
+        };
+        let silent = self.map.machines().filter(|machine| !survey.certificates.contains_key(machine));
+        let shown: Vec<_> = stream::iter(silent).map(ask).buffered(NODES_AT_ONCE).collect().await;
+        let shown = BTreeMap::from_iter(shown.iter().flatten().map(|edition| (edition.id(), edition)));
+        let after =
+            shown.values().fold(before.clone(), |trust, edition| edition.leads_on_from(&trust, &revoked));
+        let is_same = after.grants() == before.grants() && after.authorities() == before.authorities();
+        (!is_same).then(|| Self::trusting(self.layout.clone(), self.map.clone(), after)).transpose()
+    }
+
     /// Looks in the bundles, which nodes under `up` write to, and unless `offline` asks every node.
     pub async fn survey(&self, offline: bool) -> Result<Survey> {
         let (own, mut survey) = (Editions::read(&self.layout.edition_folder())?, Survey::default());
-        let trust = Trust::load([self.layout.ca()])?.without(&self.map.revoked_certs)?;
+        let mut revoked = Revocations::of(&self.map, &[]);
+        let (cas, listed) = (Trust::load([self.layout.ca()])?, revoked.clone());
+        let trust = cas.without(&self.map.revoked_certs)?;
+        let is_trusted = |edition: &Edition| {
+            edition.is_signed_under(&trust)
+                || edition.is_signed_under(&edition.leads_on_from(&trust, &listed))
+        };
         let mut found = Vec::new();
         for machine in self.map.machines() {
             let path = self.layout.node(&self.map.machine_name(machine)).folder.join(EDITION_FILE);
@@ -70,28 +99,47 @@ impl Operator {
                 held.truncate(MAX_FROM_A_NODE);
                 // Or one node could hide an edition, by offering it first with a spoilt certificate.
                 known.extend(
-                    held.iter()
-                        .filter(|edition| edition.is_signed_under(&trust))
-                        .map(|edition| edition.id().into()),
+                    held.iter().filter(|edition| is_trusted(edition)).map(|edition| edition.id().into()),
                 );
                 found.extend(held);
             }
         }
 
-        let mut revoked = Revocations { certs: self.map.revoked_certs.clone(), ..Default::default() };
         // An expired key could sign anything, under any date. But most nodes took this one in time.
         let is_widely_held = |edition: &Edition| {
             2 * survey.holders.get(edition.id()).map_or(0, Vec::len) > self.map.machines().count()
         };
-        found.retain(|edition| {
-            edition.has_signer_in(&revoked)
-                || edition.is_signed_under(&trust)
-                || is_widely_held(edition) && edition.was_signed_under(&trust)
-        });
-        let believed: Vec<_> = found.iter().filter(|edition| !edition.has_signer_in(&revoked)).collect();
+        let is_signed_under = |edition: &Edition, trust: &Trust, revoked: &Revocations| {
+            edition.is_signed_under(trust) || {
+                let trust = edition.leads_on_from(trust, revoked);
+                edition.is_signed_under(&trust) || is_widely_held(edition) && edition.was_signed_under(&trust)
+            }
+        };
+        // As it would be had nobody been revoked, by a key, a CRL or the loss of a CA's role.
+        let nothing = Revocations::default();
+        let ever = own.in_force.iter().fold(cas.without_lists()?, |cas, own| own.widen(cas, &nothing));
+        let is_genuine = |edition: &Edition| is_signed_under(edition, &ever, &nothing);
+
+        found.retain(|edition| own.in_force.as_ref().is_none_or(|own| !own.supersedes(edition)));
+        let (believed, mut overruled): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|edition| is_signed_under(edition, &trust, &listed));
         believed.iter().for_each(|edition| revoked.add(&edition.revocations));
-        let (overruled, believed): (Vec<_>, Vec<_>) =
-            found.into_iter().partition(|edition| edition.has_signer_in(&revoked));
+        let (also, believed): (Vec<_>, Vec<_>) =
+            believed.into_iter().partition(|edition| edition.has_signer_in(&revoked));
+        overruled.extend(also);
+        let is_known = |edition: &Edition| edition.has_signer_in(&revoked) || is_genuine(edition);
+        if let Some(edition) = overruled.iter().find(|edition| is_widely_held(edition) && !is_known(edition))
+        {
+            bail!(
+                "nothing was changed, since most nodes have {edition}, under a CA that this directory does not trust \
+                 for operators. If that is right, copy ca.pem here from a directory that is up to date, and run `pull`"
+            );
+        }
+        overruled.retain(is_known);
+        // One with the same ID may have come with a spoilt certificate.
+        overruled.sort_by_cached_key(|edition| !is_genuine(edition));
+        let genuine =
+            overruled.iter().filter(|edition| is_genuine(edition)).map(|it| it.id().into()).collect();
 
         let mut news = Editions { in_force: own.in_force, aside: Vec::new() };
         believed.into_iter().for_each(|edition| news.set_aside(edition));
@@ -102,6 +150,6 @@ impl Operator {
         }
         // A pull that was interrupted has already taken these.
         news.aside.retain(|edition| !own.aside.iter().any(|taken| taken.id() == edition.id()));
-        Ok(Survey { missed: news.aside, ..survey })
+        Ok(Survey { missed: news.aside, genuine, ..survey })
     }
 }

@@ -47,6 +47,12 @@ pub fn api_client(own: &Credentials, trust: &Trust, server: Role) -> Result<Arc<
     client(own, trust, Expected::Host(server), &API_CRYPTO, API_VERSIONS)
 }
 
+/// For fetching signed documents from a server whose CA is not known yet. It takes any certificate, so
+/// the caller must send no secret, and believe nothing for having come this way.
+pub fn api_client_of_strangers(own: &Credentials, trust: &Trust) -> Result<Arc<ClientConfig>, Error> {
+    client(own, trust, Expected::Anyone, &API_CRYPTO, API_VERSIONS)
+}
+
 /// For accepting other nodes: TLS 1.3 with the hybrid post-quantum exchange only. The server must
 /// check that [`Identity::of_peer`](crate::Identity::of_peer) is a [`Role::Node`] that it knows.
 pub fn peer_server(own: &Credentials, trust: &Trust) -> Result<Arc<ServerConfig>, Error> {

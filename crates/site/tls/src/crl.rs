@@ -19,6 +19,16 @@ pub(crate) struct RevocationList {
     serials: HashSet<Vec<u8>>,
 }
 
+/// Names a certificate that nobody here need have seen, for a list that outlasts the CRL.
+pub(crate) fn serial_name(issuer: &Certificate, serial: &[u8]) -> String {
+    format!("{:.32}/{}", issuer.key_id, hex::encode(serial))
+}
+
+/// Whether a revoked certificate is named as a CRL names it, and not by a key or a fingerprint.
+pub fn is_from_a_crl(name: &str) -> bool {
+    name.contains('/')
+}
+
 impl RevocationList {
     pub fn all_in(pem: &str) -> Result<Vec<Self>, Error> {
         let read = |der: Result<CertificateRevocationListDer<'static>, _>| {
@@ -52,6 +62,11 @@ impl RevocationList {
         self.issuer.0 == issuer.subject
             && self.serials.contains(certificate.parsed().raw_serial())
             && self.is_from(issuer)
+    }
+
+    /// Each certificate that it lists, by its [`serial_name`].
+    pub fn names<'a>(&'a self, issuer: &'a Certificate) -> impl Iterator<Item = String> + 'a {
+        self.serials.iter().map(|serial| serial_name(issuer, serial))
     }
 
     /// Whether one of `cas` signed both, and `other` revokes nothing that this does not.

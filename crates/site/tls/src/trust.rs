@@ -8,7 +8,7 @@ use rustls::pki_types::TrustAnchor;
 use rustls::{DistinguishedName, RootCertStore};
 
 use crate::certificate::MAX_CHAIN;
-use crate::crl::RevocationList;
+use crate::crl::{RevocationList, serial_name};
 use crate::{Certificate, Error, Identity, Role, constraints, now_unix_s, path, read_pem};
 
 /// Stands before a certificate that we do not trust. OpenSSL needs a chain to end in a root, and
@@ -20,6 +20,8 @@ const ONLY_FOR: &str = "# Keybraid trusts the next certificate only for these ro
 const MAX_LINES_OF_A_CA: usize = 16;
 
 pub type Roles = BTreeSet<Role>;
+/// Each is a CA's key, and a role that it may certify.
+pub type Grants = BTreeSet<(String, Role)>;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -111,7 +113,12 @@ impl Trust {
 
     /// Fails if a CRL revokes any certificate of this path, which runs upward.
     pub(crate) fn check_lists(&self, path: &[&Certificate]) -> Result<(), Error> {
-        match path.windows(2).find(|pair| self.lists().any(|list| list.revokes(pair[0], pair[1]))) {
+        let is_listed = |own: &Certificate, issuer| {
+            self.lists().any(|list| list.revokes(own, issuer))
+                || !self.revoked().is_empty()
+                    && self.revoked().contains(&serial_name(issuer, own.parsed().raw_serial()))
+        };
+        match path.windows(2).find(|pair| is_listed(pair[0], pair[1])) {
             Some(pair) => Err(Error::invalid(format!("{} is revoked by the CRL of {}", pair[0], pair[1]))),
             None => Ok(()),
         }
@@ -191,6 +198,37 @@ impl Trust {
 
     pub fn limits(&self) -> &BTreeMap<String, Roles> {
         &self.0.contents.limits
+    }
+
+    pub fn grants(&self) -> Grants {
+        let may = |ca, role: &Role| self.roles_of(ca).is_none_or(|roles| roles.contains(role));
+        let all = self.authorities().iter().flat_map(|ca| Role::ALL.map(|role| (ca, role)));
+        all.filter(|(ca, role)| may(ca, role)).map(|(ca, role)| (ca.key_id.clone(), role)).collect()
+    }
+
+    /// Its CAs with exactly these roles, and without those that are given none.
+    pub fn granting(&self, grants: &Grants) -> Result<Self, Error> {
+        let mut limits = BTreeMap::<String, Roles>::new();
+        grants.iter().for_each(|(key_id, role)| _ = limits.entry(key_id.clone()).or_default().insert(*role));
+        let kept = self.only(|ca| limits.contains_key(&ca.key_id))?;
+        limits.retain(|_, roles| roles.len() < Role::ALL.len());
+        kept.limited(limits)
+    }
+
+    /// Also trusts `other`'s CAs for `other`'s roles, unless it has been told to refuse them.
+    pub fn widened_by(&self, other: &Self) -> Result<Self, Error> {
+        self.and(other)?.granting(&(&self.grants() | &other.grants()))?.refusing(self.revoked())
+    }
+
+    /// All that its CRLs revoke, by names that [`refusing`](Self::refusing) takes.
+    pub fn listed(&self) -> impl Iterator<Item = String> {
+        self.lists().flat_map(|list| {
+            self.certificates().filter(|ca| list.is_from(ca)).flat_map(|issuer| list.names(issuer))
+        })
+    }
+
+    pub fn without_lists(&self) -> Result<Self, Error> {
+        self.edited(|contents| contents.lists.clear())
     }
 
     /// Trusts the CAs of both, and obeys the CRLs of both. A CA that both trust is on `other`'s terms.

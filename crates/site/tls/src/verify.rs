@@ -45,6 +45,8 @@ pub(crate) enum Expected {
     Host(Role),
     /// The node of this name.
     Node(String),
+    /// Under any CA.
+    Anyone,
 }
 
 #[derive(Debug)]
@@ -69,13 +71,16 @@ impl ServerCertVerifier for ServerVerifier {
         }
         // Its CA must be trusted for the role that it is taken in, whatever the certificate says.
         let role = if let Expected::Host(role) = self.expected { role } else { Role::Node };
-        self.trust.validate(&shown, role, Purpose::Server, now.as_secs() as i64)?;
+        if !matches!(self.expected, Expected::Anyone) {
+            self.trust.validate(&shown, role, Purpose::Server, now.as_secs() as i64)?;
+        }
 
         // Devices often name themselves in the common name alone.
         let goes_by_common_name =
             role == Role::Device && !alternative_names(&shown[0].parsed()).iter().any(is_host);
         let identity = Identity::from_chain(shown).ok();
         let impostor = match &self.expected {
+            Expected::Anyone => false,
             Expected::Node(name) => {
                 !identity.as_ref().is_some_and(|is| is.role == Role::Node && *is.name == **name)
             }

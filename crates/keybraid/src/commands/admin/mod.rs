@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Begun, Deployment, Unfinished, backup};
+use keybraid_cluster::{Begun, Deployment, Unfinished, Verdict, backup};
 
 use super::{certificates, help, pull};
 use change::Change;
@@ -58,7 +58,13 @@ enum Action {
     #[command(flatten)]
     Change(Change),
     /// Bring the directory up to date from the nodes, and settle a race with another operator
-    Pull,
+    Pull {
+        /// Whether to `keep` or `drop` what an operator who is now revoked has signed
+        ///
+        /// Dropping it undoes its revocations too. Keeping it makes them final.
+        #[arg(long, value_name = "WORD", value_parser = pull::parse_verdict)]
+        revoked_operator: Option<Verdict>,
+    },
     /// Swap the roles of a node's two machines, and wait until both are in step again
     HandOver {
         node: String,
@@ -117,9 +123,9 @@ async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode>
     let (offline, mut is_done) = (manner.offline, true);
     match action {
         Action::Change(change) => is_done = change::make(change, dir, manner).await?,
-        Action::Pull => {
+        Action::Pull { revoked_operator } => {
             ensure!(!offline, "`pull` takes the configuration from running nodes");
-            let (mut deployment, survey) = pull::run(dir, manner.force).await?;
+            let (mut deployment, survey) = pull::run(dir, manner.force, revoked_operator).await?;
             let announce = |deployment: &Deployment| {
                 deployment.edition().into_iter().for_each(|edition| println!("The directory has {edition}."));
                 Ok(())

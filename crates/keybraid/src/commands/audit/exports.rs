@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use keybraid_cluster::Operator;
 use keybraid_store::audit::{Block, Finding, Signatures, Signed};
 use keybraid_tls::Trust;
 
@@ -14,6 +15,8 @@ const MAX_LINE_BYTES: u64 = 16 << 20;
 #[derive(clap::Args)]
 pub struct Signers {
     /// The network's ca.pem. Each export must then be signed by a node that it vouches for
+    ///
+    /// Unlike --dir, it takes a machine that has since been revoked. Use it for an export that you kept safe from then.
     #[arg(long, value_name = "FILE")]
     pub ca: Option<PathBuf>,
     /// With a CA, also take exports from release 0.1.0, which signed nothing
@@ -28,8 +31,13 @@ pub struct Policy {
 }
 
 impl Signers {
-    pub fn policy(&self, default_ca: Option<PathBuf>) -> Result<Policy> {
-        let trust = self.ca.clone().or(default_ca).map(|ca| Trust::load([ca])).transpose()?;
+    /// Under a directory, a revoked signer is refused whatever date it gives, since it chose the date.
+    pub fn policy(&self, operator: Option<&Operator>) -> Result<Policy> {
+        let trust = match (&self.ca, operator) {
+            (Some(ca), _) => Some(Trust::load([ca])?),
+            (None, Some(own)) => Some(Trust::load([own.layout.ca()])?.refusing(&own.map.revoked_certs)?),
+            (None, None) => None,
+        };
         Ok(Policy { allow_unsigned: self.allow_unsigned || trust.is_none(), trust })
     }
 }

@@ -110,7 +110,7 @@ impl Query {
 
     /// Checks every file before it prints anything from one.
     fn read_exports(&self, operator: Option<&Operator>, answer: &mut Answer<impl Write>) -> Result<bool> {
-        let policy = self.signers.policy(operator.map(|operator| operator.layout.ca()))?;
+        let policy = self.signers.policy(operator)?;
         let mut exports = self.export.iter().map(|path| Export::open(path)).collect::<Result<Vec<_>>>()?;
         let (mut trails, mut is_whole) = (BTreeMap::<_, Verifier>::new(), true);
         let mut signed = Vec::new();

@@ -64,7 +64,7 @@ impl Verify {
     /// Returns whether every machine answered, every trail is unbroken and no ID went to two pairs.
     pub async fn run(&self, out: &mut impl Write) -> Result<bool> {
         let operator = self.dir.as_deref().map(Operator::open).transpose()?;
-        let policy = self.signers.policy(operator.as_ref().map(|operator| operator.layout.ca()))?;
+        let policy = self.signers.policy(operator.as_ref())?;
         let period = self.period.since.unwrap_or(0)..self.period.until.unwrap_or(u64::MAX);
         let mut audit = Audit { out, machines: Vec::new(), current: 0, census: Census::new(period) };
         for path in &self.exports {
@@ -114,7 +114,9 @@ impl<Out: Write> Audit<Out> {
     }
 
     fn add(&mut self, block: Block, place: &str, signatures: &mut Signatures) -> Result<()> {
-        let is_its = |trails: &Trails| trails.ids.contains(&block.trail) || trails.name == block.node;
+        let is_its = |trails: &Trails| {
+            trails.ids.contains(&block.trail) || block.node.is_some() && trails.name == block.node
+        };
         if !self.machines.get(self.current).is_some_and(is_its) {
             self.current = self.machines.iter().position(is_its).unwrap_or_else(|| {
                 self.machines.push(Trails::default());

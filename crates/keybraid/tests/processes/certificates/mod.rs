@@ -4,6 +4,7 @@ pub mod access;
 mod bank;
 mod in_use;
 mod outside;
+mod revocations;
 mod rollout;
 mod standing;
 mod trusted;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use keybraid_core::{MachineId, NodeId};
-use keybraid_model::{Device, DeviceEnd, Link, Network};
+use keybraid_model::{Device, DeviceEnd, Link, Network, first_lines};
 use keybraid_node::config::sha256_hex;
 
 use super::Deployment;
@@ -21,6 +21,9 @@ impl Deployment {
         }
         let mut unseen = Vec::new();
         let ids = self.apply_nodes(network, &mut unseen)?;
+        if std::mem::take(&mut self.inventory.commands_are_unknown) {
+            self.check_undoes_no_command(network, &ids, first_new)?;
+        }
         self.apply_applications(network, &ids, &mut unseen)?;
         self.apply_links(network, &ids, saved_links, &mut unseen)?;
         let listed: HashSet<&NodeId> = ids.iter().collect();
@@ -73,6 +76,36 @@ impl Deployment {
             ids.push(id);
         }
         Ok(ids)
+    }
+
+    /// For a directory that does not say what commands have set, so that any limit may be one's.
+    fn check_undoes_no_command(&self, network: &Network, ids: &[NodeId], first_new: NodeId) -> Result<()> {
+        let mut undone = Vec::new();
+        let wanted =
+            network.nodes.iter().zip(ids).flat_map(|(node, id)| node.apps.iter().map(move |app| (id, app)));
+        for (node, app) in wanted.filter(|(_, app)| self.is_enrolled(&app.name)) {
+            let now = &self.applications[self.place(&app.name)?];
+            let is_wider = |peers: &Vec<String>| {
+                app.peers.as_ref().is_none_or(|new| new.iter().any(|peer| !peers.contains(peer)))
+            };
+            let is_higher = |cap| app.max_bits_per_s.is_none_or(|new| new > cap);
+            let is_back = now.node != self.name(*node) && !now.moved_from.is_empty();
+            undone.extend(now.peers.as_ref().is_some_and(is_wider).then(|| peers_of(&app.name)));
+            undone.extend(now.max_bits_per_s.is_some_and(is_higher).then(|| cap_of(&app.name)));
+            undone.extend(is_back.then(|| home_of(&app.name)));
+        }
+        let topology = self.map.topology()?;
+        for [a, b] in network.links.iter().map(|link| link.ends.map(|end| ids[end.index()])) {
+            let is_added = a.max(b) < first_new && topology.neighbours(a).iter().all(|(peer, _)| *peer != b);
+            undone.extend(is_added.then(|| self.retirement_of(a, b)));
+        }
+        ensure!(
+            undone.is_empty(),
+            "this directory is from an earlier release, which may not have recorded what commands did. The file \
+             could undo:\n{}Apply a file that agrees with the network first, such as one from `export`",
+            first_lines(&undone, "  ")
+        );
+        Ok(())
     }
 
     fn apply_applications(

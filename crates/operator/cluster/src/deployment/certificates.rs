@@ -78,12 +78,14 @@ impl Deployment {
         self.certify(&[Holder::Auditor(name.into())])
     }
 
-    /// Revokes the key of one certificate of any role, or of a CA and so all beneath it.
+    /// Revokes the key of one certificate of any role, or of a CA and so all beneath it. An operator's earlier
+    /// keys go with it, as does all of an auditor's access with their latest.
     pub fn revoke_certificate(&mut self, file: &Path) -> Result<Certificate> {
         let all = Certificate::all_in(&read_pem(file)?).with_context(|| file.display().to_string())?;
         let certificate = Certificate::lowest(&all).clone();
         let mut revoked = self.map.revoked_certs.clone();
         revoked.insert(certificate.key_id.clone());
+        revoked.extend(self.earlier_operator_keys(&certificate.key_id));
 
         let issues = self.issuer_certificates()?.iter().any(|ca| ca.key_id == certificate.key_id);
         ensure!(!issues, "{certificate} issues this network's certificates; move to another CA first");
@@ -93,17 +95,17 @@ impl Deployment {
         if let Some(holder) = self.first_shut_out(self.essential_holders(), &trust.refusing(&revoked)?)? {
             bail!("{certificate} is in use by {}; renew it first, with a new key", self.describe(&holder));
         }
-        // Or the next renewal would let them back in.
-        for name in self.inventory.auditors.clone() {
-            let own = self.certificate_of(&Holder::Auditor(name.clone()))?;
-            if own.is_some_and(|own| own.key_id == certificate.key_id) {
-                self.inventory.auditors.remove(&name);
-            }
-        }
         if trust.certificates().any(|ca| !before.certificates().any(|known| known == ca)) {
             self.stage_trust(&trust);
         }
         self.map.revoked_certs = revoked;
+        if let Ok(Identity { role: Role::Auditor, name, .. }) = Identity::from_pem(&certificate.to_pem())
+            && self.inventory.auditors.contains(&*name)
+            && self.is_auditors_latest(&name, &certificate.key_id)?
+        {
+            self.map.withdrawn.auditors.draw(&name);
+            self.dismiss_auditor(&name);
+        }
         Ok(certificate)
     }
 
@@ -178,8 +180,12 @@ impl Deployment {
         let mut all: Vec<_> = trust.latest_certificates().map(of_ca).collect();
         for holder in self.holders() {
             let (name, request) = (self.describe(&holder), self.request_files(&holder).cert);
-            if let Some(own) = self.certificate_of(&holder)? {
+            let own = self.certificate_of(&holder)?;
+            let is_dead = matches!((&holder, &own), (Holder::Application(place), Some(own))
+                if self.applications[*place].only_certs.as_ref().is_some_and(|only| !only.contains(&own.fingerprint)));
+            if let Some(own) = own.filter(|_| !(is_dead && request.exists())) {
                 let fault = trust.check(&own).err().map(|fault| fault.to_string());
+                let fault = fault.or(is_dead.then(|| "it is from before the name was revoked".into()));
                 all.push(standing(name, trust.first_to_expire(&own), fault));
             } else if request.exists() {
                 let warning = Some(format!("waits for the CA to sign {}", request.display()));
@@ -202,6 +208,7 @@ impl Deployment {
             return self.request(holders);
         }
         for (holder, pem) in holders.iter().zip(self.issue(holders)?) {
+            self.note_key(holder, &Identity::from_pem(&pem.cert)?);
             let files = self.files_of(holder);
             self.unsaved.files.extend([(files.key, pem.key), (files.cert, pem.cert.into())]);
         }

@@ -68,6 +68,10 @@ impl Deployment {
     fn take_edited_map(&mut self) -> Result<()> {
         let saved = self.last_saved_map()?;
         self.map.check_follows(&saved)?;
+        for (name, keys) in &self.map.only_auditor_keys {
+            let is_signed = saved.only_auditor_keys.get(name).is_some_and(|signed| keys.is_subset(signed));
+            ensure!(is_signed, "it would undo the revocation of auditor {name:?}");
+        }
         for (was, node) in saved.nodes.into_iter().zip((0..).map(NodeId)).filter(|(was, _)| !was.retired) {
             let edited = &mut self.map.nodes[node.index()];
             let is_retired = std::mem::take(&mut edited.retired);

@@ -3,10 +3,13 @@
 //! Their revocations hold. So does whatever keys and IDs have come to depend on: where each application has
 //! lived, which numbers nodes have used, and which machines are in service.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_model::normal_name;
-use keybraid_node::config::{Application, MapNode, NetworkMap, NodeSettings, Revocations};
+use keybraid_node::config::{Application, MapLink, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
+use keybraid_tls::Trust;
 use serde::{Deserialize, Serialize};
 
 use super::Deployment;
@@ -25,13 +28,24 @@ pub(crate) struct Loser {
     pub was_in_force: bool,
 }
 
+/// What a `pull` has left for the next save.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Race {
+    pub losers: Vec<Loser>,
+    /// The IDs of the editions, by revoked operators, of which nothing is to hold.
+    pub overruled: BTreeSet<String>,
+}
+
 impl Deployment {
-    /// Those that a `pull` has left for the next save.
-    pub(crate) fn losers(&self) -> Result<Vec<Loser>> {
+    pub(crate) fn race(&self) -> Result<Race> {
         let path = self.layout.losers();
-        let losers: Vec<Loser> = if path.exists() { files::read_json(&path)? } else { Vec::new() };
-        losers.iter().try_for_each(|Loser { held, .. }| held.inventory.check_covers(&held.map))?;
-        Ok(losers)
+        let race: Race = if path.exists() { files::read_json(&path)? } else { Race::default() };
+        race.losers.iter().try_for_each(|Loser { held, .. }| held.inventory.check_covers(&held.map))?;
+        Ok(race)
+    }
+
+    pub(crate) fn losers(&self) -> Result<Vec<Loser>> {
+        Ok(self.race()?.losers)
     }
 
     /// A line for each change that lost a race and holds nonetheless, other than a revocation.
@@ -40,43 +54,84 @@ impl Deployment {
     }
 
     pub(super) fn merge_losers(&mut self) -> Result<()> {
-        let losers = self.losers()?;
+        let Race { losers, overruled } = self.race()?;
         for Loser { held, was_in_force } in &losers {
+            // An earlier release's edition has its CRLs in this file alone.
+            self.map.revoked_certs.extend(Trust::from_pem(&held.ca)?.listed());
+            self.merge_keys(&held.inventory.keys);
             self.merge_machines(held)?;
             if *was_in_force {
                 self.give_up_numbers_of(&held.map)?;
             }
         }
-        self.merge_revocations()?;
+        if !self.editions.aside.is_empty() {
+            self.merge_revocations(&overruled)?;
+        }
         losers.iter().try_for_each(|loser| self.merge_applications(loser))
     }
 
-    /// Revokes all that the editions set aside did, unless their signer is revoked.
-    fn merge_revocations(&mut self) -> Result<()> {
-        let mut all = Revocations::default();
-        self.editions.all().for_each(|edition| all.add(&edition.revocations));
-        let believed = self.editions.aside.iter().filter(|edition| !edition.has_signer_in(&all));
-        for edition in believed.cloned().collect::<Vec<_>>() {
-            let Revocations { certs, nodes, applications } = &edition.revocations;
-            self.map.revoked_certs.extend(certs.iter().cloned());
-            for name in nodes {
-                match self.node_ids.get(name) {
-                    Some(node) => self.take_out_of_service(*node)?,
-                    None => self.list_as_retired(name),
-                }
+    /// Revokes all that the editions set aside did, except those that the operator has overruled.
+    fn merge_revocations(&mut self, overruled: &BTreeSet<String>) -> Result<()> {
+        let ours = Revocations::of(&self.map, &self.applications);
+        let mut all = ours.clone();
+        for edition in &self.editions.aside {
+            match overruled.contains(edition.id()) {
+                // Nodes let go of its revocations only for one that revokes its signer's own certificate.
+                true if !edition.has_signer_in(&all) => _ = all.certs.insert(edition.signer().key_id.clone()),
+                true => {}
+                false => all.add(&edition.revocations),
             }
-            for (name, &times) in applications {
-                let next = self.applications.len();
-                let place = *self.application_places.entry(name.clone()).or_insert(next);
-                if place == next {
-                    let node = self.name(NodeId(0)).to_owned();
-                    self.applications.push(Application { name: name.clone(), node, ..Default::default() });
-                }
-                let app = &mut self.applications[place];
-                if app.times_revoked() < times {
-                    (app.revoked, app.revoked_before) = (true, times - 1);
-                }
+        }
+        self.map.revoked_certs.clone_from(&all.certs);
+        self.map.withdrawn.clone_from(&all.withdrawn);
+        for name in all.nodes.difference(&ours.nodes) {
+            match self.node_ids.get(name) {
+                Some(node) => self.take_out_of_service(*node)?,
+                None => self.list_as_retired(name),
             }
+        }
+        for (name, &times) in &all.applications {
+            let next = self.applications.len();
+            let place = *self.application_places.entry(name.clone()).or_insert(next);
+            if place == next {
+                let node = self.name(NodeId(0)).to_owned();
+                self.applications.push(Application { name: name.clone(), node, ..Default::default() });
+            }
+            let app = &mut self.applications[place];
+            if app.times_revoked() < times {
+                (app.revoked, app.revoked_before) = (true, times - 1);
+                self.inventory.left_out.remove(name);
+            }
+        }
+        all.withdrawn.auditors.beyond(&ours.withdrawn.auditors).for_each(|name| self.dismiss_auditor(name));
+        let is_retired = |link: &&MapLink| all.has_retired(link) && !ours.has_retired(link);
+        for [a, b] in Vec::from_iter(self.map.links.iter().filter(is_retired).map(|link| link.ends.clone())) {
+            self.withdraw_link(self.node_id(&a)?, self.node_id(&b)?)?;
+        }
+        self.merge_grants(&all, &ours.withdrawn.grants)
+    }
+
+    /// Takes from each CA the roles that the other side took from it. `known` are the withdrawals that ours has seen.
+    fn merge_grants(&mut self, all: &Revocations, known: &Marks) -> Result<()> {
+        if all.withdrawn.grants == *known {
+            return Ok(());
+        }
+        let (trust, issuer) = (self.trust()?, self.issuer_certificates()?.swap_remove(0).key_id);
+        let (mut grants, left) = (trust.grants(), all.narrow(&trust, known)?.grants());
+        for grant @ (key_id, role) in trust.grants().difference(&left) {
+            grants.remove(grant);
+            let shut_out = self.first_shut_out(self.essential_holders(), &trust.granting(&grants)?)?;
+            if shut_out.is_some() || *key_id == issuer {
+                grants.insert(grant.clone());
+                self.unsaved
+                    .kept
+                    .push(format!("trust CA {key_id:.16} for the {role} role, which the network runs on"));
+            } else if let Some(roles) = self.inventory.lasting_roles.get_mut(key_id) {
+                roles.remove(role);
+            }
+        }
+        if grants != trust.grants() {
+            self.stage_trust(&trust.granting(&grants)?);
         }
         Ok(())
     }

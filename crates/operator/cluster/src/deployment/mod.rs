@@ -12,6 +12,7 @@ mod hand_edits;
 mod history;
 mod holder;
 mod in_use;
+mod keys;
 mod links;
 mod merge;
 mod moves;
@@ -23,6 +24,7 @@ mod save;
 mod simulators;
 mod spelling;
 mod standbys;
+mod withdrawals;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -34,7 +36,9 @@ use anyhow::{Context, Result};
 use keybraid_core::{MachineId, NodeId};
 use keybraid_model::{App, Network, Scenario, normal_name};
 use keybraid_node::admin_api::CertificatesReport;
-use keybraid_node::config::{Application, Editions, NetworkMap, NodeSettings, parse_directory, sha256_hex};
+use keybraid_node::config::{
+    Application, Editions, MAP_FORMAT, NetworkMap, NodeSettings, parse_directory, sha256_hex,
+};
 use keybraid_tls::{Authority, DEFAULT_VALID_DAYS, Identity, Trust};
 use zeroize::Zeroizing;
 
@@ -44,7 +48,7 @@ use crate::{Bundle, Layout, Placement, files, transaction};
 pub use authorities::Issuer;
 pub use certificates::{Renewal, Standing};
 use holder::Holder;
-pub(crate) use merge::Loser;
+pub(crate) use merge::{Loser, Race};
 pub use moves::OpenStay;
 pub(crate) use records::Records;
 pub use save::Staged;
@@ -167,9 +171,11 @@ impl Deployment {
             operators: Default::default(),
             left_out: Default::default(),
             set_by_command: Default::default(),
+            commands_are_unknown: false,
             auditors: Default::default(),
+            keys: Default::default(),
         };
-        let map = NetworkMap { name: network.name.clone(), ..NetworkMap::default() };
+        let map = NetworkMap { format: MAP_FORMAT, name: network.name.clone(), ..NetworkMap::default() };
         let mut new = Self::assemble(layout, inventory, map, Vec::new(), None, lock)?;
         new.stage_issuer(authority, &trust);
         new.stage_trust(&trust);
@@ -207,8 +213,9 @@ impl Deployment {
     }
 
     fn read(layout: Layout, lock: File) -> Result<Self> {
-        let inventory = Inventory::read(&layout)?;
-        let map = files::parse(&layout.map(), NetworkMap::parse_known)?;
+        let mut map = files::parse(&layout.map(), NetworkMap::parse_known)?;
+        let mut inventory = Inventory::read(&layout)?;
+        inventory.commands_are_unknown |= std::mem::replace(&mut map.format, MAP_FORMAT) == 0;
         inventory.check_covers(&map)?;
         let directory = files::read(&layout.applications())?;
         let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();

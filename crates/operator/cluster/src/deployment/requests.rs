@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 
 use super::Deployment;
 use super::holder::Holder;
+use super::keys::DeadKeys;
 use crate::IdentityFiles;
 
 impl Deployment {
@@ -64,12 +65,14 @@ impl Deployment {
         let authority = self.authority.as_ref().context("this directory does not have the CA's key")?;
         if role == Role::Operator {
             let cert = authority.sign(&request, &[])?;
-            self.inventory.operators.insert(Identity::from_pem(&cert)?.key_id, cert.clone());
+            let new = Identity::from_pem(&cert)?;
+            self.check_is_alive(&new, &self.trust()?, &self.dead_keys())?;
+            self.inventory.operators.insert(new.key_id, cert.clone());
             return Ok(cert);
         }
         let holder = self.holder_named(role, name)?;
         let cert = authority.sign(&request, &self.subject(&holder).hosts())?;
-        self.install(&holder, &Identity::from_pem(&cert)?, None, &self.trust()?)?;
+        self.install(&holder, &Identity::from_pem(&cert)?, None, (&self.trust()?, &self.dead_keys()))?;
         // The request has shown that its maker holds the key.
         self.unsaved.cut_off.clear();
         Ok(cert)
@@ -80,14 +83,14 @@ impl Deployment {
     pub fn install_certificates(&mut self, files: &[PathBuf], key: Option<&Path>) -> Result<Vec<String>> {
         ensure!(key.is_none() || files.len() == 1, "a key goes with one certificate");
         let (trust, key) = (self.trust()?, key.map(read_pem).transpose()?);
-        let mut installed = Vec::new();
+        let (mut installed, dead) = (Vec::new(), self.dead_keys());
         for file in files {
             let text = read_pem(file)?;
             let mut install = || {
                 let identity = trust.with_chain(Identity::from_pem(&text)?);
                 let holder = self.holder_of(&identity)?;
                 ensure!(installed.iter().all(|(other, _)| *other != holder), "{identity} has two of these");
-                self.install(&holder, &identity, key.clone(), &trust).map(|()| (holder, identity))
+                self.install(&holder, &identity, key.clone(), (&trust, &dead)).map(|()| (holder, identity))
             };
             let done = install().with_context(|| file.display().to_string())?;
             installed.push(done);
@@ -180,14 +183,25 @@ impl Deployment {
         Ok(names)
     }
 
+    fn check_is_alive(&self, new: &Identity, trust: &Trust, dead: &DeadKeys) -> Result<()> {
+        trust.without(&self.map.revoked_certs)?.check(new)?;
+        match dead.holder_of(&new.key_id) {
+            Some(name) => bail!(
+                "this is the key that application {name:?} had when it was revoked. Make a new one: `keybraid \
+                 request` uses a key file that is already there"
+            ),
+            None => Ok(()),
+        }
+    }
+
     fn install(
         &mut self,
         holder: &Holder,
         new: &Identity,
         key: Option<Zeroizing<String>>,
-        trust: &Trust,
+        (trust, dead): (&Trust, &DeadKeys),
     ) -> Result<()> {
-        trust.without(&self.map.revoked_certs)?.check(new)?;
+        self.check_is_alive(new, trust, dead)?;
         if let Some(host) = self.subject(holder).hosts.iter().find(|host| !new.names_host(host)) {
             bail!("it lacks {host} as a subject alternative name, so callers would refuse it");
         }
@@ -195,11 +209,6 @@ impl Deployment {
         let fits = |key: &Zeroizing<String>| key_id(key).is_ok_and(|id| id == new.key_id);
         if let Some(key) = &key {
             ensure!(key_id(key)? == new.key_id, "the private key does not belong to the certificate");
-        }
-        if let Holder::Application(place) = holder {
-            let is_dead = self.applications[*place].only_certs.as_ref().is_some_and(Vec::is_empty)
-                && self.certificate_of(holder)?.is_some_and(|old| old.key_id == new.key_id);
-            ensure!(!is_dead, "this is the key that {new} had when it was revoked");
         }
         let ours =
             [request.key.clone(), files.key.clone()].into_iter().filter_map(|path| read_pem(&path).ok());
@@ -220,6 +229,7 @@ impl Deployment {
         {
             self.inventory.machine_mut(*machine).replacements += 1;
         }
+        self.note_key(holder, new);
         self.note(holder, &new.to_pem())?;
         self.unsaved.files.push((files.cert, new.to_pem().into()));
         self.unsaved.removals.extend([request.cert, request.key]);

@@ -36,6 +36,7 @@ impl Deployment {
     /// The first half of [`save`](Self::save). No edit may come between it and [`commit`](Self::commit).
     pub fn stage(&mut self) -> Result<Staged> {
         self.limit_earlier_cas()?;
+        self.record_withdrawals()?;
         let directory = directory_text(&self.applications);
         let stage = || {
             let change = self.stage_edits(&directory)?;

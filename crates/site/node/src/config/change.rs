@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use keybraid_tls::{key_id, next_key_path, read_pem};
 
 use super::edition::{Edition, FORMAT, SharedFile};
 use super::editions::Editions;
 use super::loaded::Loaded;
 use super::map::NetworkMap;
-use super::replace::{Replacement, finish_replacing, replace_files};
+use super::replace::{Replacement, finish_replacing, remove_durably, replace_files};
 use super::update::Update;
 
 const CATCH_UP: &str = "run `keybraid admin pull`, and then make the change again";
@@ -55,7 +56,10 @@ pub fn change(settings_path: &Path, old: &Loaded, update: Update) -> (Option<Loa
     let has_own_files = update.has_own_files();
     let written = finished.and_then(|()| advance(settings_path, old, editions.clone(), update));
     let refused = match written.map(|(new, files)| (new, replace_files(settings_path, &files))) {
-        Ok((new, Ok(()))) => return (Some(new), Ok(())),
+        Ok((new, Ok(()))) => {
+            let removed = remove_used_next_key(settings_path, [old, &new]).map_err(Refused::Disk);
+            return (Some(new), removed);
+        }
         Ok((_, Err(cause))) => Refused::Disk(cause),
         Err(refused) => refused,
     };
@@ -87,6 +91,14 @@ pub fn save_editions(settings_path: &Path, editions: &Editions) -> Result<()> {
     let mut on_disk = Editions::read(&folder).unwrap_or_else(|_| editions.clone());
     editions.all().for_each(|edition| on_disk.set_aside(edition.clone()));
     replace_files(settings_path, &on_disk.replacements(&folder))
+}
+
+/// Once a key from `keybraid request` has been the node's own, the next request must not offer it again.
+fn remove_used_next_key(settings_path: &Path, [old, new]: [&Loaded; 2]) -> Result<()> {
+    let path = next_key_path(&settings_path.with_file_name("").join(&new.settings.key));
+    let Ok(next) = read_pem(&path).and_then(|key| key_id(&key)) else { return Ok(()) };
+    let is_used = [old, new].iter().any(|config| config.credentials.identity.key_id == next);
+    if is_used { remove_durably(&path) } else { Ok(()) }
 }
 
 /// The update's map, if it is that of a later edition and does not have this machine.
@@ -125,7 +137,7 @@ fn advance(
     let offered = update.editions.first().cloned();
     let is_offered = |edition: &Edition| offered.as_ref().is_some_and(|offered| offered.id() == edition.id());
     // Another node sends the files after their edition, and a signer's CA may be revoked in between.
-    let believed = editions.later().filter(|edition| edition.was_signed_under(&old.trust));
+    let believed = editions.later().filter(|edition| old.still_believes(edition));
     let next =
         believed.max_by_key(|edition| (is_offered(edition), update.fits(edition), edition.number())).cloned();
     next.into_iter().for_each(|next| editions.put_in_force(next));

@@ -6,15 +6,17 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use keybraid_tls::{Credentials, Identity, Role, Signature, Trust};
+use keybraid_tls::{Credentials, Identity, Role, Signature, Trust, is_from_a_crl};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::introduction::{Introduction, MAX_INTRODUCTIONS};
 use super::revocations::Revocations;
 use super::text::{is_default, sha256_hex};
+use super::withdrawn::Marks;
 
 /// Nodes skip members that they do not know. A release raises this only for one that must not be skipped.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 /// Keeps an operator's signature on anything else from passing for one on an edition.
 const PURPOSE: &str = "edition";
 const MAX_HISTORY: usize = 1000;
@@ -82,6 +84,9 @@ pub struct Contents {
     /// count for nothing. Earlier releases left it out.
     #[serde(default)]
     chain_sha256: Option<String>,
+    /// Oldest first.
+    #[serde(default)]
+    pub introductions: Vec<Introduction>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -143,10 +148,21 @@ impl Edition {
             what,
             lost: false,
         };
+        let trust = files.get(&SharedFile::Ca).and_then(|text| Trust::from_pem(text).ok());
+        let mut introductions = parents.first().map_or(Vec::new(), |parent| parent.introductions.clone());
+        if let Some(trust) = &trust {
+            introductions.extend(Introduction::after(introductions.last(), operator, trust, &revocations)?);
+            introductions.drain(..introductions.len().saturating_sub(MAX_INTRODUCTIONS));
+        }
+        // An edition has the lowest format that covers it. A node that skipped one of these would let someone in.
+        let limits_callers = trust.is_some_and(|trust| !trust.limits().is_empty())
+            || revocations.certs.iter().any(|name| is_from_a_crl(name))
+            || revocations.withdrawn.auditors != Marks::default();
+        let format = if limits_callers { 2 } else { 1 };
         let files = files.iter().map(|(file, text)| (file.name().into(), sha256_hex(text))).collect();
         let chain_sha256 = Some(sha256_hex(&operator.identity.to_pem()));
         let contents =
-            Contents { format: FORMAT, change, files, revocations, history, forgotten, chain_sha256 };
+            Contents { format, change, files, revocations, history, forgotten, chain_sha256, introductions };
         let edition = serde_json::value::to_raw_value(&contents)?;
         let signature = operator.sign(PURPOSE, edition.get().as_bytes())?;
         Signed { edition, signature }.try_into()
@@ -194,6 +210,23 @@ impl Edition {
         trust.check_at(&self.0.signer, expiry.saturating_sub(1)).is_ok()
     }
 
+    /// `trust`, with the CAs that operators whom it accepts have introduced, and those that theirs have.
+    pub fn leads_on_from(&self, trust: &Trust, revoked: &Revocations) -> Trust {
+        self.introductions.iter().fold(trust.clone(), |trust, next| match next.check_signer(&trust) {
+            Ok(()) => next.added_to(trust, revoked),
+            Err(_) => trust,
+        })
+    }
+
+    /// `trust`, with every CA that it introduces. Only for an edition that is believed.
+    pub fn widen(&self, trust: Trust, revoked: &Revocations) -> Trust {
+        self.introductions.iter().fold(trust, |trust, next| next.added_to(trust, revoked))
+    }
+
+    pub fn signer(&self) -> &Identity {
+        &self.0.signer
+    }
+
     pub fn has_signer_in(&self, revoked: &Revocations) -> bool {
         self.0.signer.is_revoked(&revoked.certs)
     }
@@ -232,6 +265,7 @@ impl TryFrom<Signed> for Edition {
         ensure!(!signer.is_revoked(&contents.revocations.certs), "the certificate of {signer} is revoked");
         let earlier = contents.history.iter().map(|(_, change)| change.number).chain([contents.forgotten]);
         ensure!(earlier.max() < Some(contents.change.number), "it is numbered below an edition before it");
+        ensure!(contents.introductions.len() <= MAX_INTRODUCTIONS, "it introduces CAs too many times");
         let id = sha256_hex(text)[..32].to_owned();
         Ok(Self(Arc::new(Parsed { id, contents, signer, signed })))
     }

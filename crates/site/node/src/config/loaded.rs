@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_core::{AlarmKind, AppName, MachineId, Machines, NodeId, Side};
+use keybraid_core::{AlarmKind, AppName, LinkSpec, MachineId, Machines, NodeId, Side, Topology};
 use keybraid_https::Standing;
 use keybraid_tls::{Credentials, Identity, Role, ServerConfig, Trust};
 use tokio::sync::watch;
@@ -15,11 +15,11 @@ use super::edition::{Edition, SharedFile};
 use super::editions::{ASIDE_FILE, EDITION_FILE, Editions};
 use super::files::{Device, Files};
 use super::index::DirectoryIndex;
-use super::map::{MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
+use super::map::{MapLink, MapNode, NetworkMap, STANDBY_SUFFIX, check_numbers_are_kept};
 use super::replace::Replacement;
 use super::revocations::Revocations;
 use super::settings::{DeviceSettings, NodeSettings};
-use super::text::sha256_hex;
+use super::text::{Fingerprint, sha256_hex};
 use super::update::{Revision, Update};
 
 /// The configuration in force, which an operator may replace at any time.
@@ -46,6 +46,7 @@ pub struct Loaded {
     pub(super) listed: Revocations,
     /// By the files, or by any of the editions.
     revoked: Revocations,
+    only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
     /// A later edition has a map without this machine.
     pub(super) is_dropped: bool,
 }
@@ -173,6 +174,7 @@ impl Loaded {
             api_tls: keybraid_tls::api_server(&credentials, &trust)?,
             peer_tls: keybraid_tls::peer_server(&credentials, &trust)?,
             nodes: map.nodes,
+            only_auditor_keys: map.only_auditor_keys,
             machines,
             editions: Editions::default(),
             revoked: listed.clone(),
@@ -191,14 +193,16 @@ impl Loaded {
 
     /// The same files, with the revocations of all these editions in force too.
     pub(super) fn under(mut self, editions: Editions) -> Result<Self> {
-        let certs_before = self.revoked.certs.len();
+        let before = (self.revoked.certs.len(), self.revoked.withdrawn.grants.clone());
         editions.all().for_each(|edition| self.revoked.add(&edition.revocations));
         if self.revoked.applications != self.listed.applications {
             self.directory.revoke(&self.revoked.applications);
         }
-        if self.revoked.certs.len() != certs_before {
-            self.trust = self.trust.without(&self.revoked.certs)?;
-            self.trust_digest = sha256_hex(&format!("{}{:?}", self.trust_digest, self.revoked.certs));
+        self.drop_retired_links();
+        let (certs, grants) = (&self.revoked.certs, &self.revoked.withdrawn.grants);
+        if (certs.len(), grants) != (before.0, &before.1) {
+            self.trust = self.revoked.narrow(&self.trust.without(certs)?, &self.listed.withdrawn.grants)?;
+            self.trust_digest = sha256_hex(&format!("{}{certs:?}{grants:?}", self.trust_digest));
             self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
             self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
         }
@@ -207,6 +211,22 @@ impl Loaded {
         self.revision.edition = editions.in_force.as_ref().map_or(0, Edition::number);
         self.revision.editions = editions.ids();
         Ok(Self { editions, ..self })
+    }
+
+    fn drop_retired_links(&mut self) {
+        let old = &self.core.topology;
+        let is_retired = |link: &LinkSpec| {
+            let ends = [link.ends.leader, link.ends.follower].map(|end| self.name(end).to_owned());
+            self.revoked.has_retired(&MapLink { ends, kbps: 0.0, generation: link.generation })
+        };
+        if self.revoked.withdrawn.links != self.listed.withdrawn.links && old.links().iter().any(is_retired) {
+            let drained =
+                self.nodes.iter().zip(0..).filter(|(node, _)| node.drained).map(|(_, id)| NodeId(id));
+            let links = old.links().iter().filter(|link| !is_retired(link)).cloned();
+            let mut new = Topology::new(links.collect(), drained.collect());
+            new.retired = old.retired.clone();
+            self.core.topology = Arc::new(new);
+        }
     }
 
     /// The same files, with the revocations of `other`'s editions in force too.
@@ -229,7 +249,29 @@ impl Loaded {
 
     /// Whether the signer is an operator in good standing.
     pub(super) fn believes(&self, edition: &Edition) -> bool {
-        edition.is_signed_under(&self.trust) && !edition.has_signer_in(&self.revoked)
+        let is_introduced = || {
+            // An edition that waits for its files may have revoked the operator who introduced the CA.
+            let known =
+                self.editions.later().fold(self.trust.clone(), |it, later| later.widen(it, &self.revoked));
+            edition.is_signed_under(&edition.leads_on_from(&known, &self.revoked))
+        };
+        !edition.has_signer_in(&self.revoked) && (edition.is_signed_under(&self.trust) || is_introduced())
+    }
+
+    /// Whether the CA of an edition that was believed has not been revoked since.
+    pub(super) fn still_believes(&self, edition: &Edition) -> bool {
+        edition.was_signed_under(&self.trust)
+            || edition.was_signed_under(&edition.widen(self.trust.clone(), &self.revoked))
+    }
+
+    fn is_revoked(&self, identity: &Identity) -> bool {
+        let (name, marks) = (&*identity.name, &self.revoked.withdrawn.auditors);
+        let is_added_again = || {
+            !marks.exceeds(&self.listed.withdrawn.auditors, name)
+                && self.only_auditor_keys.get(name).is_some_and(|keys| keys.contains(&identity.key_id))
+        };
+        identity.is_revoked(&self.revoked.certs)
+            || identity.role == Role::Auditor && marks.count(name) > 0 && !is_added_again()
     }
 
     /// Fails if a shared file is not as it was signed.
@@ -325,7 +367,7 @@ impl Loaded {
             None => self.revoked.applications.contains_key(&**name),
         };
         match identity.role {
-            _ if identity.is_revoked(&self.revoked.certs) => Standing::Revoked,
+            _ if self.is_revoked(identity) => Standing::Revoked,
             _ if !self.trust.accepts(identity) => Standing::Untrusted,
             Role::Application if is_revoked_application() => Standing::Revoked,
             _ => Standing::Good(name.clone()),
@@ -350,7 +392,7 @@ impl Loaded {
 
     pub fn admit(&self, identity: &Identity, role: Role) -> Result<()> {
         ensure!(identity.role == role, "{identity} is not allowed here: this needs the {role} role");
-        ensure!(!identity.is_revoked(&self.revoked.certs), "the certificate of {identity} is revoked");
+        ensure!(!self.is_revoked(identity), "the certificate of {identity} is revoked");
         Ok(())
     }
 

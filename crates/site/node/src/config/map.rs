@@ -1,18 +1,25 @@
 //! `map.json`: every node and link. It is JSON because each node reads it at every start.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_core::{LinkEnds, LinkSpec, MachineId, NodeId, Side, Topology};
 use serde::{Deserialize, Serialize};
 
 use super::text::{Fingerprint, is_default, parse_known, without_bom};
+use super::withdrawn::Withdrawn;
 
 /// A node's first machine has the node's name, and its second has that name with this ending.
 pub const STANDBY_SUFFIX: &str = ".standby";
+/// That of the operator's whole directory. It is kept in the map, since every release refuses to rewrite a map
+/// with a member that it does not know.
+pub const MAP_FORMAT: u32 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NetworkMap {
+    /// 0 if it is from before [`MAP_FORMAT`], or was written by hand. Nodes do not use this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub format: u32,
     pub name: String,
     /// A node's place in this list is its [`NodeId`], so nodes are appended and never removed.
     pub nodes: Vec<MapNode>,
@@ -20,6 +27,11 @@ pub struct NetworkMap {
     /// Certificates of any role that are no longer accepted.
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked_certs: BTreeSet<Fingerprint>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub withdrawn: Withdrawn,
+    /// The only keys that are accepted of an auditor who was revoked, and has been added again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub only_auditor_keys: BTreeMap<String, BTreeSet<Fingerprint>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,6 +108,15 @@ pub struct MapLink {
     pub generation: u32,
 }
 
+impl MapLink {
+    /// Its ends in order, and its generation. A link that is added again has another.
+    pub fn identity(&self) -> ([String; 2], u32) {
+        let mut ends = self.ends.clone();
+        ends.sort();
+        (ends, self.generation)
+    }
+}
+
 impl NetworkMap {
     /// Skips members that a later release has added, so that nodes can be upgraded one by one.
     pub fn parse(text: &str) -> Result<Self> {
@@ -104,6 +125,8 @@ impl NetworkMap {
 
     /// Skips nothing: for a map that may have been typed, or that is to be written again.
     pub fn parse_known(text: &str) -> Result<Self> {
+        let format = Self::parse(text)?.format;
+        ensure!(format <= MAP_FORMAT, "it has format {format}, and needs a later release of Keybraid");
         parse_known(without_bom(text))
     }
 

@@ -80,7 +80,7 @@ fn write_durably(path: &Path, text: &str) -> Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn remove_durably(path: &Path) -> Result<()> {
+pub(super) fn remove_durably(path: &Path) -> Result<()> {
     fs::remove_file(path)?;
     Ok(File::open(path.parent().context("a file has a folder")?)?.sync_all()?)
 }

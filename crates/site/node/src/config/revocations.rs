@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Result;
+use keybraid_tls::{Grants, Trust};
 use serde::{Deserialize, Serialize};
 
 use super::directory::Application;
-use super::map::NetworkMap;
-use super::text::Fingerprint;
+use super::map::{MapLink, NetworkMap};
+use super::text::{Fingerprint, is_default};
+use super::withdrawn::{Marks, Withdrawn, grant_name};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -16,6 +19,8 @@ pub struct Revocations {
     pub nodes: BTreeSet<String>,
     /// How often each name has been revoked. A count, since a name can be enrolled again.
     pub applications: BTreeMap<String, u32>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub withdrawn: Withdrawn,
 }
 
 impl Revocations {
@@ -26,30 +31,62 @@ impl Revocations {
             certs: map.revoked_certs.clone(),
             nodes: map.nodes.iter().filter(|node| node.retired).map(|node| node.name.clone()).collect(),
             applications: counts.map(|(app, times)| (app.name.clone(), times)).collect(),
+            withdrawn: map.withdrawn.clone(),
         }
     }
 
     pub fn add(&mut self, other: &Self) {
         self.certs.extend(other.certs.iter().cloned());
         self.nodes.extend(other.nodes.iter().cloned());
-        for (name, times) in &other.applications {
-            let own = self.applications.entry(name.clone()).or_default();
-            *own = (*own).max(*times);
+        let unmarked = |name| (name, self.unmarked(name).max(other.unmarked(name)));
+        let unmarked = Vec::from_iter(other.applications.keys().map(|name| unmarked(name.as_str())));
+        let Withdrawn { applications, auditors, grants, links } = &other.withdrawn;
+        self.withdrawn.applications.add(applications);
+        self.withdrawn.auditors.add(auditors);
+        self.withdrawn.grants.add(grants);
+        self.withdrawn.links.extend(links.iter().cloned());
+        for (name, times) in unmarked {
+            self.applications
+                .insert(name.into(), times.saturating_add(self.withdrawn.applications.count(name)));
         }
+    }
+
+    /// How many of an application's revocations have no mark.
+    pub fn unmarked(&self, name: &str) -> u32 {
+        self.applications
+            .get(name)
+            .map_or(0, |times| times.saturating_sub(self.withdrawn.applications.count(name)))
+    }
+
+    pub fn has_retired(&self, link: &MapLink) -> bool {
+        self.withdrawn.links.contains(&link.identity())
+    }
+
+    /// What is left of a trust that was given in knowledge of the marks `known`.
+    pub fn narrow(&self, trust: &Trust, known: &Marks) -> Result<Trust> {
+        let (all, stands) = (trust.grants(), |it: &_| !self.withdrawn.grants.exceeds(known, &grant_name(it)));
+        let left = Grants::from_iter(all.iter().filter(|grant| stands(grant)).cloned());
+        Ok(if left == all { trust.clone() } else { trust.granting(&left)? })
     }
 
     /// Describes each of these that `other` lacks.
     pub fn missing_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = String> + 'a {
-        let applications =
-            self.applications.iter().filter(|(name, times)| other.applications.get(*name) < Some(times));
+        let (own, theirs) = (&self.withdrawn, &other.withdrawn);
+        let applications = self.applications.iter().filter(|(name, times)| {
+            other.applications.get(*name) < Some(times)
+                || own.applications.exceeds(&theirs.applications, name)
+        });
         applications
             .map(|(name, _)| format!("application {name:?}"))
             .chain(self.nodes.difference(&other.nodes).map(|name| format!("node {name:?}")))
+            .chain(own.auditors.beyond(&theirs.auditors).map(|name| format!("auditor {name:?}")))
+            .chain(own.links.difference(&theirs.links).map(|([a, b], _)| format!("link {a:?} to {b:?}")))
+            .chain(own.grants.beyond(&theirs.grants).map(|grant| format!("the CA's role {grant}")))
             .chain(self.certs.difference(&other.certs).map(|cert| format!("certificate {cert}")))
     }
 
     /// Fails if going from these to `next` would bring anything back.
-    pub fn check_kept_by(&self, next: &Self) -> anyhow::Result<()> {
+    pub fn check_kept_by(&self, next: &Self) -> Result<()> {
         let undone: Vec<String> = self.missing_from(next).take(10).collect();
         anyhow::ensure!(undone.is_empty(), "it would undo the revocation of {}", undone.join(", "));
         Ok(())

@@ -1,0 +1,296 @@
+//! A revocation covers every key from before it, and no race, restore or other command takes it back.
+
+use std::fs::{copy, read_to_string, write};
+use std::path::{Path, PathBuf};
+
+use keybraid_cluster::{Layout, Operator};
+use keybraid_etsi::Request;
+use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
+use keybraid_node::config::{Edition, Editions, SharedFile};
+use keybraid_tls::Credentials;
+
+use super::access::{at_west, is_alice, is_served};
+use super::bank::*;
+use crate::harness::*;
+
+/// With a second copy of the directory.
+async fn start() -> (Fleet, PathBuf, Bank) {
+    let fleet = Fleet::start(SMALL).await;
+    let second = fleet.copy();
+    (fleet, second, Bank::new())
+}
+
+fn last_edition(dir: &Path) -> Edition {
+    Editions::read(&dir.join("edition")).unwrap().in_force.unwrap()
+}
+
+fn own(dir: &Path, name: &str) -> Credentials {
+    Credentials::load(&dir.join(format!("{name}.pem")), &dir.join(format!("{name}.key"))).unwrap()
+}
+
+async fn may_read(dir: &Path, reader: &Credentials) -> bool {
+    is_served(&at_west(dir, reader.clone()), Request::get(STATUS_PATH)).await
+}
+
+/// Tells `west` of an edition, without its files. Returns the status of the answer.
+async fn offer(fleet: &Fleet, edition: Edition) -> u16 {
+    let body = serde_json::to_vec(&Update::shared(vec![edition], [])).unwrap();
+    let operator = at_west(&fleet.dir, own(&fleet.dir, "operator"));
+    operator.send(&Request::post(CONFIGURATION_PATH, body)).await.unwrap().status.as_u16()
+}
+
+/// `holds` is asked before the loser's changes, when `west` has only heard of them, and once `pull` has settled it.
+async fn lose_a_race(fleet: &Fleet, loser: &Path, holds: impl AsyncFn() -> bool) {
+    assert!(!holds().await);
+    assert_eq!(offer(fleet, last_edition(loser)).await, 409);
+    assert!(holds().await, "it does not hold at a node that has heard of it");
+    fleet.admin("pull").succeeds();
+    assert_eq!(fleet.report("west").await.revision.editions.len(), 1);
+    assert!(holds().await, "`pull` took it back");
+}
+
+#[tokio::test]
+async fn a_crl_holds_although_it_lost_a_race_or_was_taken_out_of_the_file() {
+    let (fleet, second, bank) = start().await;
+    let [lost, kept] = ["lost", "kept"].map(|name| bank.caller(name, "issuing", "/CN=alice", ""));
+    bank.sh(
+        "printf '[ca]\\ndefault_ca=own\\n[own]\\ndatabase=index\\ndefault_md=sha256\\n' > ca.cnf; touch index
+             ca='openssl ca -config ca.cnf -cert issuing.pem -keyfile issuing.key'
+             $ca -revoke lost.pem; $ca -gencrl -crldays 9 | cat chain.pem - > listed.pem",
+    );
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem").succeeds();
+    run_in(&second, "admin pull").succeeds();
+    let without_list = read_to_string(second.join("ca.pem")).unwrap();
+    bank.run(&second, "admin --offline trust-ca @listed.pem").succeeds();
+    write(second.join("ca.pem"), without_list).unwrap();
+    run_in(&second, "admin --offline sync").succeeds();
+    fleet.admin("drain north").succeeds();
+    lose_a_race(&fleet, &second, async || !is_alice(&fleet.dir, lost.clone()).await).await;
+    assert!(is_alice(&fleet.dir, kept).await);
+}
+
+#[tokio::test]
+async fn a_role_that_is_taken_from_a_ca_stays_so_after_a_race_until_it_is_given_again() {
+    let (fleet, second, bank) = start().await;
+    let olga = bank.caller("olga", "issuing", "/OU=keybraid-operator/CN=olga", "");
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem --role operator").succeeds();
+    run_in(&second, "admin pull").succeeds();
+    bank.run(&second, "admin --offline trust-ca @chain.pem --role application").succeeds();
+    fleet.admin("drain north").succeeds();
+    lose_a_race(&fleet, &second, async || !may_read(&fleet.dir, &olga).await).await;
+
+    // Every edition still carries the word that introduced the CA.
+    let (last, path) = (last_edition(&fleet.dir), |file: SharedFile| second.join(file.name()));
+    let files = [(SharedFile::Map, read_to_string(path(SharedFile::Map)).unwrap())].into();
+    let replay = Edition::sign(&olga, std::slice::from_ref(&last), vec![], &files, last.revocations.clone());
+    assert_eq!(offer(&fleet, replay.unwrap()).await, 400);
+
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem --yes").succeeds();
+    assert!(!may_read(&fleet.dir, &olga).await);
+    assert!(is_alice(&fleet.dir, bank.caller("alice", "issuing", "/CN=alice", "")).await);
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem --role operator").succeeds();
+    assert!(may_read(&fleet.dir, &olga).await);
+}
+
+#[tokio::test]
+async fn enrolling_again_does_not_answer_another_operators_revocation() {
+    let (fleet, second, _) = start().await;
+    run_in(&second, "admin --offline revoke alice").succeeds();
+    for change in ["revoke alice", "enrol alice --node west"] {
+        fleet.admin(change).succeeds();
+    }
+    lose_a_race(&fleet, &second, async || !is_alice(&fleet.dir, own(&fleet.dir, "apps/alice")).await).await;
+    fleet.admin("enrol alice --node west").succeeds();
+    assert!(is_alice(&fleet.dir, own(&fleet.dir, "apps/alice")).await);
+}
+
+#[tokio::test]
+async fn a_link_stays_retired_after_a_race() {
+    let (fleet, second, _) = start().await;
+    run_in(&second, "admin --offline retire-link west north").succeeds();
+    fleet.admin("cap bob 100000").succeeds();
+    lose_a_race(&fleet, &second, async || fleet.report("west").await.status.links.len() == 1).await;
+    fleet.admin("add-link west north --kbps 20").succeeds();
+    assert_eq!(fleet.report("west").await.status.links.len(), 2);
+}
+
+#[tokio::test]
+async fn a_revoked_auditor_loses_every_key_even_one_from_a_change_that_raced() {
+    let (fleet, second, _) = start().await;
+    let (dir, eve) = (&fleet.dir, || own(&fleet.dir, "auditors/eve/auditor"));
+    fleet.admin("add-auditor eve").succeeds();
+    let first = eve();
+    fleet.admin("renew --auditor eve").succeeds();
+    run_in(&second, "admin pull").succeeds();
+    let latest = dir.join("auditors/eve/auditor.pem");
+    run_in(&second, &format!("admin --offline revoke-cert {}", latest.display())).succeeds();
+    fleet.admin("renew --auditor eve").succeeds();
+    let raced = eve();
+    lose_a_race(&fleet, &second, async || !may_read(dir, &first).await && !may_read(dir, &raced).await).await;
+
+    fleet.admin("add-auditor eve").succeeds();
+    assert!(may_read(dir, &eve()).await && !may_read(dir, &first).await && !may_read(dir, &raced).await);
+}
+
+#[tokio::test]
+async fn an_operators_earlier_keys_are_revoked_with_a_later_one() {
+    let (net, bank) = (Net::start(SMALL).await, Bank::new());
+    let first = own(net.dir(), "operator");
+    net.run("admin renew --operator").succeeds();
+    copy(net.layout().operator().cert, bank.path("leaked.pem")).unwrap();
+    net.run("admin renew --operator").succeeds();
+    assert!(may_read(net.dir(), &first).await);
+    bank.run(net.dir(), "admin revoke-cert @leaked.pem").succeeds();
+    assert!(!may_read(net.dir(), &first).await);
+}
+
+#[tokio::test]
+async fn no_copy_of_the_directory_certifies_a_key_that_a_revoked_name_once_had() {
+    let (fleet, second, bank) = start().await;
+    let request = |key: &str| {
+        let printed = keybraid(&["request", "bob", "--key", bank.path(key).to_str().unwrap()]).succeeds();
+        write(bank.path("bob.csr"), printed.stdout).unwrap();
+    };
+    fleet.admin("renew --app bob").succeeds();
+    copy(fleet.dir.join("apps/bob.key"), bank.path("handed.key")).unwrap();
+    request("own.key");
+    bank.run(&fleet.dir, "admin sign @bob.csr --out @first.pem").succeeds();
+    for change in ["pull", "revoke bob", "enrol bob --node east"] {
+        run_in(&second, &format!("admin {change}")).succeeds();
+    }
+    for key in ["own.key", "handed.key"] {
+        request(key);
+        bank.run(&second, "admin sign @bob.csr --out @second.pem").fails(2, "when it was revoked");
+    }
+    bank.run(&second, "admin install-cert @first.pem --yes").fails(2, "when it was revoked");
+    request("fresh.key");
+    bank.run(&second, "admin sign @bob.csr --out @second.pem").succeeds();
+}
+
+#[tokio::test]
+async fn only_the_operators_word_undoes_what_a_revoked_key_has_revoked() {
+    let (mut fleet, restored, bank) = start().await;
+    let alice = own(&fleet.dir, "apps/alice");
+    for change in ["revoke alice", "enrol carol --node east"] {
+        fleet.admin(change).succeeds();
+    }
+    let carol = App::enrolled(&fleet.dir, "carol");
+    fleet.dir = restored;
+    copy(fleet.dir.join("operator.pem"), bank.path("lost.pem")).unwrap();
+    for change in ["renew --operator", "revoke-cert @lost.pem"] {
+        bank.run(&fleet.dir, &format!("admin --offline {change}")).succeeds();
+    }
+    fleet.admin("sync").fails(1, "pull");
+    fleet.admin("pull").fails(2, "lets back in: application \"alice\"");
+    assert!(!is_alice(&fleet.dir, alice.clone()).await);
+
+    fleet.admin("pull --revoked-operator keep").succeeds();
+    assert!(!is_alice(&fleet.dir, alice).await && is_served(&carol, Request::status("bob")).await);
+    fleet.admin("drain north").succeeds();
+}
+
+#[tokio::test]
+async fn a_node_and_a_directory_that_missed_the_operators_move_to_another_ca_follow_it() {
+    let (mut fleet, second, bank) = start().await;
+    let alice = own(&fleet.dir, "apps/alice");
+    bank.caller("olga", "issuing", "/OU=keybraid-operator/CN=olga", "");
+    run_in(&second, "admin renew --operator").succeeds();
+    fleet.admin("pull").succeeds();
+    copy(fleet.dir.join("operator.pem"), bank.path("earlier.pem")).unwrap();
+    fleet.kill(&["west"]);
+    for change in [
+        "trust-ca @chain.pem --role operator",
+        "install-cert @olga.pem --key @olga.key",
+        "revoke-cert @earlier.pem",
+        "revoke alice",
+    ] {
+        bank.run(&fleet.dir, &format!("admin {change}")).fails(1, "node \"west\"");
+    }
+    fleet.revive_and_wait(&["west"]).await;
+    assert!(!is_alice(&fleet.dir, alice).await);
+    fleet.admin("sync").succeeds();
+
+    run_in(&second, "admin drain north").fails(2, "pull");
+    for change in ["pull", "drain north"] {
+        run_in(&second, &format!("admin {change}")).succeeds();
+    }
+}
+
+#[tokio::test]
+async fn a_directory_that_missed_the_nodes_move_to_another_ca_follows_it() {
+    let (fleet, second, _) = start().await;
+    for change in ["add-ca", "renew"] {
+        fleet.admin(change).succeeds();
+    }
+    for change in ["pull", "drain north"] {
+        run_in(&second, &format!("admin {change}")).succeeds();
+    }
+}
+
+#[tokio::test]
+async fn an_export_that_a_revoked_machine_signed_passes_only_under_a_ca_that_is_named() {
+    let (net, bank) = (Net::start(SMALL).await, Bank::new());
+    net.pair().rekey().await;
+    let file = bank.path("west.jsonl").display().to_string();
+    let audit =
+        |words: &[&str]| keybraid(&[&["audit"], words, &["--dir", net.dir().to_str().unwrap()]].concat());
+    write(&file, audit(&["export", "--node", "west"]).succeeds().stdout).unwrap();
+    copy(net.layout().node("west").identity().cert, bank.path("leaked.pem")).unwrap();
+    net.run("admin renew --node west").succeeds();
+    audit(&["query", "--export", &file]).succeeds();
+
+    bank.run(net.dir(), "admin revoke-cert @leaked.pem").succeeds();
+    audit(&["query", "--export", &file]).fails(2, "is revoked");
+    let verdict = audit(&["verify", &file]);
+    assert!(verdict.code == Some(1) && verdict.stdout.contains("is revoked"), "{verdict:?}");
+    audit(&["query", "--export", &file, "--ca", net.layout().ca().to_str().unwrap()]).succeeds();
+}
+
+#[tokio::test]
+async fn a_node_is_certified_only_for_a_key_that_it_has_and_never_asks_for_one_twice() {
+    let (fleet, _, bank) = start().await;
+    let request = |folder: PathBuf| {
+        let printed =
+            keybraid(&["request", "--config", folder.join("node.toml").to_str().unwrap()]).succeeds();
+        write(bank.path("west.csr"), printed.stdout).unwrap();
+    };
+    let sign = |out| bank.run(&fleet.dir, &format!("admin sign @west.csr --role node --out @{out}"));
+    request(Layout::new(&fleet.dir).unwrap().node("west").folder);
+    sign("first.pem").fails(2, "has its private key");
+
+    request(fleet.folder("west"));
+    sign("first.pem").succeeds();
+    for change in ["renew --node west", "revoke-cert @first.pem"] {
+        bank.run(&fleet.dir, &format!("admin {change}")).succeeds();
+    }
+    request(fleet.folder("west"));
+    sign("second.pem").succeeds();
+}
+
+#[test]
+fn a_name_that_is_enrolled_again_gets_its_files_limits_and_is_listed_as_waiting_for_its_ca() {
+    let (deployed, bank) = (Deployed::bundle(), Bank::new());
+    let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
+    for change in ["restrict alice bob", "cap alice 5000"] {
+        admin(change).succeeds();
+    }
+    write(bank.path("network.toml"), admin("export").succeeds().stdout).unwrap();
+    std::fs::remove_file(deployed.dir.join("authority.key")).unwrap();
+    for change in ["revoke alice", "enrol alice --node west", "apply --yes @network.toml"] {
+        admin(change).succeeds();
+    }
+    let alice = Operator::open(&deployed.dir).unwrap().applications().unwrap().unwrap().swap_remove(0);
+    assert!(alice.peers == Some(vec!["bob".into()]) && alice.max_bits_per_s.is_some(), "{alice:?}");
+    let listed = admin("certs");
+    assert!(listed.code == Some(1) && listed.stdout.contains("waits for the CA"), "{listed:?}");
+}
+
+/// An earlier release's node skips what it does not know in `ca.pem`, but obeys an edition's `format`.
+#[test]
+fn an_edition_that_limits_a_ca_has_a_format_that_earlier_nodes_refuse() {
+    let (deployed, bank) = (Deployed::bundle(), Bank::new());
+    run_in(&deployed.dir, "admin --offline revoke alice").succeeds();
+    assert_eq!(last_edition(&deployed.dir).format, 1);
+    bank.run(&deployed.dir, "admin --offline trust-ca @chain.pem").succeeds();
+    assert_eq!(last_edition(&deployed.dir).format, 2);
+}

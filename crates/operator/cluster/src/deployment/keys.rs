@@ -1,0 +1,115 @@
+//! The keys that each holder has had, so that a revocation covers them all.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use keybraid_node::config::Fingerprint;
+use keybraid_tls::Identity;
+
+use super::Deployment;
+use super::holder::Holder;
+use crate::inventory::KeyRecord;
+
+/// Every node is sent the record, which has a line for each application. A key that matches by chance is only refused.
+const KEY_DIGITS: usize = 16;
+
+/// By how its ID begins, each key that an application had when it was revoked, with that application.
+pub(super) struct DeadKeys(HashMap<String, String>);
+
+impl DeadKeys {
+    pub fn holder_of(&self, key_id: &str) -> Option<&String> {
+        self.0.get(&key_id[..KEY_DIGITS])
+    }
+}
+
+impl Deployment {
+    /// Notes the key of a holder's new certificate, and of the one that it replaces, which may be from before keys were noted.
+    pub(super) fn note_key(&mut self, holder: &Holder, new: &Identity) {
+        let old = self.certificate_of(holder).ok().flatten();
+        match holder {
+            Holder::Application(place) => {
+                let old = old.map(|old| self.as_recorded(*place, &old));
+                let app = &self.applications[*place];
+                let keys = self.inventory.keys.applications.entry(app.name.clone()).or_default();
+                for (key, times) in
+                    old.into_iter().chain([(new.key_id[..KEY_DIGITS].into(), app.times_revoked())])
+                {
+                    keys.entry(key).or_insert(times);
+                }
+            }
+            Holder::Auditor(name) => {
+                let keys = self.inventory.keys.auditors.entry(name.clone()).or_default();
+                keys.extend(old.map(|old| old.key_id).filter(|_| keys.is_empty()));
+                keys.retain(|key| *key != new.key_id);
+                keys.push(new.key_id.clone());
+                if self.map.withdrawn.auditors.count(name) > 0 {
+                    self.map.only_auditor_keys.entry(name.clone()).or_default().insert(new.key_id.clone());
+                }
+            }
+            Holder::Operator => {
+                let earlier = old.filter(|old| old.name == new.name && old.key_id != new.key_id);
+                self.inventory.keys.operators.extend(earlier.map(|old| (new.key_id.clone(), old.key_id)));
+            }
+            Holder::Node(_) | Holder::Simulator(_) => {}
+        }
+    }
+
+    /// The entry for the certificate that is in an application's file.
+    fn as_recorded(&self, place: usize, own: &Identity) -> (String, u32) {
+        let app = &self.applications[place];
+        let is_dead =
+            app.revoked || app.only_certs.as_ref().is_some_and(|only| !only.contains(&own.fingerprint));
+        (own.key_id[..KEY_DIGITS].into(), app.times_revoked() - u32::from(is_dead))
+    }
+
+    pub(super) fn dead_keys(&self) -> DeadKeys {
+        let mut dead = HashMap::new();
+        for (app, place) in self.applications.iter().zip(0..).filter(|(app, _)| app.times_revoked() > 0) {
+            let mut keys = self.inventory.keys.applications.get(&app.name).cloned().unwrap_or_default();
+            let own = self.certificate_of(&Holder::Application(place)).ok().flatten();
+            if let Some((key, times)) = own.map(|own| self.as_recorded(place, &own)) {
+                keys.entry(key).or_insert(times);
+            }
+            keys.retain(|_, times| *times < app.times_revoked());
+            dead.extend(keys.into_keys().map(|key| (key, app.name.clone())));
+        }
+        DeadKeys(dead)
+    }
+
+    /// Whether this is the auditor's latest key, or the directory knows of none.
+    pub(super) fn is_auditors_latest(&self, name: &str, key_id: &Fingerprint) -> Result<bool> {
+        let recorded = self.inventory.keys.auditors.get(name).and_then(|keys| keys.last().cloned());
+        let in_file = self.certificate_of(&Holder::Auditor(name.into()))?.map(|own| own.key_id);
+        Ok(recorded.or(in_file).is_none_or(|latest| latest == *key_id))
+    }
+
+    /// Once the name has a new mark, which shuts out the keys that are not on record too.
+    pub(super) fn dismiss_auditor(&mut self, name: &str) {
+        // Or the next renewal would let them back in.
+        self.inventory.auditors.remove(name);
+        self.map.only_auditor_keys.remove(name);
+        self.map.revoked_certs.extend(self.inventory.keys.auditors.remove(name).into_iter().flatten());
+    }
+
+    /// The keys that an operator had before this one, less any that a directory is known to use still.
+    pub(super) fn earlier_operator_keys(&self, key_id: &Fingerprint) -> Vec<Fingerprint> {
+        let record = &self.inventory.keys.operators;
+        let earlier = std::iter::successors(record.get(key_id), |key| record.get(*key)).take(record.len());
+        earlier.filter(|key| !self.inventory.operators.contains_key(*key)).cloned().collect()
+    }
+
+    /// Adds those that the losing side of a race gave out.
+    pub(super) fn merge_keys(&mut self, KeyRecord { applications, auditors, operators }: &KeyRecord) {
+        let ours = &mut self.inventory.keys;
+        for (name, keys) in applications {
+            let known = ours.applications.entry(name.clone()).or_default();
+            keys.iter().for_each(|(key, times)| _ = known.entry(key.clone()).or_insert(*times));
+        }
+        for (name, keys) in auditors {
+            let known = ours.auditors.entry(name.clone()).or_default();
+            let is_new = |key: &&Fingerprint| !known.contains(key) && !self.map.revoked_certs.contains(*key);
+            known.splice(..0, Vec::from_iter(keys.iter().filter(is_new).cloned()));
+        }
+        ours.operators.extend(operators.clone());
+    }
+}

@@ -1,0 +1,55 @@
+//! Whatever a change takes away enters the one set of revocations here, be it by a command, a file or a hand edit.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use keybraid_node::config::{MapLink, Marks, Revocations, SharedFile, grant_name};
+use keybraid_tls::{Grants, Trust};
+
+use super::Deployment;
+
+impl Deployment {
+    /// Doing it twice adds nothing.
+    pub(super) fn record_withdrawals(&mut self) -> Result<()> {
+        let (saved, trust) = (self.last_saved_map()?, self.trust()?);
+        let saved_trust = self.last_saved(SharedFile::Ca).and_then(|text| Trust::from_pem(&text).ok());
+        self.map.revoked_certs.extend(saved_trust.iter().chain([&trust]).flat_map(Trust::listed));
+
+        // An introduction that lost a race must end too, or its CA could use it.
+        let introduced = self.editions.all().flat_map(|edition| &edition.introductions);
+        let mut given: Vec<(Grants, &Marks)> = introduced.map(|it| (it.grants(), &it.known)).collect();
+        given.extend(saved_trust.map(|trust| (trust.grants(), &saved.withdrawn.grants)));
+        let (now, marks) = (trust.grants(), &mut self.map.withdrawn.grants);
+        for (grants, known) in given {
+            for name in grants.difference(&now).map(grant_name) {
+                if !marks.exceeds(known, &name) {
+                    marks.draw(&name);
+                }
+            }
+        }
+
+        let links = BTreeSet::from_iter(self.map.links.iter().map(MapLink::identity));
+        // The retirement of a node covers its links.
+        let gone = saved.links.iter().filter(|link| link.ends.iter().all(|end| self.node_id(end).is_ok()));
+        let gone = Vec::from_iter(gone.map(MapLink::identity).filter(|link| !links.contains(link)));
+        self.map.withdrawn.links.extend(gone);
+        if let Some(([a, b], _)) = links.intersection(&self.map.withdrawn.links).next() {
+            bail!(
+                "the link between {a:?} and {b:?} was retired, and only `add-link` or `apply` can join them again"
+            );
+        }
+
+        // What was revoked before the first edition cannot be told from another directory's record of it.
+        if self.edition().is_some() {
+            let mut before = Revocations::default();
+            self.editions.all().for_each(|edition| before.add(&edition.revocations));
+            let marks = &mut self.map.withdrawn.applications;
+            for app in self.applications.iter().filter(|app| app.times_revoked() > 0) {
+                if app.times_revoked() > before.unmarked(&app.name).saturating_add(marks.count(&app.name)) {
+                    marks.draw(&app.name);
+                }
+            }
+        }
+        Ok(())
+    }
+}
