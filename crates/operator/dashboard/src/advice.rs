@@ -125,14 +125,16 @@ fn advice(kind: AlarmKind) -> &'static str {
         }
         AlarmKind::CertificateExpiring => "Run `admin DIR renew`. For a CA, move to the next one.",
         AlarmKind::SecondCopy => {
-            "Two processes have run as one machine, and the earlier has stopped serving. Stop one for good."
+            "Two processes have run as one machine, and the one that lost serves no more. Stop one for good, and \
+             restart the other if it is the one that lost."
         }
         AlarmKind::NoCover => {
             "The node would stop if its active machine failed now. Bring back its other machine, or its witnesses."
         }
         AlarmKind::NoActive => {
             "It waits for its partner or for a vote, and refuses every call. Start them. If every machine that \
-             does not answer is off, run `admin DIR take-over --all`."
+             does not answer is off, run `admin DIR take-over --all`. This machine may be behind its partner: \
+             that then discards its reserves, and can lose keys between the site's own applications."
         }
     }
 }

@@ -80,6 +80,13 @@ pub enum NodeState {
     Retired,
 }
 
+impl NodeState {
+    /// None of its machines serves, whether or not one answers.
+    pub fn is_down(self) -> bool {
+        matches!(self, Self::Unreachable | Self::CatchingUp)
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeView {
     pub name: String,
@@ -118,12 +125,14 @@ pub struct LinkView {
     pub nominal_kbps: f64,
     /// Both ends answer and can relay over it.
     pub usable: bool,
+    /// At least one end reports on it. Otherwise its figures are unknown, and given as 0.
+    pub is_measured: bool,
     /// Reserve and working pool together.
     pub pool_bytes: u64,
     pub supply_kbps: f64,
     pub spent_kbps: f64,
     /// Present while the pool is draining, and 0 while it is dry. Traffic leaves a link that has lost
-    /// its supply, so for such a link this is the least time: at the fastest that it has drained since.
+    /// its supply, so for such a link this is an estimate at the fastest that it has drained since.
     pub dry_in_s: Option<f64>,
     #[serde(skip)]
     drain_kbps: f64,
@@ -318,6 +327,7 @@ impl LinkView {
             ends: link.ends.clone(),
             nominal_kbps: link.kbps,
             usable: sides.iter().all(|side| side.is_some_and(|(_, link)| link.usable)),
+            is_measured: side.is_some(),
             pool_bytes,
             supply_kbps,
             spent_kbps,

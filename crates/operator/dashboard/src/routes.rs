@@ -1,14 +1,15 @@
 //! Pairs of nodes: the way that their key takes, and which of them are going without.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 
 use keybraid_core::{Grade, NodeId, Path, Refusal};
 use keybraid_node::admin_api::{RefusedPairs, StatusReport};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeView;
 use crate::readings::{Readings, kbps};
 use crate::wants::in_words;
-use crate::{NodeState, NodeView};
 
 const MAX_ROUTES: usize = 100;
 const MAX_GROUPS: usize = 200;
@@ -28,7 +29,7 @@ pub struct Route {
     pub hurt: Option<&'static str>,
 }
 
-/// The pairs that all the machines name, the most urgent first.
+/// The pairs that all the machines name, the most urgent first. Both of a node's machines may name one pair.
 pub(crate) fn refused(readings: &[Readings]) -> RefusedPairs {
     let mut all = RefusedPairs::default();
     for StatusReport { refused, .. } in readings.iter().filter_map(Readings::latest) {
@@ -36,6 +37,19 @@ pub(crate) fn refused(readings: &[Readings]) -> RefusedPairs {
         all.groups.extend_from_slice(&refused.groups);
         all.shut_out.extend_from_slice(&refused.shut_out);
     }
+    without_repeats(all)
+}
+
+fn without_repeats(mut all: RefusedPairs) -> RefusedPairs {
+    let (mut pairs, mut applications) = (HashSet::new(), HashSet::new());
+    all.groups.sort_by_key(|group| Reverse(group.pairs));
+    all.groups.retain(|group| {
+        let repeats = group.named.iter().filter(|pair| !pairs.insert((*pair).clone())).count();
+        let is_repeat = repeats > 0 && repeats == group.named.len();
+        all.pairs -= if is_repeat { group.pairs } else { repeats };
+        !is_repeat
+    });
+    all.shut_out.retain(|each| applications.insert((each.application.clone(), each.node)));
     all.groups.sort_by_key(|group| group.priority);
     all
 }
@@ -48,7 +62,7 @@ pub(crate) fn routes<'a>(
     nodes: &[NodeView],
     refused: &mut RefusedPairs,
 ) -> Vec<Route> {
-    let is_down = |id: NodeId| nodes.get(id.index()).is_some_and(|node| node.state == NodeState::Unreachable);
+    let is_down = |id: NodeId| nodes.get(id.index()).is_some_and(|node| node.state.is_down());
     let reasons: HashMap<_, _> =
         refused.groups.iter().map(|group| ((group.nodes, group.priority), group.reason)).collect();
     refused.groups.truncate(MAX_GROUPS);
@@ -133,6 +147,21 @@ impl RouteFilter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pair_that_two_machines_refuse_is_one_pair() {
+        let group = |masters: &[&str]| keybraid_node::admin_api::RefusedGroup {
+            priority: Default::default(),
+            nodes: [NodeId(0), NodeId(1)],
+            reason: Refusal::PeerUnreachable,
+            pairs: masters.len(),
+            named: masters.iter().map(|master| [(*master).into(), "bob".into()]).collect(),
+            ago_s: 0.0,
+        };
+        let groups = vec![group(&["alice"]), group(&["alice", "anna"]), group(&["ada"])];
+        let all = without_repeats(RefusedPairs { pairs: 4, groups, shut_out: Vec::new() });
+        assert_eq!((all.pairs, all.groups.len()), (3, 2));
+    }
 
     #[test]
     fn a_quiet_pair_is_listed_at_its_source_behind_any_number_of_busy_ones() {

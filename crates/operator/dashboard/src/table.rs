@@ -45,7 +45,8 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
         let state = link.alarms.first().map_or(if link.usable { "up" } else { "down" }.into(), word);
         let dry = link.dry_in_s.map_or("-".into(), |seconds| format!("{seconds:.0} s"));
         let (ends, pool) = (printable(&link.ends.join(" - ")), kilobytes(link.pool_bytes));
-        writeln!(out, "{ends}\t{state}\t{pool:.1}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
+        let pool = if link.is_measured { format!("{pool:.1}") } else { "?".into() };
+        writeln!(out, "{ends}\t{state}\t{pool}\t{:.1}\t{:.1}\t{dry}", link.supply_kbps, link.spent_kbps)?;
     }
 
     going_without(&overview.going_without, &mut out)?;

@@ -41,6 +41,9 @@ export const isSame = (a, b) => a.length === b.length && a.every((name) => b.inc
 /** @param {LinkView} link */
 export const isBroken = (link) => !link.usable || link.alarms.length > 0;
 
+/** None of its machines serves, whether or not one answers. @param {NodeView} node */
+export const isDown = ({ state }) => state === "unreachable" || state === "catching-up";
+
 /** @param {Totals} totals */
 export const refusedPerS = (totals) =>
   Object.values(totals.refused_per_s).reduce((sum, rate) => sum + rate, 0);
@@ -60,8 +63,8 @@ export const nodeOf = (machine) => machine.replace(/\.standby$/, "");
 /** @param {number} seconds */
 export const urgency = (seconds) => (seconds < 15 ? "bad" : seconds < 60 ? "warn" : "muted");
 
-/** Traffic leaves a failed link, so its pool may last longer. @param {LinkView} link */
+/** Traffic moves when links fail, so a failed link's pool may last longer or less long. @param {LinkView} link */
 export function dryIn({ dry_in_s, alarms }) {
   if (!dry_in_s) return dry_in_s === null ? "–" : "dry";
-  return `${alarms.length ? "≥ " : ""}${duration(Math.max(dry_in_s, 1))}`;
+  return `${alarms.length ? "about " : ""}${duration(Math.max(dry_in_s, 1))}`;
 }

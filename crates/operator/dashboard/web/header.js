@@ -24,13 +24,21 @@ export function showHeader(overview, causes) {
 
   byId("network").textContent = name;
   const nodes = overview.nodes.filter((node) => node.state !== "retired");
-  const answering = nodes.filter((node) => node.state !== "unreachable").length;
+  const serving = nodes.filter((node) => !format.isDown(node)).length;
   const working = links.filter((link) => !format.isBroken(link)).length;
   const health = [
-    `${answering.toLocaleString("en")} of ${format.count(nodes.length, "node")} up`,
+    `${serving.toLocaleString("en")} of ${format.count(nodes.length, "node")} up`,
     `${working.toLocaleString("en")} of ${format.count(links.length, "link")} healthy`,
   ];
-  const asked = going.length ? ` of the ${format.number(totals.demand_kbps)} that they ask for` : "";
+  // Demand is measured only for calls that get as far as asking for key.
+  const refusals = format.refusedPerS(totals);
+  const { groups } = overview.refused;
+  const isShortage = groups.length && groups.every(({ reason }) => reason === "shortage");
+  const asked = isShortage
+    ? ` of the ${format.number(totals.demand_kbps)} that they ask for`
+    : refusals
+      ? `, and ${format.number(refusals)} refusals a second`
+      : "";
   const given = `applications get ${format.kbps(totals.issued_kbps)}${asked}`;
   byId("counts").textContent = `${health.join(" · ")}\n${given}`;
 }

@@ -84,9 +84,11 @@ function report(error) {
 async function render() {
   const turn = ++renders;
   const [a, b] = idsOf(choice.subject);
-  const [routes, pair] = await Promise.all([
+  const { subject, application: chosen } = choice;
+  const [routes, pair, found] = await Promise.all([
     api.routes(b !== undefined ? { a, b } : a !== undefined ? { node: a } : {}),
     followed && api.routes({ from: followed.from, to: followed.to }),
+    chosen && api.applications(chosen.name),
   ]);
   if (!overview || turn !== renders) return;
   const route = pair ? pair.first.find(isFollowed) : followed === undefined ? routes.first[0] : undefined;
@@ -96,7 +98,9 @@ async function render() {
   showUnserved(overview, actions);
   showAlarms(overview, gathered, opened, actions);
   showDraining(overview, actions);
-  showSelection(overview, choice, routes, actions);
+  const application =
+    chosen && (found?.first.find(({ name }) => name === chosen.name) ?? { ...chosen, node: "" });
+  showSelection(overview, { subject, application }, routes, actions);
   showPair(overview, followed ?? null, route, actions);
   map.update(overview, choice.subject, route);
   document.body.classList.remove("stale");

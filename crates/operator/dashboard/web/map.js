@@ -263,7 +263,7 @@ export class NetworkMap {
     const lines = paths.flatMap(([path, bytes]) => {
       const points = path.flatMap((id) => pixels[id] ?? []).join(" ");
       const width = 3 + size * (2 + (5 * bytes) / total);
-      const isDown = (/** @type {number} */ id) => this.#nodes[id]?.view.state === "unreachable";
+      const isDown = (/** @type {number} */ id) => id in this.#nodes && format.isDown(this.#nodes[id].view);
       if (this.#route?.hurt || path.some(isDown)) return [svg("polyline", { class: "hurt", points })];
       const isIdle = (this.#route?.demand_kbps ?? 0) < IDLE_KBPS;
       const bed = svg("polyline", { class: "bed", points, "stroke-width": width });

@@ -23,6 +23,21 @@ async function pairsNamed({ nodes }, words) {
   return both.flatMap(({ first }) => first);
 }
 
+/** The pair that `master → slave` names, if both are enrolled. @param {Overview} overview @param {string} text */
+async function applicationsNamed({ nodes }, text) {
+  const names = text.split(/\s*(?:->|→)\s*/);
+  if (names.length !== 2) return [];
+  const [master, slave] = await Promise.all(
+    names.map(async (part) =>
+      (await api.applications(part))?.first.find(({ name }) => name.toLowerCase() === part),
+    ),
+  );
+  if (!master || !slave) return [];
+  const [from, to] = [master, slave].map(({ node }) => nodes.findIndex(({ name }) => name === node));
+  const followed = { from, to, grade: { priority: master.priority ?? "normal" } };
+  return [{ name: format.pair([master.name, slave.name]), followed }];
+}
+
 /** @param {() => Overview | undefined} latest @param {Actions} actions */
 export function enableSearch(latest, actions) {
   const [box, results] = [byId("finder"), byId("found")];
@@ -45,9 +60,10 @@ export function enableSearch(latest, actions) {
     results.hidden = !text;
     if (!text) return;
     const words = text.split(/\s*(?:->|→)\s*|\s+[-–]\s+|\s+/);
-    const [found, pairs] = await Promise.all([
+    const [found, pairs, named] = await Promise.all([
       api.applications(text).catch(() => undefined),
       overview ? pairsNamed(overview, words).catch(() => []) : [],
+      overview ? applicationsNamed(overview, text).catch(() => []) : [],
     ]);
     if (input.value !== typed || !overview) return;
 
@@ -71,6 +87,7 @@ export function enableSearch(latest, actions) {
       ...links
         .slice(0, MAX_FOUND)
         .map(({ ends }) => row(format.subject(ends), "link", () => actions.reveal(ends))),
+      ...named.map(({ name, followed }) => row(name, "pair", () => actions.follow(followed))),
       ...pairs.map((route) => {
         const name = format.pair(format.names(overview, [route.from, route.to]));
         return row(name, `pair, ${format.grade(route)}`, () => actions.follow(route));
@@ -79,7 +96,8 @@ export function enableSearch(latest, actions) {
     const isExact = (/** @type {HTMLElement} */ one) =>
       Number(one.firstChild?.textContent?.toLowerCase() === text);
     rows.sort((a, b) => isExact(b) - isExact(a));
-    const more = machines.length + links.length + pairs.length + (found?.count ?? 0) - rows.length;
+    const more =
+      machines.length + links.length + pairs.length + named.length + (found?.count ?? 0) - rows.length;
     const unknown =
       found === null ? "This dashboard is not given their names." : "The server does not answer.";
     show(results, [

@@ -74,14 +74,16 @@ function linkDetails(link, simulated, actions) {
   );
   return [
     title(format.subject(link.ends), stateOf(link), format.isBroken(link) ? "bad" : "good"),
-    figures([
-      ["Pool", format.bytes(link.pool_bytes)],
-      ["Frozen", format.bytes(link.frozen_bytes), link.frozen_bytes ? "warn" : ""],
-      ["Dry in", format.dryIn(link), link.dry_in_s === null ? "" : format.urgency(link.dry_in_s)],
-      ["Nominal", format.kbps(link.nominal_kbps)],
-      ["Supplied", format.kbps(link.supply_kbps)],
-      ["Spent", format.kbps(link.spent_kbps)],
-    ]),
+    link.is_measured
+      ? figures([
+          ["Pool", format.bytes(link.pool_bytes)],
+          ["Frozen", format.bytes(link.frozen_bytes), link.frozen_bytes ? "warn" : ""],
+          ["Dry in", format.dryIn(link), link.dry_in_s === null ? "" : format.urgency(link.dry_in_s)],
+          ["Nominal", format.kbps(link.nominal_kbps)],
+          ["Supplied", format.kbps(link.supply_kbps)],
+          ["Spent", format.kbps(link.spent_kbps)],
+        ])
+      : hint("Neither end reports on it, so its pool is unknown."),
     ...(simulated ? [keyed("faults", html("div", "actions", ...faults))] : []),
   ];
 }
@@ -103,13 +105,18 @@ function linksAt(overview, node, actions) {
   return [heading("Links", String(links.length)), list(["links", node.name], links, "None.")];
 }
 
+/** @param {Application} app @param {NodeView} node */
+function whereIs(app, node) {
+  if (app.node === node.name)
+    return `${app.name} is enrolled here, with ${app.priority ?? "normal"} priority.`;
+  return app.node ? `${app.name} has moved to ${app.node}.` : `${app.name} is no longer enrolled.`;
+}
+
 /** @param {NodeView} node @param {Application | undefined} app */
 function nodeDetails(node, app) {
   return [
     title(node.name, node.state, node.state === "ready" ? "good" : node.error ? "bad" : "warn"),
-    ...(app
-      ? [html("p", "advice", `${app.name} is enrolled here, with ${app.priority ?? "normal"} priority.`)]
-      : []),
+    ...(app ? [html("p", "advice", whereIs(app, node))] : []),
     node.error
       ? hint(node.error)
       : figures([

@@ -41,6 +41,7 @@ interface LinkView {
   ends: [string, string];
   nominal_kbps: number;
   usable: boolean;
+  is_measured: boolean;
   pool_bytes: number;
   supply_kbps: number;
   spent_kbps: number;
