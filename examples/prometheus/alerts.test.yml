@@ -1,5 +1,5 @@
 # promtool test rules examples/prometheus/alerts.test.yml
-# These are the tickets. The pages are tested on metrics recorded from real faults, by `cargo test alerts -- --ignored`.
+# These are the tickets, and pages that take minutes to stage. The others are tested on metrics recorded from real faults, by `cargo test alerts -- --ignored`.
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 tests:
@@ -38,3 +38,62 @@ tests:
             exp_annotations:
               summary: "no-key at: a - b;"
               runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#answering-an-alarm
+  - name: One of a link's two devices fails
+    interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x16 }
+      - { series: 'keybraid_ready{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_has_applications{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_link_usable{instance="a:1",peer="b"}', values: 1x16 }
+      - { series: 'keybraid_alarm{instance="a:1",kind="no-key",peer="b",subject="a - b"}', values: 1x16 }
+      - { series: 'keybraid_link_intake_bytes_total{instance="a:1",peer="b"}', values: 0+9000x16 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples: []
+  - name: The only neighbour dies
+    interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x16 }
+      - { series: 'keybraid_ready{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_has_applications{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_link_usable{instance="a:1",peer="b"}', values: 1x16 }
+      - { series: 'keybraid_alarm{instance="a:1",kind="peer-down",peer="b",subject="a - b"}', values: 1x16 }
+      - { series: 'keybraid_link_intake_bytes_total{instance="a:1",peer="b"}', values: 9000x16 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="KeybraidNoSupply"}', value: 1 }
+  - name: The only link is tapped
+    interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x16 }
+      - { series: 'keybraid_ready{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_has_applications{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_link_usable{instance="a:1",peer="b"}', values: 1x16 }
+      - { series: 'keybraid_alarm{instance="a:1",kind="no-key",peer="b",subject="a - b"}', values: 1x16 }
+      - { series: 'keybraid_alarm{instance="a:1",kind="eavesdropping",peer="b",subject="a - b"}', values: 1x16 }
+      - { series: 'keybraid_link_intake_bytes_total{instance="a:1",peer="b"}', values: 9000x16 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="KeybraidTampering"}', value: 1 }
+  - name: A replaced machine is restarted
+    interval: 15s
+    input_series:
+      - { series: 'up{job="keybraid",instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_info{instance="a:1",node="a",machine="a"}', values: 1x16 }
+      - { series: 'keybraid_ready{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_has_applications{instance="a:1"}', values: 1x16 }
+      - { series: 'keybraid_link_usable{instance="a:1",peer="b"}', values: 1x16 }
+      - { series: 'keybraid_alarm{instance="a:1",kind="rolled-back",peer="b",subject="a - b"}', values: 1x3 stale }
+      - { series: 'keybraid_new_disk{instance="a:1"}', values: 1x3 0x12 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{severity="page", alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples: []

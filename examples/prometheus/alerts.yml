@@ -20,8 +20,16 @@ groups:
         expr: |
           group by (node) (keybraid:machine_out unless on (instance) keybraid:has_applications == 0)
           unless on (node) (keybraid:machine unless keybraid:machine_out)
+      # One of a link's devices may fail while another yields. A dead site has a page of its own.
       - record: keybraid:link_without_key
-        expr: group by (node, peer) (keybraid_alarm{kind="no-key"} * on (instance) group_left (node) keybraid:machine)
+        expr: |
+          group by (node, peer) ((
+            keybraid_alarm{kind=~"no-key|peer-down"} and on (instance, peer) keybraid_link_usable
+            unless on (instance, peer) increase(keybraid_link_intake_bytes_total[45s]) > 0
+          ) * on (instance) group_left (node) keybraid:machine)
+          unless on (peer) label_replace(keybraid:site_out, "peer", "$1", "node", "(.*)")
+      - record: keybraid:tapped_link
+        expr: group by (node, peer) (max_over_time(keybraid_alarm{kind="eavesdropping"}[10m]) * on (instance) group_left (node) keybraid:machine)
       # Only one end of a link may raise the alarm, so it counts for both.
       - record: keybraid:site_without_supply
         expr: |
@@ -60,7 +68,9 @@ groups:
             switch:{{ range query "keybraid:machine_out" | sortByLabel "machine" }} {{ .Labels.machine }}{{ end }}
           runbook_url: file:///usr/share/doc/keybraid/docs/monitoring.md#many-machines-are-down
       - alert: KeybraidNoSupply
-        expr: count(keybraid:site_without_supply)
+        expr: |
+          count(keybraid:site_without_supply
+            unless on (node) (keybraid:tapped_link or label_replace(keybraid:tapped_link, "node", "$1", "peer", "(.*)")))
         for: 30s
         labels: { severity: page }
         annotations:
@@ -90,7 +100,7 @@ groups:
         expr: |
           group by (kind, subject) (
             max_over_time(keybraid_alarm{kind=~"eavesdropping|divergence|bad-frame"}[10m])
-            or max_over_time(keybraid_alarm{kind="rolled-back"}[10m]) unless on (instance) last_over_time(keybraid_new_disk[10m]) == 1)
+            or max_over_time(keybraid_alarm{kind="rolled-back"}[10m]) unless on (instance) max_over_time(keybraid_new_disk[10m]) == 1)
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.kind }} at {{ $labels.subject }}"

@@ -39,6 +39,8 @@ struct Entry {
     cause: Cause,
     refused_at: Instant,
     is_served: bool,
+    /// It is listed this long after that refusal. Until [`WITHOUT_SERVICE`], it is only remembered.
+    listed_for: Duration,
 }
 
 #[derive(Default)]
@@ -55,18 +57,27 @@ struct State {
 }
 
 impl Refused {
-    /// A machine that has a partner never hears that the partner served the pair, so it assumes so.
+    /// A machine that has a partner never hears that the partner served the pair. It assumes so, unless the pair
+    /// comes back about as often as it has done.
     pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause, has_partner: bool) {
         self.edit(now, |entries| {
+            let unserved = entries.get(&asker).filter(|entry| !entry.is_served);
+            // Refused calls count against a cap, so retries would hide what they were first refused for.
+            let cause =
+                unserved.filter(|_| cause.reason == Refusal::RateLimit).map_or(cause, |entry| entry.cause);
+            let gap =
+                unserved.map_or(Duration::ZERO, |entry| now.saturating_duration_since(entry.refused_at));
+            let listed_for = if has_partner { AFTER_SERVICE.max(2 * gap) } else { WITHOUT_SERVICE };
             if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
-                entries.insert(asker, Entry { cause, refused_at: now, is_served: has_partner });
+                entries.insert(asker, Entry { cause, refused_at: now, is_served: false, listed_for });
             }
         });
     }
 
     pub fn note_service(&self, asker: &Asker) {
         if self.has_entries.load(Ordering::Relaxed) {
-            self.edit(Instant::now(), |entries| entries.get_mut(asker).map(|entry| entry.is_served = true));
+            let serve = |entry: &mut Entry| (entry.is_served, entry.listed_for) = (true, AFTER_SERVICE);
+            self.edit(Instant::now(), |entries| entries.get_mut(asker).map(serve));
         }
     }
 
@@ -75,7 +86,9 @@ impl Refused {
         let mut groups = BTreeMap::new();
         self.edit(now, |entries| {
             entries.retain(|asker, _| asker.pair.iter().all(|name| is_enrolled(name)));
-            for (asker, entry) in entries {
+            for (asker, entry) in
+                entries.iter().filter(|(_, entry)| now < entry.refused_at + entry.listed_for)
+            {
                 let Cause { priority, nodes, reason } = entry.cause;
                 let group = groups.entry(entry.cause).or_insert_with(|| RefusedGroup {
                     priority,
@@ -141,6 +154,29 @@ mod tests {
         assert_eq!(listed(10), ["served", "switched", "waiting"]);
         assert_eq!(listed(590), ["waiting"]);
         assert!(listed(610).is_empty());
+    }
+
+    #[test]
+    fn a_pair_that_seldom_asks_stays_listed_at_a_machine_with_a_partner() {
+        let (refused, start) = (Refused::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        for seconds in [0, 30] {
+            refused.note_refusal(at(seconds), master("slow"), shortage(Priority::Normal, 1), true);
+        }
+        assert_eq!([59, 95].map(|seconds| refused.report(at(seconds), |_| true).pairs), [1, 0]);
+    }
+
+    #[test]
+    fn retries_that_meet_a_cap_do_not_hide_a_shortage() {
+        let (refused, now, short) = (Refused::default(), Instant::now(), shortage(Priority::Normal, 1));
+        let reason_after = |cause| {
+            refused.note_refusal(now, master("capped"), cause, false);
+            refused.report(now, |_| true).groups[0].reason
+        };
+        let capped = Cause { reason: Refusal::RateLimit, ..short };
+        assert_eq!([short, capped].map(reason_after), [Refusal::Shortage; 2]);
+        refused.note_service(&master("capped"));
+        assert_eq!(reason_after(capped), Refusal::RateLimit);
     }
 
     #[test]
