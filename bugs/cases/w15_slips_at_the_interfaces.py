@@ -1,6 +1,5 @@
 """Small wrong answers at the interfaces. Each control puts its request in the usual way."""
 
-import json
 import time
 from dataclasses import replace
 
@@ -9,26 +8,6 @@ from bugs.rig import Faults, Net, bug, deploy, links, pair, stage
 
 def network() -> Net:
     return deploy(replace(pair(), links=links("west-east", 400)), hosts=2)
-
-
-@bug("W15", "open", "empty keyId gets ok", seconds=6)
-def skip_with_an_empty_id(control: bool) -> Faults:
-    with network() as net:
-        net.must("enrol", "router", "--node", "east", "--accept-single-path")
-        router = net.client("router")
-        router.issue("alice")
-        reply = router.ask("GET", f"/key/{'0' * control}?remoteSystemID=alice")
-        if reply.status != 400:
-            yield f"an empty keyId gets {reply.outcome}"
-
-
-@bug("W15", "open", "gets 400", seconds=6)
-def optional_extensions_are_ignored(control: bool) -> Faults:
-    with network() as net:
-        for optional in [[{"vendor_hint": 1}]] if control else [["vendor_hint"], [None], ""]:
-            reply = net.client("alice").insist("bob", "enc_keys", {"extension_optional": optional})
-            if reply.status != 200:
-                yield f"`extension_optional` of {json.dumps(optional)} gets {reply.outcome}"
 
 
 @bug("W15", "open", "as delivered", seconds=8)

@@ -19,7 +19,7 @@ pub struct Args {
     /// Plan a running network instead, on its measured traffic and link rates
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// How long to measure it for
+    /// How long to measure it for. A link's key comes in blocks up to 2 s apart, so it takes at least 3
     #[arg(long, default_value_t = 20, requires = "dir", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// Multiply every rekey rate by this
@@ -44,7 +44,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut scenario, exposure) = match (&args.scenario, &args.dir) {
-        (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds))?,
+        (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds.max(3)))?,
         (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None),
     };
     if args.standbys {

@@ -49,6 +49,15 @@ impl ScenarioArgs {
         if self.standbys {
             scenario.network.add_standbys();
         }
+        for (node, target) in scenario.faults.iter().filter_map(|fault| fault.kind.target()) {
+            let node = scenario.network.node(node);
+            let is_there = target != keybraid_model::Target::Standby || node.standby;
+            anyhow::ensure!(
+                is_there,
+                "a fault names the standby of {:?}, which has none; try --standbys",
+                node.name
+            );
+        }
         Ok(scenario)
     }
 }

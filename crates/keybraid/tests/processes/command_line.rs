@@ -56,3 +56,61 @@ fn admin_lists_its_commands_under_headings() {
     );
     assert!(under("\nOptions:").contains("--dir") && !help.contains("Commands:"), "{help}");
 }
+
+/// Runs a short scenario with one pair, from `west` to `to`.
+fn run_scenario(command: &str, network: &str, to: &str, rest: &str) -> Outcome {
+    let scratch = Scratch::new();
+    let (traffic, path) =
+        (format!("traffic = [{{ from = 'west', to = '{to}', pairs = 1 }}]"), scratch.path().join("s.toml"));
+    std::fs::write(scratch.path().join("n.toml"), network).unwrap();
+    std::fs::write(&path, format!("network = 'n.toml'\nhead_start_s = 3\nduration_s = 2\n{traffic}\n{rest}"))
+        .unwrap();
+    keybraid(&[command, path.to_str().unwrap()])
+}
+
+#[test]
+fn a_fault_that_could_not_happen_is_refused() {
+    let cut = "fault = [{ at_s = 1, kind = 'link-cut', link = ['west', 'north'], for_s = 0 }]";
+    run_scenario("simulate", SMALL, "east", cut).fails(2, "longer than 0 s");
+    let kill = "fault = [{ at_s = 1, kind = 'node-kill', node = 'west', machine = 'standby' }]";
+    run_scenario("simulate", SMALL, "east", kill).fails(2, "which has none");
+}
+
+#[tokio::test]
+async fn a_measurement_outlasts_the_gap_between_a_links_blocks() {
+    let plan = Net::start(SMALL).await.run("plan --seconds 1 --json").succeeds();
+    assert!(!plan.stderr.contains("yields no key"), "{plan:?}");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&plan.stdout).unwrap()["phases"][0]["to_s"], 3.0);
+}
+
+#[test]
+fn a_file_finds_a_node_by_either_spelling_of_its_name() {
+    let network = "node = [{ name = 'west' }, { name = 'zo\u{eb}' }]\nlink = [{ ends = ['west', 'zoe\u{308}'], kbps = 2 }]";
+    run_scenario("plan", network, "zoe\u{308}", "").succeeds();
+}
+
+#[test]
+fn a_network_without_links_can_be_drilled() {
+    let drilled = run_scenario("drill", "node = [{ name = 'west' }]", "west", "");
+    assert_ne!(drilled.code, Some(2), "{drilled:?}");
+}
+
+#[tokio::test]
+async fn up_tidies_up_when_its_terminal_closes() {
+    let scratch = Scratch::new();
+    let (network, dir) = (scratch.path().join("n.toml"), scratch.path().join("net"));
+    std::fs::write(&network, SMALL).unwrap();
+    let command = [
+        "env",
+        "--default-signal=HUP",
+        KEYBRAID,
+        "up",
+        network.to_str().unwrap(),
+        "--dir",
+        dir.to_str().unwrap(),
+    ];
+    let up = Daemon::start(&command, &scratch.path().join("up.log"));
+    until("it is up", async || dir.join("cluster.json").exists()).await;
+    assert!(up.end(rustix::process::Signal::HUP).await.success());
+    assert!(!dir.join("cluster.json").exists());
+}

@@ -14,7 +14,8 @@ use keybraid_model::Network;
 use crate::clock::{Clock, unix_now_s};
 
 pub(crate) struct LinkRecord {
-    file: File,
+    /// A network without links has no simulator.
+    file: Option<File>,
     /// Between calls, the start of a line that was still being written.
     unread: Vec<u8>,
     ids: HashMap<String, NodeId>,
@@ -22,14 +23,18 @@ pub(crate) struct LinkRecord {
 
 impl LinkRecord {
     pub fn open(path: &Path, network: &Network) -> Result<Self> {
-        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file = (!network.links.is_empty())
+            .then(|| File::open(path))
+            .transpose()
+            .with_context(|| format!("cannot read {}", path.display()))?;
         let ids = network.node_ids().map(|id| (network.node(id).name.clone(), id)).collect();
         Ok(Self { file, unread: Vec::new(), ids })
     }
 
     pub fn catch_up(&mut self, clock: Clock, checker: &mut Checker) -> Result<()> {
         let zero_unix_s = unix_now_s() - clock.now_s();
-        self.file.read_to_end(&mut self.unread)?;
+        let Some(file) = &mut self.file else { return Ok(()) };
+        file.read_to_end(&mut self.unread)?;
         let whole = self.unread.iter().rposition(|byte| *byte == b'\n').unwrap_or(0);
         for entry in serde_json::Deserializer::from_slice(&self.unread[..whole]).into_iter() {
             let Entry { unix_s, ends, event } = entry.context("the link simulator's record is damaged")?;

@@ -197,6 +197,8 @@ impl FaultEntry {
         in_range("at_s", self.at_s, 0.0..=MAX_TIME_S)?;
         in_range("for_s", self.for_s.unwrap_or(0.0), 0.0..=MAX_TIME_S)?;
         let kind = self.take_kind(names, topology)?;
+        let is_empty = self.for_s == Some(0.0) && matches!(kind, FaultKind::Link { .. });
+        require(!is_empty, "for_s", || "a link's fault must last longer than 0 s".into())?;
         let left_over = [
             ("link", self.link.is_some()),
             ("node", self.node.is_some()),

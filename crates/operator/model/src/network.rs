@@ -260,15 +260,16 @@ impl Link {
 }
 
 /// Finds nodes by name in constant time, so that loading stays linear.
-pub(crate) struct Names<'a>(HashMap<&'a str, NodeId>);
+pub(crate) struct Names(HashMap<String, NodeId>);
 
-impl<'a> Names<'a> {
-    pub fn of(nodes: &'a [Node]) -> Self {
-        Self(nodes.iter().zip(0..).map(|(node, id)| (node.name.as_str(), NodeId(id))).collect())
+impl Names {
+    pub fn of(nodes: &[Node]) -> Self {
+        Self(nodes.iter().zip(0..).map(|(node, id)| (normal_name(&node.name), NodeId(id))).collect())
     }
 
     pub fn id(&self, key: &'static str, name: &str) -> Result<NodeId, Mistake> {
-        self.0.get(name).copied().ok_or_else(|| Mistake::at(key, format!("there is no node named {name:?}")))
+        let id = self.0.get(&normal_name(name)).copied();
+        id.ok_or_else(|| Mistake::at(key, format!("there is no node named {name:?}")))
     }
 }
 

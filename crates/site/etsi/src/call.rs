@@ -152,7 +152,7 @@ fn key_request(members: &Members, limits: &KeyLimits) -> Result<KeyRequest, ApiE
             request.mandatory.push(name);
         }
     }
-    for (name, value) in extensions(members, "extension_optional")? {
+    for (name, value) in items(members, "extension_optional").iter().filter_map(Value::as_object).flatten() {
         request.optional.extend(known(name).filter(|_| *value == Value::Bool(true)));
     }
     Ok(request)

@@ -30,6 +30,8 @@ fn every_known_clients_key_request_is_understood() {
         ("", "", (1, 32)),
         ("", "{}", (1, 32)),
         ("", "\u{feff}{\"number\": 2.0}\r\n", (2, 32)),
+        ("", r#"{"extension_optional":["vendor_hint",null]}"#, (1, 32)),
+        ("", r#"{"extension_optional":""}"#, (1, 32)),
         ("number=3&size=32", "", (3, 4)),
         ("number=1&key_length=256", "", (1, 32)),
         ("key_size=256", "", (1, 32)),

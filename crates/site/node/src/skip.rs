@@ -19,7 +19,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// Unknown parameters and stray slashes are ignored.
+    /// Unknown parameters and stray slashes are ignored, but for one that leaves a `keyId` empty.
     pub fn parse(path: &str, query: &str) -> Result<Self, ApiError> {
         let parameter = |wanted: &str| {
             let mut pairs = form_urlencoded::parse(query.as_bytes());
@@ -29,6 +29,7 @@ impl Request {
         let bytes = |name| parameter(name).map_or(Ok(DEFAULT_BYTES), |bits| whole_bytes(name, &bits));
         match Vec::from_iter(path.split('/').filter(|part| !part.is_empty()))[..] {
             ["capabilities"] => Ok(Self::Capabilities),
+            ["key"] if path.ends_with('/') => Err(ApiError::bad_request("the keyId is empty")),
             ["key"] => Ok(Self::NewKey { remote: remote()?, bytes: bytes("size")? }),
             ["key", id] => {
                 let id =
@@ -69,4 +70,15 @@ fn with_secret(members: &str, secret: &[u8]) -> Response {
     hex::encode_to_slice(secret, digits).expect("room was made for the digits");
     after.copy_from_slice(tail);
     secret_json(json)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_id_is_not_a_request_for_a_new_key() {
+        assert!(Request::parse("/key/", "remoteSystemID=alice").is_err());
+        assert!(matches!(Request::parse("//key", "remoteSystemID=alice"), Ok(Request::NewKey { .. })));
+    }
 }
