@@ -88,6 +88,9 @@ pub struct Args {
 
     /// Many nodes share each of this machine's cores. Run at a lower priority, and when the cores are all busy,
     /// trade a few milliseconds of each wait for less CPU
+    // It saves the CPU of waking for each message, by an amount that was not measured alone. It is off since the naps
+    // multiply the waits of a machine that is merely shared with other programs: the median was 25 ms with 1,000
+    // nodes. Turn it on only where several nodes share each core. See journal/overload.md.
     #[arg(long, env = CROWDED_VARIABLE)]
     crowded: bool,
 
