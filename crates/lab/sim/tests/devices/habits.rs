@@ -1,5 +1,6 @@
 //! Devices that repeat keys under other names, count their IDs, hang, hold little or go dry unseen.
 
+use keybraid_core::wire::{LinkMessage, Message};
 use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
 use keybraid_model::LinkFault;
 use keybraid_sim::world::{DiskFate, Fault};
@@ -48,6 +49,19 @@ fn an_end_with_an_empty_disk_hides_nothing_under_a_key_that_comes_again() {
         net.within(3 * SECOND, |net| net.link(emptied, if emptied == A { R1 } else { A }).intake_bytes > 0);
         assert!(percent_taken(&mut net, R1) >= 90, "the fresh keys beside the repeats are kept");
     }
+}
+
+/// Found by the fault search: the follower waited for that digest for good, and took no seed.
+#[test]
+fn a_link_comes_back_after_its_leader_lost_its_disk_between_naming_a_block_and_offering_it() {
+    let mut net = Net::warm_with(ONE_LINK, Limits::default());
+    let is_recorded = |message: &Message| matches!(message, Message::Link(LinkMessage::Recorded(_)));
+    net.sent.clear();
+    while !net.sent.last().is_some_and(|sent| sent.packet.messages().iter().any(is_recorded)) {
+        assert!(net.step(30 * SECOND));
+    }
+    net.restart(&[A], DiskFate::Empty);
+    net.within(3 * SECOND, |net| net.link(A, R1).intake_bytes > 0);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::{DeviceKey, DeviceKeyId, Secret};
 /// The smallest block: a digest's mask and a secret.
 pub(super) const HEADER_BYTES: u32 = DIGEST_BYTES + HMAC_SECRET_BYTES;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
     /// Offered in a session, to become pad.
     Pad,

@@ -32,7 +32,7 @@ enum Step {
     /// The keys' spend is on its way to disk.
     Recording(Pending<(Fresh, Secret)>),
     /// Waiting for the leader's digest.
-    Recorded(Kind, Naming, Secret),
+    Recorded(Naming, Secret),
 }
 
 #[derive(Default)]
@@ -54,9 +54,9 @@ impl Following {
 
 impl Intake {
     pub fn on_named(&mut self, kind: Kind, naming: Naming) {
-        let step = &mut self.following.entry(naming.device).or_default().step;
-        // A seed is not authenticated, so it must displace no pad, and no work in hand.
-        if kind == Kind::Pad || matches!(step, Step::Idle | Step::Recorded(Kind::Seed, ..)) {
+        let step = &mut self.following.entry((naming.device, kind)).or_default().step;
+        // A slow device would otherwise have each seed replaced before it had fetched it.
+        if kind == Kind::Pad || matches!(step, Step::Idle | Step::Recorded(..)) {
             *step = Step::Named(kind, naming);
         }
     }
@@ -69,7 +69,12 @@ impl Intake {
         block: BlockId,
         bytes: Option<Secret>,
     ) {
-        let Some(following) = self.following.get_mut(&device).filter(|it| it.fetching == Some(block)) else {
+        let Some(following) = self
+            .following
+            .range_mut((device, Kind::Pad)..=(device, Kind::Seed))
+            .map(|(_, it)| it)
+            .find(|it| it.fetching == Some(block))
+        else {
             return;
         };
         following.fetching = None;
@@ -112,7 +117,7 @@ impl Intake {
                 Step::Recording(recording) => match env.journal.release(recording) {
                     Ok((Fresh { kind, naming, repeats }, bytes)) => {
                         answer(env, channel, kind, Recorded { block: naming.block, repeats });
-                        Step::Recorded(kind, naming, bytes)
+                        Step::Recorded(naming, bytes)
                     }
                     Err(recording) => Step::Recording(recording),
                 },
@@ -132,12 +137,11 @@ impl Intake {
     ) -> Option<Pad> {
         let id = offer.block;
         let is_it = |step: &&mut Step| {
-            matches!(step, Step::Recorded(named, naming, bytes) if *named == kind
-                && (naming.block, &naming.device_ids) == (id, &offer.device_ids)
+            matches!(step, Step::Recorded(naming, bytes) if (naming.block, &naming.device_ids) == (id, &offer.device_ids)
                 && bytes.len() >= HEADER_BYTES as usize)
         };
-        let step = self.following.get_mut(&offer.device).map(|following| &mut following.step);
-        let Some(Step::Recorded(_, _, bytes)) = step.filter(is_it).map(take) else {
+        let step = self.following.get_mut(&(offer.device, kind)).map(|following| &mut following.step);
+        let Some(Step::Recorded(_, bytes)) = step.filter(is_it).map(take) else {
             refuse(env, channel, id, kind, Confirmation::Unavailable);
             return None;
         };

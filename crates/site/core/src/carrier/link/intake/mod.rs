@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use follower::Following;
 use leader::{Leading, Pace};
 
-use super::block::{Block, HEADER_BYTES, Pad};
+use super::block::{Block, HEADER_BYTES, Kind, Pad};
 use super::cadence::Cadence;
 use super::devices::Devices;
 use crate::carrier::spent::{Origin, SpentKeys};
@@ -35,9 +35,10 @@ pub(super) struct Intake {
     pub cadence: Cadence,
     pub spec: LinkSpec,
     devices: Devices,
-    /// The blocks under way, by their device's number. One of the two is empty.
+    /// The blocks under way, by their device's number.
     leading: BTreeMap<u8, Leading>,
-    following: BTreeMap<u8, Following>,
+    /// A seed is not authenticated, so it has a place of its own, where it can neither displace pad nor wait for it.
+    following: BTreeMap<(u8, Kind), Following>,
     pace: Pace,
     awaits_denial: bool,
     least_draw: u32,
