@@ -24,7 +24,7 @@ use crate::audit::{Entry, Event, Refusals, Retention, Stored};
 use crate::database::Database;
 use crate::journal::{Commit, Journal};
 use crate::migrate::{SEALED_FORMAT, Step, latest_format};
-use crate::reserve::Reserve;
+use crate::reserve::{FREE_AT_START, FREE_WHILE_RUNNING, Reserve};
 use crate::seal::{self, Context, Sealer};
 use crate::{Records, StoreError};
 
@@ -88,7 +88,7 @@ impl Folder {
         // Also when the folder is not new: a killed process may have left its names unsynced.
         sync_dir(dir)?;
         let mut reserve = Reserve::open(dir)?;
-        database.limit_growth(reserve.room()?)?;
+        database.limit_growth(reserve.room(FREE_AT_START)?)?;
         if !reserve.is_held() {
             database.drop_backlog()?;
         }
@@ -199,7 +199,7 @@ impl Folder {
                 front.committed
             };
             if !reserve.is_held() {
-                database.limit_growth(reserve.room()?)?;
+                database.limit_growth(reserve.room(FREE_WHILE_RUNNING)?)?;
             }
             replay(&self.dir, &self.sealer, &[spare.read()?], committed, database)?;
             spare.wipe()

@@ -8,8 +8,12 @@ use crate::StoreError;
 
 pub const RESERVE: &str = "reserve";
 const RESERVE_BYTES: u64 = 2 << 20;
+/// What the database leaves free once the reserve is given back. A start may go further than a running node,
+/// to fold the commits that stopped it, and still leaves enough to drop entries.
+pub const FREE_WHILE_RUNNING: u64 = RESERVE_BYTES / 2;
+pub const FREE_AT_START: u64 = RESERVE_BYTES / 4;
 
-/// A file that holds the space. While it does not, the database must leave as much free.
+/// A file that holds the space. While it does not, the database's growth is limited.
 pub struct Reserve {
     dir: PathBuf,
     is_held: bool,
@@ -32,11 +36,11 @@ impl Reserve {
     }
 
     /// Takes the space if the disk can spare it, and returns how many bytes the database may grow by.
-    pub fn room(&mut self) -> Result<u64, StoreError> {
+    pub fn room(&mut self, keep_free: u64) -> Result<u64, StoreError> {
         if !self.is_held {
             let (path, free) = (self.dir.join(RESERVE), free_bytes(&self.dir)?);
             if free < 2 * RESERVE_BYTES {
-                return Ok(free.saturating_sub(RESERVE_BYTES));
+                return Ok(free.saturating_sub(keep_free));
             }
             let fill = |mut file: File| file.write_all(&vec![0; RESERVE_BYTES as usize]);
             File::create(&path).and_then(fill).map_err(StoreError::io("write", &path))?;
