@@ -8,7 +8,7 @@ from bugs.rig import Faults, bug, deploy, links, must, paths, ring, small, up
 from bugs.rig.haproxy import start_haproxy
 
 
-@bug("W7", "open", "gives 200", seconds=22, programs=["cc"])
+@bug("W7", "fixed", seconds=22, programs=["cc"])
 def ready_while_the_disk_hangs() -> Faults:
     with up(ring(a=["alice"], b=[], c=["carol"], d=[]), shim=True) as net:
         net.stop("c")
@@ -21,7 +21,7 @@ def ready_while_the_disk_hangs() -> Faults:
             yield f"/readyz gives 200, and enc_keys gets {dict(seen)}"
 
 
-@bug("W7", "open", "but not through HAProxy", seconds=30, programs=["haproxy"])
+@bug("W7", "fixed", seconds=30, programs=["haproxy"])
 def haproxy_drops_a_serving_site() -> Faults:
     """East's voters are down, and its link to west is up. It hands over in good order, which needs no voter."""
     shape = replace(small(), links=links("west-east", 60) + paths(60, "north", "south"))

@@ -11,6 +11,9 @@ use crate::{Alarm, AppName, Grade, NodeId, Path, Refusal};
 pub struct NodeStatus {
     /// The node has heard from enough witnesses to issue keys for any destination.
     pub ready: bool,
+    /// It has not, but issues keys for the destinations that have lent it serial numbers.
+    #[serde(default)]
+    pub has_loan: bool,
     pub links: Vec<LinkStatus>,
     /// The stocks of which this node is the source.
     pub stocks: Vec<StockStatus>,
@@ -62,6 +65,12 @@ pub struct MachineStatus {
     pub is_alone: bool,
     /// How often this process has become the active one by a vote, a handover or an operator's word.
     pub takeovers: u64,
+    /// It answers calls, itself or through its partner, and its disk works. Some calls need no more than that.
+    #[serde(default)]
+    pub is_serving: bool,
+    /// How many writes this process has begun, and how many of those are durable.
+    #[serde(skip)]
+    pub writes: (u64, u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

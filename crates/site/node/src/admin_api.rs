@@ -42,6 +42,8 @@ pub const METRICS_PATH: &str = "/metrics";
 pub const HEALTH_PATH: &str = "/healthz";
 /// 200 while this machine can issue keys, itself or through its partner, and otherwise 503.
 pub const READY_PATH: &str = "/readyz";
+/// For a balancer: 200 while the machine answers calls, even if it can issue no key.
+pub const SERVING_PATH: &str = "/servingz";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AuditAnswer {

@@ -15,6 +15,7 @@ mod moves;
 mod net;
 mod one_voice;
 mod operations;
+mod readiness;
 mod restoring;
 mod rosters;
 mod single_faults;

@@ -296,6 +296,7 @@ impl Active {
         let is_covered = self.is_covered(parts);
         if let Some(follower) = &mut self.follower {
             (follower.is_ready, follower.is_covered) = (is_ready, is_covered);
+            follower.has_loan = self.node.as_ref().is_some_and(Node::has_loan);
             for (destination, grade) in self.asked.drain(..) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
                 follower.push(&mut parts.port, Order::Stock(destination, grade, bytes));

@@ -13,6 +13,8 @@ use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
 pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
+/// One that takes this long has hung, whatever the other machine's does.
+const DISK_HANG: Micros = 1000 * MILLISECOND;
 
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
@@ -135,6 +137,14 @@ impl Disk {
 
     pub fn written(&self) -> u64 {
         self.written
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.durable
+    }
+
+    pub fn has_hung(&self, now: Micros) -> bool {
+        self.busy_since().is_some_and(|since| now >= since + DISK_HANG)
     }
 
     pub fn is_durable(&self, write: u64) -> bool {

@@ -54,6 +54,7 @@ pub(super) struct Follower {
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
     pub is_covered: bool,
+    pub has_loan: bool,
     pub incarnation: u64,
     pub sent: Mark,
     received: u64,
@@ -90,6 +91,7 @@ impl Follower {
             wanted: 0,
             is_ready: false,
             is_covered: false,
+            has_loan: false,
             incarnation: 0,
             sent: 0,
             received: 0,
@@ -226,6 +228,7 @@ impl Follower {
             orders,
             is_ready,
             is_covered,
+            has_loan: self.has_loan,
             moves,
             needs_no_answer,
             sent_at,

@@ -27,6 +27,7 @@ pub(super) struct Following {
     /// What the active machine last said of the node.
     pub is_ready: bool,
     pub is_covered: bool,
+    pub has_loan: bool,
     pub stock_bytes: BTreeMap<(NodeId, Grade), u64>,
     /// The stocks for which a newer figure is on its way.
     pub asked: BTreeSet<(NodeId, Grade)>,
@@ -59,6 +60,7 @@ impl Following {
             session,
             is_ready: false,
             is_covered: false,
+            has_loan: false,
             stock_bytes: BTreeMap::new(),
             asked: BTreeSet::new(),
             known_moves: 0,
@@ -101,6 +103,7 @@ impl Following {
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
         (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
+        self.has_loan = lead.has_loan;
         parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;

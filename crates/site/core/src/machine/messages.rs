@@ -72,6 +72,8 @@ pub(crate) struct Lead {
     pub beat: Micros,
     /// The number of the incarnation that the sender's commits name.
     pub incarnation: u64,
+    /// The node has no lease, and issues keys on borrowed serial numbers.
+    pub has_loan: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -265,12 +265,14 @@ impl Machine {
     }
 
     pub fn status(&self) -> NodeStatus {
-        let Parts { port, calls, canvass, .. } = &self.parts;
+        let Parts { port, calls, canvass, disk, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
-        status.ready = match &self.state {
-            State::Following(following) => following.is_ready && !port.has_just_woken(),
-            _ => status.ready && self.is_serving(),
+        let (has_role, is_ready, has_loan) = match &self.state {
+            State::Following(following) => (!port.has_just_woken(), following.is_ready, following.has_loan),
+            _ => (self.is_serving(), status.ready, status.has_loan),
         };
+        let is_serving = has_role && !disk.has_hung(port.time());
+        (status.ready, status.has_loan) = (is_serving && is_ready, is_serving && has_loan);
         let (in_force, is_changing) = (canvass.roll().voters.clone(), *canvass.roll() != canvass.wanted);
         status.voters = port.has_partner().then_some(Voters { in_force, is_changing });
         status.alarms.extend(&port.alarms);
@@ -284,6 +286,8 @@ impl Machine {
             covered: self.is_covered(),
             is_alone: self.is_alone(),
             takeovers: self.takeovers,
+            is_serving,
+            writes: (disk.written(), disk.durable()),
         };
         status
     }

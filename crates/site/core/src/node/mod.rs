@@ -194,6 +194,7 @@ impl Node {
             frozen_bytes: self.frozen_bytes(),
             silent_witnesses: self.witnesses.silent(&self.env),
             ready: self.is_ready(),
+            has_loan: self.has_loan(),
             links: self.carrier.status(self.env.now),
             stocks: self.stocks.status(self.env.now),
             alarms: self.env.alarms.iter().copied().collect(),
@@ -275,6 +276,10 @@ impl Node {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.common.serials.is_leased()
+    }
+
+    pub(crate) fn has_loan(&self) -> bool {
+        self.stocks.common.serials.lives_on_loans(self.env.now)
     }
 
     fn frozen_bytes(&self) -> u64 {

@@ -117,6 +117,11 @@ impl Serials {
         self.leased.is_some()
     }
 
+    /// Whether it has stopped waiting for a lease, and issues on the spares that some destination has lent.
+    pub fn lives_on_loans(&self, now: Micros) -> bool {
+        self.is_lease_overdue(now) && self.borrowed.values().any(|loan| !loan.is_empty())
+    }
+
     pub fn is_leased_to(&self, ceiling: u64) -> bool {
         self.leased == Some(ceiling)
     }

@@ -16,8 +16,8 @@ use tokio::task::spawn_blocking;
 use super::Api;
 use crate::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
-    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, STAND_ALONE_PATH, STATUS_PATH,
-    STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, Update,
+    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH,
+    STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -31,7 +31,7 @@ impl Api {
         // Whatever is added later is for operators alone, unless it is listed here.
         let only_reads = matches!(
             (method, path),
-            (&Method::GET, STATUS_PATH | METRICS_PATH | HEALTH_PATH | READY_PATH)
+            (&Method::GET, STATUS_PATH | METRICS_PATH | HEALTH_PATH | READY_PATH | SERVING_PATH)
                 | (&Method::POST, AUDIT_PATH | AUDIT_EXPORT_PATH)
         );
         let config = self.config();

@@ -94,7 +94,7 @@ impl Api {
             Some("capabilities" | "key" | "entropy") => {
                 Box::pin(skip::serve(&self.keys, &caller, request)).await
             }
-            Some("admin" | "metrics" | "healthz" | "readyz") => {
+            Some("admin" | "metrics" | "healthz" | "readyz" | "servingz") => {
                 Box::pin(self.serve_operator(&caller, request)).await.unwrap_or_else(Response::from)
             }
             _ => HttpError::new(StatusCode::NOT_FOUND, "no such path").into(),

@@ -14,7 +14,7 @@ use keybraid_https::{HttpError, StatusCode, Strangers};
 use tokio::net::TcpStream;
 
 use super::Api;
-use crate::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, StatusReport};
+use crate::admin_api::{HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, StatusReport};
 use crate::{expiry, metrics};
 
 pub const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -27,7 +27,10 @@ impl Api {
         let mut report = self.engine.status().await.ok_or_else(stopping)?;
         let about = AlarmSubject::Node(report.id);
         report.status.alarms.extend(self.config().alarms().map(|kind| Alarm { kind, about }));
-        report.status.ready &= keybraid_tls::now_unix_s() <= expiry::own(&self.config());
+        let is_certified = keybraid_tls::now_unix_s() <= expiry::own(&self.config());
+        report.status.ready &= is_certified;
+        report.status.has_loan &= is_certified;
+        report.status.machine.is_serving &= is_certified;
         let is_copying_trail = self.disk.refill.is_copying();
         report.status.machine.covered &= !is_copying_trail;
         let expiring = self.due_callers.warnings(&self.config());
@@ -55,8 +58,14 @@ impl Api {
         Ok(match path {
             METRICS_PATH => (StatusCode::OK, metrics::render(&self.status().await?)),
             HEALTH_PATH => self.status().await.map(|_| (StatusCode::OK, "running\n".into()))?,
-            READY_PATH if self.status().await?.status.ready => (StatusCode::OK, "ready\n".into()),
+            READY_PATH if self.status().await.map(|it| it.status.ready || it.status.has_loan)? => {
+                (StatusCode::OK, "ready\n".into())
+            }
             READY_PATH => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()),
+            SERVING_PATH if self.status().await?.status.machine.is_serving => {
+                (StatusCode::OK, "serving\n".into())
+            }
+            SERVING_PATH => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
             _ => return Err(HttpError::new(StatusCode::NOT_FOUND, "no such path")),
         })
     }
