@@ -57,8 +57,10 @@ impl Operator {
         let silent = self.map.machines().filter(|machine| !survey.certificates.contains_key(machine));
         let shown: Vec<_> = stream::iter(silent).map(ask).buffered(NODES_AT_ONCE).collect().await;
         let shown = BTreeMap::from_iter(shown.iter().flatten().map(|edition| (edition.id(), edition)));
-        let after =
-            shown.values().fold(before.clone(), |trust, edition| edition.leads_on_from(&trust, &revoked));
+        let own = Editions::read(&self.layout.edition_folder())?.in_force;
+        let after = shown
+            .values()
+            .fold(before.clone(), |trust, edition| edition.leads_on_from(own.as_ref(), &trust, &revoked));
         let is_same = after.grants() == before.grants() && after.authorities() == before.authorities();
         (!is_same).then(|| Self::trusting(self.layout.clone(), self.map.clone(), after)).transpose()
     }
@@ -71,7 +73,7 @@ impl Operator {
         let trust = cas.without(&self.map.revoked_certs)?;
         let is_trusted = |edition: &Edition| {
             edition.is_signed_under(&trust)
-                || edition.is_signed_under(&edition.leads_on_from(&trust, &listed))
+                || edition.is_signed_under(&edition.leads_on_from(own.in_force.as_ref(), &trust, &listed))
         };
         let mut found = Vec::new();
         for machine in self.map.machines() {
@@ -111,7 +113,7 @@ impl Operator {
         };
         let is_signed_under = |edition: &Edition, trust: &Trust, revoked: &Revocations| {
             edition.is_signed_under(trust) || {
-                let trust = edition.leads_on_from(trust, revoked);
+                let trust = edition.leads_on_from(own.in_force.as_ref(), trust, revoked);
                 edition.is_signed_under(&trust) || is_widely_held(edition) && edition.was_signed_under(&trust)
             }
         };

@@ -8,6 +8,7 @@ use keybraid_etsi::Request;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
 use keybraid_node::config::{Edition, Editions, SharedFile};
 use keybraid_tls::Credentials;
+use serde_json::{Value, json};
 
 use super::access::{at_west, is_alice, is_served};
 use super::bank::*;
@@ -134,14 +135,14 @@ async fn a_revoked_auditor_loses_every_key_even_one_from_a_change_that_raced() {
 
 #[tokio::test]
 async fn an_operators_earlier_keys_are_revoked_with_a_later_one() {
-    let (net, bank) = (Net::start(SMALL).await, Bank::new());
-    let first = own(net.dir(), "operator");
-    net.run("admin renew --operator").succeeds();
-    copy(net.layout().operator().cert, bank.path("leaked.pem")).unwrap();
-    net.run("admin renew --operator").succeeds();
-    assert!(may_read(net.dir(), &first).await);
-    bank.run(net.dir(), "admin revoke-cert @leaked.pem").succeeds();
-    assert!(!may_read(net.dir(), &first).await);
+    let (fleet, _, bank) = start().await;
+    let first = own(&fleet.dir, "operator");
+    fleet.admin("renew --operator").succeeds();
+    copy(fleet.dir.join("operator.pem"), bank.path("leaked.pem")).unwrap();
+    fleet.admin("renew --operator").succeeds();
+    assert!(may_read(&fleet.dir, &first).await);
+    bank.run(&fleet.dir, "admin revoke-cert @leaked.pem").succeeds();
+    assert!(!may_read(&fleet.dir, &first).await);
 }
 
 #[tokio::test]
@@ -217,6 +218,36 @@ async fn a_node_and_a_directory_that_missed_the_operators_move_to_another_ca_fol
 }
 
 #[tokio::test]
+async fn a_ca_that_the_operator_introduced_to_another_network_is_not_believed() {
+    let (fleet, _, bank) = start().await;
+    let (olga, last) =
+        (bank.caller("olga", "issuing", "/OU=keybraid-operator/CN=olga", ""), last_edition(&fleet.dir));
+    let files = [(SharedFile::Ca, read_to_string(bank.path("issuing.pem")).unwrap())].into();
+    let elsewhere = Edition::sign(&own(&fleet.dir, "operator"), &[], vec![], &files, Default::default());
+    let replay = Edition::sign(&olga, &[elsewhere.unwrap(), last], vec![], &files, Default::default());
+    assert_eq!(offer(&fleet, replay.unwrap()).await, 400);
+}
+
+#[tokio::test]
+async fn an_auditor_whom_an_earlier_release_revoked_loses_the_earlier_keys_too() {
+    let (fleet, _, _) = start().await;
+    let (dir, eve) = (&fleet.dir, || own(&fleet.dir, "auditors/eve/auditor"));
+    fleet.admin("add-auditor eve").succeeds();
+    let first = eve();
+    fleet.admin("renew --auditor eve").succeeds();
+    // As that release's `revoke-cert` left them.
+    let edit = |name: &str, edit: &dyn Fn(&mut Value)| {
+        let mut value = serde_json::from_str(&read_to_string(dir.join(name)).unwrap()).unwrap();
+        edit(&mut value);
+        write(dir.join(name), value.to_string()).unwrap();
+    };
+    edit("inventory.json", &|it| (it["auditors"], it["keys"]) = (json!([]), json!({})));
+    edit("map.json", &|it| (it["format"], it["revoked_certs"]) = (json!(0), json!([eve().identity.key_id])));
+    fleet.admin("sync").succeeds();
+    assert!(!may_read(dir, &first).await);
+}
+
+#[tokio::test]
 async fn a_directory_that_missed_the_nodes_move_to_another_ca_follows_it() {
     let (fleet, second, _) = start().await;
     for change in ["add-ca", "renew"] {
@@ -229,21 +260,21 @@ async fn a_directory_that_missed_the_nodes_move_to_another_ca_follows_it() {
 
 #[tokio::test]
 async fn an_export_that_a_revoked_machine_signed_passes_only_under_a_ca_that_is_named() {
-    let (net, bank) = (Net::start(SMALL).await, Bank::new());
-    net.pair().rekey().await;
+    let (fleet, _, bank) = start().await;
+    Pair::enrolled(&fleet.dir, "alice", "bob").rekey().await;
     let file = bank.path("west.jsonl").display().to_string();
     let audit =
-        |words: &[&str]| keybraid(&[&["audit"], words, &["--dir", net.dir().to_str().unwrap()]].concat());
+        |words: &[&str]| keybraid(&[&["audit"], words, &["--dir", fleet.dir.to_str().unwrap()]].concat());
     write(&file, audit(&["export", "--node", "west"]).succeeds().stdout).unwrap();
-    copy(net.layout().node("west").identity().cert, bank.path("leaked.pem")).unwrap();
-    net.run("admin renew --node west").succeeds();
+    copy(fleet.folder("west").join("node.pem"), bank.path("leaked.pem")).unwrap();
+    fleet.admin("renew --node west").succeeds();
     audit(&["query", "--export", &file]).succeeds();
 
-    bank.run(net.dir(), "admin revoke-cert @leaked.pem").succeeds();
+    bank.run(&fleet.dir, "admin revoke-cert @leaked.pem").succeeds();
     audit(&["query", "--export", &file]).fails(2, "is revoked");
     let verdict = audit(&["verify", &file]);
     assert!(verdict.code == Some(1) && verdict.stdout.contains("is revoked"), "{verdict:?}");
-    audit(&["query", "--export", &file, "--ca", net.layout().ca().to_str().unwrap()]).succeeds();
+    audit(&["query", "--export", &file, "--ca", fleet.dir.join("ca.pem").to_str().unwrap()]).succeeds();
 }
 
 #[tokio::test]

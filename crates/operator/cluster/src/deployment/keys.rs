@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use keybraid_node::config::Fingerprint;
-use keybraid_tls::Identity;
+use keybraid_tls::{Identity, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
+use crate::Layout;
 use crate::inventory::KeyRecord;
 
 /// Every node is sent the record, which has a line for each application. A key that matches by chance is only refused.
@@ -89,6 +90,19 @@ impl Deployment {
         self.inventory.auditors.remove(name);
         self.map.only_auditor_keys.remove(name);
         self.map.revoked_certs.extend(self.inventory.keys.auditors.remove(name).into_iter().flatten());
+    }
+
+    /// Earlier releases revoked only an auditor's last key, and left their folder.
+    pub(super) fn revoke_former_auditors(&mut self) {
+        for folder in std::fs::read_dir(self.layout.root().join("auditors")).into_iter().flatten().flatten() {
+            let own = Layout::new(&folder.path()).and_then(|folder| Ok(read_pem(&folder.auditor().cert)?));
+            if let Ok(own) = own.and_then(|pem| Ok(Identity::from_pem(&pem)?))
+                && own.certificate().is_among(&self.map.revoked_certs)
+                && !self.inventory.auditors.contains(&*own.name)
+            {
+                self.map.withdrawn.auditors.draw(&own.name);
+            }
+        }
     }
 
     /// The keys that an operator had before this one, less any that a directory is known to use still.

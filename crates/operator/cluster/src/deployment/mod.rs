@@ -215,7 +215,8 @@ impl Deployment {
     fn read(layout: Layout, lock: File) -> Result<Self> {
         let mut map = files::parse(&layout.map(), NetworkMap::parse_known)?;
         let mut inventory = Inventory::read(&layout)?;
-        inventory.commands_are_unknown |= std::mem::replace(&mut map.format, MAP_FORMAT) == 0;
+        let is_earlier = std::mem::replace(&mut map.format, MAP_FORMAT) == 0;
+        inventory.commands_are_unknown |= is_earlier;
         inventory.check_covers(&map)?;
         let directory = files::read(&layout.applications())?;
         let applications: Result<_> = parse_directory(&directory).map(|line| Ok(line?.1)).collect();
@@ -230,6 +231,9 @@ impl Deployment {
             deployment.inventory.operators.insert(own.key_id.clone(), own.to_pem());
         }
         deployment.take_hand_edits(&directory)?;
+        if is_earlier {
+            deployment.revoke_former_auditors();
+        }
         deployment.merge_losers().map(|()| deployment)
     }
 

@@ -211,11 +211,16 @@ impl Edition {
     }
 
     /// `trust`, with the CAs that operators whom it accepts have introduced, and those that theirs have.
-    pub fn leads_on_from(&self, trust: &Trust, revoked: &Revocations) -> Trust {
-        self.introductions.iter().fold(trust.clone(), |trust, next| match next.check_signer(&trust) {
-            Ok(()) => next.added_to(trust, revoked),
-            Err(_) => trust,
-        })
+    /// Only introductions to the network of the edition `own` count.
+    pub fn leads_on_from(&self, own: Option<&Self>, trust: &Trust, revoked: &Revocations) -> Trust {
+        let network = own.and_then(|own| own.introductions.last()).map(|last| last.network);
+        self.introductions.iter().filter(|next| network.is_none_or(|own| own == next.network)).fold(
+            trust.clone(),
+            |trust, next| match next.check_signer(&trust) {
+                Ok(()) => next.added_to(trust, revoked),
+                Err(_) => trust,
+            },
+        )
     }
 
     /// `trust`, with every CA that it introduces. Only for an edition that is believed.

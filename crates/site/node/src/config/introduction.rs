@@ -14,6 +14,8 @@ const POWERS: [Role; 2] = [Role::Operator, Role::Node];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Introduction {
+    /// Drawn for a network's first, since one operator may run several with one certificate.
+    pub(super) network: u32,
     /// As in `ca.pem`.
     cas: String,
     /// The withdrawals of roles that its signer knew of. Any other ends it, so it cannot be replayed.
@@ -44,8 +46,9 @@ impl Introduction {
         let all = Vec::from_iter(trust.certificates().cloned());
         let matters = |ca: &Certificate| ca.lineage(&all).any(|above| now.iter().any(|(it, _)| it == above));
         let (cas, known) = (trust.only(matters)?.without_lists()?.to_pem(), revoked.withdrawn.grants.clone());
-        let signature = operator.sign(PURPOSE, &serde_json::to_vec(&(&cas, &known))?)?;
-        Ok(Some(Self { cas, known, signature }))
+        let network = last.map_or_else(rand::random, |last| last.network);
+        let signature = operator.sign(PURPOSE, &serde_json::to_vec(&(network, &cas, &known))?)?;
+        Ok(Some(Self { network, cas, known, signature }))
     }
 
     /// Whether or not they have been withdrawn since.
@@ -63,7 +66,8 @@ impl Introduction {
     }
 
     pub(super) fn check_signer(&self, trust: &Trust) -> Result<()> {
-        let signer = self.signature.verify(PURPOSE, &serde_json::to_vec(&(&self.cas, &self.known))?)?;
+        let signer =
+            self.signature.verify(PURPOSE, &serde_json::to_vec(&(self.network, &self.cas, &self.known))?)?;
         ensure!(signer.role == Role::Operator, "{signer} is no operator");
         Ok(trust.check(&signer)?)
     }

@@ -253,7 +253,11 @@ impl Loaded {
             // An edition that waits for its files may have revoked the operator who introduced the CA.
             let known =
                 self.editions.later().fold(self.trust.clone(), |it, later| later.widen(it, &self.revoked));
-            edition.is_signed_under(&edition.leads_on_from(&known, &self.revoked))
+            edition.is_signed_under(&edition.leads_on_from(
+                self.editions.in_force.as_ref(),
+                &known,
+                &self.revoked,
+            ))
         };
         !edition.has_signer_in(&self.revoked) && (edition.is_signed_under(&self.trust) || is_introduced())
     }
