@@ -264,3 +264,16 @@ fn a_saved_change_ends_with_1_if_its_output_is_lost_and_a_pipe_is_not_remembered
     );
     assert!(!net.dir().join("applied-from.json").exists());
 }
+
+#[tokio::test]
+async fn a_node_does_not_start_under_another_number_than_its_data_has() {
+    let mut net = Net::start(&chain(2, 20.0)).await;
+    net.kill("n0");
+    let bundle = net.layout().node("n0");
+    let mut map = Operator::open(net.dir()).unwrap().map;
+    map.nodes.reverse();
+    keybraid_tls::replace_file(&bundle.folder.join("map.json"), &map.to_text()).unwrap();
+    let mut node = Daemon::start(&bundle.start_command(KEYBRAID.as_ref()), &bundle.log());
+    until("it has refused", async || node.has_ended()).await;
+    assert!(read(bundle.log()).contains("back in order"));
+}

@@ -4,6 +4,7 @@ use keybraid_client::Want;
 use keybraid_core::Role;
 use keybraid_model::Network;
 use keybraid_node::config::NetworkMap;
+use rustix::process::Signal;
 
 use crate::harness::*;
 
@@ -199,4 +200,16 @@ async fn the_two_nodes_that_hold_a_key_are_not_both_retired() {
     fleet.admin("retire-node east").succeeds();
     fleet.admin("retire-node west").fails(2, "the only copy");
     assert_eq!(client_in(&fleet.dir, "bob").collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+}
+
+#[tokio::test]
+async fn a_replaced_machine_that_comes_back_is_told_by_the_next_sync() {
+    let mut fleet = Fleet::start(&diamond(false)).await;
+    let at_old = fleet.app_at("alice", "west");
+    fleet.processes["west"].signal(Signal::STOP);
+    fleet.admin("replace west").succeeds();
+    fleet.kill(&["north", "south", "east"]);
+    fleet.processes["west"].signal(Signal::CONT);
+    fleet.admin("sync").fails(1, "its certificate is revoked");
+    is_shut_out(&at_old).await;
 }

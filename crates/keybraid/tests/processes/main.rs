@@ -30,6 +30,7 @@ mod relay;
 mod skip;
 mod standbys;
 mod topology;
+mod two_operators;
 mod up;
 mod upgrade;
 mod voters;

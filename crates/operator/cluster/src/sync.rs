@@ -1,6 +1,7 @@
 //! Bringing running processes into line with their bundles. Doing it twice does no harm.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
@@ -9,14 +10,14 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
 use keybraid_core::MachineId;
-use keybraid_etsi::{Request, StatusCode};
+use keybraid_etsi::{ClientError, Request, StatusCode};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
-use keybraid_node::config::{Edition, Editions, NodeSettings, SharedFile, sha256_hex};
+use keybraid_node::config::{Edition, Editions, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_tls::{Identity, Role};
 
 use crate::inventory::{Inventory, MachineRecord};
 use crate::operator::RemoteSimulator;
-use crate::{Layout, Operator, Survey, files};
+use crate::{Layout, Operator, Placement, Survey, files};
 
 /// Bounds the memory that copies of a large application directory take.
 const NODES_AT_ONCE: usize = 16;
@@ -94,9 +95,38 @@ impl Operator {
     ) -> Vec<Result<()>> {
         let updates = stream::iter(machines).map(async |machine| {
             let update = tokio::time::timeout(UPDATE_LIMIT, self.update_machine(machine, shared));
-            update.await.ok().context("no answer").flatten().with_context(|| self.describe(machine))
+            let outcome = update.await.ok().context("no answer").flatten();
+            let Err(cause) = outcome else { return Ok(()) };
+            Err(self.follow_up(machine, cause, shared).await.context(self.describe(machine)))
         });
         updates.buffer_unordered(NODES_AT_ONCE).collect().await
+    }
+
+    /// Tells a replaced machine that has come back, and says what a machine that is revoked needs.
+    async fn follow_up(&self, machine: MachineId, cause: anyhow::Error, shared: &Shared) -> anyhow::Error {
+        let is_untrusted =
+            matches!(cause.downcast_ref(), Some(ClientError::Io(io)) if io.kind() == ErrorKind::InvalidData);
+        // One that runs from its bundle here would take its successor's certificate for its own.
+        if is_untrusted && shared.inventory.placement != Placement::Loopback {
+            let tell = async {
+                let unrevoked = NetworkMap { revoked_certs: Default::default(), ..self.map.clone() };
+                let lenient = Self::with_map(self.layout.root(), unrevoked)?;
+                ensure!(lenient.certificate_of(machine).await?.is_revoked(&self.map.revoked_certs));
+                lenient.tell_revoked(machine).await
+            };
+            if let Err(cause) = tell.await {
+                tracing::debug!("cannot tell {}: {cause:#}", self.describe(machine));
+            }
+        }
+        let own = files::read(&self.layout.node(&self.map.machine_name(machine)).identity().cert);
+        match own
+            .is_ok_and(|pem| Identity::from_pem(&pem).is_ok_and(|it| it.is_revoked(&self.map.revoked_certs)))
+        {
+            true => {
+                cause.context("its bundle's certificate is revoked, so it needs `replace` or `install-cert`")
+            }
+            false => cause,
+        }
     }
 
     async fn update_simulator(&self, simulator: &RemoteSimulator, ca: &str, is_current: bool) -> Result<()> {

@@ -66,6 +66,7 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
     let data = data.map_or_else(|| beside(&config.settings.data), Path::to_path_buf);
     let (store, records) = Store::open(&data, key.trim_ascii(), config.settings.audit)?;
     drop(key);
+    crate::number::check(&data, config.core.id)?;
     let trail = ChangeTrail::open(store.audit(), &data, &config);
 
     let runtime = match thread_count(&config) {

@@ -20,6 +20,7 @@ pub mod framing;
 mod key_service;
 mod logging;
 mod metrics;
+mod number;
 mod peers;
 mod reconfigure;
 mod refill;

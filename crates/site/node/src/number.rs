@@ -1,0 +1,32 @@
+//! A node's number is in the ID of every key that it issues, and in its stored records. So a data folder
+//! keeps the number that it was first used under.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use keybraid_core::NodeId;
+
+const FILE: &str = "node-number.txt";
+
+pub fn check(data: &Path, NodeId(number): NodeId) -> Result<()> {
+    let path = data.join(FILE);
+    match std::fs::read_to_string(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => {
+            // A full disk must not keep the node from starting.
+            if let Err(cause) = keybraid_tls::replace_file(&path, &format!("{number}\n")) {
+                tracing::warn!("cannot note the node's number: {cause}");
+            }
+        }
+        noted => {
+            let noted = noted.with_context(|| path.display().to_string())?;
+            ensure!(
+                noted.trim().parse() == Ok(number),
+                "{} says that this node is number {:?}, but the map has it at {number}. Put the map's nodes back in order",
+                path.display(),
+                noted.trim()
+            );
+        }
+    }
+    Ok(())
+}
