@@ -181,7 +181,7 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
     sent_on = enc._replace(status=401, start=now - 1, end=now - 1)
     both_refuse = replace(base, calls=[sent_on, shut_out], faults=[under_way])
     yield "unexplained-error", both_refuse
-    closed = enc._replace(status=BROKEN, opened=now - 3, found_dead=True)
+    closed = enc._replace(status=BROKEN, opened=now - 3)
     yield "dropped-call", replace(base, calls=[closed], faults=[under_way])
     dropped = shut_out._replace(status=BROKEN, opened=now - 0.5)
     yield "dropped-call", replace(base, calls=[dropped], faults=[move])
