@@ -49,12 +49,6 @@ def spoilt(clean: list[list[Call]]) -> Iterator[tuple[str, list[Call]]]:
             "lost",
             [enc, gone._replace(status=unread), tardy._replace(op="dec", token="")],
         )
-    newer = [
-        dec._replace(due=enc.due + n, start=dec.end + n, end=dec.end + n, opened=n)
-        for n in (1, 62)
-    ]
-    stale = marked._replace(start=dec.end + 63, end=dec.end + 63, opened=0)
-    yield "repeat-without-doubt", [enc, dec, *newer, stale]
     yield "id-reused", [enc, enc._replace(pair=enc.pair + 1)]
     low, high = sorted([enc, next_enc], key=lambda call: call.keys)
     yield "id-order", [high._replace(due=enc.due), low._replace(due=enc.due + 1)]
@@ -210,6 +204,9 @@ def miscovered(enc: Call, dec: Call, base: Record) -> Iterator[tuple[str, Record
         move._replace(start=now + 1, end=now + 2),
     ]:
         yield "repeat-without-doubt", replace(base, calls=calls, faults=[fault])
+    under_token = [enc, dec._replace(token="t"), *calls[2:]]
+    restart = Fault("node-kill", ["b"], now + 6, now + 7)
+    yield "repeat-without-doubt", replace(base, calls=under_token, faults=[restart])
 
 
 def check(record: Record) -> list[tuple[str, bool]]:
