@@ -17,12 +17,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use working::WorkingPool;
 
-use crate::Secret;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::{BlockId, ChannelId, Message, PoolMessage, Span};
+use crate::{Micros, Secret};
 
 /// A pool must be able to rise above the floors that lower classes have to leave.
 const LEAST_AGE_S: u64 = 15;
@@ -54,8 +54,11 @@ struct Grants<Label> {
     unanswered: VecDeque<Grant<Label>>,
     /// The spans of both.
     spans: BTreeSet<Span>,
-    /// At the follower: the answers to grants.
-    answers: VecDeque<Pending<PoolMessage>>,
+    /// When the oldest of them began, or the one before it ended.
+    moved_at: Micros,
+    /// At the follower: the bytes of each grant that it has yet to answer, and their sum.
+    answers: VecDeque<Pending<u64>>,
+    answering_bytes: u64,
 }
 
 impl<Label> Grants<Label> {
@@ -64,7 +67,9 @@ impl<Label> Grants<Label> {
             erasing: VecDeque::new(),
             unanswered: VecDeque::new(),
             spans: BTreeSet::new(),
+            moved_at: 0,
             answers: VecDeque::new(),
+            answering_bytes: 0,
         }
     }
 }
@@ -114,6 +119,16 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
 
     pub fn granting_bytes(&self) -> u64 {
         self.grants.spans.iter().map(|span| u64::from(span.len)).sum()
+    }
+
+    /// The part of the working pool that both ends have. A follower has a grant before the leader does.
+    pub fn shared_bytes(&self) -> u64 {
+        self.working.bytes().saturating_sub(self.grants.answering_bytes)
+    }
+
+    /// Leader only: since when grants have been under way and none has ended.
+    pub fn granting_since(&self) -> Option<Micros> {
+        (!self.grants.spans.is_empty()).then_some(self.grants.moved_at)
     }
 
     /// Whether any byte of this block is here.
@@ -173,6 +188,7 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
     pub fn grant(&mut self, env: &mut Env, bytes: u64) {
         if self.has_compared && env.may_grant && self.reserve_bytes() > 0 {
             let spans = self.reserve.usable.oldest(bytes);
+            self.grants.moved_at = self.granting_since().unwrap_or(env.now);
             self.grants.spans.extend(&spans);
             let grant =
                 spans.into_iter().filter_map(|span| Some((span, self.reserve.erase(env, span)?))).collect();
@@ -222,14 +238,18 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
             }
             PoolMessage::Shelve(span) => self.store(env, span, None),
             PoolMessage::Grant(spans) => {
+                let mut bytes = 0;
                 for span in spans {
                     if let Some(piece) = self.reserve.erase(env, span) {
                         self.working.insert(span, piece.bytes);
+                        bytes += u64::from(span.len);
                     }
                 }
-                self.grants.answers.push_back(env.journal.once_durable(PoolMessage::Granted));
+                self.grants.answering_bytes += bytes;
+                self.grants.answers.push_back(env.journal.once_durable(bytes));
             }
             PoolMessage::Granted => {
+                self.grants.moved_at = env.now;
                 let grant = self.grants.unanswered.pop_front().into_iter().flatten();
                 let complete = |(span, piece): (Span, Shelved<Label>)| {
                     // The follower may have discarded it meanwhile.
@@ -252,8 +272,9 @@ impl<Label: Serialize + DeserializeOwned> Pool<Label> {
             channel.send(Message::Pool(PoolMessage::Grant(grant.iter().map(|(span, _)| *span).collect())));
             self.grants.unanswered.push_back(grant);
         }
-        while let Some(answer) = env.journal.release_next(&mut self.grants.answers) {
-            channel.send(Message::Pool(answer));
+        while let Some(bytes) = env.journal.release_next(&mut self.grants.answers) {
+            self.grants.answering_bytes -= bytes;
+            channel.send(Message::Pool(PoolMessage::Granted));
         }
     }
 

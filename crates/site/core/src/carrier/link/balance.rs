@@ -44,7 +44,7 @@ impl Link {
             Wants { committed: self.peer_beat.committed.into(), target: self.peer_beat.target.into() };
         let both =
             Wants { committed: ours.committed + theirs.committed, target: ours.target + theirs.target };
-        self.give_to_peer(env.now, theirs, both);
+        self.give_to_peer(env, theirs, both);
         if self.leads() {
             // A crash or a takeover loses the working pool, so even a thin link keeps some key on disk.
             // With no fresh key coming, that would only make old key look new.
@@ -58,8 +58,10 @@ impl Link {
     }
 
     /// The peer gets what it has promised, and its part of the rest once it has used a third of that.
-    fn give_to_peer(&mut self, now: Micros, theirs: Wants, both: Wants) {
-        let working = self.pool.working.bytes();
+    fn give_to_peer(&mut self, env: &Env, theirs: Wants, both: Wants) {
+        let now = env.now;
+        let working =
+            if self.is_reserve_locked(env) { self.pool.shared_bytes() } else { self.pool.working.bytes() };
         let they_hold = working.saturating_sub(self.outbound.bytes().into());
         let unpromised = working.saturating_sub(both.committed);
         let their_part = (unpromised * theirs.target / both.target).min(theirs.target);
@@ -89,7 +91,7 @@ impl Link {
 
     fn shelve_surplus(&mut self, env: &mut Env, ours: Wants, both: Wants) {
         // While the reserve is locked, key put there would be out of reach.
-        let slack = if env.may_grant { ours.target } else { self.reserve_limit(env) };
+        let slack = if self.is_reserve_locked(env) { self.reserve_limit(env) } else { ours.target };
         // The peer holds its own part, so only its next gift is kept here. A change of role loses it all.
         let high_water = ours.total() + (both.target - ours.target) / 3 + slack;
         if u64::from(self.outbound.bytes()) <= high_water {

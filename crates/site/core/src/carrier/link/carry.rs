@@ -1,7 +1,7 @@
 //! What a link does for shipments: sets pad aside, encrypts and decrypts.
 
 use super::Link;
-use super::outbound::Settled;
+use super::outbound::{PARK, Settled};
 use crate::env::Env;
 use crate::levels::{Levels, Quote, Reading};
 use crate::wire::{Booking, Message, RelayMessage, Span, Ticket};
@@ -20,12 +20,19 @@ impl Link {
 
     /// Below 0 if the two ends have promised the same key, before either heard of the other's promise.
     fn unpromised(&self, env: &Env) -> i64 {
-        let is_reserve_locked = if self.leads() { !env.may_grant } else { self.peer_beat.reserve_locked };
-        let held = match is_reserve_locked {
-            true => self.pool.working.bytes(),
+        let held = match self.is_reserve_locked(env) {
+            true => self.pool.shared_bytes(),
             false => self.pool.memory_bytes() + self.pool.reserve_bytes(),
         };
         held as i64 - i64::from(self.outbound.committed()) - i64::from(self.peer_beat.committed)
+    }
+
+    /// Whether a booking could get nothing from the reserve, since the witnesses or either end's disk hold it up.
+    pub(super) fn is_reserve_locked(&self, env: &Env) -> bool {
+        match self.leads() {
+            true => !env.may_grant || self.pool.granting_since().is_some_and(|since| env.now >= since + PARK),
+            false => self.peer_beat.reserve_locked,
+        }
     }
 
     /// `None` if the link is not on the map.

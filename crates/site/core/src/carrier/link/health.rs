@@ -67,7 +67,7 @@ impl Link {
             committed: self.outbound.committed(),
             target: self.target(env.now),
             quarantined: self.health.is_quarantined(env.now),
-            reserve_locked: !env.may_grant,
+            reserve_locked: self.leads() && self.is_reserve_locked(env),
         }
     }
 

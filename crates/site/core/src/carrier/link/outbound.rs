@@ -8,7 +8,7 @@ use crate::{MILLISECOND, Micros, Path, SECOND};
 /// A booking that no frame has used by then is freed.
 const HOLD: Micros = 2 * SECOND;
 /// How long a booking may wait for a grant, or for the other end to give up pad.
-const PARK: Micros = 100 * MILLISECOND;
+pub(super) const PARK: Micros = 100 * MILLISECOND;
 
 pub(super) enum Settled {
     Held(Booking),
