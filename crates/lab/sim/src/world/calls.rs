@@ -13,7 +13,7 @@ use super::{Event, HostId, LOCAL_DELAY, Notice, Process, World};
 /// How long a client waits for one machine before it asks the other too. A master waits longer, since that costs a key.
 pub const COLLECT_AT_BOTH_AFTER: Micros = 20 * MILLISECOND;
 const ISSUE_AT_BOTH_AFTER: Micros = 50 * MILLISECOND;
-/// A refusal that took this long is the node's own, and the other machine would only repeat it.
+/// A refusal that took a running machine this long is the node's own, and the other machine would only repeat it.
 const FINAL_AFTER: Micros = 150 * MILLISECOND;
 const DEADLINE: Micros = 200 * MILLISECOND;
 
@@ -125,10 +125,8 @@ impl World {
         let Some(attempt) = self.calls.attempts.remove(&id) else {
             return self.misbehaved(process.node, format!("it replied twice to {id:?}"));
         };
-        let waited = self.now - attempt.made_at;
-        if attempt.caller.is_some()
-            && self.now > attempt.made_at.max(self.hosts[attempt.host].resumed_at) + DEADLINE
-        {
+        let waited = self.now - attempt.made_at.max(self.hosts[attempt.host].resumed_at);
+        if attempt.caller.is_some() && waited > DEADLINE {
             self.misbehaved(process.node, format!("one of its machines took {waited} µs to answer"));
         }
         // A client closes the connection of the machine that it no longer waits for.

@@ -35,9 +35,14 @@ fn each_cut_is_a_shortage_from_when_the_stored_key_must_run_out() {
     assert!(times.len() == 2 && errors.all(|error| error <= 3.0), "{report}");
 }
 
+/// A stock lasts longest just after a top-up, so the relay dies at each second between two of them.
 #[test]
 fn behind_a_dead_relay_only_the_stock_is_supply() {
-    let report = run(r#"{ at_s = 50.5, kind = "node-kill", node = "b", for_s = 100 }"#);
-    let shortage = &report.shortages[0];
-    assert!(shortage.dry_s > 51.0 && (shortage.first_refusal_s - shortage.dry_s).abs() < 3.0, "{report}");
+    let lasted_s = [50.5, 51.5, 52.5, 53.5].map(|at_s| {
+        let report = run(&format!(r#"{{ at_s = {at_s}, kind = "node-kill", node = "b", for_s = 100 }}"#));
+        let shortage = &report.shortages[0];
+        assert!((shortage.first_refusal_s - shortage.dry_s).abs() < 3.0, "{report}");
+        shortage.dry_s - at_s
+    });
+    assert!(lasted_s.iter().sum::<f64>() / 4.0 >= 1.0, "{lasted_s:?}");
 }

@@ -1,5 +1,7 @@
 //! Paths, shortage, priorities and the size of stocks.
 
+mod hitches;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_core::wire::Packet;

@@ -20,7 +20,11 @@ use crate::{LinkStatus, Micros, NodeId, Path, Secret};
 
 /// What the carrier has for this node's own stocks.
 pub(crate) enum CarrierEvent {
-    Declined(Ticket),
+    /// A link lacked key for this lane, unless it `is_down`.
+    Declined {
+        ticket: Ticket,
+        is_down: bool,
+    },
     /// This lane's booking has got no further than this node, so far.
     Unanswered(Ticket, NodeId),
     Landed(Ticket, Manifest, Secret),
@@ -130,12 +134,12 @@ impl Carrier {
                     self.book(env, booking);
                 }
             }
-            RelayMessage::Declined { ticket, path, levels, .. } => {
+            RelayMessage::Declined { ticket, path, levels, is_down } => {
                 if after(env.me(), &path) == Some(from) {
                     if let Some(link) = self.link(from) {
                         link.release(ticket);
                     }
-                    self.decline(env, ticket, path, levels);
+                    self.decline(env, ticket, path, levels, is_down);
                 }
             }
             RelayMessage::Unanswered { ticket, path, node } => {
@@ -170,6 +174,7 @@ impl Carrier {
         };
         let is_agreed = is_next_link_agreed(env, &booking.path, &booking.generations);
         let link = self.links.get_mut(&next).filter(|link| is_agreed && link.is_usable(env.now));
+        let is_down = is_agreed && link.is_none();
         let level = link.as_ref().map_or(0, |link| link.level(env));
         let admits = |left: &u32| {
             self.levels
@@ -184,19 +189,20 @@ impl Carrier {
             }
             _ => {
                 booking.levels.push(level);
-                self.decline(env, booking.ticket, booking.path, booking.levels);
+                self.decline(env, booking.ticket, booking.path, booking.levels, is_down);
             }
         }
     }
 
-    fn decline(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>) {
+    fn decline(&mut self, env: &Env, ticket: Ticket, path: Path, levels: Vec<u32>, is_down: bool) {
         match before(env.me(), &path) {
-            Some(previous) => {
-                self.send(previous, RelayMessage::Declined { ticket, path, levels, is_down: false })
-            }
+            Some(previous) => self.send(previous, RelayMessage::Declined { ticket, path, levels, is_down }),
             None => {
-                self.levels.sight_path(&path, &levels, env.now);
-                self.events.push(CarrierEvent::Declined(ticket));
+                match is_down {
+                    true => self.levels.sight_down(&path, &levels, env.now),
+                    false => self.levels.sight_path(&path, &levels, env.now),
+                }
+                self.events.push(CarrierEvent::Declined { ticket, is_down });
             }
         }
     }
@@ -279,7 +285,7 @@ impl Carrier {
             for (Booking { ticket, path, mut levels, .. }, level) in lapsed {
                 levels.pop();
                 levels.push(level);
-                self.decline(env, ticket, path, levels);
+                self.decline(env, ticket, path, levels, false);
             }
         }
         self.far_news

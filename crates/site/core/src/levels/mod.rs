@@ -12,10 +12,14 @@ pub(crate) use gossip::{News, Reading};
 
 use crate::env::Env;
 use crate::wire::{Burst, LinkReport, Terms};
-use crate::{LinkEnds, LinkSpec, Micros, NodeId, SECOND, Topology};
+use crate::{LinkEnds, LinkSpec, MILLISECOND, Micros, NodeId, SECOND, Topology};
 
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
+/// A link that a booking found down is avoided for this long. If it stays down, gossip says so.
+const SEEN_DOWN_FOR: Micros = 20 * MILLISECOND;
+/// A change of role at one end closes a link, and it is back with its key within this long.
+const REOPENS_WITHIN: Micros = 100 * MILLISECOND;
 
 /// The best that is known of a link.
 #[derive(Clone, Copy)]
@@ -40,11 +44,13 @@ struct Sighting {
 struct Known {
     gossip: Gossip,
     sighting: Option<Sighting>,
+    seen_down_until: Micros,
+    reopening_until: Micros,
 }
 
 impl Known {
     fn nothing(ends: LinkEnds) -> Self {
-        Self { gossip: Gossip::new(ends), sighting: None }
+        Self { gossip: Gossip::new(ends), sighting: None, seen_down_until: 0, reopening_until: 0 }
     }
 }
 
@@ -55,12 +61,15 @@ pub(crate) struct Levels {
     /// Each one's [`Gossip::period`]. They are kept together, since a new link asks for the longest at every message.
     periods: Vec<Micros>,
     typical_bytes_per_s: u32,
+    /// The latest of any link's.
+    reopening_until: Micros,
 }
 
 impl Levels {
     pub fn new(topology: Arc<Topology>) -> Self {
         let (links, periods) = Default::default();
-        let mut levels = Self { topology: topology.clone(), links, periods, typical_bytes_per_s: 1 };
+        let mut levels =
+            Self { topology: topology.clone(), links, periods, typical_bytes_per_s: 1, reopening_until: 0 };
         levels.reconfigure(topology);
         levels
     }
@@ -79,7 +88,17 @@ impl Levels {
 
     /// `None` if the link cannot be used.
     pub fn quote(&self, link: usize, now: Micros) -> Option<Quote<'_>> {
-        self.links[link].gossip.is_usable().then(|| self.last_word(link, now))
+        let Known { gossip, seen_down_until, .. } = &self.links[link];
+        (gossip.is_usable() && now >= *seen_down_until).then(|| self.last_word(link, now))
+    }
+
+    /// Whether it has just gone down or come up, so that its lack of key may be over in a moment.
+    pub fn is_reopening(&self, link: usize, now: Micros) -> bool {
+        now < self.links[link].reopening_until
+    }
+
+    pub fn is_any_reopening(&self, now: Micros) -> bool {
+        now < self.reopening_until
     }
 
     /// This node's link to `peer`, whether or not it can be used.
@@ -88,7 +107,7 @@ impl Levels {
     }
 
     fn last_word(&self, link: usize, now: Micros) -> Quote<'_> {
-        let Known { gossip, sighting } = &self.links[link];
+        let Known { gossip, sighting, .. } = &self.links[link];
         let reported = Sighting { level: gossip.level, at: gossip.reported_at };
         let Sighting { level, at } =
             sighting.filter(|seen| now < seen.at + SIGHTING_LASTS).unwrap_or(reported);
@@ -110,6 +129,18 @@ impl Levels {
         }
     }
 
+    /// The same for a booking whose last level is of a link that was down.
+    pub fn sight_down(&mut self, path: &[NodeId], levels: &[u32], now: Micros) {
+        let Some((_, passed)) = levels.split_last() else { return };
+        self.sight_path(path, passed, now);
+        if let Some(&[near, far, ..]) = path.get(passed.len()..)
+            && let Some(link) = self.topology.link_index(near, far)
+        {
+            self.links[link].seen_down_until = now + SEEN_DOWN_FOR;
+            self.expect_reopening(link, now);
+        }
+    }
+
     /// Allows for a shipment of this node's own before any report can show it.
     pub fn charge(&mut self, path: &[NodeId], bytes: u32, now: Micros) {
         for hop in path.windows(2) {
@@ -125,15 +156,13 @@ impl Levels {
     pub fn observe_own(&mut self, env: &Env, peer: NodeId, reading: Reading) -> Option<News> {
         let link = self.topology.link_index(env.me(), peer)?;
         self.sight(link, reading.level.unwrap_or(0), env.now);
-        let news = self.links[link].gossip.observe(env.me(), reading, env.now, env.unix_ms);
-        self.periods[link] = self.links[link].gossip.period(&self.topology.links()[link]);
-        news
+        self.update(link, env.now, |gossip, _| gossip.observe(env.me(), reading, env.now, env.unix_ms))
     }
 
     /// Takes a report from a neighbour.
     pub fn learn(&mut self, env: &Env, report: LinkReport) -> Option<News> {
         let link = self.topology.link_index(report.reporter, report.peer)?;
-        let Known { gossip, sighting } = &mut self.links[link];
+        let Known { gossip, sighting, .. } = &mut self.links[link];
         if !gossip.is_news(&report, env.now) {
             return None;
         }
@@ -143,9 +172,28 @@ impl Levels {
         if report.reporter == gossip.ends.leader {
             *sighting = None;
         }
-        let news = gossip.hear(&self.topology.links()[link], report, env.now);
-        self.periods[link] = gossip.period(&self.topology.links()[link]);
+        self.update(link, env.now, |gossip, spec| gossip.hear(spec, report, env.now))
+    }
+
+    fn update(
+        &mut self,
+        link: usize,
+        now: Micros,
+        change: impl FnOnce(&mut Gossip, &LinkSpec) -> Option<News>,
+    ) -> Option<News> {
+        let (gossip, spec) = (&mut self.links[link].gossip, &self.topology.links()[link]);
+        let was_usable = gossip.is_usable();
+        let news = change(gossip, spec);
+        self.periods[link] = gossip.period(spec);
+        if gossip.is_usable() != was_usable {
+            self.expect_reopening(link, now);
+        }
         news
+    }
+
+    fn expect_reopening(&mut self, link: usize, now: Micros) {
+        self.reopening_until = now + REOPENS_WITHIN;
+        self.links[link].reopening_until = self.reopening_until;
     }
 
     /// Everything known, for a neighbour that may have missed some of it.

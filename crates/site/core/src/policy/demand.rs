@@ -38,6 +38,12 @@ pub(crate) struct Demand {
     /// Shows that a pair which asks only every few minutes does come back.
     pub(super) bytes_ever: Fading<1200>,
     served: Fading<MEMORY_SECONDS>,
+    /// Unless another request is refused by then, those that were count as given up.
+    gives_up_at: Option<Micros>,
+    /// What `keys`, `sizes` and `last` would be without them.
+    served_keys: Fading<MEMORY_SECONDS>,
+    served_sizes: Sizes,
+    last_served: Option<Request>,
     just_served: Fading<3>,
     just_refused: Fading<3>,
     pub(super) short_until: Micros,
@@ -55,6 +61,7 @@ impl Demand {
     }
 
     pub fn asked(&mut self, now: Micros, count: u32, key_bytes: u32) {
+        self.forget_given_up(now);
         self.until_steady = match self.last {
             Some(last) if last.key_bytes != key_bytes => STEADY_REQUESTS,
             _ => self.until_steady.saturating_sub(1),
@@ -85,14 +92,29 @@ impl Demand {
         if now < self.hinted_at + UNISSUED_LIFETIME / 2 { self.hinted_bytes } else { 0 }
     }
 
-    pub fn served(&mut self, now: Micros, bytes: u32) {
-        self.served.add(now, bytes);
-        self.just_served.add(now, bytes);
+    pub fn served(&mut self, now: Micros, count: u32, key_bytes: u32) {
+        self.served.add(now, count * key_bytes);
+        self.just_served.add(now, count * key_bytes);
+        self.served_keys.add(now, count);
+        self.served_sizes.asked(count, key_bytes);
+        self.last_served = Some(Request { at: now, count, key_bytes });
+    }
+
+    /// Nobody waits for a request that was refused and not made again, and it may be minutes of a link's key.
+    pub fn forget_given_up(&mut self, now: Micros) {
+        if self.gives_up_at.take_if(|at| now >= *at).is_some() {
+            (self.bytes, self.keys, self.sizes) = (self.served, self.served_keys, self.served_sizes.clone());
+            let (count, key_bytes) =
+                self.last_served.map_or((1, DEFAULT_KEY_BYTES), |it| (it.count, it.key_bytes));
+            self.last = self.last.map(|last| Request { count, key_bytes, ..last });
+            self.until_steady = 0;
+        }
     }
 
     /// A request has been refused for lack of key.
     pub fn refused(&mut self, now: Micros, bytes: u32) {
         self.short_until = now + SHORT_FOR;
+        self.gives_up_at = Some(now + QUIET_AFTER);
         self.just_refused.add(now, bytes);
     }
 

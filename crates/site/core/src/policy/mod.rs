@@ -12,5 +12,5 @@ mod strain;
 
 pub(crate) use demand::{Demand, MAX_LOT};
 pub(crate) use lots::Size;
-pub(crate) use router::{Query, Route, THIN_LANE, route};
+pub(crate) use router::{Query, Route, THIN_LANE, awaits_link, route};
 pub(crate) use strain::Strain;

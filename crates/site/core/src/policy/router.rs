@@ -57,8 +57,12 @@ pub(crate) struct Route {
 }
 
 pub(crate) fn route(env: &Env, levels: &Levels, query: &Query) -> Result<Route, Refusal> {
-    let limits = &env.config.limits;
-    Router { limits, tuning: limits.tuning, levels, query, from: env.me(), now: env.now }.route()
+    Router::new(env, levels, query).route()
+}
+
+/// Whether a query that has no route would have one over a link that is reopening.
+pub(crate) fn awaits_link(env: &Env, levels: &Levels, query: &Query) -> bool {
+    levels.is_any_reopening(env.now) && Router::new(env, levels, query).awaits_link()
 }
 
 /// The first lane's and the second's.
@@ -77,7 +81,22 @@ struct Router<'a> {
     now: Micros,
 }
 
-impl Router<'_> {
+impl<'a> Router<'a> {
+    fn new(env: &'a Env, levels: &'a Levels, query: &'a Query<'a>) -> Self {
+        let limits = &env.config.limits;
+        Self { limits, tuning: limits.tuning, levels, query, from: env.me(), now: env.now }
+    }
+
+    fn awaits_link(&self) -> bool {
+        let is_reopening = |hop: Hop| self.levels.is_reopening(hop.link, self.now);
+        let cost = |hop| match is_reopening(hop) {
+            true => Some(0.0),
+            false => self.cost_if_admitted(hop, self.query.claim, self.least()),
+        };
+        self.cheapest_lanes(cost)
+            .is_some_and(|lanes| each(&lanes).any(|path| self.hops(path).any(is_reopening)))
+    }
+
     fn route(&self) -> Result<Route, Refusal> {
         let ((first, shield), mut claim) = (self.full_lanes()?, self.query.claim);
         let spread = self.spread_paths(&first);

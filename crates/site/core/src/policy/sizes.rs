@@ -27,7 +27,7 @@ impl Tally {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Sizes {
     by_size: BTreeMap<u32, Tally>,
     all: Tally,

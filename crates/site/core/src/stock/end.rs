@@ -100,10 +100,10 @@ impl End {
         is_open
     }
 
-    pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket) {
+    pub fn on_declined(&mut self, carrier: &mut Carrier, ticket: Ticket, is_down: bool) {
         self.shared.shipping.on_declined(carrier, ticket);
         if let Some(source) = &mut self.source {
-            source.on_declined();
+            source.on_declined(is_down);
         }
     }
 

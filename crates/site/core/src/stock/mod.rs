@@ -159,9 +159,9 @@ impl Stocks {
 
     pub fn on_carrier_event(&mut self, env: &mut Env, carrier: &mut Carrier, event: CarrierEvent) {
         match event {
-            CarrierEvent::Declined(ticket) => {
+            CarrierEvent::Declined { ticket, is_down } => {
                 if let Some(end) = self.table.activate_shipper(ticket) {
-                    end.on_declined(carrier, ticket);
+                    end.on_declined(carrier, ticket, is_down);
                 }
             }
             CarrierEvent::Unanswered(ticket, node) => {

@@ -177,6 +177,12 @@ impl Shipping {
             .sum()
     }
 
+    /// The working key that is expected soon, and waits for no second lane.
+    pub fn bytes_on_one_path(&self) -> u32 {
+        let is_such = |it: &&Shipment| it.contents.purpose == Purpose::Working && it.lanes.len() == 1;
+        self.live().filter(is_such).map(|shipment| shipment.span().len).sum()
+    }
+
     /// Whether a new HMAC secret is expected to arrive soon.
     pub fn has_secret(&self) -> bool {
         self.live().any(|shipment| shipment.contents.has_secret)
@@ -198,6 +204,12 @@ impl Shipping {
         self.shipments
             .iter()
             .filter(move |shipment| shipment.stalled && now < shipment.started + STALL_REMEMBERED)
+    }
+
+    /// Whether a shipment that left since then has stalled, and the destination is not to blame.
+    pub fn is_held_up_on_the_way(&self, since: Micros) -> bool {
+        !self.is_destination_away()
+            && self.shipments.iter().any(|shipment| shipment.stalled && shipment.started >= since)
     }
 
     /// The relays of shipments that have lately stalled. One of them is probably at fault.

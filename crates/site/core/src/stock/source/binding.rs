@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::Source;
 use super::ready::ReadyKeys;
-use super::supply::Need;
+use super::second_path::patience_ends;
+use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::stock::context::{Context, Order};
@@ -26,7 +27,6 @@ const JUST_HEARD: Micros = 200 * MILLISECOND;
 /// Otherwise it is asked, and gets this long to answer.
 const ANSWER_WITHIN: Micros = 40 * MILLISECOND;
 const ROUTE_AGAIN_AFTER: Micros = 2 * MILLISECOND;
-const TRY_RELAY_AGAIN_AFTER: Micros = 10 * MILLISECOND;
 
 impl Source {
     /// Binds keys for the waiting requests, orders what is lacking, and refuses those that
@@ -38,7 +38,7 @@ impl Source {
         let mut lacking = self.bind_for_waiting(cx, shared, is_in_step);
         let outcomes = self.order_lacking(cx, shared, &lacking, is_in_step);
         let only_one_path = self.supply.second_path.is_given_up(cx.env.now);
-        if only_one_path {
+        if only_one_path || self.is_pressed(cx.env) {
             lacking = self.bind_for_waiting(cx, shared, is_in_step);
         }
         let mut expected = self.supply.expected(cx.env, shared);
@@ -49,7 +49,10 @@ impl Source {
             let is_unprovided = bytes > expected || shared.lacks_secret(cx.env.now);
             let refusal = match outcome {
                 _ if keys > 0 && only_one_path && order.request.refuse_single_path => Some(Refusal::Shortage),
-                Err(_) if is_settling(cx.env, &shared.channel) => {
+                Err(_)
+                    if is_settling(cx.env, &shared.channel)
+                        || self.supply.awaited_link_at == Some(cx.env.now) =>
+                {
                     cx.env.wake_at(cx.env.now + ROUTE_AGAIN_AFTER);
                     None
                 }
@@ -71,6 +74,13 @@ impl Source {
                 }
             }
         }
+    }
+
+    /// Whether a request has waited long enough for a second lane that has not come.
+    pub(super) fn is_pressed(&self, env: &mut Env) -> bool {
+        let Some(since) = self.one_path_since else { return false };
+        let willing = self.waiting.iter().filter(|(order, _)| !order.request.refuse_single_path);
+        willing.map(|(order, _)| patience_ends(order.deadline, since)).min().is_some_and(|at| env.reached(at))
     }
 
     /// Gets key on its way, first for modest pairs on their own claims and then for everyone on the
@@ -167,7 +177,7 @@ impl Source {
 
     /// Returns, for each waiting request, how many of its keys could not be bound.
     fn bind_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) -> Vec<u32> {
-        let only_one_path = self.supply.second_path.is_given_up(cx.env.now);
+        let only_one_path = self.supply.second_path.is_given_up(cx.env.now) || self.is_pressed(cx.env);
         let mut unclaimed_by_size = BTreeMap::new();
         let provide = |(Order { request, .. }, _): &(Order, _)| {
             let unclaimed = unclaimed_by_size
@@ -183,6 +193,9 @@ impl Source {
             {
                 self.ready.bind(cx.env, cx.common, shared, request.key_bytes, keys);
                 return 0;
+            }
+            if lacking > 0 && self.supply.lots.bytes() >= lacking * request.key_bytes {
+                self.one_path_since.get_or_insert(cx.env.now);
             }
             lacking
         };

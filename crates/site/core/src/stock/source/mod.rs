@@ -47,6 +47,8 @@ pub(super) struct Source {
     waiting: VecDeque<(Order, Rank)>,
     /// Until then no single-path key is bound ahead, since a pair that refuses them would discard it.
     picky_until: Micros,
+    /// Since when waiting requests have had key that lacks only a second lane.
+    one_path_since: Option<Micros>,
     bind_paused_until: Option<Micros>,
     /// One of the two has just lost its secrets, or says so, and a slave may be waiting there.
     is_rescuing: bool,
@@ -63,6 +65,7 @@ impl Source {
             shares: Shares::default(),
             waiting: VecDeque::new(),
             picky_until: 0,
+            one_path_since: None,
             bind_paused_until: None,
             is_rescuing: false,
             alarms: BTreeMap::new(),
@@ -150,8 +153,8 @@ impl Source {
         self.supply.is_secret_exposed = true;
     }
 
-    pub fn on_declined(&mut self) {
-        self.supply.declines += 1;
+    pub fn on_declined(&mut self, is_down: bool) {
+        self.supply.declines += u32::from(!is_down);
     }
 
     pub fn on_arrived(&mut self, env: &mut Env, shared: &mut Shared, shipment: Shipment) {
@@ -173,10 +176,14 @@ impl Source {
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared, is_in_step: bool) {
         let now = cx.env.now;
         self.ready.advance(cx.env);
+        self.supply.demand.forget_given_up(now);
         if is_answering(&shared.channel, now) {
             self.serve_waiting(cx.env, cx.common);
         }
         self.refuse_overdue(cx.env, cx.common, shared);
+        if self.waiting.is_empty() {
+            self.one_path_since = None;
+        }
         let is_needed = shared.channel.is_open() || shared.is_asked_for_secret(now);
         self.is_rescuing =
             is_needed && shared.channel.may_be_forgotten() && is_settling(cx.env, &shared.channel);
@@ -215,6 +222,7 @@ impl Source {
     }
 
     fn serve_waiting(&mut self, env: &mut Env, common: &mut Common) {
+        let expects_two_paths = self.supply.second_path.is_found() && !self.is_pressed(env);
         for _ in 0..self.waiting.len() {
             let Some((order, rank)) = self.waiting.pop_front() else { break };
             let (request, now) = (&order.request, env.now);
@@ -229,7 +237,7 @@ impl Source {
                 self.refuse(env, common, (order, rank), Refusal::CatchingUp);
                 continue;
             };
-            let wants_two_paths = request.refuse_single_path || self.supply.second_path.is_found();
+            let wants_two_paths = request.refuse_single_path || expects_two_paths;
             let unfit = |key: &ReadyKey| key.is_stale(now) || (key.single_path && wants_two_paths);
             let Some(keys) =
                 self.ready.take(env, &mut common.ledger, (request.key_bytes, request.count), last, unfit)
@@ -240,7 +248,7 @@ impl Source {
             if keys.iter().any(|key| key.single_path) {
                 self.raise(env, &order, AlarmKind::SinglePath);
             }
-            self.supply.demand.served(now, request.count * request.key_bytes);
+            self.supply.demand.served(now, request.count, request.key_bytes);
             self.shares.leave_served(now, request, rank);
             common.fill(env, order, keys, &Pending::default());
         }
@@ -269,21 +277,32 @@ impl Source {
             } else {
                 Refusal::Shortage
             };
-            self.refuse(env, common, (order, rank), refusal);
+            // Unless a link has declined it, its key was only held up, and other requests need not yield.
+            match self.supply.declines {
+                0 => self.turn_away(env, common, &order, refusal),
+                _ => self.refuse(env, common, (order, rank), refusal),
+            }
         }
     }
 
     fn refuse(&mut self, env: &mut Env, common: &mut Common, (order, rank): (Order, Rank), refusal: Refusal) {
+        // Holding others back would not bring a second path.
+        if refusal == Refusal::Shortage
+            && (self.supply.second_path.is_found() || !order.request.refuse_single_path)
+        {
+            self.shares.on_shortage(env.now, rank);
+            self.supply.demand.refused(env.now, order.request.count * order.request.key_bytes);
+        }
+        self.turn_away(env, common, &order, refusal);
+    }
+
+    /// Refuses one request, with no bearing on others.
+    fn turn_away(&mut self, env: &mut Env, common: &mut Common, order: &Order, refusal: Refusal) {
         self.shares.leave(&order.request);
         if refusal == Refusal::Shortage {
-            // Holding others back would not bring a second path.
-            if self.supply.second_path.is_found() || !order.request.refuse_single_path {
-                self.shares.on_shortage(env.now, rank);
-                self.supply.demand.refused(env.now, order.request.count * order.request.key_bytes);
-            }
-            self.raise(env, &order, AlarmKind::Shortage);
+            self.raise(env, order, AlarmKind::Shortage);
         }
-        common.refuse(&order, refusal);
+        common.refuse(order, refusal);
     }
 
     /// Asks again for whatever a waiting request lacks, and of a suspect whether it is back.

@@ -1,15 +1,23 @@
 //! Decides when a stock has gone without a second path for long enough to make do with one.
 
-use crate::env::Env;
+use crate::env::{Env, REQUEST_DEADLINE};
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// A second path is often missing for just a moment, as while a node's links come back up.
 const URGENT_WAIT: Micros = 80 * MILLISECOND;
 /// A request that has already waited, as for a takeover, keeps this long for one path and its collection.
 const LEFT_FOR_ONE_PATH: Micros = 80 * MILLISECOND;
+/// Shipments that were held up together all arrive within this long.
+const LEAST_WAIT: Micros = 10 * MILLISECOND;
 const ROUTINE_WAIT: Micros = SECOND;
 /// For how long routing's finding is trusted.
 const RECHECK_AFTER: Micros = 250 * MILLISECOND;
+
+/// When a request stops waiting for a second lane, whatever routing finds, if its key has had one path `since` then.
+pub(super) fn patience_ends(deadline: Micros, since: Micros) -> Micros {
+    let asked_at = deadline.saturating_sub(REQUEST_DEADLINE);
+    (since + LEAST_WAIT).max(asked_at + URGENT_WAIT)
+}
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum SecondPath {
@@ -45,8 +53,8 @@ impl SecondPath {
         matches!(self, Self::Missing { since, checked } if now >= since + URGENT_WAIT && now < checked + RECHECK_AFTER)
     }
 
-    /// Whether a shipment for a waiting request should hold on for it.
-    pub fn holds_up_request(&mut self, env: &mut Env, deadline: Option<Micros>) -> bool {
+    /// Whether it is missing, and waiting requests should hold on for it.
+    pub fn is_awaited(&mut self, env: &mut Env, deadline: Option<Micros>) -> bool {
         let Self::Missing { since, .. } = self else { return false };
         *since = deadline.map_or(*since, |at| at.saturating_sub(LEFT_FOR_ONE_PATH + URGENT_WAIT).min(*since));
         !env.reached(*since + URGENT_WAIT)

@@ -1,7 +1,7 @@
 //! Orders key for a stock: finds a route and ships, or draws on the reserve.
 
 use super::second_path::SecondPath;
-use crate::env::Env;
+use crate::env::{Env, REQUEST_DEADLINE};
 use crate::policy::{self, Demand, Query, Route, Size};
 use crate::stock::context::Context;
 use crate::stock::lots::Lots;
@@ -15,6 +15,10 @@ use crate::{Grade, MILLISECOND, Micros, Path, Refusal, SECOND};
 const MAX_DECLINES: u32 = 6;
 /// How long a request waits for the reserve before key is shipped as well.
 const GRANT_PATIENCE: Micros = 40 * MILLISECOND;
+/// While a request waits for a relay or a second path, routing is tried this often.
+pub(super) const TRY_RELAY_AGAIN_AFTER: Micros = 10 * MILLISECOND;
+/// After a stall, a request's key also goes by one path once it has waited this long.
+const INSURE_AFTER: Micros = 40 * MILLISECOND;
 /// A secret is replaced after this long, once its cost is small beside the key shipped under it.
 const SECRET_LIFETIME: Micros = 600 * SECOND;
 const SECRET_BYTES_SHIPPED: u64 = 8 << 10;
@@ -39,6 +43,8 @@ pub(super) struct Supply {
     pub declines: u32,
     /// When they were last too many. This node's own links decline at once, so they count on until time has passed.
     gave_up_at: Option<Micros>,
+    /// When routing last failed for want of a link that is reopening.
+    pub awaited_link_at: Option<Micros>,
     pub next_top_up: Micros,
     /// While a top-up is put off, the low-water mark at which it was wanted.
     pub put_off_at_level: Option<u32>,
@@ -63,6 +69,18 @@ impl Supply {
 
     /// Gets key on its way for waiting requests, or says why none can come.
     pub fn meet(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        need: Need,
+        can_bind: bool,
+    ) -> Result<(), Refusal> {
+        self.order_key(cx, shared, need, can_bind)?;
+        self.insure(cx, shared, need);
+        Ok(())
+    }
+
+    fn order_key(
         &mut self,
         cx: &mut Context,
         shared: &mut Shared,
@@ -94,14 +112,48 @@ impl Supply {
             {
                 return Ok(());
             }
-            if self.second_path.holds_up_request(cx.env, need.deadline)
-                || (has_enough && !self.second_path.is_found())
+            let is_awaited = self.second_path.is_awaited(cx.env, need.deadline);
+            if (is_awaited && !self.may_go_ahead(shared, now)) || (has_enough && !self.second_path.is_found())
             {
+                if is_awaited {
+                    cx.env.wake_at(now + TRY_RELAY_AGAIN_AFTER);
+                }
                 return Ok(());
             }
-            cx.env.counters.urgent_shipments += 1;
-            self.ship(cx, shared, route, Purpose::Working, need.keys);
+            self.ship_for_need(cx, shared, route, need);
         }
+    }
+
+    /// A shipment needs both of its paths at one time, and takeovers can hold up one after another. So once one has
+    /// stalled, the key that requests lack also goes by a single path.
+    fn insure(&mut self, cx: &mut Context, shared: &mut Shared, need: Need) {
+        let (now, shipping) = (cx.env.now, &shared.shipping);
+        let short = need.bytes.saturating_sub(self.lots.bytes() + shipping.bytes_on_one_path());
+        if short == 0
+            || !shipping.is_held_up_on_the_way(now.saturating_sub(REQUEST_DEADLINE))
+            || !need
+                .deadline
+                .is_some_and(|at| cx.env.reached(at.saturating_sub(REQUEST_DEADLINE - INSURE_AFTER)))
+            || !shipping.has_room(now)
+            || !self.may_go_ahead(shared, now)
+        {
+            return;
+        }
+        let Ok(route) = self.route_for_need(cx, shared, Need { bytes: short, ..need }) else { return };
+        if shared.shipping.held_up_since(&route.first).is_none() {
+            self.ship_for_need(cx, shared, Route { second: None, ..route }, need);
+        }
+    }
+
+    /// Whether key may take one path while a second is still hoped for, which can bring its own bytes later. A secret
+    /// could not be mended so, and a link that has just declined shows that key is lacking, and not time.
+    fn may_go_ahead(&self, shared: &Shared, now: Micros) -> bool {
+        !shared.id.grade.shielded && !self.wants_secret(shared, now) && self.declines == 0
+    }
+
+    fn ship_for_need(&mut self, cx: &mut Context, shared: &mut Shared, route: Route, need: Need) {
+        cx.env.counters.urgent_shipments += 1;
+        self.ship(cx, shared, route, Purpose::Working, need.keys);
     }
 
     /// Returns whether a new grant has started.
@@ -163,7 +215,11 @@ impl Supply {
             awaited: need.map(|need| need.keys),
             avoid: &shared.shipping.suspects(now),
         };
-        let mut route = policy::route(cx.env, cx.carrier.levels(), &query)?;
+        let mut route = policy::route(cx.env, cx.carrier.levels(), &query).inspect_err(|_| {
+            if need.is_some() && policy::awaits_link(cx.env, cx.carrier.levels(), &query) {
+                self.awaited_link_at = Some(now);
+            }
+        })?;
         let held_up_since = |path: &Path| shared.shipping.held_up_since(path);
         // A second path through a relay that is silent even now is none, so far.
         let lost_at = route.second.iter().chain([&route.first]).find_map(held_up_since);

@@ -1,0 +1,175 @@
+//! A passing hitch is no shortage, and a passing need earns no stock.
+
+use keybraid_core::wire::{Message, RelayMessage};
+use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Priority, Refusal, SECOND};
+use keybraid_sim::world::{Crash, Fault};
+
+use crate::net::*;
+
+/// A short path through R1 and a longer one through the rest.
+const TWO_PATHS: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, R3), (R3, R4), (R4, B)];
+
+/// A ring of eight whose relays have standbys, and a pair from [`A`] to the node opposite. The nodes are numbered so
+/// that some relays lead their links and some follow.
+fn covered_ring() -> (Net, Pair, [NodeId; 6]) {
+    let (order, far) = ([0, 5, 2, 7, 4, 1, 6, 3].map(NodeId), NodeId(4));
+    let ring: Vec<_> = (0..8).map(|place| (order[place], order[(place + 1) % 8])).collect();
+    let mut net = Net::cold_at(&ring, Limits::default(), |node| [(node * node % 5) as f64 * 20.0, 0.0]);
+    let relays = [5, 2, 7, 1, 6, 3].map(NodeId);
+    for relay in relays {
+        net.world().reconfigure(relay, |config| config.witnesses = vec![A, far]);
+        net.world().add_standby(relay);
+    }
+    net.wait(8 * SECOND);
+    (net, Pair::new(0, A, far), relays)
+}
+
+/// [`TWO_PATHS`], with an open stock that holds less than the pair asks for.
+fn opened() -> (Net, Pair) {
+    let mut net = Net::warm_with(TWO_PATHS, Limits::default());
+    net.rekey(&Pair::new(1, A, B));
+    net.wait(SECOND);
+    (net, Pair::a_to_b().with(|it| it.count = 4))
+}
+
+fn pause(net: &mut Net, node: NodeId, after: Micros, lasts: Micros) {
+    let at = net.now() + after;
+    net.world().plan(at, lasts, Fault::Pause(node));
+}
+
+/// The second lane goes the long way round a ring, in 11 ms. So does its decline, and news that the link is back
+/// overtakes it.
+#[test]
+fn a_link_that_declined_while_it_reopened_is_used_as_soon_as_it_is_back() {
+    let ring: Vec<_> = (0..30).map(|place| (NodeId(place), NodeId((place + 1) % 30))).collect();
+    let (relay, neighbour) = (NodeId(28), NodeId(29));
+    let mut net = Net::cold_at(&ring, Limits::default(), |place| [(place % 2) as f64 * 100.0, 0.0]);
+    net.wait(8 * SECOND);
+    net.rekey(&Pair::new(1, A, neighbour));
+    net.wait(SECOND);
+
+    // The relay restarts as the booking comes, and its onward link opens just after it has declined.
+    let (pair, began) = (Pair::new(0, A, neighbour).with(|it| it.count = 4), net.now());
+    net.world().plan(began + 15 * MILLISECOND, MILLISECOND, Fault::Kill(relay, Crash::default()));
+    let asking = net.begin_asking(&pair);
+    net.wait(14 * MILLISECOND);
+    let pause = net.begin(Fault::Pause(neighbour));
+    let is_decline = |it: &Message| matches!(it, Message::Relay(RelayMessage::Declined { .. }));
+    while !net.sent.last().unwrap().packet.messages().iter().any(is_decline) {
+        assert!(net.step(began + DEADLINE), "nothing was declined");
+    }
+    net.end(pause);
+    net.finish_asking(&pair, asking).unwrap().unwrap();
+    net.wait(50 * MILLISECOND);
+    net.rekey(&pair.with(|it| (it.refuse_single_path, it.count) = (true, 32)));
+}
+
+#[test]
+fn a_request_waits_for_links_that_are_reopening_after_hand_overs() {
+    let mut refused = Vec::new();
+    for after in (0..4 * MILLISECOND).step_by(250) {
+        let (mut net, pair, relays) = covered_ring();
+        net.rekey(&pair);
+        net.wait(SECOND);
+        relays.into_iter().for_each(|relay| net.world().hand_over(relay));
+        net.wait(after);
+        refused.extend(net.try_rekey(&pair.with(|it| it.count = 4)).err().map(|why| (after, why)));
+    }
+    assert_eq!(refused, []);
+}
+
+#[test]
+fn a_link_that_no_path_needs_delays_no_refusal_by_going_down() {
+    let mut net = Net::warm();
+    let too_much = Pair::new(0, A, R1).with(|it| (it.count, it.key_bytes) = (128, 1024));
+    net.rekey(&Pair::new(1, A, R1));
+    net.within(10 * SECOND, |net| net.ask(&too_much.clone().with(|it| it.count = 8)).is_err());
+    net.kill(R4, Default::default());
+    net.wait(5 * MILLISECOND);
+    let asked_at = net.now();
+    assert_eq!(refusal(&net.ask(&too_much)), Some(Refusal::Shortage));
+    assert!(net.now() - asked_at <= 10 * MILLISECOND);
+}
+
+#[test]
+fn a_request_that_was_held_up_until_its_deadline_makes_no_other_yield() {
+    let (mut net, pair) = opened();
+    [R1, R2].into_iter().for_each(|relay| pause(&mut net, relay, 0, 195 * MILLISECOND));
+    net.wait(MILLISECOND);
+    assert!(net.ask(&pair).is_err());
+    for _ in 0..5 {
+        net.wait(10 * MILLISECOND);
+        net.rekey(&pair);
+    }
+}
+
+/// The first path is good for the request's first 60 ms, and the second for none of its time.
+#[test]
+fn key_for_a_waiting_request_takes_one_path_while_it_can() {
+    for second_is_silent in [true, false] {
+        let (mut net, pair) = opened();
+        net.begin(Fault::Kill(R3, Crash { silent: second_is_silent, ..Crash::default() }));
+        net.wait(5 * MILLISECOND);
+        pause(&mut net, R1, 60 * MILLISECOND, SECOND);
+        let asked_at = net.now();
+        assert!(net.rekey(&pair).single_path);
+        // It gave the second path its 80 ms, and left the rest for a takeover at the slave's site.
+        assert!((80 * MILLISECOND..90 * MILLISECOND).contains(&(net.now() - asked_at)));
+    }
+}
+
+#[test]
+fn a_second_path_that_is_back_in_time_still_has_its_part_in_the_key() {
+    let (mut net, pair) = opened();
+    pause(&mut net, R3, 0, 70 * MILLISECOND);
+    net.wait(MILLISECOND);
+    assert!(!net.rekey(&pair).single_path);
+}
+
+/// The pair asks for half of what one path makes, in batches of many sizes.
+#[test]
+fn a_relay_whose_disk_hangs_is_routed_around() {
+    const DIAMOND: [(u16, u16); 4] = [(0, 2), (2, 1), (0, 3), (3, 1)];
+    // The relays follow their links, and then lead them.
+    for [source, destination, hung, sound] in [[0, 1, 2, 3], [2, 3, 0, 1]] {
+        let name = |place: u16| NodeId([source, destination, hung, sound][usize::from(place)]);
+        let links = DIAMOND.map(|(a, b)| (name(a), name(b)));
+        let mut net = Net::warm_with(&links, Limits { reserve_s: 20, ..Limits::default() });
+        let mut refused = Vec::new();
+        for turn in 0..150 {
+            if turn == 15 {
+                net.begin(Fault::HungDisk(NodeId(hung)));
+            }
+            let pair = Pair::new(0, NodeId(source), NodeId(destination))
+                .with(|it| (it.count, it.key_bytes) = (1 + turn % 6, 32 + turn * 89 % 225));
+            refused.extend(net.try_rekey(&pair).err().map(|why| (hung, turn, why)));
+            net.wait(400 * MILLISECOND);
+        }
+        assert_eq!(refused, []);
+    }
+}
+
+/// Two normal pairs use a quarter of what the links make, and a critical one asks for more than they hold.
+#[test]
+fn a_batch_that_was_refused_and_given_up_takes_no_more_key() {
+    for goes_on_with_small_keys in [false, true] {
+        let mut net = Net::cold(TWO_PATHS, Limits::default());
+        net.wait(8 * SECOND);
+        let steady = [Pair::a_to_b(), Pair::new(1, B, A)];
+        let critical = Pair::new(2, A, B).with(|it| it.grade.priority = Priority::Critical);
+        let batch = critical.clone().with(|it| (it.count, it.key_bytes) = (128, 1024));
+        let mut refused = Vec::new();
+        for turn in 0..700 {
+            match (turn / 20, turn % 20) {
+                (5..10, 0) => assert_eq!(refusal(&net.ask(&batch)), Some(Refusal::Shortage)),
+                (10.., 0) if goes_on_with_small_keys => drop(net.rekey(&critical)),
+                _ => {}
+            }
+            // The last batch is refused at 9 s. It takes 2 s to be given up, and links keep 4 s for critical stocks.
+            let has_failed = steady.iter().filter(|pair| net.try_rekey(pair).is_err()).count() > 0;
+            refused.extend((has_failed && turn >= 17 * 20).then_some((goes_on_with_small_keys, turn)));
+            net.wait(50 * MILLISECOND);
+        }
+        assert_eq!(refused, []);
+    }
+}
