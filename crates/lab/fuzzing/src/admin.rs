@@ -100,9 +100,10 @@ fn examples() -> Vec<Vec<u8>> {
     deployment.revoke("alice").and_then(|()| deployment.save()).expect("a change");
     let editions: Vec<Edition> =
         Editions::read(&dir.path().join("nodes/a")).expect("signed").all().cloned().collect();
-    let revoked = std::fs::read_to_string(deployment.layout().applications()).ok();
+    let [marked, revoked] = [deployment.layout().map(), deployment.layout().applications()]
+        .map(|path| std::fs::read_to_string(path).ok());
     let updates = [
-        Update { editions, directory: revoked, ..Update::default() },
+        Update { editions, map: marked, directory: revoked, ..Update::default() },
         Update { settings: settings.clone(), map, directory, ..Update::default() },
         Update { settings, ca, cert, key, ..Update::default() },
         with_device,
