@@ -100,7 +100,7 @@ spare_s=$((time_zero + load_s - $(date +%s)))
 wait $load || (($? == 1))
 jobs -p | xargs -r kill && wait
 rm -rf "$net"
-for trail in "$dir"/auditor/*.jsonl; do "$keybraid" audit verify --ca "$dir/ca/ca.pem" "$trail"; done
+for trail in "$dir"/auditor/*.jsonl; do "$keybraid" audit verify --allow-partial --ca "$dir/ca/ca.pem" "$trail"; done
 "$keybraid" audit query --ca "$dir/ca/ca.pem" --export "$dir"/auditor/*.jsonl --id "${issued% *}"
 
 step "Check the load, which ran $spare_s s beyond the last of those steps"

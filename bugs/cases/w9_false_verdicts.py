@@ -1,38 +1,12 @@
 """Commands that give a wrong answer or exit code, hang or panic."""
 
 import shutil
-import time
-from datetime import datetime, timedelta, timezone
 
-from bugs.rig import Faults, Net, bug, deploy, keybraid, must, sites
+from bugs.rig import Faults, Net, bug, deploy, sites
 
 
 def network() -> Net:
     return deploy(sites(standbys=["west"]))
-
-
-@bug("W9", "open", "offset", "unknown kind", "machine left out", seconds=8)
-def audit() -> Faults:
-    with network() as net:
-        net.caller("alice").issue("bob")
-        net.must("enrol", "zoe", "--node", "east")
-        net.must("revoke", "zoe")
-        time.sleep(1)
-        since = datetime.now(timezone(timedelta(hours=1))) - timedelta(minutes=10)
-        done = net.run(
-            "audit query", "--since", since.isoformat(timespec="milliseconds")
-        )
-        if done.returncode != 2 and "issued" not in done.stdout:
-            yield "`audit query --since` neither obeys nor refuses an offset"
-        if net.run("audit query", "--events", "revoke").returncode != 2:
-            yield "`audit query --events` takes an unknown kind"
-        export = net.root / "north.jsonl"
-        export.write_text(must(net.run("audit export", "--node", "north")).stdout)
-        if (
-            keybraid("audit", "verify", "--ca", net.dir / "ca.pem", export).returncode
-            != 1
-        ):
-            yield "`audit verify` of one relay's export does not exit with 1 for a machine left out"
 
 
 @bug("W9", "open", "No alarms", "auditor", "retired node", seconds=20)

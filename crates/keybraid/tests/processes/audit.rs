@@ -54,12 +54,19 @@ async fn a_key_is_traced_from_signed_exports_alone_and_a_changed_one_fails() {
 
     let traced = audit(&format!("query --json --ca {ca} {id} --export {west} {west} {east}")).succeeds();
     assert_eq!(traced.stdout, live);
-    assert!(audit(&format!("verify --ca {ca} {west}")).succeeds().stdout.contains("signed by node \"west\""));
-    assert!(audit(&format!("verify {west}")).succeeds().stderr.contains("give --ca"));
+    assert!(
+        audit(&format!("verify --allow-partial --ca {ca} {west}"))
+            .succeeds()
+            .stdout
+            .contains("signed by node \"west\"")
+    );
+    assert!(audit(&format!("verify --allow-partial {west}")).succeeds().stderr.contains("give --ca"));
+    let partial = audit(&format!("verify --ca {ca} {west} {east}"));
+    assert!(partial.code == Some(1) && partial.stdout.contains("This leaves out"), "{partial:?}");
 
     let is_refused = |text: &str, ca: &str, finding: &str| {
         let file = save(saved.path(), "changed.jsonl", text);
-        let verdict = audit(&format!("verify{ca} {file}"));
+        let verdict = audit(&format!("verify --allow-partial{ca} {file}"));
         assert!(verdict.code == Some(1) && verdict.stdout.contains(finding), "{verdict:?}");
         let answer = audit(&format!("query{ca} --export {file}"));
         assert_eq!(answer.stdout, "");
@@ -289,4 +296,36 @@ async fn an_auditors_old_folder_says_that_it_lacks_newer_nodes() {
     net.run("admin add-node centre --relay-only --link west=10");
     verify_network(&old).fails(1, "knows of machines that are newer");
     audit(&format!("query --dir {}", old.display())).fails(1, "knows of machines that are newer");
+}
+
+#[test]
+fn a_filter_that_would_be_misread_is_refused() {
+    for time in ["2027-01-05T09:30:00.000+01:00", "2027-01-05T09:30:00.5-05:00", "2027-01-05T09:30:00+01:00"]
+    {
+        audit(&format!("query --dir nowhere --since {time}")).fails(2, "neither a UTC time");
+    }
+    audit("query --dir nowhere --events revoke").fails(2, "invalid value 'revoke'");
+    // These get as far as the folder.
+    for filter in ["--since 2027-01-05T09:30:00.5+00:00", "--until 2027-01-05T09:30:00Z", "--events revoked"]
+    {
+        audit(&format!("query --dir nowhere {filter}")).fails(2, "nowhere");
+    }
+}
+
+#[tokio::test]
+async fn a_query_of_a_damaged_trail_fails() {
+    let mut net = Net::start(SMALL).await;
+    net.pair().rekey().await;
+    let export = audit(&format!("export --dir {} --node west", net.dir().display())).succeeds().stdout;
+    net.kill("west");
+    let hash = hex::decode(lines(&export)[0]["hash"].as_str().unwrap()).unwrap();
+    let path = net.layout().node("west").folder.join("data/store.db");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(hash.len()).position(|window| window == hash) {
+        bytes[at] ^= 1;
+    }
+    fs::write(path, bytes).unwrap();
+    net.restart("west");
+    net.status("west").await;
+    query(&net, "--node west").fails(2, "the trail is damaged");
 }

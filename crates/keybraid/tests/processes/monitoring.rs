@@ -65,7 +65,7 @@ async fn the_trail_says_who_got_a_key_and_shows_a_lost_disk() {
 
     let saved = Scratch::new();
     let verify = |exports: &[&str]| {
-        let mut args = vec!["audit".into(), "verify".into()];
+        let mut args = vec!["audit".into(), "verify".into(), "--allow-partial".into()];
         for (index, text) in exports.iter().enumerate() {
             args.push(saved.path().join(format!("{index}.jsonl")));
             fs::write(args.last().unwrap(), text).unwrap();

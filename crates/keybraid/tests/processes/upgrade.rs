@@ -229,7 +229,8 @@ async fn start_the_network(released: Released) {
         (released.path("operator"), released.path("west.jsonl"), released.path("new.jsonl"));
     let export = keybraid(&["audit", "export", "--node", "west", "--dir", dir.to_str().unwrap()]);
     std::fs::write(&new, export.succeeds().stdout).unwrap();
-    keybraid(&["audit", "verify", old.to_str().unwrap(), new.to_str().unwrap()]).succeeds();
+    keybraid(&["audit", "verify", "--allow-partial", old.to_str().unwrap(), new.to_str().unwrap()])
+        .succeeds();
 
     // The directory still governs the network, and what it had revoked stays so.
     let _links = released.start("links", "links");
@@ -277,7 +278,14 @@ fn a_signed_export_still_verifies() {
     for released in ["format-3", "format-4"].map(unpack) {
         let [ca, export] =
             ["operator/auditors/eve/ca.pem", "west.jsonl"].map(|name| released.path().join(name));
-        let verdict = keybraid(&["audit", "verify", "--ca", ca.to_str().unwrap(), export.to_str().unwrap()]);
+        let verdict = keybraid(&[
+            "audit",
+            "verify",
+            "--allow-partial",
+            "--ca",
+            ca.to_str().unwrap(),
+            export.to_str().unwrap(),
+        ]);
         assert!(verdict.succeeds().stdout.contains("signed by node \"west\""));
     }
 }

@@ -135,7 +135,10 @@ fn time_of(unix_ms: u64) -> String {
 /// Unix milliseconds.
 fn parse_time(text: &str) -> Result<u64> {
     let age = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
-    let time = age.or_else(|| humantime::parse_rfc3339_weak(text).ok());
+    // After a fraction of a second, the parser would pass over an offset.
+    let utc = text.strip_suffix("+00:00").unwrap_or(text);
+    let has_offset = utc.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-']));
+    let time = age.or_else(|| humantime::parse_rfc3339_weak(utc).ok().filter(|_| !has_offset));
     let time =
         time.context("it is neither a UTC time such as 2027-01-05T09:30:00Z nor an age such as 10m")?;
     Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)

@@ -5,12 +5,13 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use clap::builder::PossibleValuesParser;
 use keybraid_cluster::Operator;
 use keybraid_core::{KeyId, MachineId};
 use keybraid_dashboard::printable;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{AUDIT_PATH, AuditAnswer};
-use keybraid_store::audit::{Block, Finding, GapCause, Verifier};
+use keybraid_store::audit::{Block, Event, Finding, GapCause, Verifier};
 use keybraid_store::{AuditPage, AuditQuery};
 
 use super::answer::Answer;
@@ -31,7 +32,7 @@ pub struct Query {
     #[arg(long)]
     node: Vec<String>,
     /// List changes, refused callers, starts and stops in place of keys: all, or these kinds
-    #[arg(long, value_name = "KIND", num_args = 0.., conflicts_with_all = ["id", "master", "slave"])]
+    #[arg(long, value_name = "KIND", value_parser = PossibleValuesParser::new(Event::KINDS), num_args = 0.., conflicts_with_all = ["id", "master", "slave"])]
     events: Option<Vec<String>>,
     /// A key's ID
     #[arg(long)]

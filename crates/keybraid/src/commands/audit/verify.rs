@@ -33,6 +33,9 @@ pub struct Verify {
     /// Also check what every running machine holds, given the network's directory or an auditor's folder
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Pass although the trails of some machines are left out
+    #[arg(long)]
+    allow_partial: bool,
     #[command(flatten)]
     signers: Signers,
     #[command(flatten)]
@@ -81,7 +84,8 @@ impl Verify {
                 }
             }
         }
-        Ok(audit.conclude()? && all_answered)
+        // With a folder, every machine that is still there has been asked.
+        Ok(audit.conclude(self.allow_partial || operator.is_some())? && all_answered)
     }
 
     /// Returns why the machine's answer does not suffice.
@@ -162,7 +166,7 @@ impl<Out: Write> Audit<Out> {
     }
 
     /// Returns whether all is well.
-    fn conclude(mut self) -> Result<bool> {
+    fn conclude(mut self, may_leave_out: bool) -> Result<bool> {
         let machines = std::mem::take(&mut self.machines);
         ensure!(!machines.is_empty(), "no machine answered");
         for Trails { name, verifier, breaks, .. } in &machines {
@@ -222,7 +226,9 @@ impl<Out: Write> Audit<Out> {
         if !unread.is_empty() {
             self.say(format!("This leaves out the trails of {}.", unread.join(", ")))?;
         }
-        Ok(twice == 0 && machines.iter().all(|trails| trails.breaks == 0))
+        Ok((unread.is_empty() || may_leave_out)
+            && twice == 0
+            && machines.iter().all(|trails| trails.breaks == 0))
     }
 }
 

@@ -21,6 +21,30 @@ pub struct Event {
 }
 
 impl Event {
+    /// What a search may ask for. The last three are reported as gaps.
+    pub const KINDS: &[&str] = &[
+        "enrolled",
+        "revoked",
+        "added",
+        "retired",
+        "changed",
+        "lost-a-race",
+        "refused",
+        "thawed",
+        "discarded-frozen-key",
+        "hand-over",
+        "take-over",
+        "stand-alone",
+        "stand-down",
+        "stop",
+        "refilled",
+        "role",
+        Self::STARTED,
+        Self::STOPPED,
+        "created",
+        "restarted",
+        "rolled-back",
+    ];
     pub(crate) const STARTED: &str = "started";
     pub(crate) const STOPPED: &str = "stopped";
 
