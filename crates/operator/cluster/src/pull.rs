@@ -189,6 +189,7 @@ fn judge(deployment: &Deployment, survey: &mut Survey, verdict: Option<Verdict>)
             }
         }
     }
+    survey.genuine.clear();
     Ok(tips.aside)
 }
 

@@ -60,7 +60,7 @@ impl Operator {
     pub async fn sync(&self, except: &[String], survey: &Survey) -> Result<Vec<Result<()>>> {
         // A simulator knows no edition, so the nodes must show that this directory has missed none.
         let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
-        let is_current = 2 * answered.len() >= survey.nodes_asked;
+        let is_current = 2 * answered.len() >= survey.nodes_asked && survey.genuine.is_empty();
         let shared = Shared::read(&self.layout)?;
         let (_, ca) = &shared.files[&SharedFile::Ca];
         let simulators =
@@ -134,7 +134,7 @@ impl Operator {
         if !is_current {
             simulator.control.revoke(self.map.revoked_certs.clone()).await?;
             bail!(
-                "the link simulator on {:?} has only the revocations, since most nodes do not answer",
+                "the link simulator on {:?} has only the revocations, since most nodes do not answer, or have changes that `pull` must settle",
                 simulator.host
             );
         }

@@ -172,7 +172,7 @@ async fn no_copy_of_the_directory_certifies_a_key_that_a_revoked_name_once_had()
 async fn only_the_operators_word_undoes_what_a_revoked_key_has_revoked() {
     let (mut fleet, restored, bank) = start().await;
     let alice = own(&fleet.dir, "apps/alice");
-    for change in ["revoke alice", "enrol carol --node east"] {
+    for change in ["revoke alice", "enrol carol --node east", "add-link north south --kbps 9"] {
         fleet.admin(change).succeeds();
     }
     let carol = App::enrolled(&fleet.dir, "carol");
@@ -181,7 +181,10 @@ async fn only_the_operators_word_undoes_what_a_revoked_key_has_revoked() {
     for change in ["renew --operator", "revoke-cert @lost.pem"] {
         bank.run(&fleet.dir, &format!("admin --offline {change}")).succeeds();
     }
+    let links =
+        || keybraid_links::Config::load(&fleet.folder(SIMULATOR).join("links.toml")).unwrap().links.len();
     fleet.admin("sync").fails(1, "pull");
+    assert_eq!(links(), 5, "the link simulator was rolled back");
     fleet.admin("pull").fails(2, "lets back in: application \"alice\"");
     assert!(!is_alice(&fleet.dir, alice.clone()).await);
 
