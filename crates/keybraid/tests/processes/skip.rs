@@ -190,3 +190,21 @@ async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
         assert!(stunnel.get(tls, &PSK.replace("00", "ff"), "/capabilities").is_err());
     }
 }
+
+#[tokio::test]
+async fn a_master_is_refused_a_key_that_its_skip_slave_could_not_have() {
+    let net = Net::start(NETWORK).await;
+    let alice = net.app("alice");
+    until("she gets a key over one path", async || alice.enc_keys_status("sam").await == Some(200)).await;
+    get(&net.app("sam"), "/capabilities").await;
+    until("she is refused", async || alice.enc_keys_status("sam").await == Some(503)).await;
+    until("others are not", async || alice.enc_keys_status("sue").await == Some(200)).await;
+    assert_eq!(alice.enc_keys_status("sam").await, Some(503));
+}
+
+#[tokio::test]
+async fn a_peer_is_found_by_either_spelling_of_its_name() {
+    let net = Net::start(&chain(2, 20.0).replace("bob", "zo\u{eb}")).await;
+    let key = eventually(async || net.app("alice").enc_keys("zoe\u{308}").await).await.keys.remove(0);
+    Pair::enrolled(net.dir(), "alice", "zo\u{eb}").collect(&key).await;
+}

@@ -212,7 +212,8 @@ impl IssueRequest {
     }
 }
 
-/// The driver has authenticated `slave`. `ids` has 1 to [`MAX_KEYS_PER_REQUEST`] distinct IDs.
+/// The driver has authenticated `slave`. `ids` has up to [`MAX_KEYS_PER_REQUEST`] distinct IDs. With none, the call
+/// only shows that the slave is blind.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CollectRequest {
     pub master: AppName,
@@ -244,6 +245,8 @@ pub enum Denied {
     NotFound,
     /// Status 401: a key belongs to another pair.
     WrongPair,
+    /// Status 401: a key took one path, and the slave [is blind](CollectRequest::is_blind).
+    SinglePath,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What applications are promised about each key.
 
 mod absence;
+mod blind;
 mod carried;
 mod evidence;
 mod lifetimes;

@@ -29,9 +29,10 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Terms(_)
+            | Record::BlindSlaves
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
             Record::Debts => self.masters.load_debts(env.now, value)?,
-            Record::Position | Record::BlindSlaves => {}
+            Record::Position => {}
         }
         Some(())
     }

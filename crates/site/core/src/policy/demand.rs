@@ -77,9 +77,10 @@ impl Demand {
         self.keys.add(now, count);
     }
 
-    /// An application has asked for `status`, so it will probably ask for keys.
-    pub fn hint(&mut self, now: Micros, slowest_link_bytes_per_s: u32) {
-        if self.last.is_none() {
+    /// An application has asked for `status`, so it will probably ask for keys. Once there have been requests, that is
+    /// news only for a stock that `is_empty`.
+    pub fn hint(&mut self, now: Micros, slowest_link_bytes_per_s: u32, is_empty: bool) {
+        if self.last.is_none() || is_empty {
             let most = (slowest_link_bytes_per_s / 16).clamp(MAX_HINTED_BYTES, MAX_LOT);
             self.hinted_bytes = (self.hinted_bytes(now) + DEFAULT_KEY_BYTES).min(most);
             self.hinted_at = now;

@@ -13,4 +13,5 @@ mod strain;
 pub(crate) use demand::{Demand, MAX_LOT};
 pub(crate) use lots::Size;
 pub(crate) use router::{Query, Route, THIN_LANE, awaits_link, route};
+pub(crate) use sizes::DEFAULT_KEY_BYTES;
 pub(crate) use strain::Strain;

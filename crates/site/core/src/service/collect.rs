@@ -24,6 +24,9 @@ pub(crate) struct Slaves {
 
 impl Slaves {
     pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
+        if request.is_blind {
+            stocks.on_blind_slave(env, &request.slave);
+        }
         self.consider(env, stocks, Call { id, request, arrived: env.now });
     }
 
@@ -61,7 +64,9 @@ impl Slaves {
         let reply = match (denied, unsure) {
             (Some(Denied::NotFound), _) => stocks.replay_delivered(env, request).ok_or(Denied::NotFound),
             (Some(denied), _) => {
-                self.guesses.on_wrong(env.now, request);
+                if denied == Denied::WrongPair {
+                    self.guesses.on_wrong(env.now, request);
+                }
                 Err(denied)
             }
             (None, Some(refusal)) => {

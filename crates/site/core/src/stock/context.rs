@@ -1,5 +1,6 @@
 //! What a stock can reach beyond its own state.
 
+use super::blind::BlindSlaves;
 use super::forwarding::Seeker;
 use super::ledger::{Ledger, ReadyKey};
 use crate::carrier::Carrier;
@@ -17,6 +18,13 @@ pub(crate) struct Order {
     pub deadline: Micros,
 }
 
+impl Order {
+    pub(super) fn spare_blind_slave(&mut self, blind: &BlindSlaves) {
+        let request = &mut self.request;
+        request.refuse_single_path |= !request.slave_accepts_single_path && blind.has(&request.slave);
+    }
+}
+
 /// How an order ended. Each gets exactly one.
 pub(crate) enum StockEvent {
     /// With the keys' untagged IDs, in case they must be withdrawn unseen.
@@ -32,6 +40,8 @@ pub(crate) struct Common {
     pub serials: Serials,
     pub lender: Lender,
     pub(super) seeker: Seeker,
+    /// This node's own.
+    pub(super) blind: BlindSlaves,
     pub events: Vec<StockEvent>,
 }
 

@@ -12,6 +12,7 @@ use crate::carrier::Carrier;
 use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
+use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{
     Envelope, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
 };
@@ -49,8 +50,12 @@ impl End {
         Some(())
     }
 
+    /// Without the keys that are bound in other sizes than the default.
     pub fn bytes(&self) -> u64 {
-        let bound = self.source.as_deref().map_or(0, |source| source.ready.bytes());
+        let bound = self
+            .source
+            .as_deref()
+            .map_or(0, |source| u64::from(source.ready.count(DEFAULT_KEY_BYTES) * DEFAULT_KEY_BYTES));
         self.shared.pool.reserve_bytes() + self.shared.pool.memory_bytes() + bound
     }
 
@@ -128,6 +133,7 @@ impl End {
                 self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
                 (self.shared.unsent, self.shared.known_moves) = Default::default();
                 self.shared.pool.open_session(&mut self.shared.channel);
+                cx.common.blind.tell(&mut self.shared);
                 self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
             }
             Received::Messages(_, messages) => {
@@ -177,7 +183,7 @@ impl End {
             }
             (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
             (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
-            (Blind(_), _) => {}
+            (Blind(slave), Some(source)) => source.on_blind(&slave),
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
@@ -204,7 +210,7 @@ impl End {
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
             // These are for the other end, or for an earlier release.
             (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_), Some(_))
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_), None)
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_), None)
             | (SoughtElsewhere(_), _) => {}
         }
     }

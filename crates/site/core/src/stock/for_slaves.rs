@@ -12,9 +12,10 @@ use super::Stocks;
 use super::context::Common;
 use super::ledger::{Replay, State};
 use crate::env::Env;
+use crate::journal::Record;
 use crate::planted::{self, Bug};
-use crate::wire::{KeyClaim, StockId};
-use crate::{CollectRequest, Denied, KeyId, Micros, Refusal, Served};
+use crate::wire::{KeyClaim, StockId, StockMessage};
+use crate::{AppName, CollectRequest, Denied, KeyId, Micros, Refusal, Served};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -27,6 +28,19 @@ pub(crate) enum Finding {
 }
 
 impl Stocks {
+    pub fn on_blind_slave(&mut self, env: &mut Env, slave: &AppName) {
+        if self.common.blind.add(slave) {
+            env.journal.put(Record::BlindSlaves, &self.common.blind);
+            self.table.each(|end| {
+                let is_destination = !end.shared.channel.leads;
+                if is_destination {
+                    end.shared.send(StockMessage::Blind(slave.clone()));
+                }
+                is_destination
+            });
+        }
+    }
+
     /// If the answer depends on another node, this asks it.
     pub fn find(&mut self, env: &mut Env, request: &CollectRequest, asked_at: Micros, id: KeyId) -> Finding {
         let Some(inbound) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
@@ -71,6 +85,9 @@ impl Stocks {
         }
         if held.stored.is_closed_to(request.retry) {
             return Finding::Denied(Denied::NotFound);
+        }
+        if held.stored.single_path && request.is_blind {
+            return Finding::Denied(Denied::SinglePath);
         }
         let may_be_stale = ledger.may_be_stale(env, place, untagged);
         let is_unconfirmed = matches!(held.state, State::Sent(_))

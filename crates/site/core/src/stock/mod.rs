@@ -5,6 +5,7 @@
 //! [`ledger_sync`]. Applications' calls come in by [`for_masters`] and [`for_slaves`]. This file finds
 //! the stock that each other input is for.
 
+mod blind;
 mod context;
 mod destination;
 mod end;
@@ -49,8 +50,8 @@ pub(crate) struct Stocks {
 impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
-        let (table, seeker, events) = Default::default();
-        Self { table, common: Common { ledger, serials, lender, seeker, events } }
+        let (table, seeker, blind, events) = Default::default();
+        Self { table, common: Common { ledger, serials, lender, seeker, blind, events } }
     }
 
     /// Returns `None` if the record is damaged.
@@ -61,6 +62,7 @@ impl Stocks {
                 ledger.load_guest(id, journal::decode(value)?);
                 env.journal.delete(record);
             }
+            Record::BlindSlaves => self.common.blind = journal::decode(value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, _) | Record::Page(stock, _) => {

@@ -26,7 +26,10 @@ pub async fn serve(keys: &KeyService, caller: &Identity, request: HttpRequest) -
 async fn answer(keys: &KeyService, caller: &Identity, request: HttpRequest) -> Result<Response, ApiError> {
     let caller = keys.admit(caller, request.turn.waited).await.map_err(api_error)?;
     let (peer, ask) = match Request::parse(request.path(), request.query())? {
-        Request::Capabilities => return Ok(capabilities(&caller, keys.peers(&caller))),
+        Request::Capabilities => {
+            keys.note_blind(&caller).await;
+            return Ok(capabilities(&caller, keys.peers(&caller)));
+        }
         Request::Entropy { bytes } => return entropy(bytes),
         Request::NewKey { remote, bytes } => {
             (remote, Ask::NewKeys { count: 1, key_bytes: bytes, shielded: false })

@@ -16,6 +16,7 @@ use keybraid_https::{Backlog, Standing, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
 use keybraid_tls::{Identity, Role};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::admin_api::RefusedPairs;
 use crate::config::{Current, Loaded};
@@ -29,6 +30,7 @@ use shut_out::ShutOutCallers;
 /// A smaller size is far more often one given in bytes than one that is meant.
 const USUAL_MIN_KEY_BYTES: u32 = 16;
 const WRONG_PAIR: &str = "one or more keys specified belong to another pair";
+const SINGLE_PATH: &str = "the key took one path, which this reply cannot say: enrol the caller with accept_single_path, or collect it by ETSI 014";
 
 pub struct KeyService {
     engine: EngineHandle,
@@ -91,6 +93,17 @@ impl KeyService {
         Err(Rejection::Forbidden(cause.to_string()))
     }
 
+    /// The caller uses an interface whose replies cannot mark a key, and may yet be a slave.
+    pub async fn note_blind(&self, caller: &AppName) {
+        if self.config.borrow().directory.find(caller).is_some_and(|own| own.accept_single_path) {
+            return;
+        }
+        let revoked = self.config.borrow().core.revocations.of("", caller);
+        let request =
+            CollectRequest { slave: caller.clone(), revoked, is_blind: true, ..CollectRequest::default() };
+        let _ = self.engine.call(KeyRequest::Collect(request)).await;
+    }
+
     /// The applications that this one may pair with, or `None` if it is not restricted.
     pub fn peers(&self, caller: &str) -> Option<Vec<String>> {
         let config: Arc<Loaded> = self.config.borrow().clone();
@@ -98,8 +111,14 @@ impl KeyService {
     }
 
     /// Collected keys come with a receipt, which the adapter must tell how far its reply gets.
-    pub async fn answer(&self, call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
+    pub async fn answer(&self, mut call: Call) -> Result<(Answer, Option<Receipt>), Rejection> {
         let config: Arc<Loaded> = self.config.borrow().clone();
+        let is_enrolled = |name: &AppName| config.directory.find(name).is_some();
+        if let Some(spelt) =
+            other_spellings(&call.peer).into_iter().find(is_enrolled).filter(|_| !is_enrolled(&call.peer))
+        {
+            call.peer = spelt;
+        }
         let (caller, began, waited) = (call.caller.clone(), Instant::now(), call.turn.waited);
         if caller == call.peer {
             return Err(Rejection::Invalid(format!(
@@ -231,13 +250,17 @@ impl KeyService {
             self.refused.note_service(&asker);
         }
         let (served, receipt) = answer?;
+        // A retry can get a key that was first issued on other terms.
         if served.single_path && would_be_misled {
-            return Err(Rejection::Forbidden(
-                "the key took one path, which this reply cannot say: enrol the caller with accept_single_path, or with refuse_single_path so that it is issued no such key".into(),
-            ));
+            return Err(Denied::SinglePath.into());
         }
         Ok((Answer::Keys(served), receipt))
     }
+}
+
+/// An accented letter can be one character or two.
+fn other_spellings(name: &str) -> Vec<AppName> {
+    if name.is_ascii() { Vec::new() } else { vec![name.nfc().collect(), name.nfd().collect()] }
 }
 
 impl From<Denied> for Rejection {
@@ -246,6 +269,7 @@ impl From<Denied> for Rejection {
             Denied::Refused(reason) => Self::Refused(reason),
             Denied::NotFound => Self::NotFound,
             Denied::WrongPair => Self::Forbidden(WRONG_PAIR.into()),
+            Denied::SinglePath => Self::Forbidden(SINGLE_PATH.into()),
         }
     }
 }

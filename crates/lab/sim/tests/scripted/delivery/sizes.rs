@@ -1,6 +1,6 @@
 //! Several key sizes on one stock.
 
-use keybraid_core::{MILLISECOND, Micros};
+use keybraid_core::{MILLISECOND, Micros, SECOND};
 
 use crate::net::*;
 
@@ -43,4 +43,33 @@ fn a_pair_that_changes_size_every_time_wastes_no_link_key() {
     for mixed in [measure(1, |_, round| 32 << (round % 2)), measure(2, |_, round| 16 + round * 7 % 50)] {
         assert!(mixed.1 <= 1.1 * pad, "{mixed:?} against {pad}");
     }
+}
+
+fn ready_keys(net: &mut Net) -> u64 {
+    net.world().node(A).unwrap().stock_bytes(B, Default::default()) / 32
+}
+
+#[test]
+fn status_starts_relay_again_once_a_stock_is_empty() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    for _ in 0..3 {
+        net.within(10 * SECOND, |net| {
+            net.world().ask_status(A, &pair.request);
+            ready_keys(net) > 0
+        });
+        net.wait(2 * SECOND);
+        let count = ready_keys(&mut net) as u32;
+        net.rekey(&pair.clone().with(|request| request.count = count));
+    }
+}
+
+#[test]
+fn status_does_not_count_keys_that_are_bound_in_another_size() {
+    let mut net = Net::warm();
+    for _ in 0..20 {
+        net.rekey(&Pair::a_to_b().with(|request| request.key_bytes = 1024));
+        net.wait(SECOND);
+    }
+    let stock = net.status(A).stocks.remove(0);
+    assert!(32 * ready_keys(&mut net) + 1024 <= stock.working_bytes + stock.reserve_bytes, "{stock:?}");
 }

@@ -13,6 +13,7 @@ use ready::ReadyKeys;
 use shares::{Rank, Shares};
 use supply::Supply;
 
+use super::blind::BlindSlaves;
 use super::context::{Common, Context, Order};
 use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};
@@ -25,8 +26,8 @@ use crate::journal::Pending;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
 use crate::{
-    AlarmKind, AlarmSubject, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal, SECOND,
-    StockStatus,
+    AlarmKind, AlarmSubject, AppName, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal,
+    SECOND, StockStatus,
 };
 
 /// How often an overdue answer is asked for again.
@@ -49,6 +50,8 @@ pub(super) struct Source {
     picky_until: Micros,
     /// Since when waiting requests have had key that lacks only a second lane.
     one_path_since: Option<Micros>,
+    /// Those at the destination.
+    blind: BlindSlaves,
     bind_paused_until: Option<Micros>,
     /// One of the two has just lost its secrets, or says so, and a slave may be waiting there.
     is_rescuing: bool,
@@ -66,6 +69,7 @@ impl Source {
             waiting: VecDeque::new(),
             picky_until: 0,
             one_path_since: None,
+            blind: BlindSlaves::default(),
             bind_paused_until: None,
             is_rescuing: false,
             alarms: BTreeMap::new(),
@@ -103,11 +107,16 @@ impl Source {
     pub fn hint(&mut self, env: &Env) {
         let topology = &env.config.topology;
         let rates = topology.neighbours(env.me()).iter().map(|&(_, link)| topology.links()[link].bytes_per_s);
-        self.supply.demand.hint(env.now, rates.min().unwrap_or(0));
+        self.supply.demand.hint(
+            env.now,
+            rates.min().unwrap_or(0),
+            self.ready.bytes() == 0 && self.supply.lots.bytes() == 0,
+        );
     }
 
-    pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, order: Order) {
+    pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, mut order: Order) {
         let now = env.now;
+        order.spare_blind_slave(&self.blind);
         if shared.channel.liveness.is_suspect(now) {
             shared.channel.liveness.suspect(now);
             return common.refuse(&order, Refusal::PeerUnreachable);
@@ -151,6 +160,12 @@ impl Source {
         self.ready.discard_by_path(cx.env, &mut cx.common.ledger, is_doomed);
         // Nothing records which path the stock's secret took.
         self.supply.is_secret_exposed = true;
+    }
+
+    pub fn on_blind(&mut self, slave: &AppName) {
+        if self.blind.add(slave) {
+            self.waiting.iter_mut().for_each(|(order, _)| order.spare_blind_slave(&self.blind));
+        }
     }
 
     pub fn on_declined(&mut self, is_down: bool) {
