@@ -8,4 +8,4 @@
 
 **Cost.** Keys of a name that is deleted by hand from an unsigned directory now wait to expire.
 
-**Test.** `a_node_that_knows_of_fewer_revocations_erases_nothing` in `crates/lab/sim/tests/scripted/delivery/revocation.rs`.
+**Test.** `a_node_that_starts_without_a_name_keeps_its_keys` in `crates/keybraid/tests/processes/editions.rs`, and `a_node_that_knows_of_fewer_revocations_erases_nothing` in `crates/lab/sim/tests/scripted/delivery/revocation.rs`.

@@ -421,3 +421,22 @@ async fn a_machine_with_no_role_gives_no_final_answer() {
         assert_eq!(eventually(async || bob.send(&request).await).await.status, 503);
     }
 }
+
+#[tokio::test]
+async fn a_node_that_starts_without_a_name_keeps_its_keys() {
+    let mut net = Running::start().await;
+    let names = SharedFile::ALL.map(SharedFile::name).into_iter().chain(["edition.json"]);
+    let files = names.map(|name| net.file("west", name));
+    let before = Vec::from_iter(files.map(|path| (std::fs::read(&path).unwrap(), path)));
+    run_in(net.dir(), "admin enrol erin --node west").succeeds();
+    let pair = Pair::enrolled(net.dir(), "erin", "bob");
+    let request = Request::enc_keys("bob", 1, 256).with_idempotency_key("first");
+    let ask = async || eventually(async || pair.master.send(&request).await?.keys()).await.keys;
+    let keys = ask().await;
+
+    net.kill("west").await;
+    before.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    net.revive("west");
+    assert_eq!(ask().await, keys);
+    pair.collect(&keys[0]).await;
+}

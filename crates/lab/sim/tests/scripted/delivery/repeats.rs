@@ -106,9 +106,9 @@ fn one_pairs_rekeys_finish_no_other_pairs_key() {
     let (mut net, busy, quiet) = (Net::warm(), Pair::a_to_b(), Pair::new(1, A, B));
     let keys = [&busy, &quiet].map(|pair| net.ask(pair).unwrap());
     let ids = Vec::from_iter(keys.iter().map(|keys| keys.keys[0].0));
-    for _ in 0..2 {
-        net.collect_with(&busy, &keys[0], Delivery::Unread);
-        net.collect_with(&under(1, &quiet), &keys[1], Delivery::Unread);
+    for delivery in [Delivery::Unread, Delivery::Stalled] {
+        net.collect_with(&busy, &keys[0], delivery);
+        net.collect_with(&under(1, &quiet), &keys[1], delivery);
     }
     for progress in [Progress::Unknown, Progress::ReadUnder([1; 16])] {
         net.world().command(B.into(), Event::Node(Input::Replied { ids: ids.clone(), progress }));
