@@ -14,6 +14,8 @@ const ASK_SPACING: Micros = 2 * MILLISECOND;
 const SILENT_AFTER: Micros = 50 * MILLISECOND;
 /// Silence towards an older question than this says nothing of the next.
 const SILENCE_COUNTS_FOR: Micros = SECOND;
+/// As many as a node passes on.
+const MAX_EDITIONS: usize = 64;
 
 /// Whom a call must hear from.
 pub struct Doubt {
@@ -64,7 +66,7 @@ impl Inquiries {
             EditionsMessage::These(asked_at, ids) => {
                 let Some(informant) = self.informants.get_mut(&from.machine) else { return };
                 let known = || config.editions.all().flat_map(|edition| edition.changes());
-                let is_ahead = ids.iter().any(|id| known().all(|(known, _)| known != id));
+                let is_ahead = ids.iter().take(MAX_EDITIONS).any(|id| known().all(|(known, _)| known != id));
                 informant.answered =
                     informant.answered.max(Some((asked_at.min(informant.asked_at), is_ahead)));
                 informant.owes_since = None;

@@ -16,6 +16,9 @@ use crate::{AppName, KeyId, Micros, Revocations, Revoked, SECOND};
 
 /// Keeps a message within its limit, whatever the names.
 const NAMES_PER_MESSAGE: usize = 2048;
+/// They bound what a lying peer can cost.
+const MAX_NAMES: usize = 1 << 17;
+const MAX_NAME_BYTES: usize = 1024;
 
 /// Store format 4 had no revocation counts, in tags or in records. Its keys count as issued at these.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -151,7 +154,8 @@ impl Ledger {
         let has_own = account.entries.range(..=last_key).any(|(_, held)| held.stored.key.is_some());
         let upgrade = account.terms.upgrade.get_or_insert_default();
         upgrade.last_key = upgrade.last_key.max(last_key);
-        if !has_own {
+        if !has_own && upgrade.counts.0.len() + counts.len() <= MAX_NAMES {
+            let counts = counts.into_iter().filter(|(name, _)| name.len() <= MAX_NAME_BYTES);
             Arc::make_mut(&mut upgrade.counts).0.extend(counts);
         }
     }
