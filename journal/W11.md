@@ -16,3 +16,5 @@ If every record is lost and the clock has gone back too, there is no fix: the st
 **Cost.** With two witnesses a lease needs the first, and with four, three or the first and one more. After a network's first start or a blackout, a node earns one start a second, and a quicker one waits up to 2.1 s for a lease.
 
 **Test.** `scripted/leases.rs`.
+
+That both machines could win is [C13](C13.md).

@@ -1,6 +1,6 @@
 //! Only a machine that is current speaks for its node, whatever the clocks say.
 
-use keybraid_core::{Event, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side};
+use keybraid_core::{AuditEvent, Event, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Served, Side};
 use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
@@ -347,16 +347,23 @@ fn two_copies_of_one_voter_are_not_two_votes() {
     assert_one_wins_at_most(&mut net);
 }
 
+/// Each would leave a reply and an audit entry in memory, until the machine could commit again.
 #[test]
-fn a_machine_that_waits_for_the_vote_keeps_no_reply_to_a_call_that_it_has_refused() {
+fn a_machine_that_waits_for_the_vote_hands_no_key_to_a_call_that_it_refuses() {
     let (mut net, pair) = covered(NEW);
     let keys = net.ask(&pair).unwrap();
     NEW.iter().for_each(|voter| _ = net.kill(*voter, DiskFate::Kept));
-    net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    let down = net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    net.wait(SECOND);
+    net.world().trail(MachineId::first(A));
     for _ in 0..100 {
         let call = net.world().call_machine(MachineId::first(A), pair.collection(&keys), Delivery::Whole);
         assert_eq!(refusal(&net.finish_collecting(&pair, &keys, call).unwrap()), Some(Refusal::CatchingUp));
     }
     net.wait(SECOND);
-    assert_eq!(net.world().machine(MachineId::first(A)).unwrap().held_replies(), 0);
+    net.end(down);
+    net.wait(2 * SECOND);
+    let trail = net.world().trail(MachineId::first(A));
+    assert_eq!(trail.iter().filter(|entry| entry.event == AuditEvent::Delivered).count(), 0);
+    net.collect_within(SECOND, &pair, &keys);
 }

@@ -59,7 +59,7 @@ pub(super) struct Active {
     /// The voters' processes that the follower has been told to count on, and when it will have heard.
     runs: Option<(Runs, Mark)>,
     stands_alone_until: Micros,
-    pub fence: Fence,
+    fence: Fence,
     changeover: Changeover,
     commit: Option<Commit>,
     /// What this disk holds and the partner's does not, and since when.
@@ -69,7 +69,7 @@ pub(super) struct Active {
     /// Once the partner has synced this, it has all that was done without it, and has no claim under way.
     release_at: Option<Mark>,
     unconfirmed_since: Option<Micros>,
-    /// The first of the masters' calls that the node has not been given.
+    /// The first of the calls that the node has not been given.
     withheld_from: Option<RequestId>,
     next_declaration: Micros,
     /// The stocks whose size the follower wants to know.
@@ -135,16 +135,23 @@ impl Active {
 
     /// Whether it is too soon for the partner to have taken over.
     fn is_sure(&self, parts: &Parts) -> bool {
-        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + SURE_FOR;
+        self.is_backed(parts, SURE_FOR)
+    }
+
+    /// Whether it is alone, or has heard its follower `within` this time.
+    fn is_backed(&self, parts: &Parts, within: Micros) -> bool {
+        let is_heard = |follower: &Follower| parts.port.time() < follower.heard + within;
         parts.canvass.is_alone() || self.follower.as_ref().is_some_and(is_heard)
     }
 
     /// A node that may have been replaced is asked for no keys. It would store them for a retry, under IDs
-    /// below its successor's.
+    /// below its successor's. Nor does one that cannot reply hand any over, which it would enter in the trail.
     pub fn on_call(&mut self, parts: &Parts, call: Call) {
+        let within = if let Call::Issue(..) = call { SURE_FOR } else { parts.port.patience(PATIENCE) };
         match call {
-            Call::Issue(id, _)
-                if self.node.is_some() && (!self.is_sure(parts) || self.withheld_from.is_some()) =>
+            Call::Issue(id, _) | Call::Collect(id, _)
+                if self.node.is_some()
+                    && (!self.is_backed(parts, within) || self.withheld_from.is_some()) =>
             {
                 self.withheld_from.get_or_insert(id);
             }
@@ -281,7 +288,8 @@ impl Active {
             let wants_word = self.withheld_from.is_some() && silent_since.is_none();
             self.follower.iter_mut().filter(|_| wants_word).for_each(|follower| _ = follower.mark());
         } else if let Some(first) = self.withheld_from.take() {
-            let is_withheld = |call: &Call| matches!(call, Call::Issue(id, _) if *id >= first);
+            let is_withheld =
+                |call: &Call| matches!(call, Call::Issue(id, _) | Call::Collect(id, _) if *id >= first);
             parts
                 .calls
                 .unanswered(parts.port.time())

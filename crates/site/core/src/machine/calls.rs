@@ -59,10 +59,6 @@ impl Calls {
         }))
     }
 
-    pub fn is_unanswered(&self, id: RequestId) -> bool {
-        self.unanswered.contains_key(&id)
-    }
-
     /// Returns what the node must be told if the keys have come too late for the caller.
     pub fn answer(&mut self, port: &mut Port, id: RequestId, reply: Result<Served, Denied>) -> Option<Call> {
         if self.unanswered.remove(&id).is_none() {

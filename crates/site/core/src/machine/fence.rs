@@ -86,10 +86,6 @@ impl Fence {
         }
     }
 
-    pub fn held_replies(&self) -> usize {
-        self.replies.len()
-    }
-
     /// Lets go, in order, of all that may go.
     pub fn release(&mut self, parts: &mut Parts, mut follower: Option<&mut Follower>) {
         let taken = follower.as_ref().map_or(0, |follower| follower.confirmed);
@@ -101,10 +97,9 @@ impl Fence {
             }
             !held.is_empty()
         });
-        // The reply to a call that has been refused meanwhile goes nowhere, so it need not wait.
-        while let Some((_, id, reply)) = self.replies.pop_front_if(|(mark, id, _)| {
-            *mark <= confirmed || !parts.calls.is_unanswered(*id) || planted::has(Bug::ReplyUnconfirmed)
-        }) {
+        while let Some((_, id, reply)) =
+            self.replies.pop_front_if(|(mark, ..)| *mark <= confirmed || planted::has(Bug::ReplyUnconfirmed))
+        {
             match id.0 {
                 ..PARTNERS_CALLS => self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply)),
                 _ => match self.passed.remove(&id).zip(follower.as_mut()) {

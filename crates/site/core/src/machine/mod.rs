@@ -246,14 +246,6 @@ impl Machine {
         matches!(&self.state, State::Following(following) if following.asked.contains(&(destination, grade)))
     }
 
-    /// How many replies wait for the partner's confirmation, or for a vote.
-    pub fn held_replies(&self) -> usize {
-        match &self.state {
-            State::Active(active) => active.fence.held_replies(),
-            _ => 0,
-        }
-    }
-
     pub fn role(&self) -> Role {
         match &self.state {
             State::Active(_) if self.is_serving() => Role::Active,
