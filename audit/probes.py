@@ -68,13 +68,10 @@ async def finishing(rig: Rig, sabotaged: bool) -> Broken:
 
 async def unread_replies(rig: Rig, sabotaged: bool) -> Broken:
     """A slave that gave up on a slow node has not moved on, whatever was written to it."""
-    await rig.start()
+    await rig.start(limits={"key_lifetime_s": LIFETIME_S} if sabotaged else {})
     issued = [await rig.key("alice", "bob") for _ in range(3)]
     for rest, reply in zip((0, 1, MOVED_ON_AFTER_S + 1), issued, strict=True):
         await asyncio.sleep(rest)
-        if sabotaged and rest:
-            await rig.dec("bob", "alice", reply)
-            continue
         await rig.app("bob").warm()
         rig.cluster.signal(["east"], signal.SIGSTOP)
         await rig.dec("bob", "alice", reply, hang_up=True)
