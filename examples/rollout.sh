@@ -41,7 +41,7 @@ openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj "/CN=
     -addext keyUsage=keyCertSign -days 3650 -keyout "$dir/ca/ca.key" -out "$dir/ca/ca.pem" 2>"$dir/ca/log"
 # The load's applications stand for ones that have certificates already, from a CA of their own.
 "$keybraid" bundle --scenario "$scenario" --dir "$dir/old" --hosts 127.0.0.1 >/dev/null
-"$keybraid" admin --dir "$dir/old" export | sed 's/, host = "127.0.0.1"//' >"$dir/first.toml"
+"$keybraid" admin --dir "$dir/old" --offline export | sed 's/, host = "127.0.0.1"//' >"$dir/first.toml"
 "$keybraid" up "$dir/first.toml" --dir "$net" --ca-cert "$dir/ca/ca.pem" 2>&1 || [[ -d $net/requests ]]
 sign_requests
 admin --offline install-cert "$dir"/signed/*.pem | tail -1

@@ -49,6 +49,9 @@ impl Operator {
     pub fn open(dir: &Path) -> Result<Self> {
         let layout = Layout::new(dir)?;
         transaction::settle(layout.root())?;
+        if !layout.auditor().cert.exists() {
+            layout.require_provisioned()?;
+        }
         Self::with_map(dir, files::parse(&layout.map(), NetworkMap::parse)?)
     }
 
