@@ -111,8 +111,6 @@ pub enum Progress {
     Read,
     /// The other machine had it when the two lost touch.
     Unknown,
-    /// It was written to a caller that had closed already, and so has probably given up. `Written` follows.
-    Abandoned,
     /// Like `Read`, for a call that had this token.
     ReadUnder(RetryToken),
 }

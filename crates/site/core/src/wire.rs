@@ -402,10 +402,6 @@ pub enum StockMessage {
     Sighted(KeyClaim, Sighting),
     /// The slave has read this key at its new home, under the claim's token if it has one.
     Taken(KeyClaim),
-    /// Only earlier releases send this, to stop a timer that they had. It is ignored.
-    SoughtElsewhere(Vec<KeyId>),
-    /// Precedes a destination's `Ledger`: it takes a `Renumber` of keys from earlier sessions too.
-    RenumbersStored,
     /// The source's `key_lifetime_s`, as a session opens and when it changes.
     Lifetime(u64),
     /// Each key has been read under that token, so only a call with it can have the key again.

@@ -144,9 +144,6 @@ impl<'a> Connection<'a> {
         patiently(limits.patience, pin!(write)).await.ok_or(io::ErrorKind::TimedOut)??;
         *runs_ahead |= caller != Caller::Waits;
         if let Some(mut receipt) = receipt {
-            if caller == Caller::HasClosed {
-                receipt.abandoned();
-            }
             receipt.written();
             self.unconfirmed = (is_followed && !self.runs_ahead).then_some((receipt, asked_at));
         }

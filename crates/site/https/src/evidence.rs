@@ -32,8 +32,6 @@ pub trait Receipt: Send {
     fn awaits_reading(&self) -> bool {
         true
     }
-    /// Precedes [`written`](Self::written), for a reply that awaits reading, if the caller had closed first.
-    fn abandoned(&mut self);
     /// All of the reply has gone to the kernel.
     fn written(&mut self);
     /// Follows [`written`](Self::written), on evidence that the caller has read the reply.

@@ -14,7 +14,6 @@ use tokio::sync::{Notify, mpsc};
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fate {
     Unsent,
-    Abandoned,
     Written,
     Read,
 }
@@ -22,10 +21,6 @@ enum Fate {
 struct Reporter(Fate, mpsc::UnboundedSender<Fate>);
 
 impl Receipt for Reporter {
-    fn abandoned(&mut self) {
-        self.0 = Fate::Abandoned;
-    }
-
     fn written(&mut self) {
         if self.0 == Fate::Unsent {
             self.0 = Fate::Written;
@@ -246,7 +241,7 @@ async fn closing_after_an_alert_is_none() {
 async fn closing_before_the_reply_is_none() {
     assert_ne!(fate(ASK_SLOW, async |stream| closing(stream)).await, Fate::Read);
     assert_ne!(fate(ASK_SLOW, async |stream| closing(then_shutting_down(stream).await)).await, Fate::Read);
-    assert_eq!(fate(ASK_SLOW, then_shutting_down).await, Fate::Abandoned);
+    assert_eq!(fate(ASK_SLOW, then_shutting_down).await, Fate::Written);
 }
 
 /// As Python's asyncio does on a timeout: it says goodbye, and discards all that comes until ours.
@@ -259,7 +254,7 @@ async fn a_goodbye_that_a_stalled_server_has_yet_to_hear_of_is_not_taken_for_the
         tokio::spawn(async move { stream.read_to_end(&mut Vec::new()).await });
         None
     };
-    assert_eq!(fate("GET /at-once HTTP/1.1\r\n\r\n", gives_up).await, Fate::Abandoned);
+    assert_eq!(fate("GET /at-once HTTP/1.1\r\n\r\n", gives_up).await, Fate::Written);
 }
 
 #[tokio::test]

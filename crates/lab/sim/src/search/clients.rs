@@ -177,8 +177,7 @@ impl Clients {
     /// A reply as the node wrote it, whether or not the application reads it.
     pub fn replied(&mut self, id: RequestId, reply: &Result<Served, Denied>, lab: &mut Lab) {
         let Some(&Call { step, order: index, node, delivery, .. }) = self.calls.get(&id) else { return };
-        if step != Step::Issue && reply.is_ok() && matches!(delivery, Delivery::Unread | Delivery::Abandoned)
-        {
+        if step != Step::Issue && reply.is_ok() && delivery == Delivery::Unread {
             self.orders[index].unread = Some((node, lab.world.now()));
         }
         if step != Step::Issue {
@@ -247,7 +246,7 @@ impl Clients {
                 self.orders[call.order].closed = true;
             }
             // A slave learns that it has missed a reply only when its own timeout runs out.
-            (Step::Collect, None) if matches!(call.delivery, Delivery::Unread | Delivery::Abandoned) => {
+            (Step::Collect, None) if call.delivery == Delivery::Unread => {
                 let timeout = pick(&mut self.rng, &[300 * MILLISECOND, 8 * SECOND]);
                 self.later(now, timeout, Step::Collect, call.order)
             }
@@ -296,8 +295,7 @@ impl Clients {
             && matches!(step, Step::Issue | Step::Collect)
             && self.rng.random_bool(flakiness)
         {
-            let unread = if index.is_multiple_of(2) { Delivery::Unread } else { Delivery::Abandoned };
-            delivery = pick(&mut self.rng, &[unread, Delivery::Broken]);
+            delivery = pick(&mut self.rng, &[Delivery::Unread, Delivery::Broken]);
         } else if step == Step::Collect && self.rng.random_ratio(1, 3) && !self.are_moving_on {
             delivery = Delivery::Unconfirmed;
         }

@@ -37,8 +37,6 @@ pub enum Delivery {
     Broken,
     /// The node writes it all, but the application never reads it.
     Unread,
-    /// The application has closed its connection before the node writes.
-    Abandoned,
     /// The node is still writing it, and hears no more.
     Stalled,
 }
@@ -136,7 +134,6 @@ impl World {
             let steps: &[_] = match delivery {
                 Delivery::Whole => &[Progress::Written, attempt.read],
                 Delivery::Unconfirmed | Delivery::Unread => &[Progress::Written],
-                Delivery::Abandoned => &[Progress::Abandoned, Progress::Written],
                 Delivery::Stalled => &[],
                 Delivery::Broken => &[Progress::Unsent],
             };

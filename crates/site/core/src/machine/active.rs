@@ -470,7 +470,6 @@ impl Active {
             if !std::mem::replace(&mut parts.has_all_entries, true) {
                 node.record_doubt();
             }
-            node.use_pages(self.follower.as_ref().is_none_or(|follower| follower.reads_pages));
             if parts.disk.is_shared(&parts.port) {
                 node.set_incarnation(self.numbering.current.number);
             }

@@ -49,7 +49,6 @@ pub(super) struct Follower {
     pub confirmed: Mark,
     pub synced: Mark,
     pub could_win: bool,
-    pub reads_pages: bool,
     pub wanted: u64,
     /// What the next `Lead` will say of the node.
     pub is_ready: bool,
@@ -87,7 +86,6 @@ impl Follower {
             confirmed: 0,
             synced: 0,
             could_win: false,
-            reads_pages: candidate.reads_pages,
             wanted: 0,
             is_ready: false,
             is_covered: false,

@@ -48,8 +48,6 @@ pub(crate) struct Candidate {
     pub gives_way: bool,
     /// See [`Parts::has_all_entries`](super::parts::Parts::has_all_entries).
     pub has_all_entries: bool,
-    /// Its release could start the node from records that hold many keys each.
-    pub reads_pages: bool,
 }
 
 /// From the active machine to its follower. Each is numbered from 1, and a gap ends the session.

@@ -229,10 +229,6 @@ impl Node {
         self.env.journal.uncommitted_audit()
     }
 
-    pub(crate) fn use_pages(&mut self, is_allowed: bool) {
-        self.stocks.common.ledger.use_pages(&mut self.env, is_allowed);
-    }
-
     /// An earlier run may have lost its last audit entries.
     pub(crate) fn record_doubt(&mut self) {
         self.stocks.common.ledger.record_doubt(&mut self.env);

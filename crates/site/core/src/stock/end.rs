@@ -168,8 +168,7 @@ impl End {
                 self.ledger_sync.on_ledger(env, common, shared, (held, missing), complete_to);
                 // Shipping an unissued key again would cost as much as a new one, and hold up issued ones.
                 if let Some(source) = source.as_mut().filter(|_| complete_to.is_some()) {
-                    let LedgerSync { restoring, peer_renumbers, .. } = &self.ledger_sync;
-                    let is_lost = |id| !peer_renumbers || restoring.owes(id);
+                    let is_lost = |id| self.ledger_sync.restoring.owes(id);
                     source.ready.discard_where(env, &mut common.ledger, is_lost);
                 }
             }
@@ -187,7 +186,6 @@ impl End {
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
-            (RenumbersStored, _) => self.ledger_sync.peer_renumbers = true,
             (Bind(keys), None) => destination::on_bind(env, common, shared, keys),
             (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
             (Borrow, None) => destination::on_borrow(common, shared),
@@ -208,10 +206,9 @@ impl End {
                 }
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
-            // These are for the other end, or for an earlier release.
+            // These are for the other end.
             (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_), Some(_))
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_), None)
-            | (SoughtElsewhere(_), _) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_), None) => {}
         }
     }
 

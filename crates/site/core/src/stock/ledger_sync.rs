@@ -33,8 +33,6 @@ enum Session {
 #[derive(Default)]
 pub(super) struct LedgerSync {
     pub restoring: Restoring,
-    /// The destination takes a `Renumber` of keys that it has loaded from its disk.
-    pub peer_renumbers: bool,
     session: Session,
     report_at: Option<Micros>,
     /// When this node asked for the recount that it awaits, and for the last one that it got.
@@ -48,9 +46,6 @@ pub(super) struct LedgerSync {
 impl LedgerSync {
     pub fn open(env: &Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
-        if !shared.channel.leads {
-            shared.send(StockMessage::RenumbersStored);
-        }
         ledger.listing(shared.id).into_iter().for_each(|message| shared.send(message));
         Self { session: Session::Comparing(Listing::default()), ..Self::default() }
     }

@@ -29,10 +29,6 @@ impl keybraid_https::Receipt for Receipt {
         self.is_for_slave
     }
 
-    fn abandoned(&mut self) {
-        Receipt::abandoned(self);
-    }
-
     fn written(&mut self) {
         Receipt::written(self);
     }

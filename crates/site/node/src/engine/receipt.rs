@@ -24,10 +24,6 @@ impl Receipt {
         Self { ids, report: Box::new(report), is_for_slave, retry, written: false }
     }
 
-    pub fn abandoned(&self) {
-        (self.report)(Input::Replied { ids: self.ids.clone(), progress: Progress::Abandoned });
-    }
-
     pub fn written(&mut self) {
         if !std::mem::replace(&mut self.written, true) && self.is_for_slave {
             (self.report)(Input::Replied { ids: self.ids.clone(), progress: Progress::Written });

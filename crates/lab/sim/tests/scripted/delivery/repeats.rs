@@ -137,7 +137,7 @@ fn a_reply_to_a_slave_that_had_given_up_does_not_show_that_it_has_moved_on() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let [first, second, third] = [(); 3].map(|()| net.ask(&pair).unwrap());
     for keys in [&first, &second] {
-        assert!(net.collect_with(&pair, keys, Delivery::Abandoned).is_none());
+        assert!(net.collect_with(&pair, keys, Delivery::Unread).is_none());
     }
     net.wait(240 * SECOND);
     assert_eq!(net.status(A).uncollected_keys, 1);

@@ -75,7 +75,7 @@ impl Ledger {
                 (Progress::Unsent | Progress::Unknown, State::Sent(_)) if !stored.is_handed_over => {
                     *state = State::InDoubt
                 }
-                (Progress::Unsent | Progress::Unknown | Progress::Abandoned, _) | (_, State::Fresh) => {}
+                (Progress::Unsent | Progress::Unknown, _) | (_, State::Fresh) => {}
                 (Progress::Written, _) if !planted::has(Bug::TakeWrittenAsRead) => {
                     self.on_written(env, stock, untagged)
                 }

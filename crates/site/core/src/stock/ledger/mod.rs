@@ -180,7 +180,7 @@ impl Ledger {
         self.account(stock).open_terms(env, stock);
         for (untagged, stored) in keys {
             if self.is_vacant(stock, untagged) {
-                let has_own_record = !self.pages.can_hold(stock, untagged, &stored);
+                let has_own_record = !Pages::can_hold(stock, untagged, &stored);
                 let held = HeldKey::new(env.now, stored, State::Fresh, has_own_record);
                 self.account(stock).insert(untagged, held, stock.source == env.me());
                 match has_own_record {

@@ -48,8 +48,6 @@ pub(super) struct Pages {
     changed: Vec<(StockId, u64)>,
     /// Keys that have gone, and had records of their own.
     erased: Vec<(StockId, KeyId)>,
-    /// Whether the node's other machine could start from a page, once that is known.
-    are_allowed: Option<bool>,
 }
 
 impl Pages {
@@ -66,9 +64,8 @@ impl Pages {
     }
 
     /// A peer may name a key by an ID that its place could not give back.
-    pub fn can_hold(&self, stock: StockId, untagged: KeyId, stored: &StoredKey) -> bool {
-        self.are_allowed == Some(true)
-            && stored.key.as_ref().is_some_and(|key| key.len() <= MAX_PAGED_KEY_BYTES)
+    pub fn can_hold(stock: StockId, untagged: KeyId, stored: &StoredKey) -> bool {
+        stored.key.as_ref().is_some_and(|key| key.len() <= MAX_PAGED_KEY_BYTES)
             && untagged == id_at(stock, untagged.serial())
     }
 }
@@ -145,22 +142,6 @@ impl Ledger {
         }
         Some(())
     }
-
-    /// While an earlier release may have to start from these records, each key has its own.
-    pub fn use_pages(&mut self, env: &mut Env, is_allowed: bool) {
-        if self.pages.are_allowed.replace(is_allowed) == Some(false) || is_allowed {
-            return;
-        }
-        let in_account = |(&stock, account): (&StockId, &super::Account)| {
-            Vec::from_iter(account.entries.keys().map(|untagged| (stock, *untagged)))
-        };
-        for (stock, untagged) in Vec::from_iter(self.accounts.iter().flat_map(in_account)) {
-            self.pages.touch(stock, untagged);
-            self.store_alone(env, stock, untagged);
-        }
-        self.store_pages(env);
-        env.journal.hurry();
-    }
 }
 
 #[cfg(test)]
@@ -221,21 +202,12 @@ mod tests {
     }
 
     #[test]
-    fn many_keys_share_a_record_unless_an_earlier_release_must_read_them() {
+    fn many_keys_share_a_record() {
         let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
-        ledger.use_pages(&mut env, true);
         bind(&mut ledger, &mut env, 0..640);
         commit(&mut env, &mut disk);
         assert_eq!(disk.len(), 11);
-
-        let mut ledger = reload(&mut env, &disk);
-        ledger.use_pages(&mut env, false);
-        bind(&mut ledger, &mut env, 640..700);
-        commit(&mut env, &mut disk);
-        assert!(
-            disk.keys().all(|name| matches!(journal::decode(name), Some(Record::Key(..) | Record::Terms(_))))
-        );
-        assert_eq!(keys(&reload(&mut env, &disk)).len(), 700);
+        assert_eq!(keys(&reload(&mut env, &disk)).len(), 640);
     }
 
     proptest! {
@@ -248,7 +220,6 @@ mod tests {
             for (step, number) in steps {
                 let id = id_at(STOCK, next - 1 - number);
                 let key = ledger.get(STOCK, id).and_then(|held| held.stored.key.clone());
-                ledger.use_pages(&mut env, number > 1);
                 match step {
                     0 | 1 => bind(&mut ledger, &mut env, std::mem::replace(&mut next, id.serial() + 1 + 2 * number)..next),
                     2 | 3 => {
