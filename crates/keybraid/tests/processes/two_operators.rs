@@ -131,6 +131,26 @@ async fn tidy_up(fleet: &mut Fleet, dirs: &[PathBuf; 2], urls: &Urls) {
     .await;
 }
 
+/// The first operator reaches only two nodes, and moves `s` between them. The second then reaches only the rest.
+async fn race_apart(fleet: &mut Fleet, dirs: &[PathBuf; 2], words: &str) -> Option<i32> {
+    let home = |fleet: &Fleet| {
+        fleet.operator().applications().unwrap().unwrap().into_iter().find(|app| app.name == "s")
+    };
+    let (map, few) = (fleet.operator().map, ["c", "d"]);
+    let names = Vec::from_iter(map.machines().map(|machine| map.machine_name(machine)));
+    let rest = Vec::from_iter(names.iter().map(String::as_str).filter(|name| !few.contains(name)));
+    let to = if home(fleet).unwrap().node == "c" { "d" } else { "c" };
+    fleet.kill(&rest);
+    admin(&dirs[0], &format!("move s --node {to}"), PATIENCE).await;
+    fleet.kill(&few);
+    fleet.revive_and_wait(&rest).await;
+    let code = admin(&dirs[1], words, 3 * PATIENCE).await;
+    fleet.revive_and_wait(&few).await;
+    // Keys are issued on both sides before anybody pulls.
+    sleep(Duration::from_secs(3)).await;
+    code
+}
+
 async fn run(seed: u64) {
     let (mut fleet, mut rng) = (Fleet::start(NETWORK).await, ChaCha8Rng::seed_from_u64(seed));
     let (dirs, map) = ([fleet.dir.clone(), fleet.copy()], fleet.operator().map);
@@ -151,8 +171,12 @@ async fn run(seed: u64) {
                     if is_killed { Duration::from_millis(rng.random_range(0..400)) } else { 3 * PATIENCE };
                 (draw(&mut rng, &mut fleet), limit)
             });
-            let codes =
-                tokio::join!(admin(&dirs[0], &first.0, first.1), admin(&dirs[1], &second.0, second.1));
+            let codes = match rng.random_ratio(1, 5) {
+                true => (None, race_apart(&mut fleet, &dirs, &second.0).await),
+                false => {
+                    tokio::join!(admin(&dirs[0], &first.0, first.1), admin(&dirs[1], &second.0, second.1))
+                }
+            };
             for (words, code) in [(first.0, codes.0), (second.0, codes.1)] {
                 revoked.extend(
                     victims.get(words.trim_end_matches(" --offline")).filter(|_| matches!(code, Some(0 | 1))),
