@@ -162,3 +162,17 @@ async fn a_copy_without_the_link_simulators_key_can_change_the_ca() {
         run_in(&copy, &format!("admin {change}")).succeeds();
     }
 }
+
+#[tokio::test]
+async fn a_machine_that_only_the_losers_directory_knows_is_revoked_when_that_pulls() {
+    let (mut fleet, copy) = with_two_operators().await;
+    let add = format!("add-standby n0 --host {}", fleet.new_host());
+    split(&mut fleet, 1, &[&add], (&copy, &["drain n3"])).await;
+    let standby = Identity::from_pem(&read(fleet.dir.join("nodes/n0.standby/node.pem"))).unwrap();
+    until("the race is known", async || fleet.report("n1").await.revision.editions.len() == 2).await;
+    fleet.kill(&["n0"]);
+    run_in(&copy, "admin pull").fails(2, "only nodes that do not answer");
+    run_in(&copy, "admin pull --force").fails(1, "node \"n0\"");
+    fleet.admin("pull").fails(1, "node \"n0\"");
+    assert!(standby.is_revoked(&fleet.operator().map.revoked_certs));
+}

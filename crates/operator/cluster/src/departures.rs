@@ -234,9 +234,9 @@ impl Departure {
         self.report.as_ref().map(|report| report.status.machine.role)
     }
 
-    /// The operator has signed that it is gone, and nothing shows otherwise.
+    /// An operator has signed that it is gone, or a race has decided so, and nothing shows otherwise.
     fn rests_on_word(&self) -> bool {
-        self.is_signed && self.report.is_none()
+        (self.is_signed || self.is_stray) && self.report.is_none()
     }
 
     /// Changes nothing.

@@ -62,11 +62,20 @@ pub async fn pull(
     let tips = judge(&deployment, &mut survey, verdict)?;
     let is_own = |edition: &Edition| own.as_ref().is_some_and(|own| own.id() == edition.id());
     let mut rivals = race::sides(&tips, own.as_ref(), &survey);
+    if force {
+        // A side cannot win whose last edition nodes have only heard of.
+        rivals.sort_by_key(|side| is_own(&side.tip) || survey.holders.contains_key(side.tip.id()));
+    }
     let winner = rivals.pop_if(|last| own.is_some() || !last.nodes.is_empty());
 
     let mut files = None;
     if let Some(Side { tip, .. }) = winner.as_ref().filter(|winner| !is_own(&winner.tip)) {
-        files = Some(operator.fetch(&survey, tip.id()).await.with_context(|| format!("cannot fetch {tip}"))?);
+        files = Some(
+            operator
+                .fetch(&survey, tip.id())
+                .await
+                .with_context(|| format!("cannot fetch {tip}; if its directory is lost, add --force"))?,
+        );
     }
     let won = files.as_ref().map(Snapshot::of).transpose()?;
     let mut held = Vec::new();
@@ -103,6 +112,15 @@ pub async fn pull(
         losers.extend(held.map(|held| Loser { held, was_in_force }));
     }
 
+    // Whoever settled an earlier race may not have had this side's files, and so not known of its machines.
+    let has_lost = |(own, winner): (&Edition, &Side)| {
+        winner.tip.changes().any(|(id, change)| id == own.id() && change.lost)
+            && !own.has_signer_in(&winner.tip.revocations)
+    };
+    if own.as_ref().zip(winner.as_ref()).is_some_and(has_lost) {
+        losers.extend(deployment.last_saved_snapshot()?.map(|held| Loser { held, was_in_force: false }));
+    }
+
     let (winner, mut rivals) = (winner.map(|it| it.tip), Vec::from_iter(rivals.into_iter().map(|it| it.tip)));
     let mut pulled = Pulled {
         taken: changes_beyond(winner.as_slice(), own.as_ref()),
@@ -124,6 +142,8 @@ pub async fn pull(
     rivals.extend(survey.overruled.iter().chain(&deployment.editions.aside).cloned());
     if !rivals.is_empty() {
         change.update(deployment.layout.edition_folder().join(ASIDE_FILE), &serde_json::to_string(&rivals)?);
+    }
+    if !rivals.is_empty() || !losers.is_empty() {
         change.update(deployment.layout.losers(), &serde_json::to_string(&Race { losers, overruled })?);
     }
     change.commit(deployment.layout.root())?;

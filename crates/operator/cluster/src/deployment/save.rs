@@ -55,6 +55,8 @@ impl Deployment {
         if let Some(edition) = &edition {
             change.update(signed.join(EDITION_FILE), &edition.to_text());
             change.remove(signed.join(ASIDE_FILE));
+        }
+        if self.layout.losers().exists() {
             change.remove(self.layout.losers());
         }
         self.complete_bundles(&mut change)?;
