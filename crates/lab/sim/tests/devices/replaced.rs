@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keybraid_core::{Limits, LinkSpec, MILLISECOND, NodeId, Refusal, SECOND, Topology};
-use keybraid_sim::world::{DiskFate, Fault};
+use keybraid_sim::world::{DiskFate, Fault, Which};
 
 use crate::net::*;
 
@@ -20,14 +20,18 @@ fn stocked() -> (Net, Pair) {
     (net, pair)
 }
 
-/// Tells these nodes that the middle link of each path has other devices.
-fn tell(net: &mut Net, nodes: &[NodeId]) {
+/// The map in which the middle link of each path has other devices.
+fn replaced(net: &mut Net) -> Arc<Topology> {
     let links = net.world().topology().links().iter();
     let links = links.map(|link| LinkSpec {
         generation: if [R1, R3].contains(&link.ends.leader) { 7 } else { 0 },
         ..*link
     });
-    let topology = Arc::new(Topology::new(links.collect(), Default::default()));
+    Arc::new(Topology::new(links.collect(), Default::default()))
+}
+
+fn tell(net: &mut Net, nodes: &[NodeId]) {
+    let topology = replaced(net);
     nodes.iter().for_each(|node| net.world().reconfigure(*node, |config| config.topology = topology.clone()));
     net.wait(MILLISECOND);
 }
@@ -82,6 +86,18 @@ fn a_source_that_hears_first_ships_nothing_under_the_pad_of_relays_that_have_yet
     assert_nothing_is_served(&mut net, &pair);
     tell(&mut net, &EVERY_NODE);
     net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+}
+
+#[test]
+fn a_standby_that_has_heard_issues_none_of_the_ready_keys_that_are_handed_over_to_it() {
+    let (mut net, pair) = stocked();
+    net.world().add_standby(A);
+    net.rekey_for(2 * SECOND, &pair);
+    let (standby, topology) = (net.world().resolve(A, Which::Standby), replaced(&mut net));
+    net.world().reconfigure_machine(standby, |config| config.topology = topology);
+    net.world().hand_over(A);
+    net.wait(SECOND);
+    assert_nothing_is_served(&mut net, &pair);
 }
 
 #[test]
