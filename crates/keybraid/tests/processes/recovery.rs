@@ -241,3 +241,17 @@ async fn a_node_that_lost_to_a_second_copy_in_a_pause_serves_again_once_it_is_re
     pair.collect(&waiting).await;
     rekey_until_all_have_relayed(&net, &mut pair, &["west", "north", "south"]).await;
 }
+
+#[tokio::test]
+async fn a_node_is_kept_while_it_has_the_only_copy_of_keys_that_another_has_lost() {
+    let mut net = Net::start(&ring(4, 200.0)).await;
+    let mut pair = net.pair();
+    pair.issue().await;
+    stop_fresh_key(&net).await;
+    net.kill("n2");
+    std::fs::remove_dir_all(net.layout().node("n2").data()).unwrap();
+    net.restart("n2");
+    let is_shown = async || net.run("status --seconds 1").stdout.contains("one-copy");
+    until("`status` shows that keys have one copy", is_shown).await;
+    net.run("admin replace n0").fails(2, "the only copy of keys that \"n2\" has lost");
+}

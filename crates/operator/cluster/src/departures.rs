@@ -317,6 +317,10 @@ impl Departure {
                 );
             }
         }
+        if let Some(owed) = report.status.owed_nodes.first() {
+            let owed = self.former.map.machine_name(MachineId::first(*owed));
+            bail!("it has the only copy of keys that {owed:?} has lost. Keep it until `one-copy` clears");
+        }
         let slaves_at =
             |node| deployment.applications.iter().filter(move |app| deployment.has_lived_at(&app.name, node));
         let has_other_copies = |it: &&Departure| {

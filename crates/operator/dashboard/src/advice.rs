@@ -111,6 +111,10 @@ fn advice(kind: AlarmKind) -> &'static str {
             "It started from an old or empty disk. Unless it was just replaced, find who restored the disk, \
              and destroy the copy."
         }
+        AlarmKind::OneCopy => {
+            "One of the two lost its disk, and is being sent its keys again. Until this clears, keep the other's \
+             disk. If it lasts, mend the links between them."
+        }
         AlarmKind::NoWitnesses => {
             "Too few witnesses answer, so reserves go unused. Bring them back. If they are gone for good, \
              run `admin DIR replace-witnesses NAMES`."

@@ -298,6 +298,8 @@ pub enum AlarmKind {
     CertificateExpiring,
     /// A link's device serves only keys whose IDs have been taken before, which are dropped.
     RepeatedIds,
+    /// Keys that are shared with this node have one copy, until the one that lost its disk has been sent them again.
+    OneCopy,
 }
 
 /// A record's name in the store. It holds no secret.

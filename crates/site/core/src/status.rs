@@ -20,6 +20,9 @@ pub struct NodeStatus {
     pub alarms: Vec<Alarm>,
     /// Keys that this node has issued, or may have before a restart, and has not heard the end of.
     pub uncollected_keys: u64,
+    /// The nodes that have lost keys of which this one has the only copy.
+    #[serde(default)]
+    pub owed_nodes: Vec<NodeId>,
     pub counters: Counters,
     /// The pairs that a `quota` alarm is about.
     #[serde(default)]

@@ -163,6 +163,7 @@ impl Coverage {
                 AlarmKind::NoWitnesses => Reached::AlarmNoWitnesses,
                 AlarmKind::Quota => Reached::AlarmQuota,
                 AlarmKind::RepeatedIds
+                | AlarmKind::OneCopy
                 | AlarmKind::ConfigConflict
                 | AlarmKind::ConfigBehind
                 | AlarmKind::CertificateExpiring => {

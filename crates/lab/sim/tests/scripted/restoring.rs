@@ -65,3 +65,22 @@ fn keys_are_not_sent_again_to_a_node_that_has_said_that_it_lost_its_disk_again()
         "only a secret is sent: {booked:?}"
     );
 }
+
+#[test]
+fn an_alarm_lasts_until_every_key_has_two_copies_again() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b().with(|request| request.key_bytes = 1024));
+    let mut waiting = Vec::new();
+    while waiting.len() < 600 {
+        waiting.extend(net.ask(&pair));
+        net.wait(SECOND / 5);
+    }
+    net.restart(&[B], DiskFate::Empty);
+    net.wait(5 * SECOND);
+    assert_eq!(net.status(A).owed_nodes, [B]);
+    net.within(600 * SECOND, |net| [A, B].into_iter().all(|node| net.status(node).alarms.is_empty()));
+    assert_eq!(net.status(A).owed_nodes, []);
+    net.restart(&[A], DiskFate::Empty);
+    for keys in waiting {
+        net.collect_within(5 * SECOND, &pair, &keys);
+    }
+}

@@ -199,6 +199,7 @@ impl Node {
             stocks: self.stocks.status(self.env.now),
             alarms: self.env.alarms.iter().copied().collect(),
             uncollected_keys: self.stocks.common.ledger.uncollected(),
+            owed_nodes: self.stocks.owed_nodes(&self.env).into_iter().collect(),
             counters: self.env.counters.clone(),
             machine: Default::default(),
             voters: None,

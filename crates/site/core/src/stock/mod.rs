@@ -16,6 +16,7 @@ mod landing;
 mod ledger;
 mod ledger_sync;
 mod lots;
+mod one_copy;
 mod payload;
 mod restoring;
 mod shared;
@@ -45,13 +46,14 @@ pub(crate) type Unissued = Vec<(NodeId, KeyId)>;
 pub(crate) struct Stocks {
     table: Table,
     pub common: Common,
+    one_copy_since: one_copy::OneCopySince,
 }
 
 impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
-        let (table, seeker, blind, events) = Default::default();
-        Self { table, common: Common { ledger, serials, lender, seeker, blind, events } }
+        let (table, seeker, blind, events, one_copy_since) = Default::default();
+        Self { table, common: Common { ledger, serials, lender, seeker, blind, events }, one_copy_since }
     }
 
     /// Returns `None` if the record is damaged.
@@ -242,6 +244,7 @@ impl Stocks {
             .for_each(|stock| self.table.activate(env, stock).connect(env));
         seeker.tick(env, |env, to, news| self.table.activate(env, to).tell(env, news), ledger);
         self.table.each(|end| end.tick(env, &self.common.ledger));
+        self.review_copies(env);
     }
 
     pub fn expire(&mut self, env: &mut Env) {

@@ -74,6 +74,10 @@ impl Restoring {
         self.wanted.contains_key(&id) || self.uncollected.contains(&id) || self.handed_over.contains(&id)
     }
 
+    pub fn owed(&self) -> impl Iterator<Item = KeyId> {
+        self.wanted.keys().chain(&self.uncollected).chain(&self.handed_over).copied()
+    }
+
     pub fn owes_any(&self) -> bool {
         !self.wanted.is_empty() || !self.uncollected.is_empty() || !self.handed_over.is_empty()
     }
