@@ -34,9 +34,22 @@ const WAITING_CALLERS: usize = 32;
 
 /// Reads and checks a node's configuration without starting it.
 pub fn check(settings_path: &Path) -> Result<()> {
-    let config = Loaded::read(&absolute(settings_path)?)?;
+    let settings_path = absolute(settings_path)?;
+    let config = Loaded::read(&settings_path)?;
     config.check_whole()?;
+    config.check_devices().with_context(|| settings_path.display().to_string())?;
+    storage_key(&settings_path, &config)?;
     config.check_follows(&config)
+}
+
+fn storage_key(settings_path: &Path, config: &Loaded) -> Result<Zeroizing<Vec<u8>>> {
+    let path = settings_path.with_file_name("").join(&config.settings.storage_key);
+    let read = || {
+        let key = Zeroizing::new(Zeroizing::new(std::fs::read(&path)?).trim_ascii().to_vec());
+        Store::check_identity(&key)?;
+        anyhow::Ok(key)
+    };
+    read().with_context(|| path.display().to_string())
 }
 
 /// Runs a node until SIGTERM or SIGINT, or a [`DiskFailure`](crate::DiskFailure). `data` overrides its data folder.
@@ -61,10 +74,9 @@ pub fn run(settings_path: &Path, data: Option<&Path>, is_crowded: bool) -> Resul
         crowding::yield_to_others(config.directory.applications_here);
     }
     let beside = |path: &Path| settings_path.with_file_name("").join(path);
-    let key_path = beside(&config.settings.storage_key);
-    let key = Zeroizing::new(std::fs::read(&key_path).with_context(|| key_path.display().to_string())?);
+    let key = storage_key(&settings_path, &config)?;
     let data = data.map_or_else(|| beside(&config.settings.data), Path::to_path_buf);
-    let (store, records) = Store::open(&data, key.trim_ascii(), config.settings.audit)?;
+    let (store, records) = Store::open(&data, &key, config.settings.audit)?;
     drop(key);
     crate::number::check(&data, config.core.id)?;
     let trail = ChangeTrail::open(store.audit(), &data, &config);
@@ -116,7 +128,7 @@ async fn serve(
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
     let (readers, trail_readers) = tokio::sync::mpsc::channel(1);
-    let refill = Refill::new(inlets.config.clone(), audit.clone(), data);
+    let refill = Refill::new(inlets.config.clone(), inlets.engine.clone(), audit.clone(), data);
     refill.clone().start(inlets.role, trail_readers);
     tokio::spawn(accept_peers(
         peer_listener,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use keybraid_core::{AuditEntry, MachineId, Role};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Event;
@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::config::Current;
+use crate::engine::EngineHandle;
 use crate::framing::TRAIL_PROTOCOL;
 use crate::logging::explain;
 use crate::peers::{Stream, dial_for, receive, send, within};
@@ -30,6 +31,7 @@ const CLOCK_SLACK_MS: u64 = 60_000;
 /// Lets an entry that is on its way in a commit arrive, so that it is not added twice. It also leaves
 /// the disk to commits between pages.
 const SETTLE: Duration = Duration::from_millis(300);
+const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 const PAGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_ASK_BYTES: u32 = 256;
@@ -42,14 +44,15 @@ type Page = (Vec<AuditEntry>, Option<u64>);
 #[derive(Clone)]
 pub struct Refill {
     config: Current,
+    engine: EngineHandle,
     audit: AuditReader,
     path: PathBuf,
     is_copying: Arc<AtomicBool>,
 }
 
 impl Refill {
-    pub fn new(config: Current, audit: AuditReader, data: &Path) -> Self {
-        Self { config, audit, path: data.join(WHOLE_FILE), is_copying: Arc::new(true.into()) }
+    pub fn new(config: Current, engine: EngineHandle, audit: AuditReader, data: &Path) -> Self {
+        Self { config, engine, audit, path: data.join(WHOLE_FILE), is_copying: Arc::new(true.into()) }
     }
 
     /// Whether the partner may have entries that this machine has yet to copy.
@@ -73,6 +76,7 @@ impl Refill {
 
     async fn give(self, mut stream: Stream) -> Result<()> {
         let caller = Identity::of_peer(stream.get_ref().1)?;
+        self.wait_for_the_disk().await?;
         loop {
             let ((time_ms, from), audit): (Ask, _) =
                 (receive(&mut stream, MAX_ASK_BYTES).await?, self.audit.clone());
@@ -83,6 +87,17 @@ impl Refill {
             let page: Page = spawn_blocking(move || audit.keys(time_ms, from)).await??;
             send(&mut stream, &page).await?;
         }
+    }
+
+    /// Entries that are still queued for this disk would be in no page, and the partner does not ask twice.
+    async fn wait_for_the_disk(&self) -> Result<()> {
+        let writes = async || self.engine.status().await.map(|report| report.status.machine.writes);
+        let (begun, mut durable) = writes().await.context("the node is stopping")?;
+        while durable < begun {
+            sleep(ASK_DISK_EVERY).await;
+            (_, durable) = writes().await.context("the node is stopping")?;
+        }
+        Ok(())
     }
 
     /// Any change of role may have cost entries.

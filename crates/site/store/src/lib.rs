@@ -51,6 +51,11 @@ impl Store {
         Ok((Self { folder, folding: Some(thread) }, records))
     }
 
+    /// Fails if [`open`](Self::open) would refuse this for any folder.
+    pub fn check_identity(identity: &[u8]) -> Result<(), StoreError> {
+        seal::Sealer::new(identity).map(drop)
+    }
+
     /// Makes the whole batch durable, or none of it. After an error, stop the node: every later
     /// commit fails too. A failure to erase in the background is also reported here.
     pub fn commit(&self, batch: &Batch) -> Result<(), StoreError> {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use keybraid_core::Refusal;
 use keybraid_etsi::{ApiError, Request, Status, extension};
 
@@ -145,8 +147,22 @@ async fn refusals_give_their_reason_and_a_time_to_retry() {
 
     amend_settings(&net, "west", |west| west.limits.quota_keys = 5).await;
     assert_eq!(refusal(&net, "anna", 6).await, Refusal::Quota);
-    amend_settings(&net, "west", |west| west.server.requests_in_flight = 0).await;
-    assert_eq!(refusal(&net, "anna", 1).await, Refusal::Overloaded);
+    amend_settings(&net, "west", |west| west.server.requests_in_flight = 1).await;
+    // Two calls that reach a paused node begin together, and the first waits for a sync.
+    let (endpoint, west) = (net.app("alice").endpoint, net.id("west"));
+    let (mut one, mut other) = (endpoint.connect().await.unwrap(), endpoint.connect().await.unwrap());
+    let (status, request) = (Request::status("anna"), Request::enc_keys("anna", 1, 256));
+    one.send(&status).await.and(other.send(&status).await).unwrap();
+    net.cluster.pause(west).unwrap();
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        net.cluster.resume(west).unwrap();
+    };
+    let (first, second, ()) = tokio::join!(one.send(&request), other.send(&request), resume);
+    let refused = [first, second].map(Result::unwrap).into_iter().find(|reply| !reply.status.is_success());
+    let refused = refused.expect("both were served");
+    assert_eq!((refused.status.as_u16(), refused.retry_after_s), (503, Some(1)));
+    assert_eq!(refused.success().err().unwrap().reason, Some(Refusal::Overloaded));
 }
 
 #[tokio::test]

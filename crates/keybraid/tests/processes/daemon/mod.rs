@@ -8,6 +8,7 @@ mod keys;
 mod peers;
 mod revocation;
 mod service;
+mod settings;
 
 use keybraid_cluster::IdentityFiles;
 use keybraid_etsi::{KeyContainer, Reply, Request, StatusCode};

@@ -60,7 +60,7 @@ impl Loaded {
 
     /// Checks that a node could load these files, and writes nothing. An operator's tools ask before they sign.
     pub fn rehearse(settings_path: &Path, update: &Update) -> Result<()> {
-        Self::read_under(settings_path, update, Editions::default()).map(drop)
+        Self::read_under(settings_path, update, Editions::default())?.0.check_devices()
     }
 
     /// Reads the files, taking what `update` gives in place of what is on disk. Also returns the
@@ -75,6 +75,7 @@ impl Loaded {
         // An unknown member of a signed file is a later release's. In any other it may be a slip.
         let is_signed = editions.in_force.is_some();
         let settings = files.parse(settings_path, update.settings.as_deref(), NodeSettings::parse)?;
+        settings.check().with_context(|| settings_path.display().to_string())?;
         let (map, ids, topology) = files.parse(&settings.map, update.map.as_deref(), |text| {
             let map = if is_signed { NetworkMap::parse(text) } else { NetworkMap::parse_known(text) }?;
             let (ids, topology) = (map.ids()?, map.topology()?);
@@ -332,9 +333,29 @@ impl Loaded {
         machines.filter(|machine| *machine != self.me())
     }
 
+    /// Checks that the devices and the links match. They need not when a map has come from another node
+    /// ahead of the operator's settings, so such a map is still put in force, and the node still starts.
+    pub(crate) fn check_devices(&self) -> Result<()> {
+        let linked = BTreeSet::from_iter(self.core.topology.neighbours(self.core.id).iter().map(|it| it.0));
+        let fed = BTreeSet::from_iter(self.devices.keys().map(|(peer, _)| *peer));
+        if let Some(&peer) = linked.difference(&fed).next() {
+            anyhow::bail!("the link to {:?} has no `[[device]]`", self.name(peer));
+        }
+        if let Some(&peer) = fed.difference(&linked).next() {
+            anyhow::bail!(
+                "a `[[device]]` has the `peer` {:?}, to which this node has no link",
+                self.name(peer)
+            );
+        }
+        Ok(())
+    }
+
     /// Checks that a running node can go from `old` to this.
     pub fn check_follows(&self, old: &Self) -> Result<()> {
         self.settings.check_follows(&old.settings)?;
+        if !self.devices.keys().eq(old.devices.keys()) {
+            self.check_devices()?;
+        }
         check_numbers_are_kept(&old.nodes, &self.nodes, &self.ids)?;
         let checked = self.trust.check(&self.credentials.identity);
         checked.context("the node's certificate is out of date, or not from a CA that the node trusts")

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use keybraid_core::Limits;
 use keybraid_device::DeviceLimits;
 use keybraid_store::Retention;
@@ -11,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::text::{is_default, without_bom};
+
+const MAX_THREADS: u64 = 256;
 
 /// Relative paths start from the file's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,13 +137,56 @@ impl NodeSettings {
         Ok(toml::from_str(without_bom(text))?)
     }
 
+    /// Checks that a node could work with these, whatever its other files say.
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        let Self { limits, server, audit, .. } = self;
+        let any = u64::MAX;
+        let mut numbers = Vec::from([
+            ("[limits] key_lifetime_s", limits.key_lifetime_s, 1, any),
+            ("[limits] quota_keys", limits.quota_keys.into(), 1, any),
+            ("[limits] reserve_age_s", limits.reserve_age_s, 15, any),
+            ("[server] requests_in_flight", server.requests_in_flight as u64, 1, any),
+            ("[server] connections", server.connections as u64, 1, any),
+            ("[server] connections_per_application", server.connections_per_application as u64, 1, any),
+            ("[server] threads", server.threads.unwrap_or(1) as u64, 0, MAX_THREADS),
+            ("[audit] days", audit.days.into(), 1, any),
+            ("[audit] megabytes", audit.megabytes.into(), 1, any),
+        ]);
+        for device in &self.devices {
+            let given = [
+                ("[[device]] key_bits", device.key_bits),
+                ("[[device]] max_keys_per_request", device.max_keys_per_request),
+                ("[[device]] store_keys", device.store_keys),
+            ];
+            numbers.extend(given.into_iter().filter_map(|(name, value)| Some((name, value?.into(), 1, any))));
+        }
+        for (name, value, least, most) in numbers {
+            ensure!(value >= least, "`{name}` is {value}, and must be at least {least}");
+            ensure!(value <= most, "`{name}` is {value}, and must be at most {most}");
+        }
+
+        let listeners =
+            Vec::from_iter([self.api_listen, self.peer_listen].into_iter().chain(self.monitor_listen));
+        for (index, &one) in listeners.iter().enumerate() {
+            let clashes = |&other: &SocketAddr| covers(one, other) || covers(other, one);
+            ensure!(!listeners[..index].iter().any(clashes), "two listeners share port {}", one.port());
+        }
+        for (machine, address) in &self.dial {
+            let is_address = address.rsplit_once(':').is_some_and(|(host, port)| {
+                !host.is_empty() && !host.contains([' ', '/']) && port.parse::<NonZeroU16>().is_ok()
+            });
+            ensure!(is_address, "`[dial]` gives {address:?} for {machine:?}, which is not a `host:port`");
+        }
+        Ok(())
+    }
+
     /// Checks that a running node can go from `old` to these.
     pub fn check_follows(&self, old: &Self) -> anyhow::Result<()> {
         let fixed = |s: &Self| {
             let listeners = (s.api_listen, s.peer_listen, s.monitor_listen);
             (s.name.clone(), listeners, s.data.clone(), s.storage_key.clone())
         };
-        anyhow::ensure!(
+        ensure!(
             fixed(self) == fixed(old),
             "the name, listening addresses, data folder and storage key cannot change while the node runs"
         );
@@ -149,4 +196,10 @@ impl NodeSettings {
     pub fn to_text(&self) -> anyhow::Result<String> {
         Ok(toml::to_string(self)?)
     }
+}
+
+/// Whether listening on `wide` takes `narrow` too. `[::]` takes IPv4 as well, and port 0 is any free one.
+fn covers(wide: SocketAddr, narrow: SocketAddr) -> bool {
+    let takes_all = wide.ip().is_unspecified() && (wide.is_ipv6() || narrow.is_ipv4());
+    wide.port() != 0 && wide.port() == narrow.port() && (takes_all || wide.ip() == narrow.ip())
 }
