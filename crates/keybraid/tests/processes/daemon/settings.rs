@@ -69,7 +69,7 @@ async fn a_running_node_refuses_them_and_serves_on() {
     let good = net.cluster.settings("west").unwrap();
     for (edit, cause) in MISTAKES {
         let update = Update { settings: Some(edited(&good, edit)), ..Update::default() };
-        let refusal = push(&net, "west", update).await.success().err().expect(cause).to_string();
+        let refusal = push(&net, "west", update).await.success().expect_err(cause).to_string();
         assert!(refusal.contains(cause), "{refusal}");
     }
     net.pair().rekey().await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{AuditEvent, KeyId, MILLISECOND, MachineId, NodeId, SECOND};
 use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
 
@@ -65,6 +66,22 @@ fn every_key_that_a_crash_leaves_without_an_entry_is_listed_as_in_doubt() {
             let (lost, in_doubt) = (&given - &at_either(event), at_either(AuditEvent::InDoubt));
             assert!(!lost.is_empty() && lost.is_subset(&in_doubt), "{node:?} {standbys:?}: {lost:?}");
             assert!(in_doubt.is_disjoint(&long_ago));
+        }
+    }
+}
+
+#[test]
+fn a_crash_of_all_of_a_nodes_machines_loses_no_entry() {
+    for (node, event) in ENDS {
+        for standbys in [&[][..], &[node]] {
+            let (mut net, pair) = recording(standbys);
+            let (given, machines) = (rekey(&mut net, &pair), Vec::from_iter(net.world().machines_of(node)));
+            net.restart(&[node], DiskFate::Kept);
+            net.wait(2 * SECOND);
+            let kept = BTreeSet::from_iter(machines.iter().flat_map(|at| recorded(&mut net, *at, event)));
+            open_bug("L31", "before its entry was stored", || {
+                assert!(kept.is_superset(&given), "a reply left before its entry was stored");
+            });
         }
     }
 }
