@@ -413,6 +413,10 @@ pub enum StockMessage {
     Wanted(KeyId, bool),
     /// This slave has called by an interface whose replies cannot say that a key took one path.
     Blind(AppName),
+    /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
+    /// serial number that the destination has bound from that node, in any grade.
+    Check(u64),
+    Checked(u64, u64),
 }
 
 /// An ID as a slave has named it, with its tag.

@@ -208,7 +208,8 @@ impl End {
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
             // These are for the other end.
             (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_), Some(_))
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_), None)
+            | (Check(_) | Checked(..), _) => {}
         }
     }
 
