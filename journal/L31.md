@@ -27,8 +27,8 @@ So it costs a third to a half more CPU, and nothing here shows that it breaks th
 
 - Of 291 scripted tests, two failed. One asserts that entries are lost. The other, `calls_through_a_standby_that_stalls_do_not_lock_their_pair_out`, stalls a standby within 0.6 ms of a call, and was not traced.
 - The scenario `a_shortage_does_not_come_back_with_the_next_dip` failed, with refusals 40 s after the rush. It was not traced, nor run on the same commit without the change.
-- Seed 1099511627860 broke the order of IDs, and passes without the change. A paused machine wakes after its standby and all its witnesses have gone back to backups, which is the ground of K2 and W11.
-  The attempt predates the last of those fixes.
+- Seed 1099511627860 broke the order of IDs, and passes without the change. A paused machine wakes after its standby and all its witnesses have gone back to backups.
+  That matches W34, whose fix came after the attempt's base. The seed was not run again with both.
 - Most other scenarios and searches, the process tests, the drill with standbys and `demo` on two cores were not run. A slower disk, shared by 60 nodes, may matter most to the last.
 
 Once it is in, `record_doubt` and `has_all_entries` can go, though old `in-doubt` entries must stay readable. A disk that hangs at a node with no standby then refuses `dec_keys` too.

@@ -99,7 +99,9 @@ static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
             export = store.audit().export(&ExportQuery::default()).expect("an export");
         }
     }
-    let entries = fs::read_dir(dir.path()).expect("the folder").flatten();
+    // The reserve is never read, so an edit to it would be wasted.
+    let entries =
+        fs::read_dir(dir.path()).expect("the folder").flatten().filter(|file| file.file_name() != "reserve");
     let mut files: Vec<_> =
         entries.map(|file| (file.file_name(), fs::read(file.path()).expect("a file"))).collect();
     files.sort();
