@@ -42,10 +42,6 @@ async fn curl_gets_the_same_key_at_both_ends_as_soon_as_the_cluster_is_up() {
     let id = issued["keys"][0]["key_ID"].as_str().unwrap_or_else(|| panic!("{issued}"));
     let collect = format!("alice/dec_keys?key_ID={id}");
     assert_eq!(curl(&file, "bob", &collect)["keys"], issued["keys"]);
-    // On a busy machine curl can close too late to count, and rightly gets a marked repeat.
-    let is_repeat = |reply: &Value| reply["key_container_extension"]["keybraid_possible_repeat"] == true;
-    let last = (0..20).map(|_| curl(&file, "bob", &collect)).find(|reply| !is_repeat(reply)).unwrap();
-    assert_eq!(last["message"], "one or more keys specified are not found on KME");
 }
 
 #[tokio::test]

@@ -158,9 +158,10 @@ impl<'a> Connection<'a> {
     }
 
     async fn close(&mut self, caller_has_begun: bool) {
-        let (stream, patience) = (&mut self.stream, self.limits.patience);
+        let (stream, ServeLimits { patience, prompt_close, .. }) = (&mut self.stream, self.limits);
         if let Some((receipt, Some(asked_at))) = self.unconfirmed.take()
-            && timeout(patience, closes_in_order(stream, asked_at, caller_has_begun)).await == Ok(true)
+            && timeout(patience, closes_in_order(stream, asked_at + prompt_close, caller_has_begun)).await
+                == Ok(true)
         {
             receipt.read();
         }

@@ -40,8 +40,6 @@ pub trait Receipt: Send {
 
 /// How long a caller may take between two steps of closing its connection.
 const CLOSING_STEP: Duration = Duration::from_millis(10);
-/// A close this soon after the request is no timeout.
-const PROMPTLY: Duration = Duration::from_millis(50);
 
 const JUST_NOW: Duration = Duration::from_millis(15);
 
@@ -96,12 +94,8 @@ pub(crate) fn is_line_ends(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| matches!(byte, b'\r' | b'\n'))
 }
 
-/// Whether the caller closes in order and promptly, having taken all that was sent. It may not return at all.
-pub(crate) async fn closes_in_order(
-    stream: &mut TlsStream,
-    asked_at: Instant,
-    caller_has_begun: bool,
-) -> bool {
+/// Whether the caller closes in order by `due`, having taken all that was sent. It may not return at all.
+pub(crate) async fn closes_in_order(stream: &mut TlsStream, due: Instant, caller_has_begun: bool) -> bool {
     // A caller that has closed would answer our goodbye with a reset, so it is sent only to one
     // that waits for it. TCP stays open meanwhile, since after two FINs no reset would be sent.
     if !caller_has_begun || timeout(CLOSING_STEP, drain(stream)).await.is_err() {
@@ -115,7 +109,7 @@ pub(crate) async fn closes_in_order(
     let tcp = &stream.get_ref().0.0;
     if has_objected
         || !kernel::is_all_acknowledged(tcp)
-        || kernel::heard(tcp).is_none_or(|last| last.packet > asked_at + PROMPTLY)
+        || kernel::heard(tcp).is_none_or(|last| last.packet > due)
     {
         return false;
     }

@@ -25,6 +25,8 @@ pub struct ServeLimits {
     pub operator_body_bytes: usize,
     /// The time allowed for a handshake, for a request once it has begun, and for reading a reply.
     pub patience: Duration,
+    /// A close this soon after a request is no timeout, so it shows that the reply was read.
+    pub prompt_close: Duration,
     /// Past this, the address that has the most unfinished handshakes loses its oldest.
     pub handshakes: usize,
     /// Past this, the caller's oldest connection is closed, so a flood hurts only its sender.
@@ -40,6 +42,7 @@ impl Default for ServeLimits {
             body_bytes: 64 << 10,
             operator_body_bytes: 64 << 20,
             patience: Duration::from_secs(10),
+            prompt_close: Duration::from_millis(50),
             handshakes: 8192,
             connections_per_identity: 256,
             connections: 16_384,

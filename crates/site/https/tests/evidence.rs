@@ -47,10 +47,18 @@ const ASK_OTHER: &str = "GET /other HTTP/1.1\r\n\r\n";
 
 /// What becomes of the reply to `request`. The connection stays open if `caller` returns it.
 async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fate {
+    fate_within(ServeLimits::default().prompt_close, request, caller).await
+}
+
+async fn fate_within(
+    prompt_close: Duration,
+    request: &str,
+    caller: impl AsyncFnOnce(Raw) -> Option<Raw>,
+) -> Fate {
     let (report, mut reports) = mpsc::unbounded_channel();
     let finished = Arc::new(Notify::new());
     let release = finished.clone();
-    let limits = ServeLimits { patience: Duration::from_secs(2), ..ServeLimits::default() };
+    let limits = ServeLimits { patience: Duration::from_secs(2), prompt_close, ..ServeLimits::default() };
     let site = Site::start(limits, move |_, request: HttpRequest| {
         let (report, finished) = (report.clone(), finished.clone());
         async move {
@@ -78,14 +86,9 @@ async fn fate(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fa
     tokio::time::timeout(HANG, reports.recv()).await.unwrap().unwrap()
 }
 
-/// A busy machine can make any caller late, which is rightly no evidence, so this has a few tries.
-async fn fate_if_prompt(request: &str, caller: impl AsyncFn(Raw) -> Option<Raw>) -> Fate {
-    for _ in 0..4 {
-        if fate(request, &caller).await == Fate::Read {
-            return Fate::Read;
-        }
-    }
-    fate(request, caller).await
+/// The same where no close is late, however busy the machine.
+async fn fate_if_prompt(request: &str, caller: impl AsyncFnOnce(Raw) -> Option<Raw>) -> Fate {
+    fate_within(HANG, request, caller).await
 }
 
 async fn having_read(mut stream: Raw) -> Raw {
@@ -168,20 +171,46 @@ async fn a_close_that_may_be_a_timeout_is_none() {
 
 #[tokio::test]
 async fn a_prompt_close_is_evidence_however_late_the_server_sees_it() {
+    let prompt_close = Duration::from_secs(3);
     let stalls_the_server = async |stream| {
         closing(having_read(stream).await);
-        std::thread::sleep(TOO_LATE);
+        std::thread::sleep(prompt_close + TOO_LATE);
         None
     };
-    assert_eq!(fate_if_prompt(ASK, stalls_the_server).await, Fate::Read);
+    assert_eq!(fate_within(prompt_close, ASK, stalls_the_server).await, Fate::Read);
+}
+
+#[tokio::test]
+#[ignore = "needs curl"]
+async fn the_way_that_curl_closes_is_evidence() {
+    let (report, mut reports) = mpsc::unbounded_channel();
+    let site = Site::start(ServeLimits { prompt_close: HANG, ..ServeLimits::default() }, move |_, _| {
+        let mut response = response::bytes(StatusCode::OK, "text/plain", vec![0; 100]);
+        response.receipt = Some(Box::new(Reporter(Fate::Unsent, report.clone())));
+        async { response }
+    })
+    .await;
+    let dir = tempfile::tempdir().unwrap();
+    let [ca, cert, key] = ["ca.pem", "a.pem", "a.key"].map(|name| dir.path().join(name));
+    std::fs::write(&ca, &site.ca.pem().cert).unwrap();
+    site.ca.issue(keybraid_tls::Role::Application, "a", &[]).unwrap().write(&cert, &key).unwrap();
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["--silent", "--show-error", "--noproxy", "*", &format!("https://{}/key", site.address)]);
+    curl.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
+    let output = tokio::task::spawn_blocking(move || curl.output()).await.unwrap().unwrap();
+    assert_eq!(output.stdout, [0; 100], "{output:?}");
+    assert_eq!(tokio::time::timeout(HANG, reports.recv()).await.unwrap(), Some(Fate::Read));
 }
 
 #[tokio::test]
 async fn closing_with_the_reply_unread_is_none() {
     for request in [ASK, ASK_AND_CLOSE] {
-        assert_eq!(fate(request, async |stream| closing(having_ignored(stream).await)).await, Fate::Written);
+        assert_eq!(
+            fate_if_prompt(request, async |stream| closing(having_ignored(stream).await)).await,
+            Fate::Written
+        );
         let says_goodbye = async |stream| closing(then_shutting_down(having_ignored(stream).await).await);
-        assert_eq!(fate(request, says_goodbye).await, Fate::Written);
+        assert_eq!(fate_if_prompt(request, says_goodbye).await, Fate::Written);
     }
 }
 
@@ -196,7 +225,7 @@ async fn closing_after_taking_only_the_first_record_is_none() {
     };
     let after_a_first_reply =
         async |stream| takes_a_record(then_sending(having_read(stream).await, ASK).await?).await;
-    assert_eq!(fate(ASK_OTHER, after_a_first_reply).await, Fate::Written);
+    assert_eq!(fate_if_prompt(ASK_OTHER, after_a_first_reply).await, Fate::Written);
 }
 
 #[tokio::test]
@@ -233,7 +262,7 @@ async fn closing_after_an_alert_is_none() {
         closing(tcp.read_to_end(&mut Vec::new()).await)
     };
     for request in [ASK, ASK_AND_CLOSE] {
-        assert_eq!(fate(request, cannot_decrypt).await, Fate::Written);
+        assert_eq!(fate_if_prompt(request, cannot_decrypt).await, Fate::Written);
     }
 }
 

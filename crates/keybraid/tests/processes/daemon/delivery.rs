@@ -75,6 +75,7 @@ async fn a_reply_that_is_taken_and_closed_on_late_comes_again_seconds_later() {
     assert_eq!((again.keys, again.extension.possible_repeat), (vec![key], true));
 }
 
+/// Both go over one connection. A close counts only if it is prompt, so the server's own tests try curl's.
 #[tokio::test]
 #[ignore = "needs curl"]
 async fn a_second_fetch_by_curl_is_refused() {
@@ -82,12 +83,14 @@ async fn a_second_fetch_by_curl_is_refused() {
     let (key, _) = net.pair().issue().await;
     let (bob, east) = (net.layout().application("bob"), &map(&net).nodes[net.id("east").index()]);
     let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"]);
+    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{stderr}%{http_code} "]);
     curl.arg("--cacert").arg(net.layout().ca()).arg("--cert").arg(bob.cert).arg("--key").arg(bob.key);
-    curl.arg(format!("{}/api/v1/keys/alice/dec_keys?key_ID={}", east.url, key.id));
-    assert_eq!(curl.output().unwrap().stdout, b"200");
-    // On a busy machine curl can close too late to count.
-    assert!((0..20).any(|_| curl.output().unwrap().stdout == b"400"));
+    let url = format!("{}/api/v1/keys/alice/dec_keys?key_ID={}", east.url, key.id);
+    let output = curl.args([&url, &url]).output().unwrap();
+    assert_eq!(output.stderr, b"200 400 ", "{output:?}");
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("one or more keys specified are not found on KME")
+    );
 }
 
 #[tokio::test]
