@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use keybraid_check::{Checker, Options};
 
 use super::scenario::{ReportArgs, ScenarioArgs};
@@ -28,13 +28,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let scenario = args.scenario.load()?;
     let mut checker = Checker::new(&scenario, Options { wire: false, solve: !args.no_shed });
     args.histories.iter().try_for_each(|history| checker.read_history(history))?;
-    let (found, scheduled) =
-        (checker.counts().asked, scenario.pairs().iter().map(|pair| pair.rekeys).sum::<u64>());
-    ensure!(
-        args.partial || found >= scheduled,
-        "the histories hold {found} of the scenario's {scheduled} rekeys: give every generator's history and the \
-         run's own --load and --duration, or --partial"
-    );
+    if let Some(departure) = checker.departure_from_schedule().filter(|_| !args.partial) {
+        let (found, scheduled) =
+            (checker.counts().asked, scenario.pairs().iter().map(|pair| pair.rekeys).sum::<u64>());
+        bail!(
+            "the histories hold {found} of the scenario's {scheduled} rekeys, and {departure}: give every generator's \
+             history and the run's own --load and --duration, or --partial"
+        );
+    }
     let mut report = checker.finish(scenario.duration_s)?;
     // A history cannot show alarms, so none is expected of it.
     report.faults.iter_mut().for_each(|fault| fault.expected_alarm = None);

@@ -1,5 +1,6 @@
 //! `drill`, `load` and `check`. A busy machine makes rekeys late, so these do not count misses.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::ClusterFile;
@@ -135,6 +136,22 @@ async fn the_histories_of_two_generators_are_checked_together() {
     std::fs::write(&second, forged).unwrap();
     let forged = report(&keybraid(&["check", &scenario, &first, &second, "--json"]));
     assert_ne!(forged["violations"], Value::Array(vec![]));
+
+    // Each run names its calls afresh, or the second would get the first one's keys.
+    let [earlier, later] = [&first, &second].map(|history| {
+        report(&keybraid(&[
+            "load",
+            &scenario,
+            "--kit",
+            &kit,
+            "--idempotent",
+            "--history",
+            history,
+            "--json",
+        ]));
+        BTreeSet::from_iter(rows(history).into_iter().map(|row| row[7].clone()).filter(|id| !id.is_empty()))
+    });
+    assert!(!later.is_empty() && earlier.is_disjoint(&later));
 
     keybraid(&["load", &scenario, "--kit", &kit, "--start-at", "1000"]).fails(2, "the start was");
     keybraid(&["load", &scenario, "--kit", &kit, "--shard", "2/2"]).fails(2, "shards count from 0");

@@ -211,6 +211,11 @@ impl Checker {
         &self.service.counts
     }
 
+    /// How the rekeys so far differ from those that the scenario schedules, if they do.
+    pub fn departure_from_schedule(&self) -> Option<String> {
+        self.service.departure()
+    }
+
     /// See [`Safety::violations`].
     pub fn violations(&self) -> &[Violation] {
         self.safety.violations()

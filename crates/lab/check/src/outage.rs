@@ -213,6 +213,17 @@ impl Outages {
             || self.losses(ends.1, at_s, at_s).any(|loss| self.restored_s(&loss, ends) > end_s)
     }
 
+    /// Whether outages kept a slave from a key issued at `at_s`, from its first try until `until_s`.
+    pub(crate) fn keeps_slave_out(&self, ends: (NodeId, NodeId), at_s: f64, until_s: f64) -> bool {
+        let first_try = at_s + crate::FAILED_MS / 1000.0;
+        let is_in_the_way = |outage: &&Outage| outage.parts(ends);
+        let longer = |out_until: f64, outage: &Outage| match outage.from_s <= out_until {
+            true => out_until.max(outage.recovered_s()),
+            false => out_until,
+        };
+        self.spans.iter().filter(is_in_the_way).fold(first_try, longer) >= until_s
+    }
+
     /// The crashes that may have cost `node` its copy of a key issued between these times.
     fn losses(&self, node: NodeId, from_s: f64, to_s: f64) -> impl Iterator<Item = Crash> {
         self.crashes.iter().copied().chain(self.copies_of(node)).filter(move |crash| {

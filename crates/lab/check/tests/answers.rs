@@ -42,6 +42,21 @@ fn a_key_is_lost_only_with_both_copies_at_once() {
 }
 
 #[test]
+fn a_second_copy_is_no_lost_disk() {
+    let found = after(&[crash(MASTER, 11.0, 0.0)], |safety| {
+        safety.outages.copies.push((SLAVE, 9.0..12.0));
+        safety.turned_away(30.0, &AT_10_S, Denied::NotFound);
+    });
+    keybraid_bugs::open_bug("T1", "the loss was excused", || {
+        assert_eq!(
+            found,
+            [Kind::NeverCollected],
+            "the loss was excused, although the slave's node lost no disk"
+        );
+    });
+}
+
+#[test]
 fn two_lost_disks_excuse_nothing_across_a_calm_or_for_a_key_that_stayed_on_a_disk() {
     let mut safety = Safety::new(Vec::new(), false);
     let unbounded = |node, at_s| Crash { restorable_s: f64::INFINITY, ..crash(node, at_s, 0.0) };

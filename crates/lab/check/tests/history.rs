@@ -71,10 +71,38 @@ fn a_key_may_be_lost_only_with_both_disks_together() {
 }
 
 #[test]
-fn an_uncollected_key_may_expire() {
-    let mut checker = checker(TRAFFIC, "");
-    checker.rekey(uncollected(0, 1.0));
-    assert_eq!(checker.finish(3602.0).unwrap().violations, []);
+fn an_uncollected_key_may_expire_only_while_its_slave_is_kept_from_it() {
+    let after_outage = |for_s: u32| {
+        let fault = format!(r#"{{ at_s = 1.5, kind = "node-kill", node = "b", for_s = {for_s} }}"#);
+        let mut checker = checker(TRAFFIC, &fault);
+        checker.rekey(uncollected(0, 1.0));
+        Vec::from_iter(checker.finish(3700.0).unwrap().violations.iter().map(|it| it.kind))
+    };
+    assert_eq!([2, 3500, 3650].map(after_outage), [vec![NeverCollected], vec![NeverCollected], vec![]]);
+}
+
+#[test]
+fn each_pair_must_have_just_the_rekeys_of_its_schedule() {
+    let departure = |change: &dyn Fn(&mut Vec<f64>)| {
+        let mut checker = checker(TRAFFIC, "");
+        for pair in common::scenario(TRAFFIC, "").pairs() {
+            let mut times = Vec::from_iter((0..).map_while(|n| pair.due_s(n)));
+            if pair.index == 1 {
+                change(&mut times);
+            }
+            times.into_iter().for_each(|due_s| checker.rekey(refused(pair.index, due_s)));
+        }
+        checker.departure_from_schedule()
+    };
+    assert_eq!(departure(&|_| {}), None);
+    assert_eq!(departure(&Vec::clear).unwrap(), "pair 1 has 0 of its 100");
+    for change in [
+        |it: &mut Vec<f64>| it[99] = it[98],
+        |it: &mut Vec<f64>| it.push(100.5),
+        |it: &mut Vec<f64>| it[99] += 5.0,
+    ] {
+        assert!(departure(&change).unwrap().contains("is not its next"));
+    }
 }
 
 #[test]

@@ -190,15 +190,41 @@ fn a_class_is_not_shed_while_a_lower_one_is_served_over_the_same_links() {
 }
 
 #[test]
-fn bulk_is_shed_when_the_inflow_falls_short_whatever_is_stored() {
+fn bulk_is_shed_when_the_inflow_falls_short_and_it_has_had_a_tenth_of_what_is_stored() {
     let traffic =
         r#"{ from = "a", to = "far", pairs = 5 }, { from = "a", to = "far", pairs = 3, priority = "bulk" }"#;
     let stored = |second| if second == 0 { 1000 } else { slowed(second) };
     let run = |pairs: &[u32], time_s| shed_and_missed(run_with(traffic, "", stored, refusing(pairs, time_s)));
-    assert_eq!(run(&[5, 6, 7], 10.0..50.0), (120, 0));
+    // The link holds 1,019 keys at 10 s, and 3 fewer each second. By 46 s bulk has had a tenth of them, and is
+    // judged as if there had been none.
+    let with_none = run_with(traffic, "", slowed, refusing(&[5, 6, 7], 46.0..50.0));
+    assert_eq!(run(&[5, 6, 7], 46.0..50.0), shed_and_missed(with_none));
+    assert!(run(&[5, 6, 7], 46.0..50.0).0 > 0);
+    assert_eq!(run(&[5, 6, 7], 10.0..50.0), (29, 91));
     assert_eq!(run(&[5, 6, 7], 60.0..70.0), (0, 30));
-    // The 40 normal refusals are all misses, and left key over that 22 of the bulk ones could have had.
-    assert_eq!(run(&[0, 5, 6, 7], 10.0..50.0), (120 - 22, 40 + 22));
+    // With little stored, the 40 normal refusals are all misses, and left key over that bulk could have had.
+    let report = run_with(traffic, "", slowed, refusing(&[0, 5, 6, 7], 10.0..50.0));
+    assert_eq!(shed_and_missed(report), (120 - 25, 40 + 25));
+}
+
+#[test]
+fn a_refusal_is_shed_only_as_a_shortage_and_if_most_come_at_once() {
+    let run = |change: &dyn Fn(Rekey) -> Rekey| {
+        let rekey = refusing(&[2, 3, 5], 20.0..50.0);
+        let changed = |pair, due_s| match rekey(pair, due_s) {
+            it if it.key_id.is_none() => change(it),
+            it => it,
+        };
+        shed_and_missed(run_with(TRAFFIC, "", slowed, changed))
+    };
+    let slow_below =
+        |pair: u32| move |it: Rekey| Rekey { wait_ms: if it.pair < pair { 199.0 } else { 2.0 }, ..it };
+    assert_eq!([3, 4, 6].map(|pair| run(&slow_below(pair))), [(90, 0), (30, 60), (0, 90)]);
+    let giving = |reason| run(&|it| Rekey { refusal: Some(reason), ..it });
+    assert_eq!(
+        [Refusal::Shortage, Refusal::Overloaded, Refusal::Quota].map(giving),
+        [(90, 0), (0, 90), (0, 90)]
+    );
 }
 
 #[test]

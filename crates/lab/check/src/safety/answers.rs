@@ -216,6 +216,8 @@ impl Safety {
             went_with_disks: true,
         };
         let held_up = self.outages.holds_up_key(ends, at_s, end_s).then_some(Excuse::HeldUp);
-        self.excuse(end_s, &exchange).or(held_up)
+        // A slave goes on asking, so a key expires only if it could never be had.
+        let was_out = self.outages.keeps_slave_out(ends, at_s, at_s + self.limits.key_lifetime_s as f64);
+        self.excuse(end_s, &exchange).filter(|excuse| *excuse != Excuse::Expired || was_out).or(held_up)
     }
 }

@@ -144,6 +144,16 @@ impl<'a> Books<'a> {
         Takeover { at, gone, covered: self.asked[at].clone(), ..self.whole_run() }
     }
 
+    /// What the links can have held at this moment beyond the share `kept` of the most that they have, at these prices.
+    pub fn stored_beyond(&self, kept: f64, prices: &Prices, at: usize) -> f64 {
+        let held = |by: usize| {
+            let mut stored = self.stored[by].clone();
+            self.blocked_at(at).for_each(|link| stored[link] = 0.0);
+            prices.worth(&stored) - prices.cost(&self.got[by])
+        };
+        (held(at) - kept * (0..=at).map(held).fold(0.0, f64::max)).max(0.0)
+    }
+
     /// What each link released over these steps and had room for, unless it was blocked.
     pub fn released(&self, steps: &Range<usize>) -> Vec<f64> {
         let mut bits = minus(&self.stored[steps.end], &self.stored[steps.start]);

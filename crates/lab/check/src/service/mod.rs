@@ -2,6 +2,7 @@
 
 mod books;
 mod measures;
+mod promptness;
 mod shortage;
 mod starving;
 
@@ -22,7 +23,7 @@ use crate::{FAILED_MS, LATE_MS, Outages, Outcome, Rekey};
 use books::{Books, Traffic};
 use shortage::Judge;
 
-/// The target for a refusal. Only one slower than [`LATE_MS`] stops being prompt.
+/// The target for a refusal. [`promptness`] has the limits.
 pub(crate) const REFUSAL_TARGET_MS: f64 = 10.0;
 /// Supply is weighed against demand at the end of each step, so a very long run gets longer steps.
 const MOST_STEPS: f64 = 10_000.0;
@@ -48,6 +49,9 @@ struct PairTally {
     /// Its place in [`SitePairs`].
     sites: usize,
     asked: u64,
+    last_due_s: f64,
+    /// The first of its rekeys that was not the next one in its schedule, by when it was due.
+    stray_s: Option<f64>,
 }
 
 /// The rekeys that fell due in one step of time.
@@ -67,6 +71,7 @@ struct Keyless {
     due_s: f64,
     pair: u32,
     is_refused: bool,
+    wait_ms: f32,
     reason: Option<Refusal>,
     finding: Finding,
 }
@@ -74,7 +79,7 @@ struct Keyless {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Finding {
     Excused,
-    /// A prompt refusal, which a shortage may yet justify.
+    /// A refusal in time that gave no other reason, which a shortage may yet justify.
     Open,
     /// By the search for shortages that began at this moment, for this class.
     Shed(Priority, u32),
@@ -84,7 +89,13 @@ enum Finding {
 impl Service {
     pub fn new(scenario: &Scenario) -> Self {
         let sites = SitePairs::of(scenario);
-        let tally = |pair: Pair| PairTally { pair, sites: sites.of_pair(&pair), asked: 0 };
+        let tally = |pair: Pair| PairTally {
+            pair,
+            sites: sites.of_pair(&pair),
+            asked: 0,
+            last_due_s: f64::MIN,
+            stray_s: None,
+        };
         let (length_s, columns) = (scenario.duration_s, sites.len().max(scenario.network.links.len()));
         let step_s = series::step_s(length_s, columns).max((length_s / MOST_STEPS).ceil());
         Self {
@@ -112,8 +123,13 @@ impl Service {
 
     pub fn record(&mut self, rekey: &Rekey, outages: &Outages) {
         let &Rekey { due_s, outcome, wait_ms, .. } = rekey;
-        let PairTally { pair, sites, asked } = &mut self.pairs[rekey.pair as usize];
+        let PairTally { pair, sites, asked, last_due_s, stray_s } = &mut self.pairs[rekey.pair as usize];
         let (counts, second) = (&mut self.counts, &mut self.seconds.at(due_s)[0]);
+        // A generator may give a pair any phase within its period.
+        let is_next = pair.due_s(*asked).is_some_and(|at_s| (due_s - at_s).abs() < pair.period_s);
+        if !(is_next && due_s > std::mem::replace(last_due_s, due_s)) {
+            stray_s.get_or_insert(due_s);
+        }
         *asked += 1;
         counts.asked += 1;
         second.asked += 1;
@@ -133,7 +149,10 @@ impl Service {
                 counts.excused += 1;
                 second.excused += 1;
                 Finding::Excused
-            } else if is_refused && wait_ms <= LATE_MS {
+            } else if is_refused
+                && wait_ms <= LATE_MS
+                && rekey.refusal.is_none_or(|it| it == Refusal::Shortage)
+            {
                 Finding::Open
             } else {
                 counts.missed += 1;
@@ -144,6 +163,7 @@ impl Service {
                 due_s,
                 pair: pair.index,
                 is_refused,
+                wait_ms: wait_ms as f32,
                 reason: rekey.refusal,
                 finding,
             }));
@@ -184,6 +204,7 @@ impl Service {
             let (margin, shortages) = (judge.margin(), judge.shed(&self.sites));
             let reports = measures::reports(self, &scenario.network, &books, &mut solver, &shortages);
             reports.iter().for_each(|report| starving::unshed(self, scenario, &books, &mut solver, report));
+            promptness::unshed(&mut self.keyless);
             (margin, reports)
         });
         for Keyless { due_s, finding, .. } in &mut self.keyless {
@@ -241,6 +262,18 @@ impl Service {
     /// How many rekeys the scenario schedules.
     pub fn scheduled(&self) -> u64 {
         self.pairs.iter().map(|tally| tally.pair.rekeys).sum()
+    }
+
+    /// How the first pair whose rekeys were not those of its schedule departed from it.
+    pub fn departure(&self) -> Option<String> {
+        self.pairs.iter().find_map(
+            |&PairTally { pair: Pair { index, rekeys, .. }, asked, stray_s, .. }| match stray_s {
+                Some(at_s) => {
+                    Some(format!("pair {index}'s rekey at {at_s} s is not its next in the scenario"))
+                }
+                None => (asked != rekeys).then(|| format!("pair {index} has {asked} of its {rekeys}")),
+            },
+        )
     }
 
     /// 1/λ, where λ is the largest multiple of the key served that `generated` could have carried.

@@ -18,6 +18,8 @@ use crate::site_pairs::SitePairs;
 const AFTERMATH_S: f64 = 5.0;
 /// The share of the scarce key that a router may fail to deliver, for tags, second lanes and lack of foresight.
 const SLACK: f64 = 0.1;
+/// Bulk must leave higher classes this share of the most that links have held. The rest is its supply.
+const KEPT_FROM_BULK: f64 = 0.9;
 /// How closely the tightest moment is looked for.
 const GAP: f64 = 1e-3;
 /// Traffic that scarce links hold back is cut to this much of its share, which takes it out of the way of the
@@ -115,7 +117,7 @@ impl<'a> Judge<'a> {
         found
     }
 
-    /// The reserves are kept for the higher classes, so bulk has only what flows in from when it is refused.
+    /// The reserves are kept for the higher classes, so bulk's sums start from when it is refused.
     fn first_step_to_judge(&mut self, steps: Range<usize>) -> Option<usize> {
         if self.class != Priority::Bulk {
             return Some(steps.start);
@@ -250,6 +252,10 @@ impl<'a> Judge<'a> {
     fn justify(&mut self, shortage: &Shortage, takeover: &Takeover, shed: Finding) -> bool {
         let (books, pairs, class) = (self.books, self.pairs, self.class);
         let &Shortage { ref prices, from, dry, to, deficit, servable } = shortage;
+        let deficit = match class {
+            Priority::Bulk => deficit - books.stored_beyond(KEPT_FROM_BULK, prices, takeover.at),
+            _ => deficit,
+        };
         // The step before holds the moment itself of a fault.
         let time_s = books.time_s(from) - books.step_s..books.time_s(to) + AFTERMATH_S;
         let mut lacking = deficit + SLACK * servable.max(0.0);

@@ -1,6 +1,7 @@
 //! Makes the calls of one pair of applications, on real connections.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,6 +78,8 @@ impl PairTask {
         let enc_keys = |bits| Request::enc_keys(&pair.slave_name(), batch, bits);
         let (usual, odd) =
             (enc_keys(pair.key_bits), conduct.odd_bits.filter(|_| pair.index == 0).map(enc_keys));
+        // A node remembers an earlier run's names, and would give that run's keys again.
+        let run = RandomState::new().hash_one(pair.index);
         let mut script = Script::new(pair, closed_loop_until_s);
         let (mut issuing, mut collecting) = (pin!(Fuse::terminated()), FuturesUnordered::new());
         // By its first ID, each batch that the slave has yet to get.
@@ -121,7 +124,7 @@ impl PairTask {
                         let request = odd.as_ref().filter(|_| rekeys % 100 == 0).unwrap_or(&usual);
                         let named = conduct
                             .idempotent
-                            .then(|| request.clone().with_idempotency_key(&rekeys.to_string()));
+                            .then(|| request.clone().with_idempotency_key(&format!("{run:x}-{rekeys}")));
                         issuing.set(
                             async move {
                                 let _timed = shared.calls.begin();

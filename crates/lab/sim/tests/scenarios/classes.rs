@@ -2,7 +2,7 @@
 
 use keybraid_check::Report;
 use keybraid_core::Priority;
-use keybraid_model::{Scenario, Traffic};
+use keybraid_model::{Network, Scenario, Traffic};
 use keybraid_sim::generate::{Recipe, Shape};
 use keybraid_sim::scenario::{Settings, simulate};
 
@@ -94,4 +94,17 @@ fn bulk_gets_the_inflow_that_others_leave_and_not_the_reserves() {
     let report = run(&scenario);
     let served = 1.0 - refused(&report, Priority::Bulk) as f64 / flood_keys;
     assert!(refused(&report, Priority::Normal) == 0 && served >= 0.25, "{served} {report}");
+}
+
+/// Reserves are full, and hold 22 times the batch.
+#[test]
+fn bulk_may_draw_a_part_of_a_large_reserve() {
+    const NETWORK: &str = "node = [{ name = 'a' }, { name = 'b' }, { name = 'c' }]
+        link = [{ ends = ['a', 'b'], kbps = 20 }, { ends = ['b', 'c'], kbps = 20 }, { ends = ['c', 'a'], kbps = 20 }]";
+    const BATCH: &str = "head_start_s = 2700\nduration_s = 300
+        traffic = [{ from = 'a', to = 'b', pairs = 600, rekey_hz = 0.0025, key_bits = 8192, aligned = true, priority = 'bulk' }]";
+    let network = Network::parse(NETWORK, "network.toml").unwrap();
+    let scenario = Scenario::parse_on(network, BATCH).unwrap();
+    let report = run(&scenario);
+    assert_eq!(report.rekeys.served, 600, "{report}");
 }

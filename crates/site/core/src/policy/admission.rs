@@ -10,6 +10,8 @@ use crate::{Priority, Tuning};
 
 /// The bands of the critical and the bulk class stop rising once a stock gets a little more than the whole link.
 const TOP: f32 = 1.2;
+/// Of a large reserve, bulk may draw this fraction of what is kept from it.
+const BULK_DRAW: f32 = 0.2;
 /// Critical stocks must get by even if the next burst falls short by this fraction.
 const SHORT_BURST: f32 = 0.25;
 
@@ -66,7 +68,8 @@ impl Quote<'_> {
 
     /// The bytes above the kept reserve that bulk may draw on, beside a burst.
     pub(super) fn bulk_window(&self, tuning: &Tuning) -> f32 {
-        (TOP * self.bulk_band_s(tuning) + tuning.bulk_slack_s) * self.second()
+        let slack = (tuning.bulk_slack_s * self.second()).max(BULK_DRAW * self.terms.kept as f32);
+        TOP * self.bulk_band_s(tuning) * self.second() + slack
     }
 
     /// Whether the link itself lets a shipment leave it with `left`. It bears with a source whose news was
