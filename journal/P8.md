@@ -17,6 +17,8 @@ The simulator's client also took a paused machine's refusal as final, while the 
 
 **What failed.** Using single-path key as soon as it arrived marked keys whose second lane was an instant behind, so it waits 10 ms. Sending it ahead after a decline only doubled the declines.
 
+**What is left.** With the first four fixes, one seed in 60,000 missed a rekey: the master's site, the second path and the slave's site each lost a machine silently, in turn. A request that has waited for a takeover now counts 50 ms more, which its caller may have spent at the failed machine. Three silent losses in turn can still exceed 200 ms.
+
 **Cost.** A request that only a dead link could serve is refused up to 100 ms later, just after the link dies. After a stall a stock gets up to one lot more.
 
 **Tests.** One for each cause in `scripted/supply/hitches.rs`, with two for what must not change. They replace the replayed seeds, which any change of timing made pass.

@@ -18,25 +18,9 @@ def refusals(name: str, ample_from_s: int = 0) -> Faults:
             yield f"{row['priority']} was refused {row['refused']} times at {row['sites']}, until {row['last_s']:.0f} s"
 
 
-@bug("P7", "open", "critical was refused", seconds=5, cores=1)
-def second_lanes_starve_critical() -> Faults:
-    """The links cannot also carry every second lane, so some keys must take one path, and be marked."""
-    yield from refusals("lanes-starve-critical")
-
-
-@bug("P7", "open", "normal was refused", seconds=5, cores=1)
-def second_lanes_starve_normal() -> Faults:
-    yield from refusals("lanes-starve-normal")
-
-
 @bug("P7", "open", "bulk was refused", seconds=5, cores=1)
 def bulk_on_young_links() -> Faults:
     yield from refusals("bulk-on-young-links")
-
-
-@bug("P7", "open", "bulk was refused", seconds=5, cores=1)
-def bulk_with_full_reserves() -> Faults:
-    yield from refusals("bulk-full-reserves")
 
 
 @bug("P7", "open", "bulk was refused", seconds=5, cores=1)

@@ -41,7 +41,7 @@ tuning! {
     detour = 0.03 in 0.0..=10.0;
     /// And this much more for each second of key that all its links hold above the floor.
     detour_per_s = 0.15 in 0.0..=10.0;
-    /// The floor of a stock that gets nothing. Second lanes use what is below it.
+    /// The floor of a stock that gets nothing.
     bottom_s = 0.12 in 0.0..=5.0;
     /// Half of what is added for a stock that gets the whole of a typical link.
     band_s = 0.3 in 0.0..=10.0;

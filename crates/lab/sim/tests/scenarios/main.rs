@@ -7,5 +7,6 @@ mod power_feeds;
 mod recipes;
 mod scarcity;
 mod shortages;
+mod slow_links;
 mod thin_supply;
 mod tidewater;

@@ -144,7 +144,10 @@ fn a_node_does_not_spin_on_its_own_links_declines() {
     net.within(SECOND, |net| net.pool_bytes(A, R2) > 400);
     net.break_link(A, R2, LinkFault::Cut);
     net.wait(30 * SECOND);
-    let pair = |number, count| Pair::new(number, A, R2).with(|it| (it.count, it.key_bytes) = (count, 128));
+    // Only a critical stock's second lanes may draw a link so low.
+    let critical =
+        |number| Pair::new(number, A, R2).with(|it| it.grade.priority = keybraid_core::Priority::Critical);
+    let pair = |number, count| critical(number).with(|it| (it.count, it.key_bytes) = (count, 128));
     net.rekey(&pair(0, 128));
     net.wait(SECOND);
     net.begin(Fault::Pause(R1));

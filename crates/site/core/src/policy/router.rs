@@ -65,6 +65,17 @@ pub(crate) fn awaits_link(env: &Env, levels: &Levels, query: &Query) -> bool {
     levels.is_any_reopening(env.now) && Router::new(env, levels, query).awaits_link()
 }
 
+/// A second lane is in its stock's class, and counts as a quarter of its stock's rate. So it finds key where its stock
+/// is about as modest as others, and a large stock's gives way to pairs that have no other path.
+pub(crate) fn second_lane_claim(claim: Claim) -> Claim {
+    match claim {
+        Claim::Share { priority, bytes_per_s, .. } => {
+            Claim::Share { priority, bytes_per_s: bytes_per_s / 4, is_doubtful: false }
+        }
+        Claim::Essential => claim,
+    }
+}
+
 /// The first lane's and the second's.
 type Paths = (Vec<NodeId>, Option<Vec<NodeId>>);
 
@@ -205,7 +216,10 @@ impl<'a> Router<'a> {
         }
         let overlap = f64::from(self.tuning.overlap_cost) * self.price(&first);
         let bytes = self.affordable(&first).div_ceil(THIN_LANE);
-        let cost = |hop| self.cost_if_admitted(hop, Claim::Essential, bytes);
+        // It is too thin to be worth headroom, and always worth asking for.
+        let size = Size { trusts_old_news: false, ..self.query.size };
+        let lane = Router { query: &Query { awaited: Some(0), size, ..*self.query }, ..*self };
+        let cost = |hop| lane.cost_if_admitted(hop, second_lane_claim(self.query.claim), bytes);
         match paths::beside(&self.levels.topology, &first, overlap, cost) {
             None => self.pair(&first, true, cost).unwrap_or((first, None)),
             second => (first, second),

@@ -13,6 +13,8 @@ const WIDENING_MEMORY_S: f32 = 40.0;
 const FORGETTING_S: f32 = 0.3;
 /// Even a device that trickles holds this many seconds of key between draws. A link that rations cannot count on that.
 const UNDRAWN_S: f32 = 2.2;
+/// A link that needs over a second to rise above dry is only filling while it carries less than this fraction of its inflow.
+const FILLING: f64 = 0.5;
 /// Savings are given back at this fraction of the link's rate.
 const RELEASE: f32 = 0.5;
 /// That starts once refusals are down to this fraction of what they were.
@@ -23,6 +25,9 @@ pub(crate) struct Strain {
     pub terms: Terms,
     /// The bytes of the critical and the normal class, in both directions.
     carried: [Fading<5>; 2],
+    /// What the link has taken in, and what it has carried for every class.
+    inflow: Fading<10>,
+    outflow: Fading<10>,
     /// Normal bookings' bytes, each times the percentage that its stock is being refused.
     refused: Fading<5>,
     /// The mean of that percentage over a minute.
@@ -43,11 +48,16 @@ pub(crate) struct Strain {
 
 impl Strain {
     pub fn on_carried(&mut self, now: Micros, priority: Priority, bytes: usize) {
+        self.outflow.add(now, bytes as u32);
         match priority {
             Priority::Critical => self.carried[0].add(now, bytes as u32),
             Priority::Normal => self.carried[1].add(now, bytes as u32),
             Priority::Bulk => {}
         }
+    }
+
+    pub fn on_intake(&mut self, now: Micros, bytes: u32) {
+        self.inflow.add(now, bytes);
     }
 
     pub fn on_booking(&mut self, now: Micros, booking: &Booking) {
@@ -94,7 +104,9 @@ impl Strain {
         self.remembered_s = (self.remembered_s + seconds).min(memory_s);
         self.usual += (link.lasting_spare_s(tuning).ln() - self.usual) * seconds / self.remembered_s;
         self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
-        self.widen(tuning, seconds, open_s, link.burst.bridge > 0);
+        let is_slow = rate < tuning.dry_s * link.second();
+        let is_filling = is_slow && self.outflow.total(now) < FILLING * self.inflow.total(now);
+        self.widen(tuning, seconds, open_s, link.burst.bridge > 0, is_filling);
         self.save(tuning, link, now, seconds);
         let [critical, normal] = self.carried.map(|bytes| bytes.per_second(now) as f32 / rate);
         // Critical stocks move to links that have just had a burst, and will be back before this one's next.
@@ -125,12 +137,14 @@ impl Strain {
 
     /// Steers the ration so that the link keeps a little key in hand, and those under the ration always find
     /// some. It aims low at first, so that supply which is only thin refuses nobody.
-    fn widen(&mut self, tuning: &Tuning, seconds: f32, open_s: f32, expects_key: bool) {
+    fn widen(&mut self, tuning: &Tuning, seconds: f32, open_s: f32, expects_key: bool, is_filling: bool) {
         let aim_s = (tuning.dry_s * (tuning.aim_power * self.usual_widening).exp()).min(tuning.rationed_s);
         let fill = self.trough_s / aim_s;
         // With no key coming there is no flow to ration. With plenty, it lets go fast.
         let per_second =
             if expects_key { (1.0 - fill) * fill.max(1.0).powi(2) / tuning.widen_s } else { -1.0 };
+        // A slow link is long in filling, and a ration would hold back key that nobody else wants.
+        let per_second = if is_filling { per_second.min(0.0) } else { per_second };
         self.widening = (self.widening + seconds * per_second).clamp(0.0, MOST_WIDENING.ln());
         // A link that stayed dear after a repair would send all traffic to the repaired one, and keep that dry.
         let is_over = open_s > tuning.plenty_s;

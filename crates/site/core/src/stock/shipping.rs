@@ -6,7 +6,7 @@ use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::policy::Route;
+use crate::policy::{Route, second_lane_claim};
 use crate::wire::{BlockId, Booking, Claim, Manifest, Receipt, RunId, Span, StockId, Ticket};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
@@ -109,7 +109,7 @@ impl Shipment {
         let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
         lanes.extend(second_path.map(|path| match shielded {
             true => lane(path, total, route.claim),
-            false => lane(path, contents.second_bytes, Claim::Essential),
+            false => lane(path, contents.second_bytes, second_lane_claim(route.claim)),
         }));
         let (block, started) = (env.random(), env.now);
         Self { block, contents, manifest, receipt: None, lanes, started, launched: false, stalled: false }
@@ -260,7 +260,9 @@ impl Shipping {
         let may_skip = self.recently_stalled(env.now).next().is_none() && !is_settling(env, channel);
         for (ticket, Lane { path, bytes, claim, booked, .. }) in shipment.tickets().zip(&mut shipment.lanes) {
             carrier.expect_load(path, *bytes, env.now);
-            let is_endless = path.len() >= ENDLESS_NODES && (is_first || *claim == Claim::Essential);
+            let is_thin = ticket.lane > 0 && !stock.grade.shielded;
+            let is_endless =
+                path.len() >= ENDLESS_NODES && (is_first || is_thin || *claim == Claim::Essential);
             *booked = may_skip && *bytes <= MAX_UNBOOKED_BYTES && (is_hurried || is_endless);
             if !*booked {
                 let (path, bytes, claim) = (path.clone(), *bytes, *claim);

@@ -249,12 +249,12 @@ impl Link {
             }
             Message::Link(LinkMessage::Offer(offer)) if !self.leads() => {
                 if let Some(pad) = self.intake.on_offer(env, &mut self.channel, Kind::Pad, offer) {
-                    self.take_in(pad);
+                    self.take_in(env.now, pad);
                 }
             }
             Message::Link(LinkMessage::Confirm { block, outcome }) => {
                 if let Some(pad) = self.intake.on_confirm(env, &mut self.channel, block, outcome) {
-                    self.take_in(pad);
+                    self.take_in(env.now, pad);
                 }
             }
             Message::Link(LinkMessage::Give(spans)) => {
@@ -283,8 +283,9 @@ impl Link {
     }
 
     /// New pad is the leader's until it gives some away.
-    fn take_in(&mut self, Pad { span, bytes }: Pad) {
+    fn take_in(&mut self, now: Micros, Pad { span, bytes }: Pad) {
         self.intake_bytes += u64::from(span.len);
+        self.strain.on_intake(now, span.len);
         self.pool.working.insert(span, bytes);
         if self.leads() {
             self.outbound.add(span);

@@ -80,7 +80,7 @@ impl Source {
     pub(super) fn is_pressed(&self, env: &mut Env) -> bool {
         let Some(since) = self.one_path_since else { return false };
         let willing = self.waiting.iter().filter(|(order, _)| !order.request.refuse_single_path);
-        willing.map(|(order, _)| patience_ends(order.deadline, since)).min().is_some_and(|at| env.reached(at))
+        willing.map(|(order, _)| patience_ends(order, since)).min().is_some_and(|at| env.reached(at))
     }
 
     /// Gets key on its way, first for modest pairs on their own claims and then for everyone on the

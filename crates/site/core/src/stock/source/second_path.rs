@@ -1,6 +1,7 @@
 //! Decides when a stock has gone without a second path for long enough to make do with one.
 
 use crate::env::{Env, REQUEST_DEADLINE};
+use crate::stock::context::Order;
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// A second path is often missing for just a moment, as while a node's links come back up.
@@ -9,13 +10,16 @@ const URGENT_WAIT: Micros = 80 * MILLISECOND;
 const LEFT_FOR_ONE_PATH: Micros = 80 * MILLISECOND;
 /// Shipments that were held up together all arrive within this long.
 const LEAST_WAIT: Micros = 10 * MILLISECOND;
+/// A caller whose request has waited for a takeover may have spent this long at the machine that failed.
+const AT_OTHER_MACHINE: Micros = 50 * MILLISECOND;
 const ROUTINE_WAIT: Micros = SECOND;
 /// For how long routing's finding is trusted.
 const RECHECK_AFTER: Micros = 250 * MILLISECOND;
 
 /// When a request stops waiting for a second lane, whatever routing finds, if its key has had one path `since` then.
-pub(super) fn patience_ends(deadline: Micros, since: Micros) -> Micros {
-    let asked_at = deadline.saturating_sub(REQUEST_DEADLINE);
+pub(super) fn patience_ends(order: &Order, since: Micros) -> Micros {
+    let elsewhere = if order.request.waited > 0 { AT_OTHER_MACHINE } else { 0 };
+    let asked_at = order.deadline.saturating_sub(REQUEST_DEADLINE + elsewhere);
     (since + LEAST_WAIT).max(asked_at + URGENT_WAIT)
 }
 
