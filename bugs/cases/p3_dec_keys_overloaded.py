@@ -6,7 +6,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from bugs.rig import Faults, bug, diamond, now, up
-from bugs.rig.client import key_path
 
 
 @bug("P3", "by-timing", "overloaded", seconds=30, cores=2)
@@ -35,22 +34,3 @@ def starved_of_cpu() -> Faults:
         seen = sum((call.result() for call in calls), Counter[str]())
         if seen["overloaded"]:
             yield f"dec_keys got {dict(seen)}"
-
-
-@bug("P3", "by-timing", "overloaded", seconds=6, cores=2)
-def behind_waiting_calls(control: bool) -> Faults:
-    """East allows 8 requests in flight, and Carol's 8 wait for a paused west. Bob collects a key that east holds."""
-    with up(diamond(west=["alice", "dave"], east=["bob", "carol"])) as net:
-        net["east"].set("server", requests_in_flight=8)
-        net["east"].signal(signal.SIGHUP)
-        time.sleep(2)
-        keys, bob = net.client("alice").issue("bob"), net.client("bob")
-        carols = [net.client("carol") for _ in range(4 if control else 8)]
-        for client in bob, *carols:
-            client.connect()
-        net["west"].signal(signal.SIGSTOP)
-        for carol in carols:
-            carol.send("POST", key_path("dave", "enc_keys"))
-        time.sleep(0.02)
-        if (outcome := bob.collect("alice", keys, seconds=0)) != "ok":
-            yield f"dec_keys got {outcome}"

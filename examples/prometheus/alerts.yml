@@ -100,6 +100,7 @@ groups:
         expr: |
           group by (kind, subject) (
             max_over_time(keybraid_alarm{kind=~"eavesdropping|divergence|bad-frame"}[10m])
+            or max_over_time(keybraid_recent_alarm{kind=~"eavesdropping|divergence|bad-frame"}[8m])
             or max_over_time(keybraid_alarm{kind="rolled-back"}[10m]) unless on (instance) max_over_time(keybraid_new_disk[10m]) == 1)
         labels: { severity: page }
         annotations:

@@ -187,6 +187,23 @@ async fn a_planned_replacement_is_no_tampering_and_an_eavesdropper_is_one_page()
 
 #[tokio::test]
 #[ignore = "needs promtool"]
+async fn a_divergence_that_ends_between_two_scrapes_pages() {
+    let mut watched = Watched::start().await;
+    let is_raised = async |net: &Net| {
+        let alarms = [net.status("south").await.alarms, net.status("west").await.alarms].concat();
+        alarms.iter().any(|alarm| alarm.kind == keybraid_core::AlarmKind::Divergence)
+    };
+    watched.net.run("fault link-diverge west south").succeeds();
+    until("it is raised", async || is_raised(&watched.net).await).await;
+    watched.net.run("fault link-heal west south").succeeds();
+    until("it has cleared", async || !is_raised(&watched.net).await).await;
+    watched.until(&[]).await;
+    let labels = [("kind", "divergence"), ("subject", "west - south")];
+    watched.pages(&[("KeybraidTampering", &labels, "divergence at west - south", "answering-an-alarm")]);
+}
+
+#[tokio::test]
+#[ignore = "needs promtool"]
 async fn an_application_that_calls_its_old_node_shows_in_status_and_pages() {
     let mut watched = Watched::start().await;
     watched.net.run("admin move alice --node east").succeeds();

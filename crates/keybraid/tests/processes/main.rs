@@ -23,6 +23,7 @@ mod harness;
 mod hosts;
 mod monitoring;
 mod moves;
+mod open_bugs;
 mod planning;
 mod races;
 mod recovery;

@@ -46,8 +46,9 @@ pub(crate) fn troubles(nodes: &[NodeView], alarms: &[AlarmView], directory: &Pat
 
     let silent: HashSet<_> =
         nodes.iter().flat_map(|node| &node.silent_witnesses).map(|id| id.index()).collect();
-    let silent: Vec<_> =
-        (0..nodes.len()).filter(|at| silent.contains(at)).map(|at| &*nodes[at].name).collect();
+    // Naming a node is the operator's word that it has stopped, so one that answers is never named.
+    let is_gone = |at: &usize| silent.contains(at) && nodes[*at].state == NodeState::Unreachable;
+    let silent: Vec<_> = (0..nodes.len()).filter(is_gone).map(|at| &*nodes[at].name).collect();
     let alarms = alarms.iter().map(|AlarmView { kind, about, raised_by }| {
         let names = if *kind == AlarmKind::NoWitnesses { &silent[..] } else { &[&*raised_by[0]] };
         trouble(word(kind), about, raised_by, advice(*kind), names)

@@ -124,3 +124,12 @@ async fn a_command_in_the_advice_gives_the_shell_the_very_names() {
     let words = std::process::Command::new("sh").args(["-c", &command]).output().unwrap().stdout;
     assert_eq!(String::from_utf8(words).unwrap(), "admin|--dir|/srv/key net|replace|--|-o'brien `x` $HOME|");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_advice_calls_no_witness_gone_that_answers() {
+    let ring = Ring::new(4);
+    ring.state.lock().unwrap().waiting = Some(NodeId(0));
+    ring.state.lock().unwrap().dead = Some(NodeId(2));
+    let advice = Vec::from_iter(measure(&ring).await.troubles.into_iter().flat_map(|trouble| trouble.advice));
+    assert!(advice.iter().any(|part| part.ends_with(" replace-witnesses n2")), "{advice:?}");
+}

@@ -126,11 +126,14 @@ pub struct StatusReport {
     /// It has yet to copy the audit entries that only its partner may have.
     #[serde(default)]
     pub is_copying_trail: bool,
+    /// Those raised in the last two minutes, even if they have cleared, so that a scraper misses none.
+    #[serde(default)]
+    pub recent_alarms: Vec<keybraid_core::Alarm>,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have
 /// passed with no other, or until it has not asked for 10 minutes. Where the other machine may have
-/// served it, 15 s are enough.
+/// served it, 15 s are enough, or twice the time between its refusals.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RefusedPairs {
     pub pairs: usize,

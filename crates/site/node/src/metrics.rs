@@ -113,20 +113,29 @@ pub fn render(report: &StatusReport) -> String {
     });
     per_stock("stock_demand_bytes_per_second", "Recent demand.", |stock| stock.demand_bytes_per_s);
 
-    page.family("alarm", "Alarms now raised. `peer` is the link's other end, or the node concerned.");
-    for alarm in &status.alarms {
-        // Both ends of a link give it the same subject.
-        let (about, peer, subject) = match alarm.about {
-            AlarmSubject::Link(LinkEnds { leader, follower }) => {
-                let peer = if leader == report.id { follower } else { leader };
-                ("link", peer, format!("{} - {}", name(leader), name(follower)))
-            }
-            AlarmSubject::Node(node) => ("node", node, name(node).into()),
-        };
-        page.sample(
-            &[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer)), ("subject", &subject)],
-            1,
-        );
+    for (family, help, alarms) in [
+        (
+            "alarm",
+            "Alarms now raised. `peer` is the link's other end, or the node concerned.",
+            &status.alarms,
+        ),
+        ("recent_alarm", "Likewise, those raised in the last two minutes.", &report.recent_alarms),
+    ] {
+        page.family(family, help);
+        for alarm in alarms {
+            // Both ends of a link give it the same subject.
+            let (about, peer, subject) = match alarm.about {
+                AlarmSubject::Link(LinkEnds { leader, follower }) => {
+                    let peer = if leader == report.id { follower } else { leader };
+                    ("link", peer, format!("{} - {}", name(leader), name(follower)))
+                }
+                AlarmSubject::Node(node) => ("node", node, name(node).into()),
+            };
+            page.sample(
+                &[("kind", &word(alarm.kind)), ("about", about), ("peer", name(peer)), ("subject", &subject)],
+                1,
+            );
+        }
     }
 
     page.family(

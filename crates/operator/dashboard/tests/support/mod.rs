@@ -22,7 +22,7 @@ pub struct State {
     pub calls: usize,
     pub dead: Option<NodeId>,
     pub paused: Option<NodeId>,
-    /// It answers, and cannot issue keys.
+    /// It answers, and cannot issue keys, since it hears neither of the next two nodes.
     pub waiting: Option<NodeId>,
     /// Node 0 has a standby, and this is its active machine. The first is dead if it is not that.
     pub active: Option<Side>,
@@ -76,6 +76,8 @@ impl Ring {
         let alarm = cut
             .filter(|_| id.0 < 2)
             .map(|ends| Alarm { kind: AlarmKind::NoKey, about: AlarmSubject::Link(ends) });
+        let unheard = (state.waiting == Some(id))
+            .then_some(Alarm { kind: AlarmKind::NoWitnesses, about: AlarmSubject::Node(id) });
         let mut enc_waits = WaitHistogram::default();
         // From 1 to 2 ms, and over 500 ms.
         (enc_waits.counts[4], enc_waits.counts[12]) = (total(995.0), total(5.0));
@@ -93,7 +95,8 @@ impl Ring {
                 ready: state.waiting != Some(id),
                 links: vec![link(self.after(id, 1)), link(self.after(id, self.names.len() - 1))],
                 stocks: vec![stock],
-                alarms: alarm.into_iter().collect(),
+                alarms: alarm.into_iter().chain(unheard).collect(),
+                silent_witnesses: unheard.map_or(Vec::new(), |_| vec![self.after(id, 1), self.after(id, 2)]),
                 counters: Counters { keys_issued: total(100.0), refusals, ..Counters::default() },
                 ..NodeStatus::default()
             },
@@ -106,6 +109,7 @@ impl Ring {
             has_applications: true,
             has_new_disk: false,
             is_copying_trail: false,
+            recent_alarms: Vec::new(),
             peer_connections: 0,
             unconnected: Vec::new(),
         }

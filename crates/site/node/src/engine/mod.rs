@@ -11,6 +11,7 @@ mod receipt;
 mod report;
 mod stock;
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use anyhow::Result;
 use keybraid_core::Event as MachineEvent;
 use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{
-    Action, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Now, Output, Role, SECOND,
+    Action, Alarm, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Now, Output, Role, SECOND,
 };
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
@@ -68,6 +69,8 @@ pub struct Engine {
     disk: Disk,
     committing: bool,
     stop_at: Option<Micros>,
+    /// When each was last raised.
+    alarms: BTreeMap<Alarm, Instant>,
 }
 
 /// What the listeners need of the engine.
@@ -127,6 +130,7 @@ impl Engine {
                 disk,
                 committing: false,
                 stop_at: None,
+                alarms: BTreeMap::new(),
             },
             inlets,
         ))

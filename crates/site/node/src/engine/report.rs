@@ -10,6 +10,8 @@ use super::{Engine, Job};
 use crate::admin_api::StatusReport;
 use crate::metrics::word;
 
+const RECENT: std::time::Duration = std::time::Duration::from_secs(120);
+
 impl Engine {
     /// All but what only the API sees, which it adds.
     pub(super) fn report(&self) -> StatusReport {
@@ -20,7 +22,9 @@ impl Engine {
         }
         let mut mentioned = BTreeSet::from([config.core.id]);
         mentioned.extend(status.links.iter().map(|link| link.peer));
-        mentioned.extend(status.alarms.iter().flat_map(|alarm| nodes_of(alarm.about)));
+        let recent = self.alarms.iter().filter(|(_, raised)| raised.elapsed() < RECENT);
+        let recent_alarms: Vec<Alarm> = recent.map(|(alarm, _)| *alarm).collect();
+        mentioned.extend(status.alarms.iter().chain(&recent_alarms).flat_map(|alarm| nodes_of(alarm.about)));
         for stock in &status.stocks {
             mentioned.insert(stock.destination);
             mentioned.extend(stock.paths.iter().flat_map(|(path, _)| path.iter()));
@@ -48,6 +52,7 @@ impl Engine {
             has_applications: config.directory.applications_here > 0,
             has_new_disk: false,
             is_copying_trail: false,
+            recent_alarms,
             peer_connections: self.peers.connection_count(),
         }
     }
@@ -67,7 +72,7 @@ impl Engine {
         self.disk.submit(Job::Note(Event::new("role", "the node").with("role", word(role))));
     }
 
-    pub(super) fn log_alarm(&self, alarm: Alarm, raised: bool) {
+    pub(super) fn log_alarm(&mut self, alarm: Alarm, raised: bool) {
         let config = self.config.borrow();
         let subject = match alarm.about {
             AlarmSubject::Link(ends) => {
@@ -76,6 +81,7 @@ impl Engine {
             AlarmSubject::Node(node) => format!("node {:?}", config.name(node)),
         };
         if raised {
+            self.alarms.insert(alarm, tokio::time::Instant::now());
             tracing::warn!("alarm {} raised for {subject}", word(alarm.kind));
         } else {
             tracing::info!("alarm {} cleared for {subject}", word(alarm.kind));
