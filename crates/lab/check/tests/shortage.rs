@@ -202,9 +202,9 @@ fn bulk_is_shed_when_the_inflow_falls_short_and_it_has_had_a_tenth_of_what_is_st
     assert!(run(&[5, 6, 7], 46.0..50.0).0 > 0);
     assert_eq!(run(&[5, 6, 7], 10.0..50.0), (29, 91));
     assert_eq!(run(&[5, 6, 7], 60.0..70.0), (0, 30));
-    // With little stored, the 40 normal refusals are all misses, and left key over that bulk could have had.
+    // The 40 normal refusals are all misses. Bulk could have had 22 keys that they left over, and 2 of those stored.
     let report = run_with(traffic, "", slowed, refusing(&[0, 5, 6, 7], 10.0..50.0));
-    assert_eq!(shed_and_missed(report), (120 - 25, 40 + 25));
+    assert_eq!(shed_and_missed(report), (120 - 24, 40 + 24));
 }
 
 #[test]
