@@ -140,11 +140,15 @@ impl Operator {
         }
         simulator.control.set_links(keybraid_links::Config::load(&bundle.config())?.links).await?;
         let own = bundle.identity();
-        match (own.key.exists() && own.cert.exists()).then(|| own.read()).transpose()? {
-            // A revoked one stays in the bundle until an outside CA sends the next.
-            Some(own) if !Identity::from_pem(&own.cert)?.is_revoked(&self.map.revoked_certs) => {
-                simulator.control.set_tls(own, ca).await?
-            }
+        let cert = own
+            .cert
+            .exists()
+            .then(|| files::parse(&own.cert, |pem| Ok(Identity::from_pem(pem)?)))
+            .transpose()?;
+        match cert {
+            // A revoked one stays in the bundle until an outside CA sends the next, and the CAs come with that.
+            Some(cert) if cert.is_revoked(&self.map.revoked_certs) => {}
+            Some(_) if own.key.exists() => simulator.control.set_tls(own.read()?, ca).await?,
             _ => simulator.control.set_cas(ca).await?,
         }
         simulator.control.revoke(self.map.revoked_certs.clone()).await

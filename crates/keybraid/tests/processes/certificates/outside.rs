@@ -236,3 +236,17 @@ async fn status_warns_before_a_callers_or_a_cas_certificate_expires() {
     bank.run(net.dir(), "admin trust-ca @Old.pem").succeeds();
     assert!(warns_of("Old"));
 }
+
+#[tokio::test]
+async fn nobody_is_expected_to_use_a_certificate_that_an_outside_ca_has_yet_to_send() {
+    let (mut net, bank) = (Net::start(SMALL).await, Bank::new());
+    bank.run(net.dir(), "admin add-ca --ca-cert @chain.pem").succeeds();
+    net.kill("south");
+    net.run("admin replace south").succeeds();
+    let install = format!("admin {}", signed(&bank, net.dir()));
+    let installed = bank.run(net.dir(), &install);
+    assert!(installed.stdout.contains("Installed the certificate"), "{installed:?}");
+
+    net.run("admin --offline revoke bob").succeeds();
+    assert!(!net.run("admin --offline enrol bob --node east").succeeds().stdout.contains("Certificate:"));
+}
