@@ -39,6 +39,11 @@ pub(crate) struct Env {
     pub may_grant: bool,
     /// No witness has spoken for the disk yet, or one has shown it to be old.
     pub disk_may_be_old: bool,
+    /// No follower confirms its replies, so nothing else shows that no copy of it serves too.
+    pub is_alone: bool,
+    /// No copy of this node had a later lease at this time, and whether a call waits to hear so of a later one.
+    pub unrivalled_as_of: Option<Micros>,
+    pub awaits_roll_call: bool,
     rng: Box<dyn CryptoRng + Send>,
 }
 
@@ -58,6 +63,9 @@ impl Env {
             wake: Micros::MAX,
             may_grant: false,
             disk_may_be_old: true,
+            is_alone: true,
+            unrivalled_as_of: None,
+            awaits_roll_call: false,
             rng,
         }
     }
@@ -68,6 +76,13 @@ impl Env {
 
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.config.topology.retired.contains(&node)
+    }
+
+    /// Whether the witnesses have shown that no copy of this node had a later lease by then. If not, they are asked.
+    pub fn is_unrivalled(&mut self, since: Micros) -> bool {
+        let is_shown = !self.is_alone || self.unrivalled_as_of >= Some(since);
+        self.awaits_roll_call |= !is_shown;
+        is_shown
     }
 
     pub fn random(&mut self) -> u64 {

@@ -57,8 +57,6 @@ pub enum Bug {
     LeaveWitnessesUntold,
     /// Keep stored key although most witnesses have restarted together.
     TrustMemory,
-    /// Take a lease that the witnesses have given to another run.
-    ShareLeases,
     /// Issue keys to a master that has moved here, whatever its old home has issued.
     IgnoreOldHome,
     /// Take an old home's ceiling although it may not know of the move.

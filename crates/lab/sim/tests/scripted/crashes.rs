@@ -169,9 +169,13 @@ fn a_failing_relay_costs_pairs_that_pass_through_it_nothing() {
 }
 
 #[test]
-fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence() {
-    for fault in [Fault::Pause(B), Fault::Partition(Partition { stalls: true, ..Partition::of(vec![B]) })] {
+fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence_and_only_with_a_follower() {
+    let faults = [Fault::Pause(B), Fault::Partition(Partition { stalls: true, ..Partition::of(vec![B]) })];
+    for (fault, has_standby) in faults.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        if has_standby {
+            net.world().add_standby(A);
+        }
         net.rekey_for(3 * SECOND, &pair);
         // The silence starts just after B has confirmed a new lot.
         let is_bound = |message: &Message| matches!(message, Message::Stock(StockMessage::Bound(_)));
@@ -183,9 +187,11 @@ fn keys_bound_ahead_are_issued_for_only_three_seconds_of_silence() {
         net.wait(10 * MILLISECOND);
         net.begin(fault);
         net.wait(2900 * MILLISECOND);
-        assert!(net.ask(&pair).is_ok());
+        assert_eq!(refusal(&net.ask(&pair)), (!has_standby).then_some(Refusal::PeerUnreachable));
         net.wait(100 * MILLISECOND);
-        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::PeerUnreachable));
+        // A call that first waits for an idle follower has too little time left to show what is wrong.
+        let expected = if has_standby { Refusal::CatchingUp } else { Refusal::PeerUnreachable };
+        assert_eq!(refusal(&net.ask(&pair)), Some(expected));
     }
 }
 

@@ -21,6 +21,8 @@ fn a_link_without_a_secret_gets_past_diverged_key_in_its_device() {
 fn a_key_issued_just_after_the_slaves_node_restarted_gets_its_whole_lifetime() {
     let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
     let pair = Pair::a_to_b();
+    // Only a machine with a follower issues keys without asking.
+    net.world().add_standby(A);
     net.rekey_for(5 * SECOND, &pair);
     net.begin(Fault::Partition(Partition::of(vec![A])));
     net.restart(&[B], DiskFate::Kept);

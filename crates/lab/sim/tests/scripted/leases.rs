@@ -1,7 +1,7 @@
 //! No two runs of a node share a serial number, and the clock keeps IDs rising when every record is lost.
 
 use keybraid_core::{MILLISECOND, MachineId, SECOND, Side};
-use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
 
@@ -47,33 +47,32 @@ fn a_start_does_not_wait_for_a_clock_that_has_been_set_back() {
     net.rekey(&pair);
 }
 
-/// Both machines are told at one instant that the other has stopped. Each is heard by the witnesses for a moment.
+/// The first machine hears how high its disk got, and is cut off before it can ask for the next lease. The second asks
+/// for the same one. The checker would see an ID go back, or come twice.
 #[test]
 fn two_machines_that_start_from_one_disk_take_different_leases() {
-    for (witnesses, gap) in
-        [&[R1, R2, R3][..], &[R1, R2]].into_iter().flat_map(|it| [0, 100, 500].map(|gap| (it, gap)))
-    {
-        let mut net = Net::warm();
-        net.world().reconfigure(A, |config| config.witnesses = witnesses.into());
+    for cut_after in (0..3000).step_by(200) {
+        let (mut net, pair) = (Net::warm(), Pair::new(0, A, A));
         net.world().add_standby(A);
         net.wait(5 * SECOND);
         let down = net.kill(A, DiskFate::Kept);
         net.begin(Fault::Cut(A, Cut::Partner));
         net.end(down);
         net.wait(SECOND);
-        let machines = [Side::First, Side::Second].map(|side| MachineId { node: A, side });
-        for machine in machines {
-            net.world().take_over(machine);
-            net.wait(gap);
-        }
-        // Under a number of its own, a call is held to no earlier ID. The checker would see a serial used twice.
-        let calls = [0, 1].map(|number| {
-            let pair = Pair::new(number, A, A);
-            let request = Request::Issue(pair.request.clone());
-            (net.world().call_machine(machines[number as usize], request, Delivery::Whole), pair)
-        });
-        let served =
-            calls.into_iter().filter(|(call, pair)| matches!(net.finish_asking(pair, *call), Some(Ok(_))));
-        assert!(served.count() > 0);
+        let [first, second] = [Side::First, Side::Second].map(|side| MachineId { node: A, side });
+        net.world().take_over(first);
+        net.wait(cut_after);
+        let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(first.side)));
+        net.world().take_over(second);
+        let rekey_at = |net: &mut Net, machine| {
+            net.wait(SECOND);
+            let call =
+                net.world().call_machine(machine, Request::Issue(pair.request.clone()), Delivery::Whole);
+            net.finish_asking(&pair, call).expect("it is running").expect("it has a lease").keys[0].0
+        };
+        let last = rekey_at(&mut net, second);
+        net.begin(Fault::Kill(A, Default::default()).at(Which::Side(second.side)));
+        net.end(cut);
+        assert!(rekey_at(&mut net, first) > last);
     }
 }

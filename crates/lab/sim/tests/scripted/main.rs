@@ -17,6 +17,7 @@ mod one_voice;
 mod operations;
 mod readiness;
 mod restoring;
+mod rivals;
 mod rosters;
 mod single_faults;
 mod sleepers;

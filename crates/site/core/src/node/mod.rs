@@ -139,6 +139,7 @@ impl Node {
         }
         self.masters.advance(&mut self.env, &mut self.stocks);
         self.slaves.advance(&mut self.env, &mut self.stocks);
+        self.witnesses.call_roll(&mut self.env);
         self.move_key();
         self.commit(out);
         out.append(&mut self.env.out);
@@ -253,6 +254,10 @@ impl Node {
     /// The list in force.
     pub(crate) fn witnesses(&self) -> &[NodeId] {
         &self.witnesses.roster().list
+    }
+
+    pub(crate) fn set_alone(&mut self, is_alone: bool) {
+        self.progress |= std::mem::replace(&mut self.env.is_alone, is_alone) != is_alone;
     }
 
     pub(crate) fn set_gone(&mut self, gone: &Arc<BTreeSet<NodeId>>) {

@@ -81,6 +81,8 @@ pub(crate) struct Serials {
     loan_terms: BTreeMap<NodeId, (u64, u64)>,
     /// Where the next lease must start, for the masters that have moved here. Until it comes, others use the last.
     aim: u64,
+    /// A copy of this node may have issued any serial below this, so keys that are ready under one must be renumbered.
+    pub rivals_ceiling: u64,
 }
 
 impl Serials {
@@ -120,6 +122,11 @@ impl Serials {
     /// Whether it has stopped waiting for a lease, and issues on the spares that some destination has lent.
     pub fn lives_on_loans(&self, now: Micros) -> bool {
         self.is_lease_overdue(now) && self.borrowed.values().any(|loan| !loan.is_empty())
+    }
+
+    /// Whether it is beyond this run's lease.
+    pub fn may_be_a_rivals(&self, serial: u64) -> bool {
+        self.leased.is_some_and(|ceiling| serial >= ceiling)
     }
 
     pub fn is_leased_to(&self, ceiling: u64) -> bool {
@@ -162,6 +169,21 @@ impl Serials {
         // The first loan may be yet to come, through a stock that knows nothing of `used`.
         let loan = self.borrowed.entry(destination).or_default();
         loan.start = loan.start.max(used + 1);
+    }
+
+    /// Another run may have used any serial below `ceiling`.
+    pub fn on_rival(&mut self, ceiling: u64) {
+        self.raise(ceiling);
+        if self.is_leased() {
+            self.rivals_ceiling = self.next;
+        }
+    }
+
+    /// A destination has bound keys up to `highest`, with this run or with another.
+    pub fn on_bound_at_peer(&mut self, highest: u64) {
+        if highest >= self.next {
+            self.on_rival(lease_end(highest.min(HIGHEST_FLOOR)));
+        }
     }
 
     /// Whether this destination has lent no serial above this one.

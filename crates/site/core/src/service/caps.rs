@@ -49,11 +49,16 @@ impl Caps {
     }
 
     /// Counts the request against its master's rate, unless it must be refused.
+    pub fn has_room(&self, now: Micros, request: &IssueRequest) -> bool {
+        let debt = self.debts.get(&request.master).zip(request.max_bits_per_s);
+        debt.is_none_or(|(debt, rate)| debt.owed(now, rate.get().into()) < u64::from(rate.get()) * BURST)
+    }
+
     pub fn admit(&mut self, env: &mut Env, request: &IssueRequest) -> bool {
         let Some(rate) = request.max_bits_per_s.map(|rate| u64::from(rate.get())) else { return true };
+        let has_room = self.has_room(env.now, request);
         let debt = self.debts.entry(request.master.clone()).or_default();
         let owed = debt.owed(env.now, rate);
-        let has_room = owed < rate * BURST;
         let bits = if has_room { u64::from(request.count * request.key_bytes * 8) } else { 0 };
         *debt = Debt { microbits: owed + bits * SECOND, at: env.now, bits_per_s: rate };
         if has_room && debt.is_large(env.now) {

@@ -78,6 +78,15 @@ impl Masters {
                 false => self.defer(env, order, Refusal::CatchingUp),
             };
         }
+        if request.slave_node == env.me()
+            && self.caps.has_room(env.now, request)
+            && !env.is_unrivalled(order.arrived)
+        {
+            return match env.may_grant {
+                true => self.defer(env, order, Refusal::CatchingUp),
+                false => env.refuse(order.id, Refusal::CatchingUp),
+            };
+        }
         if !self.caps.admit(env, request) {
             return env.refuse(order.id, Refusal::RateLimit);
         }

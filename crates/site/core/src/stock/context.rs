@@ -54,6 +54,7 @@ impl Common {
             return None;
         }
         let mut floor = moves.floor((&request.master, env.me()), (&request.slave, request.slave_node))?;
+        floor = floor.max(self.serials.rivals_ceiling);
         if moves.of(&request.slave).is_some() && !planted::has(Bug::LoanIgnoresMoves) {
             floor = floor.max(self.serials.floor_for_newcomer(request.slave_node, moves.count()));
         }

@@ -191,6 +191,13 @@ impl End {
             (Borrow, None) => destination::on_borrow(common, shared),
             (KnownMoves(count), None) => shared.known_moves = count,
             (Sighted(claim, seen), None) => common.seeker.on_sighting(env.now, shared.id.source, claim, seen),
+            (Check(asked_at), None) => {
+                shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
+            }
+            (Checked(asked_at, highest), Some(source)) => {
+                source.check.on_answer(asked_at);
+                common.serials.on_bound_at_peer(highest);
+            }
             (Bound(id), Some(source)) => source.ready.on_bound(id),
             (Lent(first, moves), Some(source)) => {
                 source.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
@@ -207,9 +214,11 @@ impl End {
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
             // These are for the other end.
-            (Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_), Some(_))
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_), None)
-            | (Check(_) | Checked(..), _) => {}
+            (
+                Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_),
+                Some(_),
+            )
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_) | Checked(..), None) => {}
         }
     }
 

@@ -108,7 +108,7 @@ impl Stocks {
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
 
-    /// Only its source knows of a key that is later than any entered here.
+    /// Only its source knows of a key that is later than any entered here. If that is this node, a copy of it may.
     fn may_be_bound_unheard(
         &mut self,
         env: &mut Env,
@@ -116,8 +116,10 @@ impl Stocks {
         untagged: KeyId,
         since: Micros,
     ) -> bool {
-        inbound.source != env.me()
-            && self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
+        if inbound.source == env.me() {
+            return self.common.serials.may_be_a_rivals(untagged.serial()) && !env.is_unrivalled(since);
+        }
+        self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
             && !env.is_retired(inbound.source)
             && !self.table.activate(env, inbound).is_current(env, since)
     }

@@ -4,8 +4,7 @@
 
 use super::Witnesses;
 use crate::env::Env;
-use crate::planted::{self, Bug};
-use crate::serials::Serials;
+use crate::serials::{Serials, clock_bound};
 use crate::wire::KeptNote;
 
 impl Witnesses {
@@ -14,6 +13,9 @@ impl Witnesses {
             let is_first_hand =
                 |witness| self.answers.first.get(&witness).is_some_and(|kept| kept.first_hand);
             serials.start_above_clock(env.unix_ms, !self.has_given_up && self.is_quorum(is_first_hand));
+        }
+        if std::mem::take(&mut self.is_ceiling_lost) {
+            serials.on_rival(clock_bound(env.unix_ms));
         }
         if let Some(ceiling) = serials.renewal(self.note.serial_ceiling) {
             if env.reached(serials.renewal_time(env.now, env.unix_ms)) {
@@ -26,7 +28,7 @@ impl Witnesses {
         let is_reached = |kept: &KeptNote| kept.note.serial_ceiling >= ceiling;
         let is_given = |kept: &KeptNote| {
             let is_ours = kept.lease.is_some_and(|(run, start)| run == self.run && start <= from);
-            is_reached(kept) && (is_ours || serials.is_leased_to(ceiling) || planted::has(Bug::ShareLeases))
+            is_reached(kept) && (is_ours || serials.is_leased_to(ceiling))
         };
         if !env.journal.is_done(&self.written) {
             return;
@@ -35,7 +37,7 @@ impl Witnesses {
             serials.on_leased(ceiling);
             self.drop_closed_lists(env);
         } else if self.answers.latest.values().any(|kept| is_reached(kept) && !is_given(kept)) {
-            serials.raise(ceiling);
+            serials.on_rival(ceiling);
             env.wake_at(env.now);
         }
     }

@@ -10,6 +10,7 @@
 mod answers;
 mod for_others;
 mod leasing;
+mod roll_call;
 mod roster;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +56,8 @@ pub(crate) struct Witnesses {
     roster: Roster,
     /// It does not wait for those of the former lists that are gone.
     has_given_up: bool,
+    /// The witnesses may have forgotten a lease that a copy took after this run had its own.
+    is_ceiling_lost: bool,
     /// What the disk holds, and the write that put it there.
     note: Note,
     written: Pending,
@@ -65,6 +68,7 @@ pub(crate) struct Witnesses {
     /// Enough witnesses have told of earlier runs for this one to take a lease and move the stamp on.
     has_begun: bool,
     answers: Answers,
+    roll_call: Option<roll_call::RollCall>,
     /// The witnesses' runs that had answered before the stamp was made.
     candidates: BTreeMap<NodeId, RunId>,
     /// The highest count of any stamp that shows the disk to be old.
@@ -87,6 +91,7 @@ impl Witnesses {
             judges: Some(roster.clone()),
             roster,
             has_given_up: false,
+            is_ceiling_lost: false,
             note: Note::default(),
             written: Pending::default(),
             stamp_written: Pending::default(),
@@ -94,6 +99,7 @@ impl Witnesses {
             is_confirmed: false,
             has_begun: false,
             answers: Answers::default(),
+            roll_call: None,
             candidates: BTreeMap::new(),
             conflict: None,
             next_send: 0,
@@ -123,7 +129,7 @@ impl Witnesses {
     }
 
     /// Takes an `Answer` or a `Recorded`.
-    pub fn on_reply(&mut self, env: &Env, serials: &mut Serials, from: NodeId, reply: WitnessMessage) {
+    pub fn on_reply(&mut self, env: &mut Env, serials: &mut Serials, from: NodeId, reply: WitnessMessage) {
         let (kept, roster, ours) = match reply {
             _ if !self.members(env).contains(&from) => return,
             WitnessMessage::Answer { run, kept, roster }
@@ -134,6 +140,11 @@ impl Witnesses {
                     self.next_send = 0;
                 }
                 (kept, roster, self.start_note.stamp)
+            }
+            WitnessMessage::Answer { run, kept, .. }
+                if self.roll_call.as_ref().is_some_and(|it| it.nonce == run) =>
+            {
+                return self.on_roll_answer(env, serials, from, kept);
             }
             WitnessMessage::Recorded { run, kept, roster } if run == self.run => {
                 if self.answers.run_of(from) != Some(kept.witness_run) {
@@ -147,7 +158,7 @@ impl Witnesses {
         self.answers.awaited.remove(&from);
         let theirs = kept.note;
         if theirs.serial_ceiling > self.note.serial_ceiling {
-            serials.raise(theirs.serial_ceiling);
+            serials.on_rival(theirs.serial_ceiling);
         }
         if self.on_roster(env.me(), from, roster) || theirs.stamp.count >= ours.count && theirs.stamp != ours
         {
@@ -244,7 +255,7 @@ impl Witnesses {
         let is_present = |witness| self.answers.is_present(env.now, witness);
         let can_confirm = |witness| is_present(witness) && self.answers.is_trusted(witness);
         (self.is_quorum(is_present) && !self.is_quorum(can_confirm)).then(|| {
-            self.judges = None;
+            (self.judges, self.is_ceiling_lost) = (None, true);
             self.begin_lineage(env);
             if planted::has(Bug::TrustMemory) { Ruling::Vouched } else { Ruling::Unwitnessed }
         })

@@ -1,7 +1,7 @@
 //! A key waits for as long as it was promised, and ends without holding up the node.
 
 use keybraid_core::{AuditEvent, Denied, Limits, MILLISECOND, NodeId, SECOND};
-use keybraid_sim::world::{Delivery, DiskFate, Fault};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition};
 
 use crate::net::*;
 
@@ -58,7 +58,8 @@ fn the_slaves_node_keeps_a_key_for_the_lifetime_of_the_masters_even_while_that_i
 fn a_key_that_the_original_issues_after_its_copy_has_started_gets_its_whole_lifetime() {
     let (mut net, pair) = with_lifetime(60);
     net.rekey_for(15 * SECOND, &pair);
-    let cut = net.begin(Fault::Cut(A, keybraid_sim::world::Cut::Everyone));
+    // No witness stops the copy.
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A, B])));
     let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: true });
     net.wait(1500 * MILLISECOND);
     let keys = net.ask(&pair).unwrap();

@@ -1,6 +1,7 @@
 //! The source's end of a stock: serves `enc_keys` from it, and keeps it supplied.
 
 mod binding;
+mod check;
 mod ready;
 mod second_path;
 mod shares;
@@ -9,6 +10,7 @@ mod top_up;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use check::Check;
 use ready::ReadyKeys;
 use shares::{Rank, Shares};
 use supply::Supply;
@@ -42,6 +44,7 @@ const ALARM_LASTS: Micros = 5 * SECOND;
 pub(super) struct Source {
     pub ready: ReadyKeys,
     pub loan: Loan,
+    pub check: Check,
     supply: Supply,
     shares: Shares,
     /// By tier, the lowest first, and then as they came.
@@ -65,6 +68,7 @@ impl Source {
             supply: Supply::new(stock.grade),
             ready: ReadyKeys::new(stock),
             loan: Loan::default(),
+            check: Check::default(),
             shares: Shares::default(),
             waiting: VecDeque::new(),
             picky_until: 0,
@@ -142,7 +146,7 @@ impl Source {
     /// The old session's lots are gone at the other end.
     pub fn open_session(&mut self, env: &mut Env, ledger: &mut Ledger) {
         self.supply.lots = Lots::default();
-        self.loan = Loan::default();
+        (self.loan, self.check) = Default::default();
         self.ready.carry_over(env, ledger);
     }
 
@@ -192,6 +196,9 @@ impl Source {
         let now = cx.env.now;
         self.ready.advance(cx.env);
         self.supply.demand.forget_given_up(now);
+        if let Some(arrived) = self.waiting.iter().map(|(order, _)| order.arrived).max() {
+            self.check.ask(cx.env, shared, arrived);
+        }
         if is_answering(&shared.channel, now) {
             self.serve_waiting(cx.env, cx.common);
         }
@@ -241,6 +248,10 @@ impl Source {
         for _ in 0..self.waiting.len() {
             let Some((order, rank)) = self.waiting.pop_front() else { break };
             let (request, now) = (&order.request, env.now);
+            if !self.check.covers(env, order.arrived) {
+                self.waiting.push_back((order, rank));
+                continue;
+            }
             if common.ledger.pairs.exceeds_quota(env, request) {
                 self.shares.leave(request);
                 common.return_over_quota(order);

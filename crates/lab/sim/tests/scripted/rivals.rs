@@ -1,0 +1,63 @@
+//! Two processes serve as one node, and nothing has yet stopped either. The checker holds IDs to their order.
+
+use keybraid_core::{Denied, MILLISECOND, MachineId, Micros, SECOND, Served, Side};
+use keybraid_sim::world::{Crash, Cut, Delivery, Fault, FaultId, Request, Which};
+
+use crate::net::*;
+
+fn ask_at(net: &mut Net, side: Side, pair: &Pair) -> Option<Served> {
+    let (machine, request) = (MachineId { node: pair.node, side }, Request::Issue(pair.request.clone()));
+    let call = net.world().call_machine(machine, request, Delivery::Whole);
+    net.finish_asking(pair, call)?.ok()
+}
+
+/// The first machine is alone, and is then cut off. An operator says that it has stopped. Returns the second's key, and the cut.
+fn false_take_over(pair: &Pair, wait: Micros) -> (Net, Served, FaultId) {
+    let mut net = Net::warm();
+    net.world().add_standby(A);
+    net.wait(5 * SECOND);
+    let power_cut = Fault::Kill(A, Crash { silent: true, ..Crash::default() });
+    let down = net.begin(power_cut.at(Which::Side(Side::Second)));
+    net.rekey_for(5 * SECOND, pair);
+    let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(Side::First)));
+    net.end(down);
+    net.world().take_over(MachineId { node: A, side: Side::Second });
+    net.wait(wait);
+    let keys = ask_at(&mut net, Side::Second, pair).expect("the second machine serves");
+    (net, keys, cut)
+}
+
+#[test]
+fn ids_of_a_pair_at_one_node_rise_after_a_false_take_over() {
+    let pair = Pair::new(0, A, A);
+    let (mut net, ..) = false_take_over(&pair, 10 * SECOND);
+    ask_at(&mut net, Side::First, &pair);
+}
+
+#[test]
+fn the_machine_that_was_left_does_not_call_the_others_key_unknown() {
+    let pair = Pair::new(0, A, A);
+    let (mut net, keys, _) = false_take_over(&pair, 10 * SECOND);
+    let call = net.world().call_machine(MachineId::first(A), pair.collection(&keys), Delivery::Whole);
+    assert!(matches!(net.finish_collecting(&pair, &keys, call), Some(Err(Denied::Refused(_)))));
+}
+
+#[test]
+fn ids_of_a_pair_at_two_nodes_rise_after_a_false_take_over() {
+    let pair = Pair::a_to_b();
+    let (mut net, ..) = false_take_over(&pair, 500 * MILLISECOND);
+    ask_at(&mut net, Side::First, &pair);
+}
+
+#[test]
+fn a_key_that_only_the_machine_which_stops_had_stored_can_be_collected() {
+    let pair = Pair::new(0, A, A);
+    let (mut net, keys, cut) = false_take_over(&pair, SECOND);
+    net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
+    net.end(cut);
+    net.wait(10 * SECOND);
+    let reply = net.collect(&pair, &keys);
+    keybraid_bugs::open_bug("L15", "the key is lost", || {
+        assert!(reply.is_ok(), "the key is lost: {reply:?}")
+    });
+}

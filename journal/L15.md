@@ -1,0 +1,27 @@
+# L15: two copies of one machine put IDs out of order
+
+**Found by** a model testing the calls of applications.
+
+**How it showed.** A machine was paused, and a copy of it issued a key. The original woke and, before it heard any peer, issued a lower ID. After a false `take-over` it could do so for ever to a pair of its own, and called the other's keys unknown.
+
+**Cause.** A lone machine issued on its own word: for 3 s to another node, and always to a pair at its own.
+
+**Fix.** A key leaves a lone machine only after a party that any rival must also reach has answered a question put after the call came.
+
+- For a pair at two nodes that is the destination, where every key is bound. It gives the highest serial that it has bound from the node, in any grade. A source that hears of a rival's takes a new lease and renumbers what it had ready.
+- For a pair at one node it is a quorum of witnesses, since a rival needs a lease. A key beyond this run's lease is called unknown only after the same question.
+- A run whose witnesses may have lost a rival's lease moves up to the [clock's bound](W11.md).
+
+**What failed.** Asking with a follower too. A rekey could then wait out the destination's takeover and the source's in turn, and seed 1825 of the fault search missed one by 4 ms. A follower's confirmation already rules out a rival, unless it is itself a copy.
+
+**What is left.**
+
+- Keys that only the copy which stops had stored are lost, as with an old disk. Only a second stored copy could save them.
+- Both copies can deliver one key, and the original's reply is not marked as a repeat. That would take the same question in each `dec_keys`, which must work while the master's node is down.
+- Order can still break if the destination or the follower has a copy too, or if both copies run on loans and serve one pair in different grades.
+- The search keeps its `second-copy` excuse for the first two.
+
+**Cost.** A round trip in each `enc_keys` at a lone machine. In `drill steady --head-start 8 --duration 15` on eight cores, with the dev profile, the medians of three runs went from 2.89 to 3.23 cores for the nodes, and from 1.74 to 1.87 ms of wait. No run missed a rekey.
+A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
+
+**Test.** `scripted/rivals.rs`, where the lost key is expected to fail.
