@@ -12,3 +12,4 @@ A machine that is alone has no follower to ask: that is K11.
 **Cost.** A round trip between the two machines for each new session and witness's message.
 
 **Test.** The three `one_voice::a_machine_that_was_taken_over_from_*` scripts, and the search's seeds for roles, which catch the planted `VouchUnconfirmed`.
+They first caught it by reused pad. K11's fix now prevents that too, so the simulator checks the rule itself: a machine with neither a follower nor the vote sends no such packet.

@@ -120,7 +120,7 @@ mod planted {
 
     #[test]
     fn vouching_without_the_standbys_confirmation() {
-        is_caught_in(ROLE_SEEDS..ROLE_SEEDS + 400, Bug::VouchUnconfirmed, &[PadReused, KeyBytesReused]);
+        is_caught_in(ROLE_SEEDS..ROLE_SEEDS + 400, Bug::VouchUnconfirmed, &[Driver]);
     }
 
     #[test]

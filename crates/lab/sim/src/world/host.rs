@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use foldhash::HashMap;
-use keybraid_core::wire::Incarnation;
+use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{
     Action, AuditEntry, Batch, Config, Event as MachineEvent, Input, MILLISECOND, Machine, MachineId, Micros,
     NodeId, Now, Output, RecordKey, Role, Secret,
@@ -402,6 +402,12 @@ impl World {
         }
         let output = match action {
             Action::Node(output) => output,
+            Action::Send { bytes, .. }
+                if Packet::vouches(&bytes)
+                    && host.running_machine().map(Machine::role) != Some(Role::Active) =>
+            {
+                return self.misbehaved(node, "it vouched with neither a follower nor the vote".into());
+            }
             Action::Send { to, line, bytes } => return self.send(process, to, line, bytes),
             Action::ToPartner { line, bytes } => {
                 return self.send_to_partner(process, line, bytes.expose().to_vec());
