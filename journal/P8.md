@@ -15,7 +15,7 @@
 
 The simulator's client also took a paused machine's refusal as final, while the other was about to serve it. The real client waits, and now the model does.
 
-**What failed.** Using single-path key as soon as it arrived marked keys whose second lane was an instant behind, so it waits 10 ms. Sending it ahead after a decline only doubled the declines.
+**What failed.** Using single-path key as soon as it arrived marked keys whose second lane was an instant behind, so it waits 10 ms. That wait made seed 450191820 miss, so it ends 20 ms before the deadline. Sending it ahead after a decline only doubled the declines.
 
 **What is left.** With the first four fixes, one seed in 60,000 missed a rekey: the master's site, the second path and the slave's site each lost a machine silently, in turn. A request that has waited for a takeover now counts 50 ms more, which its caller may have spent at the failed machine. Three silent losses in turn can still exceed 200 ms.
 

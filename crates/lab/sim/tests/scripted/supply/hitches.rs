@@ -119,6 +119,15 @@ fn key_for_a_waiting_request_takes_one_path_while_it_can() {
 }
 
 #[test]
+fn key_that_comes_by_one_path_at_the_last_moment_is_used_at_once() {
+    let (mut net, pair) = opened();
+    pause(&mut net, R1, 0, 184 * MILLISECOND);
+    pause(&mut net, R3, 0, SECOND);
+    net.wait(MILLISECOND);
+    assert!(net.rekey(&pair).single_path);
+}
+
+#[test]
 fn a_second_path_that_is_back_in_time_still_has_its_part_in_the_key() {
     let (mut net, pair) = opened();
     pause(&mut net, R3, 0, 70 * MILLISECOND);

@@ -10,6 +10,8 @@ const URGENT_WAIT: Micros = 80 * MILLISECOND;
 const LEFT_FOR_ONE_PATH: Micros = 80 * MILLISECOND;
 /// Shipments that were held up together all arrive within this long.
 const LEAST_WAIT: Micros = 10 * MILLISECOND;
+/// No wait for them takes the last of a request's time.
+const LEFT_TO_BIND: Micros = 20 * MILLISECOND;
 /// A caller whose request has waited for a takeover may have spent this long at the machine that failed.
 const AT_OTHER_MACHINE: Micros = 50 * MILLISECOND;
 const ROUTINE_WAIT: Micros = SECOND;
@@ -20,7 +22,7 @@ const RECHECK_AFTER: Micros = 250 * MILLISECOND;
 pub(super) fn patience_ends(order: &Order, since: Micros) -> Micros {
     let elsewhere = if order.request.waited > 0 { AT_OTHER_MACHINE } else { 0 };
     let asked_at = order.deadline.saturating_sub(REQUEST_DEADLINE + elsewhere);
-    (since + LEAST_WAIT).max(asked_at + URGENT_WAIT)
+    (since + LEAST_WAIT).max(asked_at + URGENT_WAIT).min(order.deadline.saturating_sub(LEFT_TO_BIND))
 }
 
 #[derive(Clone, Copy, Default)]
