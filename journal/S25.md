@@ -6,6 +6,6 @@
 
 **Cause.** The monitor port kept 32 connections, and dropped the oldest before reading it.
 
-**Fix.** It keeps 4,096, and none loses its place in its first 250 ms.
+**Fix.** It keeps 4,096, and a full one makes newcomers wait (see [S32](S32.md)).
 
 **Test.** `health_checks_do_not_crowd_each_other_out` in `crates/keybraid/tests/processes/daemon/service.rs`.

@@ -11,6 +11,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Bound;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -60,12 +61,13 @@ impl Door {
                 let (stream, stranger) = strangers.accept().await;
                 let (turns, host, inside) = (turns.clone(), host.clone(), inside.clone());
                 tokio::spawn(async move {
-                    let address = stranger.address;
+                    let (address, has_begun) = (stranger.address, stranger.has_begun.clone());
                     let handshake = async {
                         stream.set_nodelay(true)?;
                         let probes = socket2::TcpKeepalive::new().with_time(PROBE_AFTER);
                         socket2::SockRef::from(&stream).set_tcp_keepalive(&probes)?;
-                        let mut stream = turns.handshake(stream, address.ip(), || host.tls()).await?;
+                        let mut stream =
+                            turns.handshake(stream, address.ip(), &has_begun, || host.tls()).await?;
                         move_to(&inside, &mut stream).map(|()| stream)
                     };
                     host.receive(address, stranger.allow(self.patience, handshake).await.flatten());
@@ -128,11 +130,13 @@ impl Turns {
         &self,
         stream: TcpStream,
         from: IpAddr,
+        has_begun: &AtomicBool,
         tls: impl FnOnce() -> Arc<ServerConfig>,
     ) -> io::Result<TlsStream> {
         let mut acceptor = LazyConfigAcceptor::new(Default::default(), Socket(stream));
         let (cause, stream) = match (&mut acceptor).await {
             Ok(hello) => {
+                has_begun.store(true, Ordering::Relaxed);
                 let mut next = [0];
                 let turn = tokio::select! {
                     biased;
@@ -241,8 +245,9 @@ mod tests {
         let connector =
             tokio_rustls::TlsConnector::from(keybraid_tls::api_client(&own, &trust, role).unwrap());
         let tls = || keybraid_tls::api_server(&own, &trust).unwrap();
+        let has_begun = AtomicBool::default();
         let (served, called, ()) = tokio::join!(
-            turns.handshake(listener.accept().await.unwrap().0, from, tls),
+            turns.handshake(listener.accept().await.unwrap().0, from, &has_begun, tls),
             connector.connect(from.into(), caller.unwrap()),
             async move {
                 for _ in 0..50 {

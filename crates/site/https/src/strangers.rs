@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,12 +12,20 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lock;
 
-/// A stranger keeps its place this long. Until one has had that, newcomers wait to be accepted.
+/// A stranger has this long to begin, and then this long in all. Until one has had that, newcomers wait to be
+/// accepted. Addresses do not take turns at that, so silent callers must not hold it up.
+const GRACE_TO_BEGIN: Duration = Duration::from_millis(10);
 const GRACE: Duration = Duration::from_millis(250);
 const WARN_EVERY: Duration = Duration::from_secs(1);
 
-/// Each address's connections, oldest first. Dropping a sender ends that connection.
-type Places = HashMap<IpAddr, BTreeMap<(Instant, u64), oneshot::Sender<()>>>;
+/// Each address's connections, oldest first.
+type Places = HashMap<IpAddr, BTreeMap<(Instant, u64), Place>>;
+
+struct Place {
+    has_begun: Arc<AtomicBool>,
+    /// Dropping it ends the connection.
+    _keep_open: oneshot::Sender<()>,
+}
 
 /// When all places are taken, the address that has the most loses its oldest. So callers that stall cannot keep
 /// out those that do not, and a flood hurts only the address that it comes from.
@@ -48,9 +57,11 @@ impl Strangers {
         };
         let _room = self.make_room().await;
         self.accepted += 1;
-        let (key, (keep_open, evicted)) = ((Instant::now(), self.accepted), oneshot::channel());
-        lock(&self.places).entry(address.ip()).or_default().insert(key, keep_open);
-        (stream, Stranger { address, key, places: self.places.clone(), evicted, _room })
+        let (key, (_keep_open, evicted)) = ((Instant::now(), self.accepted), oneshot::channel());
+        let has_begun = Arc::<AtomicBool>::default();
+        let place = Place { has_begun: has_begun.clone(), _keep_open };
+        lock(&self.places).entry(address.ip()).or_default().insert(key, place);
+        (stream, Stranger { address, has_begun, key, places: self.places.clone(), evicted, _room })
     }
 
     async fn make_room(&self) -> OwnedSemaphorePermit {
@@ -58,10 +69,22 @@ impl Strangers {
         if self.free.available_permits() == 0
             && let Some((address, key)) = self.oldest_of_fullest()
         {
-            match timeout_at(key.0 + GRACE, free()).await {
-                Ok(room) => return room,
-                Err(_) => vacate(&self.places, address, key),
+            let has_begun = || {
+                let places = lock(&self.places);
+                places
+                    .get(&address)
+                    .and_then(|held| held.get(&key))
+                    .is_some_and(|it| it.has_begun.load(Ordering::Relaxed))
+            };
+            if let Ok(room) = timeout_at(key.0 + GRACE_TO_BEGIN, free()).await {
+                return room;
             }
+            if has_begun()
+                && let Ok(room) = timeout_at(key.0 + GRACE, free()).await
+            {
+                return room;
+            }
+            vacate(&self.places, address, key);
         }
         free().await
     }
@@ -84,6 +107,8 @@ fn vacate(places: &Mutex<Places>, address: IpAddr, key: (Instant, u64)) {
 /// A connection's place, given up when dropped.
 pub struct Stranger {
     pub address: SocketAddr,
+    /// Set it once the caller has said something that takes time to answer.
+    pub(crate) has_begun: Arc<AtomicBool>,
     key: (Instant, u64),
     places: Arc<Mutex<Places>>,
     evicted: oneshot::Receiver<()>,
@@ -107,5 +132,29 @@ impl Stranger {
 impl Drop for Stranger {
     fn drop(&mut self) {
         vacate(&self.places, self.address.ip(), self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a newcomer waits for the only place.
+    async fn wait_behind_one_that(has_begun: bool) -> Duration {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _callers =
+            [(); 2].map(|()| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let mut strangers = Strangers::new(listener, 1);
+        let ((_, first), began) = (strangers.accept().await, Instant::now());
+        first.has_begun.store(has_begun, Ordering::Relaxed);
+        tokio::spawn(first.allow(Duration::from_secs(60), std::future::pending::<()>()));
+        strangers.accept().await;
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_stranger_that_has_begun_holds_up_newcomers() {
+        assert!(wait_behind_one_that(false).await <= 2 * GRACE_TO_BEGIN);
+        assert!(wait_behind_one_that(true).await >= GRACE);
     }
 }
