@@ -8,7 +8,7 @@ use clap::Parser;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-use stream::{Application, Cipher, GO_ON, Message, START_AGAIN, insist};
+use stream::{Application, Cipher, GO_ON, Message, START_AGAIN, WAIT, insist};
 
 const MAX_LINE_BYTES: u64 = 4096;
 
@@ -32,6 +32,7 @@ async fn main() -> Result<()> {
 
     let mut cipher = loop {
         let mut opening = receive(&mut socket, 0).await?;
+        socket.write_all(WAIT.as_bytes()).await?;
         let key = collect(opening.key_id).await?;
         let (is_new, cipher) = (!key.possible_repeat, Cipher::new(key.id, key)?);
         open(&cipher, &mut opening)?;

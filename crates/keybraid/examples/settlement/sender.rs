@@ -12,12 +12,12 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use stream::{Application, Cipher, Message, START_AGAIN, insist};
+use stream::{Application, Cipher, Message, START_AGAIN, WAIT, insist};
 
 const KEY_LIFE: Duration = Duration::from_secs(1);
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(20);
-/// A receiver that objects any later stops the stream.
-const OBJECTION_WITHIN: Duration = Duration::from_secs(5);
+/// A receiver that says nothing for this long is taken to be unable to, as on a one-way line.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
 struct Args {
@@ -41,7 +41,12 @@ async fn main() -> Result<()> {
         let key = insist(|| client.new_key(&peer)).await?;
         let (cipher, mut answer) = (Cipher::new(key.id, key)?, String::new());
         send(&mut socket, &cipher, 0, Vec::new()).await?;
-        let _ = timeout(OBJECTION_WITHIN, BufReader::new(&mut socket).read_line(&mut answer)).await;
+        let mut answers = BufReader::new(&mut socket);
+        let _ = timeout(ANSWER_WITHIN, answers.read_line(&mut answer)).await;
+        if answer == WAIT {
+            answer.clear();
+            answers.read_line(&mut answer).await?;
+        }
         if answer != START_AGAIN {
             break cipher;
         }

@@ -40,7 +40,9 @@ pub async fn insist<F: Future<Output = Result<Key, Error>>>(ask: impl Fn() -> F)
 
 /// The receiver's answers to a stream's first message. Only the first key is new to it: each later one counts only
 /// as part of that stream. So if that one may have been collected before, the stream may be a recording.
-#[allow(dead_code, reason = "the sender goes on unless it hears the other")]
+/// It says at once that it has begun to find out.
+pub const WAIT: &str = "wait\n";
+#[allow(dead_code, reason = "the sender goes on unless it hears the next")]
 pub const GO_ON: &str = "go on\n";
 pub const START_AGAIN: &str = "start again\n";
 

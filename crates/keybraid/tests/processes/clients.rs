@@ -149,6 +149,21 @@ async fn the_settlement_receiver_waits_for_its_node() {
     assert!(complaint.starts_with("still no key"), "{complaint}");
 }
 
+#[tokio::test]
+async fn the_settlement_sender_pays_nothing_while_its_first_key_is_in_doubt() {
+    let (net, wire) = (Net::start(SMALL).await, std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let to = wire.local_addr().unwrap().to_string();
+    let _sender = Program::start(settlement(&net, "sender", "alice", "bob").args(["--to", &to]));
+    let mut socket = wire.accept().unwrap().0;
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    let opening = lines.next().unwrap();
+    socket.write_all(b"wait\n").unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    socket.write_all(b"start again\n").unwrap();
+    let next = lines.next().unwrap();
+    assert!(next.contains(r#""sequence":0"#) && next != opening, "{next}");
+}
+
 /// The lines of a whole stream under one key, which no receiver has seen.
 async fn recorded_stream(net: &Net) -> Vec<String> {
     let wire = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
