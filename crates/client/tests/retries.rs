@@ -160,6 +160,7 @@ fn a_damaged_reply_is_worth_a_retry_and_a_bad_certificate_is_not() {
     assert!(
         is_temporary(Tls::DecryptError) && is_temporary(Tls::AlertReceived(AlertDescription::BadRecordMac))
     );
+    assert!(is_temporary(Tls::AlertReceived(AlertDescription::IllegalParameter)));
     assert!(
         !is_temporary(CertificateError::UnknownIssuer.into())
             && !is_temporary(Tls::AlertReceived(AlertDescription::UnknownCA))

@@ -48,15 +48,24 @@ pub enum ClientError {
 impl ClientError {
     /// Whether the network failed or damaged something, so that a new connection may do better.
     pub fn is_passing(&self) -> bool {
-        use tokio_rustls::rustls::AlertDescription::{
-            BadRecordMac, DecodeError, RecordOverflow, UnexpectedMessage,
-        };
+        use tokio_rustls::rustls::AlertDescription as Alert;
         use tokio_rustls::rustls::Error as Tls;
         let Self::Io(cause) = self else { return false };
         match cause.get_ref().and_then(|inner| inner.downcast_ref()) {
-            Some(Tls::AlertReceived(alert)) => {
-                [BadRecordMac, DecodeError, RecordOverflow, UnexpectedMessage].contains(alert)
-            }
+            Some(Tls::AlertReceived(alert)) => !matches!(
+                alert,
+                Alert::BadCertificate
+                    | Alert::UnsupportedCertificate
+                    | Alert::CertificateRevoked
+                    | Alert::CertificateExpired
+                    | Alert::CertificateUnknown
+                    | Alert::CertificateRequired
+                    | Alert::UnknownCA
+                    | Alert::AccessDenied
+                    | Alert::DecryptError
+                    | Alert::ProtocolVersion
+                    | Alert::HandshakeFailure
+            ),
             Some(Tls::InvalidCertificate(_) | Tls::NoCertificatesPresented | Tls::PeerIncompatible(_)) => {
                 false
             }
