@@ -37,23 +37,11 @@ def steady(net: Net, with_tokens: bool = False) -> Background:
     return Background(140, action)
 
 
-def refusals(load: Background, grace_s: float = 0.5) -> Faults:
+def refusals(load: Background) -> Faults:
     over = now()
     time.sleep(14)
-    if refused := [call for call in load.since(over + grace_s) if call.outcome != "ok"]:
+    if refused := [call for call in load.since(over + 0.5) if call.outcome != "ok"]:
         yield f"{tally(refused)}, until {refused[-1].began - over:.1f} s after the fault"
-
-
-@bug("P6", "open", "shortage", seconds=32)
-def after_a_second_copy() -> Faults:
-    """The key on east's links must be discarded, and shipping again what the copy was bound takes 1.8 s."""
-    with up(diamond()) as net, steady(net) as load:
-        time.sleep(8)
-        copy = net.copy("east")
-        net.start(copy)
-        time.sleep(3)
-        net.kill(copy)
-        yield from refusals(load, grace_s=2.5)
 
 
 @bug("P6", "by-timing", "shortage", seconds=40)

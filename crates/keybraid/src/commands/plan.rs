@@ -43,9 +43,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut scenario, exposure) = match (&args.scenario, &args.dir) {
+    let (mut scenario, exposure, retired) = match (&args.scenario, &args.dir) {
         (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds.max(3)))?,
-        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None),
+        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None, 0),
     };
     if args.standbys {
         scenario.network.add_standbys();
@@ -53,6 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let scenario = scenario.with_load(args.load)?;
     let mut plan =
         Plan::new(&scenario, Options { reserve_s: args.reserve_s as f64, all_phases: args.all_phases });
+    plan.nodes -= retired;
     plan.exposure = exposure.or(plan.exposure);
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
     write_if_asked(&args.html, |path| std::fs::write(path, plan.html()))?;
@@ -60,10 +61,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Also returns how many of the nodes are retired, and there only so that the rest keep their numbers.
 #[tokio::main(flavor = "current_thread")]
-async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>)> {
+async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>, usize)> {
     let operator = Operator::open(dir)?;
     let Measured { scenario, notes } = measure(&operator, period).await?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    Ok((scenario, operator.exposure().await.0))
+    Ok((scenario, operator.exposure().await.0, operator.map.nodes.iter().filter(|node| node.retired).count()))
 }

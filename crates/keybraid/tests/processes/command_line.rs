@@ -114,3 +114,21 @@ async fn up_tidies_up_when_its_terminal_closes() {
     assert!(up.end(rustix::process::Signal::HUP).await.success());
     assert!(!dir.join("cluster.json").exists());
 }
+
+#[tokio::test]
+async fn a_plan_does_not_count_a_retired_node() {
+    let net = Net::start(SMALL).await;
+    net.run("admin retire-node north").succeeds();
+    let plan = net.run("plan --seconds 1").succeeds().stdout;
+    assert!(plan.contains(": 3 nodes"), "{plan}");
+}
+
+#[tokio::test]
+async fn status_says_that_an_auditors_folder_lacks_a_node() {
+    let (net, scratch) = (Net::start(SMALL).await, Scratch::new());
+    net.run("admin add-auditor eve").succeeds();
+    copy_folder(&net.dir().join("auditors/eve"), &scratch.path().join("eve"));
+    net.run("admin add-node centre");
+    let status = run_in(&scratch.path().join("eve"), "status --seconds 1");
+    assert!(status.code == Some(1) && status.stdout.contains("machines that are newer"), "{status:?}");
+}

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
+use keybraid_core::MachineId;
 use keybraid_model::{Network, first_few};
 use keybraid_node::config::{Edition, Editions, Revision, SharedFile, sha256_hex};
 use keybraid_tls::Identity;
@@ -17,14 +18,18 @@ const NAMES_SHOWN: usize = 8;
 pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     let operator = Operator::open(dir)?;
     let layout = &operator.layout;
-    // An auditor's folder has nothing to compare with.
+    let reports = join_all(operator.map.machines().map(|id| operator.machine_status(id))).await;
+    // An auditor's folder has only its map to compare with.
     if !layout.is_provisioned() && network.is_none() {
-        return Ok(Vec::new());
+        let outdated = operator.map.machines().zip(reports).find_map(|(machine, report)| {
+            let report = report.ok()?;
+            check_folder(&operator, machine, report.nodes, report.status.machine.has_standby).err()
+        });
+        return Ok(outdated.iter().map(ToString::to_string).collect());
     }
     let edition = Editions::read(&layout.edition_folder())?.in_force;
     let digest = |file| (file, layout.saved_file(edition.as_ref(), file).map(|text| sha256_hex(&text)));
     let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
-    let reports = join_all(operator.map.machines().map(|id| operator.machine_status(id))).await;
     let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
     for (machine, report) in operator.map.machines().zip(reports) {
         let name = &operator.map.machine_name(machine);
@@ -48,6 +53,19 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
         }
     }
     Ok(lines)
+}
+
+/// Fails if `machine` knows of more nodes than the folder does, or of a partner that the folder lacks.
+pub fn check_folder(operator: &Operator, machine: MachineId, nodes: usize, has_partner: bool) -> Result<()> {
+    let lacks_partner = has_partner && operator.machines_of(machine.node).count() == 1;
+    ensure!(
+        nodes <= operator.map.nodes.len() && !lacks_partner,
+        "{:?} knows of machines that are newer than {}. Get a new copy of an auditor's folder, or run \
+         `keybraid admin pull` in an operator's",
+        operator.map.machine_name(machine),
+        operator.layout.root().display()
+    );
+    Ok(())
 }
 
 struct Expected<'a> {

@@ -34,7 +34,7 @@ pub use cluster_file::{AppEntry, ClusterFile, NodeEntry, SimulatorEntry};
 pub use departures::Departures;
 pub use deployment::{Deployment, Issuer, OpenStay, Options, Renewal, Staged, Standing};
 pub use differences::Difference;
-pub use drift::drift;
+pub use drift::{check_folder, drift};
 pub use inventory::Placement;
 pub use layout::{Bundle, IdentityFiles, Layout};
 pub use load_kit::LoadKit;

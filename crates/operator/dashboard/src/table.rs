@@ -53,8 +53,12 @@ pub fn status_table(overview: &Overview, all_links: bool, out: impl Write) -> io
 
     let heading = match overview.alarms.is_empty() {
         false => "ALARM\tABOUT\tRAISED BY",
-        true if overview.nodes.iter().any(|node| node.error.is_some()) => {
-            "No alarms from the nodes that answer."
+        true if overview
+            .nodes
+            .iter()
+            .any(|node| node.error.is_some() || node.machines.iter().any(|it| it.error.is_some())) =>
+        {
+            "No alarms from the machines that answer."
         }
         true => "No alarms.",
     };

@@ -104,6 +104,14 @@ async fn a_site_that_answers_but_cannot_serve_is_going_without() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_silent_machine_is_not_taken_to_have_no_alarms() {
+    let (ring, mut text) = (Ring::new(4), Vec::new());
+    ring.state.lock().unwrap().active = Some(Side::Second);
+    status_table(&measure(&ring).await, false, &mut text).unwrap();
+    assert!(String::from_utf8(text).unwrap().contains("No alarms from the machines that answer."));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_takeover_is_no_dip_in_the_rates() {
     let ring = Ring::new(4);
     let watcher = Watcher::new(ring.clone());

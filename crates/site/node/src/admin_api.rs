@@ -129,6 +129,9 @@ pub struct StatusReport {
     /// Those raised in the last two minutes, even if they have cleared, so that a scraper misses none.
     #[serde(default)]
     pub recent_alarms: Vec<keybraid_core::Alarm>,
+    /// How many nodes the network has ever had, which shows a caller that its map is out of date.
+    #[serde(default)]
+    pub nodes: usize,
 }
 
 /// The pairs that are going without. One counts from a 503 until it has been served and 15 s have

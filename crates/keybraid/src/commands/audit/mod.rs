@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
-use keybraid_cluster::Operator;
+use anyhow::{Context, Result};
+use keybraid_cluster::{Operator, check_folder};
 use keybraid_core::MachineId;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::AUDIT_EXPORT_PATH;
@@ -111,19 +111,6 @@ async fn fetch_export(
         let Some(from) = page.next else { return Ok(Ok(())) };
         query = ExportQuery { from, start, since_ms: None };
     }
-}
-
-/// Fails if `machine` knows of more nodes than the folder does, or of a partner that the folder lacks.
-fn check_folder(operator: &Operator, machine: MachineId, nodes: usize, has_partner: bool) -> Result<()> {
-    let lacks_partner = has_partner && operator.machines_of(machine.node).count() == 1;
-    ensure!(
-        nodes <= operator.map.nodes.len() && !lacks_partner,
-        "{:?} knows of machines that are newer than {}. Get a new copy of an auditor's folder, or run \
-         `keybraid admin pull` in an operator's",
-        operator.map.machine_name(machine),
-        operator.layout.root().display()
-    );
-    Ok(())
 }
 
 fn time_of(unix_ms: u64) -> String {

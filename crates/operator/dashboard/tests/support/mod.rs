@@ -110,6 +110,7 @@ impl Ring {
             has_new_disk: false,
             is_copying_trail: false,
             recent_alarms: Vec::new(),
+            nodes: self.names.len(),
             peer_connections: 0,
             unconnected: Vec::new(),
         }

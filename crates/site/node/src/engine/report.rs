@@ -53,6 +53,7 @@ impl Engine {
             has_new_disk: false,
             is_copying_trail: false,
             recent_alarms,
+            nodes: config.names().len(),
             peer_connections: self.peers.connection_count(),
         }
     }
