@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Renewal};
-use keybraid_tls::{Certificate, Role, date};
+use keybraid_tls::{Role, date};
 
 use super::setup::OwnAuthority;
 
@@ -107,7 +107,6 @@ impl Change {
         deployment: &mut Deployment,
         signed: &mut Option<(PathBuf, String)>,
     ) -> Result<Vec<String>> {
-        let each = |verb, cas: Vec<Certificate>| cas.iter().map(|ca| format!("{verb} {ca}.")).collect();
         let is_sure = matches!(
             self,
             Self::InstallCert { yes: true, .. }
@@ -138,9 +137,7 @@ impl Change {
                 deployment.add_auditor(&name)?;
                 vec![format!("Auditor's folder: {}", deployment.layout().of_auditor(&name).root().display())]
             }
-            Self::RevokeCert { file } => {
-                each("Revoked the key of", vec![deployment.revoke_certificate(&file)?])
-            }
+            Self::RevokeCert { file } => deployment.revoke_certificate(&file)?,
             Self::AddCa(authority) => {
                 let note = "The last CA's key is kept as authority.key.old1, or the next free number. Delete it once \
                             no certificate of that CA's is trusted.";
@@ -153,7 +150,11 @@ impl Change {
                     .map(|(ca, roles)| format!("Trusting {ca} to certify: {}.", Role::list(roles)))
                     .collect()
             }
-            Self::DropOldCas { .. } => each("No longer trusting", deployment.drop_old_authorities()?),
+            Self::DropOldCas { .. } => deployment
+                .drop_old_authorities()?
+                .iter()
+                .map(|ca| format!("No longer trusting {ca}."))
+                .collect(),
         };
         if is_sure { Ok(notes) } else { deployment.check_nobody_is_cut_off().map(|()| notes) }
     }

@@ -101,6 +101,10 @@ impl Config {
         device + if self.awkward { "/api/v1" } else { "" }
     }
 
+    pub fn from_toml(text: &str) -> Result<Self> {
+        Ok(toml::from_str(text)?)
+    }
+
     pub fn to_toml(&self) -> Result<String> {
         Ok(toml::to_string(self)?)
     }

@@ -102,6 +102,10 @@ pub fn restore(from: &Path, dir: &Path) -> Result<Deployment> {
     let moved = restored.and_then(|mut deployment| {
         deployment.expect_empty_disks();
         deployment.save()?;
+        // The directory that was backed up may still be in use.
+        let mut mark = Transaction::default();
+        deployment.mark_key_if_shared(&mut mark, |_| true)?;
+        mark.commit(deployment.layout.root())?;
         let mut change = Transaction::default();
         link_all(&restoring, root, &mut change)?;
         change.remove(restoring.clone());

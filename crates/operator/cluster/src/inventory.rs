@@ -71,6 +71,12 @@ pub(crate) struct KeyRecord {
     pub auditors: BTreeMap<String, Vec<Fingerprint>>,
     /// By an operator's key, the one that it took the place of under the same name.
     pub operators: BTreeMap<Fingerprint, Fingerprint>,
+    /// Operators' keys that one copy of the directory has replaced, and that another had too.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub shared: BTreeSet<Fingerprint>,
+    /// By name, when each application was last revoked.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub revoked_unix_s: BTreeMap<String, i64>,
 }
 
 /// Which machines the processes run on.

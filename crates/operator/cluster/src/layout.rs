@@ -75,6 +75,11 @@ impl Layout {
         self.edition_folder().join("losers.json")
     }
 
+    /// The ID of an operator's key that another copy of the directory has too. It stays in this copy.
+    pub(crate) fn shared_operator_key(&self) -> PathBuf {
+        self.root.join("operator.shared")
+    }
+
     /// A shared file as it was last saved, from whichever copy is sound.
     pub(crate) fn saved_file(&self, edition: Option<&Edition>, file: SharedFile) -> Option<String> {
         let copies = [self.edition_folder(), self.root.clone()].map(|folder| folder.join(file.name()));

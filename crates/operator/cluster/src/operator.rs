@@ -130,12 +130,18 @@ impl Operator {
     }
 
     /// Of each machine that answers, and whose release keeps such a record.
-    pub(crate) async fn certificate_reports(&self) -> BTreeMap<MachineId, CertificatesReport> {
+    pub(crate) async fn certificate_reports(
+        &self,
+        is_asked: impl Fn(&MachineId) -> bool,
+    ) -> BTreeMap<MachineId, CertificatesReport> {
         let ask = async |id| {
             Some((id, self.call_machine(id, &Request::get(CERTIFICATES_PATH)).await.ok()?.json().ok()?))
         };
-        let reports: Vec<_> =
-            stream::iter(self.map.machines()).map(ask).buffered(NODES_AT_ONCE).collect().await;
+        let reports: Vec<_> = stream::iter(self.map.machines().filter(is_asked))
+            .map(ask)
+            .buffered(NODES_AT_ONCE)
+            .collect()
+            .await;
         reports.into_iter().flatten().collect()
     }
 

@@ -9,7 +9,7 @@ use keybraid_model::{first_few, first_lines};
 use keybraid_node::config::{
     ASIDE_FILE, Change, EDITION_FILE, Edition, Editions, NetworkMap, Revocations, SharedFile,
 };
-use keybraid_tls::Pem;
+use keybraid_tls::{Pem, is_from_a_crl};
 
 use crate::deployment::{Loser, Race, Records};
 use crate::race::{self, Side};
@@ -129,6 +129,10 @@ pub async fn pull(
         ..Pulled::default()
     };
     let mut change = Transaction::default();
+    let by_others = [changes_beyond(&rivals, own.as_ref()), pulled.taken.clone()].concat();
+    deployment.mark_key_if_shared(&mut change, |key| {
+        by_others.iter().filter_map(Change::signer).any(|(_, signer)| key.starts_with(signer))
+    })?;
     if let (Some(winner), Some(files), Some(won)) = (&winner, &files, &won) {
         // Revocations that were never signed, as by release 0.1.0, are kept like those of a rival.
         let listed = Revocations::of(&deployment.map, &deployment.applications);
@@ -265,7 +269,18 @@ fn adopt(
     files: &Files,
     change: &mut Transaction,
 ) -> Result<Vec<PathBuf>> {
-    NetworkMap::parse_known(&files[&SharedFile::Map]).context("the map needs a later release of Keybraid")?;
+    let map = NetworkMap::parse_known(&files[&SharedFile::Map])
+        .context("the map needs a later release of Keybraid")?;
+    let mut records: Records = serde_json::from_str(&files[&SharedFile::Records])?;
+    if map.revoked_certs.iter().any(|name| is_from_a_crl(name)) {
+        for host in Snapshot::of(files)?.inventory.simulators.keys() {
+            let text = records.get_mut(&Layout::relative().simulator(host).config());
+            let text = text.with_context(|| format!("{edition} lacks the link simulator on {host:?}"))?;
+            let settings = keybraid_links::Config::from_toml(text)?;
+            *text =
+                keybraid_links::Config { revoked_certs: map.revoked_certs.clone(), ..settings }.to_toml()?;
+        }
+    }
     change.update(layout.edition_folder().join(EDITION_FILE), &edition.to_text());
     for (file, text) in files {
         change.update(layout.edition_folder().join(file.name()), text);
@@ -274,7 +289,7 @@ fn adopt(
         }
     }
     let mut superseded = Vec::new();
-    for (name, text) in serde_json::from_str::<Records>(&files[&SharedFile::Records])? {
+    for (name, text) in records {
         ensure!(files::descends(&name), "{edition} has a file outside the directory, {name:?}");
         let path = layout.root().join(name);
         let Ok(cert) = files::only_certificates(&text) else {

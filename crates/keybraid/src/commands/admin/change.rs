@@ -181,7 +181,10 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     }
     let mut notes = deployment.take_renewals(&survey).await?;
     if !offline && matches!(&change, Change::Certificates(change) if change.may_cut_off()) {
-        deployment.ask_what_is_in_use().await?;
+        deployment.ask_what_is_in_use(None).await?;
+    } else if !offline && matches!(change, Change::Revoke { .. } | Change::Apply(_)) {
+        // A revocation does not wait a second time for a machine that is silent.
+        deployment.ask_what_is_in_use(Some(&survey)).await?;
     }
     if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
         let is_calm = Departures::find(&deployment, None, &survey).await?.is_empty();

@@ -6,13 +6,18 @@ use std::path::{Path, PathBuf};
 use keybraid_cluster::{Layout, Operator};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
-use keybraid_node::config::{Edition, Editions, SharedFile};
+use keybraid_node::config::{Edition, Editions, NetworkMap, SharedFile};
 use keybraid_tls::Credentials;
 use serde_json::{Value, json};
 
 use super::access::{at_west, is_alice, is_served};
 use super::bank::*;
 use crate::harness::*;
+
+/// Sets `$ca` to `openssl ca`, for the bank's issuing CA.
+const OPENSSL_CA: &str = "printf '[ca]\\ndefault_ca=own\\n[own]\\ndatabase=index\\ndefault_md=sha256\\n' > ca.cnf
+    printf 'serial=serial\\nnew_certs_dir=.\\npolicy=any\\n[any]\\ncommonName=supplied\\n' >> ca.cnf; touch index
+    ca='openssl ca -config ca.cnf -cert issuing.pem -keyfile issuing.key'";
 
 /// With a second copy of the directory.
 async fn start() -> (Fleet, PathBuf, Bank) {
@@ -143,6 +148,96 @@ async fn an_operators_earlier_keys_are_revoked_with_a_later_one() {
     assert!(may_read(&fleet.dir, &first).await);
     bank.run(&fleet.dir, "admin revoke-cert @leaked.pem").succeeds();
     assert!(!may_read(&fleet.dir, &first).await);
+}
+
+#[tokio::test]
+async fn an_earlier_operator_key_that_another_copy_has_is_spared_and_named() {
+    let (fleet, copied, bank) = start().await;
+    let (first, restored) = (own(&fleet.dir, "operator"), bank.path("restored"));
+    fleet.admin("drain north").succeeds();
+    bank.run(&fleet.dir, "admin backup @backup.tar").succeeds();
+    bank.run(&restored, "admin restore @backup.tar").succeeds();
+    // Each offline, so that neither learns from the other that the key is shared.
+    run_in(&copied, "admin pull").succeeds();
+    for dir in [&copied, &restored] {
+        run_in(dir, "admin --offline renew --operator").succeeds();
+        copy(dir.join("operator.pem"), bank.path("leaked.pem")).unwrap();
+        let leaked = own(dir, "operator");
+        run_in(dir, "admin --offline renew --operator").succeeds();
+        let said = bank.run(dir, "admin --offline revoke-cert @leaked.pem").succeeds().stdout;
+        assert_eq!(last_edition(dir).revocations.certs, [leaked.identity.key_id.clone()].into());
+        assert!(said.contains(&format!("{:.16} still works", first.identity.key_id)), "{said}");
+    }
+    run_in(&copied, "admin sync").succeeds();
+    assert!(may_read(&fleet.dir, &first).await);
+}
+
+#[tokio::test]
+async fn a_revoked_certificate_that_was_never_installed_cannot_be_installed() {
+    let (fleet, _, bank) = start().await;
+    let leaked = bank.caller("leaked", "issuing", "/CN=alice", "");
+    bank.caller("unseen", "issuing", "/CN=alice", "");
+    bank.sh(&format!(
+        "{OPENSSL_CA}; echo 01 > serial
+         $ca -batch -notext -in unseen.csr -startdate 20200101000000Z -days 9 -out old.pem"
+    ));
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem").succeeds();
+    assert!(is_alice(&fleet.dir, leaked.clone()).await);
+    for change in ["revoke alice", "enrol alice --node west"] {
+        fleet.admin(change).succeeds();
+    }
+    bank.run(&fleet.dir, "admin install-cert @leaked.pem --yes").fails(2, "when it was revoked");
+    bank.run(&fleet.dir, "admin install-cert @old.pem --yes").fails(2, "dates from before");
+    let fresh = bank.caller("fresh", "issuing", "/CN=alice", "");
+    bank.run(&fleet.dir, "admin install-cert @fresh.pem --yes").succeeds();
+    assert!(is_alice(&fleet.dir, fresh).await && !is_alice(&fleet.dir, leaked).await);
+}
+
+/// Writes `listed.pem`: the chain, and a CRL of one certificate.
+fn list_one(bank: &Bank) {
+    bank.caller("lost", "issuing", "/CN=alice", "");
+    bank.sh(&format!(
+        "{OPENSSL_CA}; $ca -revoke lost.pem; $ca -gencrl -crldays 9 | cat chain.pem - > listed.pem"
+    ));
+}
+
+#[tokio::test]
+async fn a_crl_is_not_sent_again_for_each_link_simulator_but_every_copy_gives_it_to_them() {
+    let (fleet, second, bank) = start().await;
+    list_one(&bank);
+    bank.run(&fleet.dir, "admin trust-ca @listed.pem").succeeds();
+    let entry = last_edition(&fleet.dir).revocations.certs.first().unwrap().clone();
+    assert!(!read_to_string(fleet.dir.join("edition/records.json")).unwrap().contains(&entry));
+    run_in(&second, "admin pull").succeeds();
+    for dir in [&fleet.dir, &second] {
+        let folder = std::fs::read_dir(dir.join("links")).unwrap().next().unwrap().unwrap().path();
+        assert!(
+            keybraid_links::Config::load(&folder.join("links.toml")).unwrap().revoked_certs.contains(&entry)
+        );
+    }
+}
+
+#[test]
+fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke() {
+    let (deployed, bank) = (Deployed::bundle(), Bank::new());
+    let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
+    // One long entry stands for many. It is sent twice, in the map and in the edition.
+    let add_entry = |mib: usize| {
+        let path = deployed.dir.join("map.json");
+        let mut map = NetworkMap::parse(&read_to_string(&path).unwrap()).unwrap();
+        map.revoked_certs.insert(format!("00/{}", "0".repeat(mib << 20)));
+        write(path, map.to_text()).unwrap();
+    };
+    list_one(&bank);
+    add_entry(24);
+    admin("revoke alice").succeeds();
+    let last = last_edition(&deployed.dir);
+    for change in ["trust-ca @listed.pem", "enrol carol --node west"] {
+        admin(change).fails(2, "the limit is 48 MiB");
+    }
+    add_entry(8);
+    admin("sync").fails(2, "the limit is 63 MiB");
+    assert_eq!(last_edition(&deployed.dir).id(), last.id());
 }
 
 #[tokio::test]

@@ -79,13 +79,14 @@ impl Deployment {
     }
 
     /// Revokes the key of one certificate of any role, or of a CA and so all beneath it. An operator's earlier
-    /// keys go with it, as does all of an auditor's access with their latest.
-    pub fn revoke_certificate(&mut self, file: &Path) -> Result<Certificate> {
+    /// keys go with it, as does all of an auditor's access with their latest. Returns a line for each key.
+    pub fn revoke_certificate(&mut self, file: &Path) -> Result<Vec<String>> {
         let all = Certificate::all_in(&read_pem(file)?).with_context(|| file.display().to_string())?;
         let certificate = Certificate::lowest(&all).clone();
         let mut revoked = self.map.revoked_certs.clone();
         revoked.insert(certificate.key_id.clone());
-        revoked.extend(self.earlier_operator_keys(&certificate.key_id));
+        let (earlier, spared) = self.earlier_operator_keys(&certificate.key_id);
+        revoked.extend(earlier.iter().cloned());
 
         let issues = self.issuer_certificates()?.iter().any(|ca| ca.key_id == certificate.key_id);
         ensure!(!issues, "{certificate} issues this network's certificates; move to another CA first");
@@ -106,7 +107,17 @@ impl Deployment {
             self.map.withdrawn.auditors.draw(&name);
             self.dismiss_auditor(&name);
         }
-        Ok(certificate)
+        let mut lines = vec![format!("Revoked the key of {certificate}.")];
+        lines.extend(earlier.iter().map(|key| {
+            format!("Revoked that operator's earlier key {key:.16} too. Any copy of the directory that has it is shut out.")
+        }));
+        lines.extend(spared.iter().map(|key| {
+            format!(
+                "That operator's earlier key {key:.16} still works, since another copy of the directory has it. \
+                 To end it, give `revoke-cert` the operator.pem of that copy or its backup."
+            )
+        }));
+        Ok(lines)
     }
 
     /// Fails if the chain in `file` ends in a root, and nothing here trusts any of it: the wrong file was given.

@@ -49,9 +49,11 @@ impl Deployment {
         Ok(lines)
     }
 
-    /// Asks the nodes who calls them and which keys they hold, for an edit of the certificates or CAs.
-    pub async fn ask_what_is_in_use(&mut self) -> Result<()> {
-        self.unsaved.in_use = Operator::open(self.layout.root())?.certificate_reports().await;
+    /// Asks the nodes who calls them and which keys they hold, for a revocation or an edit of the certificates or CAs.
+    /// With a survey, it asks only those that answered it.
+    pub async fn ask_what_is_in_use(&mut self, survey: Option<&Survey>) -> Result<()> {
+        let is_asked = |machine: &MachineId| survey.is_none_or(|it| it.certificates.contains_key(machine));
+        self.unsaved.in_use = Operator::open(self.layout.root())?.certificate_reports(is_asked).await;
         Ok(())
     }
 

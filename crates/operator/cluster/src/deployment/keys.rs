@@ -1,18 +1,21 @@
 //! The keys that each holder has had, so that a revocation covers them all.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keybraid_node::config::Fingerprint;
-use keybraid_tls::{Identity, read_pem};
+use keybraid_tls::{Identity, Role, now_unix_s, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::Layout;
 use crate::inventory::KeyRecord;
+use crate::transaction::Transaction;
+use crate::{Layout, files};
 
 /// Every node is sent the record, which has a line for each application. A key that matches by chance is only refused.
 const KEY_DIGITS: usize = 16;
+/// CAs date a new certificate back, to allow for slow clocks: most by minutes, some by a day.
+const BACKDATING_S: i64 = 25 * 3600;
 
 /// By how its ID begins, each key that an application had when it was revoked, with that application.
 pub(super) struct DeadKeys(HashMap<String, String>);
@@ -49,10 +52,54 @@ impl Deployment {
             }
             Holder::Operator => {
                 let earlier = old.filter(|old| old.name == new.name && old.key_id != new.key_id);
-                self.inventory.keys.operators.extend(earlier.map(|old| (new.key_id.clone(), old.key_id)));
+                let Some(Identity { key_id, .. }) = earlier else { return };
+                if files::read(&self.layout.shared_operator_key()).is_ok_and(|shared| *shared == key_id) {
+                    self.inventory.keys.shared.insert(key_id.clone());
+                }
+                self.inventory.keys.operators.insert(new.key_id.clone(), key_id);
             }
             Holder::Node(_) | Holder::Simulator(_) => {}
         }
+    }
+
+    /// Has this directory remember that another copy has its operator's key, if `is_shared` says so of that key's ID.
+    pub(crate) fn mark_key_if_shared(
+        &self,
+        change: &mut Transaction,
+        is_shared: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        if let Some(own) = self.certificate_of(&Holder::Operator)?.filter(|own| is_shared(&own.key_id)) {
+            change.update(self.layout.shared_operator_key(), &own.key_id);
+        }
+        Ok(())
+    }
+
+    /// A certificate from an application's own CA works without being installed, so only the nodes know its key.
+    pub(super) fn note_revocations(&mut self, names: &BTreeMap<String, u32>) {
+        let record = &mut self.inventory.keys;
+        record.revoked_unix_s.extend(names.keys().map(|name| (name.clone(), now_unix_s())));
+        let callers = self.unsaved.in_use.values().flat_map(|report| &report.callers);
+        for caller in callers.filter(|caller| caller.role == Role::Application) {
+            if let Some(((name, times), key)) =
+                names.get_key_value(&*caller.name).zip(caller.key_id.get(..KEY_DIGITS))
+            {
+                record.applications.entry(name.clone()).or_default().entry(key.into()).or_insert(times - 1);
+            }
+        }
+    }
+
+    /// Fails for a certificate from before the application's last revocation, since no node need have seen its key.
+    pub(super) fn check_follows_revocation(&self, place: usize, new: &Identity) -> Result<()> {
+        let (name, record) = (&self.applications[place].name, &self.inventory.keys);
+        let begins = new.certificate().not_before_unix_s;
+        ensure!(
+            record
+                .revoked_unix_s
+                .get(name)
+                .is_none_or(|revoked| begins >= revoked.saturating_sub(BACKDATING_S)),
+            "it dates from before application {name:?} was revoked. Have the CA certify a new key"
+        );
+        Ok(())
     }
 
     /// The entry for the certificate that is in an application's file.
@@ -105,15 +152,18 @@ impl Deployment {
         }
     }
 
-    /// The keys that an operator had before this one, less any that a directory is known to use still.
-    pub(super) fn earlier_operator_keys(&self, key_id: &Fingerprint) -> Vec<Fingerprint> {
+    /// The keys that an operator had before this one, and apart from those, the ones that another copy may use still.
+    pub(super) fn earlier_operator_keys(&self, key_id: &Fingerprint) -> (Vec<Fingerprint>, Vec<Fingerprint>) {
         let record = &self.inventory.keys.operators;
         let earlier = std::iter::successors(record.get(key_id), |key| record.get(*key)).take(record.len());
-        earlier.filter(|key| !self.inventory.operators.contains_key(*key)).cloned().collect()
+        earlier.filter(|key| !self.map.revoked_certs.contains(*key)).cloned().partition(|key| {
+            !self.inventory.operators.contains_key(key) && !self.inventory.keys.shared.contains(key)
+        })
     }
 
     /// Adds those that the losing side of a race gave out.
-    pub(super) fn merge_keys(&mut self, KeyRecord { applications, auditors, operators }: &KeyRecord) {
+    pub(super) fn merge_keys(&mut self, theirs: &KeyRecord) {
+        let KeyRecord { applications, auditors, operators, shared, revoked_unix_s } = theirs;
         let ours = &mut self.inventory.keys;
         for (name, keys) in applications {
             let known = ours.applications.entry(name.clone()).or_default();
@@ -125,5 +175,10 @@ impl Deployment {
             known.splice(..0, Vec::from_iter(keys.iter().filter(is_new).cloned()));
         }
         ours.operators.extend(operators.clone());
+        ours.shared.extend(shared.clone());
+        for (name, time) in revoked_unix_s {
+            let known = ours.revoked_unix_s.entry(name.clone()).or_default();
+            *known = *time.max(known);
+        }
     }
 }

@@ -22,6 +22,7 @@ mod rehearsal;
 mod requests;
 mod save;
 mod simulators;
+mod size;
 mod spelling;
 mod standbys;
 mod withdrawals;

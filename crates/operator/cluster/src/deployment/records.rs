@@ -7,12 +7,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use keybraid_core::MachineId;
 use keybraid_node::config::NodeSettings;
+use keybraid_tls::is_from_a_crl;
 
 use super::Deployment;
 use crate::files;
 use crate::transaction::Transaction;
 
-/// Each file's text, by its path within the directory.
+/// Each file's text, by its path within the directory. A link simulator's settings lack the entries of CRLs.
 pub(crate) type Records = BTreeMap<PathBuf, String>;
 
 #[derive(Default)]
@@ -64,6 +65,15 @@ impl Deployment {
         for path in &listing.settings {
             let text = change.read(path).with_context(|| format!("cannot read {}", path.display()))?;
             records.insert(within(path)?, text.to_string());
+        }
+        // The map has them already, and `pull` puts them back from there.
+        if self.map.revoked_certs.iter().any(|name| is_from_a_crl(name)) {
+            for host in self.inventory.simulators.keys() {
+                let path = within(&self.layout.simulator(host).config())?;
+                let mut settings = keybraid_links::Config::from_toml(&records[&path])?;
+                settings.revoked_certs.retain(|name| !is_from_a_crl(name));
+                records.insert(path, settings.to_toml()?);
+            }
         }
         for path in &listing.certificates {
             if let Some(text) = change.read(path) {

@@ -202,6 +202,9 @@ impl Deployment {
         (trust, dead): (&Trust, &DeadKeys),
     ) -> Result<()> {
         self.check_is_alive(new, trust, dead)?;
+        if let Holder::Application(place) = holder {
+            self.check_follows_revocation(*place, new)?;
+        }
         if let Some(host) = self.subject(holder).hosts.iter().find(|host| !new.names_host(host)) {
             bail!("it lacks {host} as a subject alternative name, so callers would refuse it");
         }

@@ -53,6 +53,7 @@ impl Deployment {
             change.update(signed.join(file.name()), text);
         }
         if let Some(edition) = &edition {
+            self.check_can_be_sent(edition, &shared)?;
             change.update(signed.join(EDITION_FILE), &edition.to_text());
             change.remove(signed.join(ASIDE_FILE));
         }

@@ -1,6 +1,6 @@
 //! Whatever a change takes away enters the one set of revocations here, be it by a command, a file or a hand edit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use keybraid_node::config::{MapLink, Marks, Revocations, SharedFile, grant_name};
@@ -43,12 +43,14 @@ impl Deployment {
         if self.edition().is_some() {
             let mut before = Revocations::default();
             self.editions.all().for_each(|edition| before.add(&edition.revocations));
-            let marks = &mut self.map.withdrawn.applications;
+            let (marks, mut revoked) = (&mut self.map.withdrawn.applications, BTreeMap::new());
             for app in self.applications.iter().filter(|app| app.times_revoked() > 0) {
                 if app.times_revoked() > before.unmarked(&app.name).saturating_add(marks.count(&app.name)) {
                     marks.draw(&app.name);
+                    revoked.insert(app.name.clone(), app.times_revoked());
                 }
             }
+            self.note_revocations(&revoked);
         }
         Ok(())
     }

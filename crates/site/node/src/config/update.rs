@@ -55,6 +55,11 @@ pub struct Update {
 }
 
 impl Update {
+    /// The most that a node takes, as JSON.
+    pub fn max_bytes() -> usize {
+        keybraid_https::ServeLimits::default().operator_body_bytes
+    }
+
     /// With none of a node's own files.
     pub fn shared(editions: Vec<Edition>, files: impl IntoIterator<Item = (SharedFile, String)>) -> Self {
         let mut update = Self { editions, ..Self::default() };
