@@ -37,6 +37,11 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// Whether some machine that answered does not have this edition in force.
+    pub fn lacks(&self, edition: &Edition) -> bool {
+        self.holders.get(edition.id()).map_or(0, Vec::len) < self.certificates.len()
+    }
+
     /// Whether nodes were asked, and none answered.
     pub fn is_unanswered(&self) -> bool {
         self.certificates.is_empty() && !self.silent.is_empty()

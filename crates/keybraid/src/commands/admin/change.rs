@@ -186,6 +186,7 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         // A revocation does not wait a second time for a machine that is silent.
         deployment.ask_what_is_in_use(Some(&survey)).await?;
     }
+    let mut is_unsent = deployment.edition().is_some_and(|edition| survey.lacks(edition));
     if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
         let is_calm = Departures::find(&deployment, None, &survey).await?.is_empty();
         ensure!(is_calm, "nothing was changed, since a machine has yet to leave. Run `sync` first");
@@ -193,6 +194,7 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
             send(&deployment, &deployment.machines_without_certificates()?, &survey).await?,
             "nothing was changed, since a change of CA must reach every node"
         );
+        is_unsent = false;
     }
     let mut publication = Publication::begin(&deployment, manner);
     let (mut applied, mut enrolled, mut signed) = (None, None, None);
@@ -215,6 +217,11 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         !offline || manner.force || !deployment.could_lock_operator_out()?,
         "nothing was changed, since a node that has missed a step in a change of CA could not be reached again. Run \
          this with every node answering, or add --force and install every bundle by hand"
+    );
+    ensure!(
+        !is_unsent || manner.force || !deployment.could_lock_operator_out()?,
+        "nothing was changed, since some nodes lack an earlier change, and could refuse the operator's new \
+         certificate. Run `sync` first"
     );
     let announce = |deployment: &Deployment| {
         notes.iter().for_each(|note| println!("{note}"));

@@ -99,6 +99,30 @@ async fn a_role_that_is_taken_from_a_ca_stays_so_after_a_race_until_it_is_given_
 }
 
 #[tokio::test]
+async fn an_edition_that_gives_a_role_again_does_not_shut_out_whoever_brings_its_files() {
+    let (fleet, _, bank) = start().await;
+    let olga = bank.caller("olga", "issuing", "/OU=keybraid-operator/CN=olga", "");
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem --role operator").succeeds();
+    for role in ["application", "operator"] {
+        bank.run(&fleet.dir, &format!("admin --offline trust-ca @chain.pem --role {role} --yes")).succeeds();
+    }
+    offer(&fleet, last_edition(&fleet.dir)).await;
+    assert_eq!(fleet.report("west").await.revision.editions.len(), 2, "it should wait for the files");
+    assert!(may_read(&fleet.dir, &olga).await);
+}
+
+#[tokio::test]
+async fn an_operator_moves_to_another_ca_only_once_the_nodes_have_been_told_of_it() {
+    let (fleet, _, bank) = start().await;
+    bank.caller("olga", "issuing", "/OU=keybraid-operator/CN=olga", "");
+    bank.run(&fleet.dir, "admin --offline trust-ca @chain.pem --role operator").succeeds();
+    let install = || bank.run(&fleet.dir, "admin install-cert @olga.pem --key @olga.key");
+    install().fails(2, "Run `sync` first");
+    fleet.admin("sync").succeeds();
+    install().succeeds();
+}
+
+#[tokio::test]
 async fn enrolling_again_does_not_answer_another_operators_revocation() {
     let (fleet, second, _) = start().await;
     run_in(&second, "admin --offline revoke alice").succeeds();
@@ -179,7 +203,7 @@ async fn a_revoked_certificate_that_was_never_installed_cannot_be_installed() {
     bank.caller("unseen", "issuing", "/CN=alice", "");
     bank.sh(&format!(
         "{OPENSSL_CA}; echo 01 > serial
-         $ca -batch -notext -in unseen.csr -startdate 20200101000000Z -days 9 -out old.pem"
+         $ca -batch -notext -extfile <(echo basicConstraints=CA:FALSE) -in unseen.csr -startdate 20200101000000Z -days 9 -out old.pem"
     ));
     bank.run(&fleet.dir, "admin trust-ca @chain.pem").succeeds();
     assert!(is_alice(&fleet.dir, leaked.clone()).await);

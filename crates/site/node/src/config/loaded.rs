@@ -202,7 +202,13 @@ impl Loaded {
         self.drop_retired_links();
         let (certs, grants) = (&self.revoked.certs, &self.revoked.withdrawn.grants);
         if (certs.len(), grants) != (before.0, &before.1) {
-            self.trust = self.revoked.narrow(&self.trust.without(certs)?, &self.listed.withdrawn.grants)?;
+            let trust = self.trust.without(certs)?;
+            let left = self.revoked.narrow(&trust, &self.listed.withdrawn.grants)?;
+            // A role that an edition gives again stays, or whoever brings its files could be shut out.
+            let believed = editions.aside.iter().filter(|edition| !edition.has_signer_in(&self.revoked));
+            let given = believed.fold(left.clone(), |it, edition| edition.widen(it, &self.revoked));
+            let kept = &trust.grants() & &given.grants();
+            self.trust = if kept == left.grants() { left } else { trust.granting(&kept)? };
             self.trust_digest = sha256_hex(&format!("{}{certs:?}{grants:?}", self.trust_digest));
             self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
             self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
