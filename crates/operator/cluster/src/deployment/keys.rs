@@ -8,7 +8,7 @@ use keybraid_tls::{Identity, Role, now_unix_s, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
-use crate::inventory::KeyRecord;
+use crate::inventory::{Inventory, KeyRecord};
 use crate::transaction::Transaction;
 use crate::{Layout, files};
 
@@ -86,6 +86,19 @@ impl Deployment {
                 record.applications.entry(name.clone()).or_default().entry(key.into()).or_insert(times - 1);
             }
         }
+    }
+
+    /// Whether such notes are all that sets the inventory apart from this text. A change lists the revocations instead.
+    pub(super) fn only_notes_revocations_since(&self, old: &str) -> bool {
+        let (Ok(mut old), now) = (serde_json::from_str::<Inventory>(old), &self.inventory) else {
+            return false;
+        };
+        if old.keys.revoked_unix_s == now.keys.revoked_unix_s {
+            return false;
+        }
+        old.keys.revoked_unix_s.clone_from(&now.keys.revoked_unix_s);
+        old.keys.applications.clone_from(&now.keys.applications);
+        serde_json::to_string(&old).ok() == serde_json::to_string(now).ok()
     }
 
     /// Fails for a certificate from before the application's last revocation, since no node need have seen its key.

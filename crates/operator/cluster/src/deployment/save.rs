@@ -17,7 +17,7 @@ use super::records::Records;
 use crate::cluster_file::app_entries;
 use crate::differences::{self, Difference};
 use crate::transaction::Transaction;
-use crate::{ClusterFile, files};
+use crate::{ClusterFile, Layout, files};
 
 /// A change that has passed every check, and of which nothing is on disk yet.
 pub struct Staged {
@@ -235,7 +235,10 @@ impl Deployment {
             paths.insert(SharedFile::Ca.name().into());
         }
         if let Some(old) = self.last_saved_records()? {
+            let inventory = Layout::relative().inventory();
+            let is_implied = old.get(&inventory).is_some_and(|old| self.only_notes_revocations_since(old));
             let changed = records.iter().filter(|(path, text)| old.get(*path) != Some(text));
+            let changed = changed.filter(|(path, _)| !(is_implied && **path == inventory));
             paths.extend(changed.map(|(path, _)| path.display().to_string()));
         }
         Ok(paths)
