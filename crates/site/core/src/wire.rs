@@ -397,7 +397,8 @@ pub enum StockMessage {
     /// How many moves of applications the source knows of, as it makes the binds that follow.
     KnownMoves(u64),
     /// A slave's new home, which knows of this many earlier stays, asks for a key from one of them.
-    Seek(KeyClaim, u32),
+    /// Only if it is true may a key that took two paths come over one.
+    Seek(KeyClaim, u32, bool),
     /// Answers a `Seek`. A node that cannot say yet keeps silent.
     Sighted(KeyClaim, Sighting),
     /// The slave has read this key at its new home, under the claim's token if it has one.
@@ -411,12 +412,15 @@ pub enum StockMessage {
     Upgraded(KeyId, Vec<(AppName, u32)>),
     /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
     Wanted(KeyId, bool),
-    /// This slave has called by an interface whose replies cannot say that a key took one path.
-    Blind(AppName),
+    /// This slave has called by an interface whose replies cannot say that a key took one path. With how often its name
+    /// had been revoked by then.
+    Blind(AppName, u32),
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
     Check(u64),
     Checked(u64, u64),
+    /// The slave has been sent this key at its new home.
+    Handed(KeyClaim),
 }
 
 /// An ID as a slave has named it, with its tag.
@@ -439,6 +443,10 @@ pub enum Sighting {
     Finished,
     /// Another node may.
     Lacking,
+    /// Like `Coming`, but there is only one path, which the key takes if a `Seek` allows that.
+    Narrow,
+    /// Like `Coming`, and the key has taken one path before.
+    Marked,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ impl BlindSlaves {
     /// Call as a session opens, before the ledgers are compared.
     pub fn tell(&self, shared: &mut Shared) {
         if !shared.channel.leads {
-            self.0.iter().for_each(|slave| shared.send(StockMessage::Blind(slave.clone())));
+            self.0.iter().for_each(|slave| shared.send(StockMessage::Blind(slave.clone(), 0)));
         }
     }
 }

@@ -182,7 +182,7 @@ impl End {
             }
             (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
             (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
-            (Blind(slave), Some(source)) => source.on_blind(&slave),
+            (Blind(slave, _), Some(source)) => source.on_blind(&slave),
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
@@ -202,7 +202,7 @@ impl End {
             (Lent(first, moves), Some(source)) => {
                 source.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
             }
-            (Seek(claim, stays), Some(_)) => {
+            (Seek(claim, stays, _), Some(_)) => {
                 match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays) {
                     Some(Sighting::Coming) => {
                         self.ledger_sync.restoring.forward(claim.id.untagged(), !claim.refuse_single_path);
@@ -213,12 +213,13 @@ impl End {
                 }
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
+            (Handed(_), _) => {}
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_),
                 Some(_),
             )
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(_) | Checked(..), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(..) | Checked(..), None) => {}
         }
     }
 

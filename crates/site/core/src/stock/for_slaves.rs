@@ -34,7 +34,7 @@ impl Stocks {
             self.table.each(|end| {
                 let is_destination = !end.shared.channel.leads;
                 if is_destination {
-                    end.shared.send(StockMessage::Blind(slave.clone()));
+                    end.shared.send(StockMessage::Blind(slave.clone(), 0));
                 }
                 is_destination
             });

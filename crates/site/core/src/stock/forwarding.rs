@@ -112,7 +112,7 @@ impl Seeker {
                 holder.said = absence(env, ledger, history, claim.id);
             } else if matches!(holder.said, None | Some(Sighting::Coming)) && env.now >= holder.next_ask {
                 let stock = StockId { source: node, destination: env.me(), grade };
-                let message = StockMessage::Seek(claim.clone(), history.earlier.len() as u32);
+                let message = StockMessage::Seek(claim.clone(), history.earlier.len() as u32, false);
                 if tell(env, stock, message) {
                     holder.next_ask = env.now + ASK_EVERY;
                 }
@@ -120,7 +120,7 @@ impl Seeker {
             match holder.said {
                 Some(Sighting::WrongPair) => return Denied::WrongPair,
                 Some(Sighting::Finished) => return Denied::NotFound,
-                Some(Sighting::Coming) => is_coming = true,
+                Some(Sighting::Coming | Sighting::Narrow | Sighting::Marked) => is_coming = true,
                 Some(Sighting::Lacking) => {}
                 None => is_unanswered = true,
             }
