@@ -381,3 +381,21 @@ fn a_slave_that_asks_again_at_its_masters_node_does_not_bring_the_key_back() {
     net.wait(5 * SECOND);
     assert!(!is_on_a_disk(&net, &waiting));
 }
+
+#[test]
+fn an_old_disk_gives_up_a_key_whose_other_end_is_retired_as_a_possible_repeat() {
+    for (application, gone, stays) in [("master-0", A, B), ("slave-0", B, A)] {
+        let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
+        let waiting = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut mover, application, gone, R2);
+        pair.request.slave_node = if gone == B { R2 } else { B };
+        net.wait(3 * SECOND);
+        net.kill(gone, DiskFate::Empty);
+        retire(&mut net, gone);
+        let old = net.back_up();
+        net.wait(10 * SECOND);
+        net.restart(&[stays], old);
+        net.wait(3 * SECOND);
+        assert!(net.collect_within(5 * SECOND, &pair, &waiting).possible_repeat);
+    }
+}

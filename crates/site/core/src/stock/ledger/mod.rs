@@ -288,11 +288,13 @@ impl Ledger {
         self.retries.finish(env.now, stored, ending);
     }
 
-    /// Whether the key came from a disk that may be old, and so may have been finished long ago.
+    /// Whether the key came from a disk that may be old, and so may have been finished long ago. If its other end
+    /// is retired, nothing will ever say, and it goes out as any loaded key does: marked as a possible repeat.
     pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
         (env.disk_may_be_old
             || self.find_account(stock).is_some_and(|account| account.terms.is_from_old_disk))
             && !self.is_caught_up(stock)
+            && !stock.peer_of(env.me()).is_some_and(|peer| env.is_retired(peer))
             && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
     }
 
