@@ -9,6 +9,7 @@ use super::roll::Roll;
 use crate::encoding::encode_secret;
 use crate::journal::{self, Record};
 use crate::wire::{Incarnation, Note, Position};
+use crate::witness::mark_as_behind;
 use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey, Secret};
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
@@ -19,6 +20,9 @@ const DISK_HANG: Micros = 1000 * MILLISECOND;
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
 
+/// With the voters in force, and whether the node had two machines. Store format 4 does not say that.
+type Stored = (Position, Option<Vec<NodeId>>, Option<bool>);
+
 #[derive(Default)]
 pub(super) struct Disk {
     /// Every record, with the writes that are not yet durable. A node that is serving without a
@@ -27,6 +31,8 @@ pub(super) struct Disk {
     pub position: Position,
     /// The voters that the position names, and the first write that did.
     voters: Option<(Option<Vec<NodeId>>, u64)>,
+    /// Whether the node had two machines at that position.
+    was_paired: Option<bool>,
     /// A node could not start from it, so this process takes no further role.
     pub is_unreadable: bool,
     queued: Batch,
@@ -47,16 +53,17 @@ impl Disk {
         witnesses: &[NodeId],
     ) -> Result<(Self, Roll), DamagedRecord> {
         let (records, key) = (records_of(stored), Record::Position.key());
-        let (position, voters): (_, Option<Vec<_>>) = match records.get(&key) {
+        let (position, voters, was_paired): Stored = match records.get(&key) {
             Some(value) => journal::decode(value.expose()).ok_or(DamagedRecord(key))?,
             None => (
                 Position { commits: u64::from(!records.is_empty()), ..Position::default() },
                 Some(witnesses.into()),
+                Some(false),
             ),
         };
         let roll = Roll::of(voters.as_deref().unwrap_or(witnesses));
         let voters = records.contains_key(&Record::Position.key()).then_some((voters, 0));
-        Ok((Self { records: Some(records), position, voters, ..Self::default() }, roll))
+        Ok((Self { records: Some(records), position, voters, was_paired, ..Self::default() }, roll))
     }
 
     pub fn records(&self) -> Option<&Records> {
@@ -83,6 +90,22 @@ impl Disk {
         port.has_partner() || self.position.incarnation != Incarnation::default()
     }
 
+    /// Whether a partner could have gone on from this disk.
+    pub fn was_paired(&self, port: &Port) -> bool {
+        self.was_paired.unwrap_or(port.has_partner())
+    }
+
+    /// Call before becoming active with nothing to show that no partner has gone on from this disk. The mark is
+    /// stored ahead of any copy, so it outlasts restarts and changes of role until the witnesses have been heard.
+    pub fn doubt(&mut self, port: &Port) {
+        let key = Record::OwnNote.key();
+        if self.was_paired(port)
+            && let Some(note) = self.records().and_then(|records| mark_as_behind(records.get(&key)?.expose()))
+        {
+            self.write(Batch { writes: vec![(key, Some(note))], ..Batch::default() });
+        }
+    }
+
     /// The first of the writes that have named these voters since, unless the last named others.
     pub fn names(&self, roll: &Roll) -> Option<u64> {
         let (voters, write) = self.voters.as_ref()?;
@@ -93,7 +116,8 @@ impl Disk {
     pub fn mark(&self, port: &Port, batch: &mut Batch, incarnation: Incarnation, roll: &Roll) {
         if self.is_shared(port) {
             let position = Position { incarnation, commits: self.position.commits.saturating_add(1) };
-            batch.writes.push((Record::Position.key(), Some(encode_secret(&(position, Some(&roll.voters))))));
+            let stored: Stored = (position, Some(roll.voters.clone()), Some(port.has_partner()));
+            batch.writes.push((Record::Position.key(), Some(encode_secret(&stored))));
         }
     }
 
@@ -102,10 +126,10 @@ impl Disk {
         if let Some((key, Some(value))) = batch.writes.last()
             && *key == Record::Position.key()
         {
-            let (position, voters) = journal::decode(value.expose()).unwrap_or_default();
+            let (position, voters, was_paired): Stored = journal::decode(value.expose()).unwrap_or_default();
             self.voters.take_if(|(named, _)| *named != voters);
             self.voters.get_or_insert((voters, self.written + 1));
-            self.position = position;
+            (self.position, self.was_paired) = (position, was_paired);
         } else if !batch.writes.is_empty() {
             self.position.commits = self.position.commits.max(1);
         }

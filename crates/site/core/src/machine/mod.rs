@@ -95,7 +95,8 @@ impl Machine {
             unissued: Vec::new(),
         };
         let mut waiting = Waiting::new(&mut parts, false);
-        let state = if !parts.port.has_partner() && waiting.poll(&mut parts) {
+        let is_unpaired = !parts.port.has_partner() && waiting.poll(&mut parts);
+        let state = if is_unpaired && !parts.disk.was_paired(&parts.port) {
             parts.take_stance(Stance::Alone);
             let mut active = Active::new(&mut parts, false);
             active.start_node(&mut parts)?;

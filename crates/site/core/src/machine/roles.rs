@@ -79,6 +79,9 @@ impl Machine {
     }
 
     fn go_alone(&mut self, is_heir: bool) {
+        if !self.is_alone() {
+            self.parts.disk.doubt(&self.parts.port);
+        }
         self.parts.take_stance(Stance::Alone);
         self.takeovers += 1;
         self.state = State::Active(Active::new(&mut self.parts, is_heir).into());
@@ -192,6 +195,10 @@ impl Machine {
                 if waiting.outranks(parts, &candidate) {
                     self.takeovers += u64::from(candidate.gives_way);
                     parts.has_all_entries &= candidate.has_all_entries || candidate.gives_way;
+                    // An empty disk, or one of another history, may have replaced one that was ahead.
+                    if candidate.position.incarnation != parts.disk.position.incarnation {
+                        parts.disk.doubt(&parts.port);
+                    }
                     let hands_over = candidate.gives_way && candidate.position == parts.disk.position;
                     self.state = State::Active(Active::new(parts, waiting.is_heir && hands_over).into());
                     self.on_partner_message(line, ToPartner::Waiting(candidate));

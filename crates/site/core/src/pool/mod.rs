@@ -37,7 +37,8 @@ pub(crate) enum Ruling {
     RolledBack,
     /// The witnesses can no longer rule out that a copy of this process has spent key.
     Unwitnessed,
-    /// The node has left witnesses without their knowing, who would vouch for a backup of any key that it has.
+    /// Nothing may thaw the key: the node has left witnesses who would vouch for a backup of it, or its other machine
+    /// may have spent it.
     Abandoned,
     /// An operator says that it is no restored copy.
     Thaw,

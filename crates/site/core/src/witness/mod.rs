@@ -19,13 +19,14 @@ use std::sync::Arc;
 use answers::Answers;
 pub(crate) use for_others::NotesForOthers;
 
+use crate::encoding::encode_secret;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
 use crate::serials::Serials;
 use crate::wire::{KeptNote, Note, Packet, Roster, RunId, Stamp, WitnessMessage};
-use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND};
+use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND, Secret};
 
 /// How long to wait for every witness before settling for a quorum.
 const GRACE: Micros = 150 * MILLISECOND;
@@ -36,8 +37,15 @@ const SILENT_AFTER: Micros = SECOND;
 const SILENCE_ALARM_AFTER: Micros = 5 * SECOND;
 const ROLLBACK_ALARM: Micros = 60 * SECOND;
 
-/// With the roster, and the node's run as a witness. Store format 4 has only the note.
-type Stored = (Note, Option<Roster>, Option<RunId>);
+/// With the roster, the node's run as a witness, and [`Witnesses::may_be_behind`]. Store format 4 has only the note.
+type Stored = (Note, Option<Roster>, Option<RunId>, bool);
+
+/// The node's own note, marked as that of a disk which may be behind its partner's. `None` if it is damaged.
+pub(crate) fn mark_as_behind(own_note: &[u8]) -> Option<Secret> {
+    let (note, roster, witness_run, _): Stored = journal::decode(own_note)?;
+    let marked: Stored = (note, roster, witness_run, true);
+    Some(encode_secret(&marked))
+}
 
 pub(crate) struct Witnesses {
     pub run: RunId,
@@ -45,6 +53,8 @@ pub(crate) struct Witnesses {
     pub gone: Arc<BTreeSet<NodeId>>,
     /// Its records are the last run's, straight from memory.
     is_heir: bool,
+    /// The node's other machine may have spent this disk's key. No operator can know, so only witnesses can save it.
+    may_be_behind: bool,
     /// The name under which this node keeps notes for others, and the one that the last run did.
     witness_run: RunId,
     last_witness_run: Option<RunId>,
@@ -84,6 +94,7 @@ impl Witnesses {
             run: env.random(),
             gone: Arc::default(),
             is_heir: false,
+            may_be_behind: false,
             witness_run,
             last_witness_run: None,
             started: env.now,
@@ -109,7 +120,8 @@ impl Witnesses {
 
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, serials: &mut Serials, value: &[u8]) -> Option<()> {
-        let (note, roster, witness_run): Stored = journal::decode(value)?;
+        let (note, roster, witness_run, may_be_behind): Stored = journal::decode(value)?;
+        self.may_be_behind = may_be_behind;
         (self.note, self.start_note) = (note, note);
         self.last_witness_run = witness_run;
         if let Some(roster) = roster {
@@ -210,7 +222,7 @@ impl Witnesses {
     #[must_use]
     pub fn judge(&mut self, env: &mut Env) -> Option<Ruling> {
         if let Some(count) = self.conflict.take() {
-            (env.disk_may_be_old, self.judges) = (true, None);
+            (env.disk_may_be_old, self.judges, self.may_be_behind) = (true, None, false);
             self.alarm_until = env.now + ROLLBACK_ALARM;
             self.note.stamp.count = self.note.stamp.count.max(count);
             self.begin_lineage(env);
@@ -226,7 +238,7 @@ impl Witnesses {
         let lineage = self.start_note.lineage;
         let judges =
             self.judges.take_if(|it| it.lists().all(|list| self.answers.vouch_for(list, lineage)))?;
-        env.disk_may_be_old = false;
+        (env.disk_may_be_old, self.may_be_behind) = (false, false);
         // One witness alone could be a process that slept while its copy noted a later disk.
         let is_sure = self.is_heir || judges.lists().all(|list| list.len() > 1);
         if !std::mem::replace(&mut self.has_begun, true) && is_sure {
@@ -245,8 +257,9 @@ impl Witnesses {
         }
         begins.then(|| {
             self.has_begun = true;
+            let may_be_behind = std::mem::take(&mut self.may_be_behind);
             self.begin_lineage(env);
-            Ruling::Unvouched
+            if may_be_behind { Ruling::Abandoned } else { Ruling::Unvouched }
         })
     }
 
@@ -320,7 +333,8 @@ impl Witnesses {
     }
 
     fn write(&mut self, env: &mut Env) {
-        let stored: Stored = (self.note, Some(self.roster.clone()), Some(self.witness_run));
+        let stored: Stored =
+            (self.note, Some(self.roster.clone()), Some(self.witness_run), self.may_be_behind);
         env.journal.put(Record::OwnNote, &stored);
         self.written = env.journal.once_durable(());
         self.next_send = 0;
