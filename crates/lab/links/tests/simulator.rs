@@ -10,7 +10,7 @@ use keybraid_links::record::{self, Event};
 use keybraid_links::{Config, Control, LinkConfig, Simulator};
 use keybraid_model::LinkFault;
 use keybraid_tls::{Authority, Credentials, Role, api_client};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Only a hang takes this long.
 const HANG: Duration = Duration::from_secs(60);
@@ -175,13 +175,19 @@ async fn tampering_shows_at_the_ends_and_passes() {
 async fn an_awkward_devices_tiny_store_yields_more_than_it_holds_if_it_is_drawn_as_often_as_it_asks() {
     let lab = Lab::start(40.0, Config { awkward: true, ..Config::default() });
     let [mut leader, mut follower] = lab.ends("a", "b");
-    let mut keys = Vec::new();
-    while keys.len() <= 120 {
-        keys.extend(leader.draw(1 << 20).await);
-        let every = leader.state(5000).draw_every.expect("its store is small");
-        assert!(every <= 200_000);
-        sleep(Duration::from_micros(every)).await;
-    }
+    // Its store holds 100 keys, and it makes 156 a second. Each round begins by emptying the store.
+    let keys = eventually(async || {
+        leader.draw(1 << 20).await;
+        let (began, mut keys) = (Instant::now(), Vec::new());
+        while began.elapsed() < Duration::from_secs(1) {
+            let every = leader.state(5000).draw_every.expect("its store is small");
+            assert!(every <= 200_000);
+            sleep(Duration::from_micros(every)).await;
+            keys.extend(leader.draw(1 << 20).await);
+        }
+        (keys.len() as f64 > 120.0 * began.elapsed().as_secs_f64()).then_some(keys)
+    });
+    let keys = keys.await;
     let fetched = follower.fetch(&keys.iter().map(|key| key.id.clone()).collect::<Vec<_>>()).await.unwrap();
     assert!(fetched.expose().chunks(32).eq(keys.iter().map(|key| key.bytes.expose())));
 }
