@@ -183,27 +183,38 @@ fn a_block_of_pad_cannot_be_passed_off_as_a_seed() {
             _ => None,
         })
     };
-    let naming = overhear(&mut net, |sent| {
+    let naming_in = |sent: &Sent| {
         sent.packet.messages().iter().find_map(|message| match message {
             Message::Link(LinkMessage::Name(naming)) if is_to_r1(sent) => Some(naming.clone()),
             _ => None,
         })
-    });
-    // The follower gets ready for the digest, and only the attacker will see that.
-    overhear(&mut net, |sent| {
-        let is_it = |message: &Message| matches!(message, Message::Link(LinkMessage::Recorded(it)) if it.block == naming.block);
-        sent.packet.messages().iter().any(is_it).then_some(())
-    });
-    net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![A]) }));
-    let offer = overhear(&mut net, offer_in);
+    };
+    // The next block is due 2 s after this one, and only the attacker will hear it named and offered.
+    overhear(&mut net, offer_in);
+    net.wait(1900 * MILLISECOND);
+    net.begin(Fault::Partition(Partition::of(vec![R1])));
+    let from_r1 = net.sent.iter().rev().filter(|sent| (sent.from, sent.to) == (R1, A));
+    let last = from_r1.filter_map(envelope).next().unwrap().clone();
+    let naming = overhear(&mut net, naming_in);
+
+    // The follower takes its keys as a seed, and the leader is told that it took them as pad.
     net.world().inject(A, R1, Packet::SeedNamed(naming).encode());
+    let recorded = overhear(&mut net, |sent| match &sent.packet {
+        Packet::SeedRecorded(recorded) if sent.from == R1 => Some(recorded.clone()),
+        _ => None,
+    });
+    assert!(recorded.repeats.is_empty());
+    lie(&mut net, (R1, A), last, vec![Message::Link(LinkMessage::Recorded(recorded))]);
+    let offer = overhear(&mut net, offer_in);
+
+    // Both ends hold the same bytes, so only the kind in the digest can tell them apart.
     net.world().inject(A, R1, Packet::Seed(offer.clone()).encode());
-    let refused = overhear(&mut net, |sent| match &sent.packet {
-        Packet::SeedRefused { block, .. } => Some(*block == offer.block),
+    let is_refused_by_digest = overhear(&mut net, |sent| match &sent.packet {
+        Packet::SeedRefused { block, diverged } => Some(*block == offer.block && *diverged),
         Packet::Hello(hello) if hello.secrets.contains(&offer.block) => Some(false),
         _ => None,
     });
-    assert!(refused);
+    assert!(is_refused_by_digest);
 }
 
 /// Found by the independent audit: each such key cost one request, so a pair was refused for seconds.
