@@ -3,7 +3,10 @@
 use std::thread::available_parallelism;
 
 use keybraid_check::Excuse;
-use keybraid_sim::search::{ROLE_SEEDS, Trial, WITNESS_SEEDS, search};
+use keybraid_sim::search::{ROLE_SEEDS, Reached, Trial, WITNESS_SEEDS, search};
+
+/// Only the seeds that aim at roles draw these.
+const OF_ROLES: [Reached; 2] = [Reached::DiskHung, Reached::Terminated];
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
@@ -11,7 +14,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     assert!(summary.failures.is_empty(), "{summary}");
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
-    assert!(summary.reached.values().all(|seeds| *seeds > 0), "{summary}");
+    assert!(summary.reached.iter().all(|(case, seeds)| *seeds > 0 || OF_ROLES.contains(case)), "{summary}");
     let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
     assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");
 }
@@ -20,6 +23,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
     let summary = search(ROLE_SEEDS..ROLE_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
+    assert!(OF_ROLES.iter().all(|case| summary.reached[case] > 0), "{summary}");
 }
 
 #[test]
