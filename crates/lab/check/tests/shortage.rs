@@ -5,6 +5,7 @@ mod common;
 use std::ops::Range;
 
 use common::{checker, refused, scenario, served, uncollected};
+use keybraid_bugs::open_bug;
 use keybraid_check::report::{FairShare, Margin, ShortageReport};
 use keybraid_check::{Rekey, Report};
 use keybraid_core::{LinkEnds, NodeId, Refusal};
@@ -164,6 +165,21 @@ fn exactly_fair_shares_are_no_miss_where_they_fill_a_second_link() {
         shed_and_missed(run_on(traffic, "", links, refusing(&[2, 3, 4, 5, 6, 7, 12], 0.0..100.0)))
     };
     assert_eq!([run(5), run(6)], [(700, 0), (600, 100)]);
+}
+
+#[test]
+fn an_overload_of_two_bottlenecks_may_not_shed_more_than_a_tenth_of_the_fair_total() {
+    // `a` and `far` each have 100 keys a second, so 50 are due to each pair of sites, and 150 in all.
+    let traffic = r#"{ from = "a", to = "far", pairs = 50 }, { from = "b", to = "far", pairs = 100 },
+        { from = "a", to = "b", pairs = 60 }"#;
+    let missed = |each: u32| {
+        let links = |_| [(0, 1, 99), (1, 2, 400), (0, 2, 1), (1, 3, 100)];
+        let pairs = Vec::from_iter((50 + each..150).chain(150 + each..210));
+        run_on(traffic, "", links, refusing(&pairs, 0.0..100.0)).rekeys.missed
+    };
+    assert_eq!(missed(50), 0);
+    assert!(missed(35) > 0);
+    open_bug("T4", "passes", || assert!(missed(40) > 0, "a router that serves 130 of the 150 passes"));
 }
 
 #[test]

@@ -280,3 +280,40 @@ impl fmt::Display for Trial {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keybraid_bugs::open_bug;
+
+    use super::*;
+    use crate::world::{Crash, DiskFate, Fault};
+
+    fn has_hung_or_stopping_machine(trial: &Trial) -> bool {
+        trial.faults.iter().any(|it| matches!(it.fault.kind(), Fault::HungDisk(_) | Fault::Terminate(_)))
+    }
+
+    /// Every node goes back to a copy of its disk, and is up again within a second.
+    fn has_quick_restore(trial: &Trial) -> bool {
+        let restored = |it: &Planned| match it.fault {
+            Fault::Kill(node, Crash { disk: DiskFate::CopyFrom(_), .. }) if it.lasts < SECOND => {
+                Some((it.at, node))
+            }
+            _ => None,
+        };
+        let restores = Vec::from_iter(trial.faults.iter().filter_map(restored));
+        let network = &trial.scenario.network;
+        restores.iter().any(|&(at, _)| network.node_ids().all(|node| restores.contains(&(at, node))))
+    }
+
+    /// The seeds for roles redraw the lower seeds, and so keep to [`Losses::Few`].
+    #[test]
+    fn a_machine_that_hangs_or_stops_is_drawn_together_with_a_quick_restore() {
+        let seeds = [0, ROLE_SEEDS, WITNESS_SEEDS].into_iter().flat_map(|first| first..first + 2000);
+        let trials = Vec::from_iter(seeds.map(Trial::draw));
+        assert!(trials.iter().any(has_hung_or_stopping_machine) && trials.iter().any(has_quick_restore));
+        open_bug("T2", "no seed draws both", || {
+            let has_both = |trial| has_hung_or_stopping_machine(trial) && has_quick_restore(trial);
+            assert!(trials.iter().any(has_both), "no seed draws both");
+        });
+    }
+}
