@@ -23,6 +23,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
     let summary = search(ROLE_SEEDS..ROLE_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
     assert!(OF_ROLES.iter().all(|case| summary.reached[case] > 0), "{summary}");
 }
 
@@ -30,6 +31,7 @@ fn four_hundred_seeds_that_aim_at_roles_break_no_promise() {
 fn four_hundred_seeds_that_aim_at_witnesses_and_restores_break_no_promise() {
     let summary = search(WITNESS_SEEDS..WITNESS_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
 }
 
 #[test]
