@@ -133,6 +133,20 @@ fn only_later_keys_of_the_pair_since_it_last_asked_show_that_a_slave_has_moved_o
 }
 
 #[test]
+fn reading_a_later_key_again_does_not_show_that_a_slave_has_moved_on() {
+    for delivery in [Delivery::Whole, Delivery::Unread] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        let [keys, later] = [1, 2].map(|token| net.rekey(&under(token, &pair)));
+        for _ in 0..15 {
+            net.wait(9 * SECOND);
+            assert!(net.collect_with(&under(2, &pair), &later, delivery).is_none_or(|reply| reply.is_ok()));
+        }
+        assert!(is_kept(&mut net, &keys));
+        net.collect(&under(1, &pair), &keys).unwrap();
+    }
+}
+
+#[test]
 fn a_reply_to_a_slave_that_had_given_up_does_not_show_that_it_has_moved_on() {
     let (mut net, pair) = (Net::warm(), Pair::a_to_b());
     let [first, second, third] = [(); 3].map(|()| net.ask(&pair).unwrap());
