@@ -8,4 +8,4 @@
 
 **Cost.** This is a fix in part. A single-path key that is issued before the slave's first SKIP call at its node is still refused to it, and can be collected only by ETSI 014 or after `accept_single_path`. Nothing can tell the master's node sooner. An application that leaves SKIP stays listed.
 
-**Test.** `crates/lab/sim/tests/scripted/delivery/blind.rs`.
+**Test.** `crates/lab/sim/tests/scripted/delivery/blind.rs`. What is left is shown by `no_key_is_issued_that_is_too_weak_for_a_slave_that_cannot_see_the_mark` in `resending.rs` beside it, which is expected to fail.

@@ -1,9 +1,12 @@
 //! A key that is sent again after a lost disk is no weaker than its pair allows, and comes first if it is asked for.
 
-use keybraid_core::{Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND, Topology};
+use keybraid_bugs::open_bug;
+use keybraid_core::{
+    CollectRequest, Denied, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND, Topology,
+};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::DiskFate;
+use keybraid_sim::world::{Delivery, DiskFate, Request};
 
 use crate::net::*;
 
@@ -117,4 +120,17 @@ fn a_moved_slave_gets_its_key_although_its_class_is_being_refused() {
     mover.relocate(&"slave-0".into(), A, B);
     EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
     assert!(while_links_are_drained(&mut net, B, 10, |net| net.collect(&bulk(B), &keys).is_ok()));
+}
+
+/// A slave that collects by SKIP, and has yet to make its first call.
+#[test]
+fn no_key_is_issued_that_is_too_weak_for_a_slave_that_cannot_see_the_mark() {
+    let one_path = [(A, R1), (R1, B), (R1, R2), (R2, R3), (R3, R4)];
+    let (mut net, pair) = (Net::warm_with(&one_path, Limits::default()), Pair::a_to_b());
+    let denial = net.ask(&pair).ok().and_then(|keys| {
+        let Request::Collect(request) = pair.collection(&keys) else { unreachable!() };
+        let blind = Request::Collect(CollectRequest { is_blind: true, ..request });
+        net.call(B, blind, Delivery::Whole).unwrap().err()
+    });
+    open_bug("L21", "Some(SinglePath)", || assert_eq!(denial, None::<Denied>, "its master has the key"));
 }
