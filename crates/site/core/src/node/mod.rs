@@ -101,7 +101,7 @@ impl Node {
             }
             Input::Issue(id, request) => self.masters.submit(env.now, id, request),
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
-            Input::Replied { ids, progress } => stocks.common.ledger.on_replied(env, &ids, progress),
+            Input::Replied { ids, progress } => stocks.on_replied(env, &ids, progress),
             Input::Expect { node, grade } if node != env.me() => {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }

@@ -4,6 +4,7 @@ use super::context::{Common, Context, Order};
 use super::landing::Landing;
 use super::ledger::{Account, Ledger};
 use super::ledger_sync::LedgerSync;
+use super::restoring;
 use super::shared::Shared;
 use super::shipping::Purpose;
 use super::source::Source;
@@ -13,9 +14,7 @@ use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
-use crate::wire::{
-    Envelope, Manifest, Message, PoolMessage, Receipt, Sighting, Span, StockId, StockMessage, Ticket,
-};
+use crate::wire::{Envelope, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket};
 use crate::{AlarmKind, AlarmSubject, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
@@ -202,24 +201,25 @@ impl End {
             (Lent(first, moves), Some(source)) => {
                 source.loan.on_lent(&mut common.serials, shared.id.destination, first, moves)
             }
-            (Seek(claim, stays, _), Some(_)) => {
-                match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays) {
-                    Some(Sighting::Coming) => {
-                        self.ledger_sync.restoring.forward(claim.id.untagged(), !claim.refuse_single_path);
-                        shared.send(Sighted(claim, Sighting::Coming));
+            (Seek(claim, stays, allows_one_path), Some(_)) => {
+                let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
+                match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays, has_one_path) {
+                    Some(sighting) if sighting.is_coming() => {
+                        self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
+                        shared.send(Sighted(claim, sighting));
                     }
                     Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
                     None => {}
                 }
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
-            (Handed(_), _) => {}
+            (Handed(claim), Some(_)) => forwarding::on_handed(env, &mut common.ledger, shared.id, &claim),
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_),
                 Some(_),
             )
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Blind(..) | Checked(..), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Handed(_) | Blind(..) | Checked(..), None) => {}
         }
     }
 

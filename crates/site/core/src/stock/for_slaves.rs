@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::journal::Record;
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId, StockMessage};
-use crate::{AppName, CollectRequest, Denied, KeyId, Micros, Refusal, Served};
+use crate::{AppName, CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -133,6 +133,12 @@ impl Stocks {
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
         request.ids.iter().for_each(|id| self.common.seeker.call_off(id.untagged()));
         self.common.ledger.hand_over(env, request)
+    }
+
+    /// How far a reply has got, whichever run made it.
+    pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
+        self.common.seeker.on_replied(env, ids, progress);
+        self.common.ledger.on_replied(env, ids, progress);
     }
 
     /// The reply to this request that release 0.1.0 had stored, if any.

@@ -3,16 +3,23 @@
 //! No node knows for sure whose a stored key is until its slave names it, so nothing moves ahead of
 //! need. The new home then asks the key's source and the slave's former homes, and any that has it
 //! ships it. They keep their copies until it is finished, so the new home's is only a **guest**.
+//!
+//! Any holder's copy may be the first to arrive. So none takes one path until the new home allows it, and from then on the
+//! new home marks whichever arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::ledger::{Ending, Issued, Ledger, StoredKey};
 use crate::env::{Env, MAX_WAITING};
-use crate::journal::Pending;
+use crate::journal::{Pending, Record};
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
-use crate::{AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Refusal, RetryToken, SECOND};
+use crate::{
+    AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Progress, Refusal, RetryToken, SECOND,
+};
 
 const ASK_EVERY: Micros = 200 * MILLISECOND;
+/// Short enough for one call to outlast it.
+const HEAD_START: Micros = 100 * MILLISECOND;
 /// A node that lacked a key may have been sent it again since.
 const ANSWERS_LAST: Micros = 2 * SECOND;
 /// How long a key is awaited, and how long it is remembered once it is finished.
@@ -23,6 +30,14 @@ const PROMISE_LASTS: Micros = 10 * SECOND;
 struct Holder {
     next_ask: Micros,
     said: Option<Sighting>,
+    /// To use one path.
+    is_allowed: bool,
+}
+
+impl Sighting {
+    pub(super) fn is_coming(self) -> bool {
+        matches!(self, Self::Coming | Self::Narrow | Self::Marked)
+    }
 }
 
 struct Search {
@@ -38,6 +53,13 @@ enum Stage {
     Finished,
 }
 
+/// A guest that an earlier run sent to its slave. Its record stays, without the key, since evidence of reading may yet come.
+struct Departed {
+    claim: KeyClaim,
+    read_under: Vec<RetryToken>,
+    since: Micros,
+}
+
 /// A holder has checked this claim. A guest comes without its tag key, which would let this node claim others.
 struct Promise {
     claim: KeyClaim,
@@ -45,8 +67,15 @@ struct Promise {
     since: Micros,
     /// The write that enters it. A crash after that leaves a trace, whatever becomes of its audit entry.
     stored: Pending,
-    /// That it has been read, under a token or for good. Some holder has had no session in which to be told.
-    untold: Vec<Option<RetryToken>>,
+    /// Some holder's copy has taken one path, or has been allowed to.
+    single_path: bool,
+}
+
+/// How far a guest's reply has got. Some holder has had no session in which to be told.
+struct News {
+    claim: KeyClaim,
+    progress: Progress,
+    since: Micros,
 }
 
 /// The new home's side.
@@ -55,9 +84,56 @@ pub(super) struct Seeker {
     searches: BTreeMap<KeyClaim, Search>,
     /// By untagged ID.
     promises: BTreeMap<KeyId, Promise>,
+    departed: BTreeMap<KeyId, Departed>,
+    untold: Vec<News>,
 }
 
 impl Seeker {
+    /// For a guest that the last run left on the disk. Its holders still have it, if it is unfinished.
+    pub fn load(&mut self, env: &mut Env, guests: StockId, untagged: KeyId, stored: &StoredKey) {
+        let record = Record::Key(guests, untagged);
+        let Some(Issued { id, master, slave, .. }) = stored.issued.clone() else {
+            return env.journal.delete(record);
+        };
+        let StoredKey { issued, revoked, read_under, .. } = stored;
+        let (issued, revoked, read_under) = (issued.clone(), *revoked, read_under.clone());
+        let trace = StoredKey { issued, revoked, read_under, ..StoredKey::default() };
+        if stored.key.is_some() {
+            env.journal.put(record, &trace);
+        }
+        let claim = KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false };
+        self.departed.insert(untagged, Departed { claim, read_under: trace.read_under, since: env.now });
+    }
+
+    /// Takes the evidence for guests that an earlier run sent.
+    pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
+        for untagged in ids.iter().map(|id| id.untagged()) {
+            let Some(Departed { claim, read_under, .. }) = self.departed.get_mut(&untagged) else { continue };
+            let (claim, since) = (claim.clone(), env.now);
+            match progress {
+                Progress::Written => {}
+                Progress::ReadUnder(token) if !read_under.contains(&token) => read_under.push(token),
+                Progress::Read if read_under.is_empty() => {
+                    self.departed.remove(&untagged);
+                    erase(env, untagged);
+                    let (stage, (stored, single_path)) = (Stage::Finished, Default::default());
+                    let promise = Promise { claim: claim.clone(), stage, since, stored, single_path };
+                    self.promises.insert(untagged, promise);
+                }
+                _ => continue,
+            }
+            self.untold.push(News { claim, progress, since });
+        }
+    }
+
+    /// Runs about once a second.
+    pub fn expire(&mut self, env: &mut Env) {
+        let (now, lifetime) = (env.now, env.config.limits.key_lifetime_s.saturating_mul(SECOND));
+        for (untagged, _) in self.departed.extract_if(.., |_, guest| now - guest.since >= lifetime) {
+            erase(env, untagged);
+        }
+    }
+
     /// Whether the guest of this ID is for this pair.
     pub fn check_claim(&self, claim: &KeyClaim) -> Result<(), Denied> {
         match self.promises.get(&claim.id.untagged()).map(|promise| &promise.claim) {
@@ -98,11 +174,14 @@ impl Seeker {
             Some(Stage::Coming) | None => {}
         }
         if self.searches.len() >= MAX_WAITING && !self.searches.contains_key(&claim) {
-            return Denied::Refused(Refusal::Overloaded);
+            return Denied::Refused(Refusal::CatchingUp);
         }
         let new = || Search { started: env.now, holders: BTreeMap::new(), is_reported: false };
         let search = self.searches.entry(claim.clone()).or_insert_with(new);
         let (mut is_coming, mut is_unanswered) = (false, false);
+        // One path is the last resort, so a holder that may have two gets a head start.
+        let is_narrow = |holder: &Holder| matches!(holder.said, Some(Sighting::Narrow | Sighting::Lacking));
+        let is_last_resort = search.holders.values().all(is_narrow);
         // This node comes first, since it may know that there is nothing to ask for.
         let mut nodes = Vec::from_iter(holders(env, history, source));
         nodes.sort_by_key(|node| *node != env.me());
@@ -110,11 +189,20 @@ impl Seeker {
             let holder = search.holders.entry(node).or_default();
             if node == env.me() {
                 holder.said = absence(env, ledger, history, claim.id);
-            } else if matches!(holder.said, None | Some(Sighting::Coming)) && env.now >= holder.next_ask {
+            } else if holder.said.is_none_or(Sighting::is_coming) {
+                let promise = self.promises.get_mut(&claim.id.untagged());
+                let to_mark = promise.filter(|_| holder.said == Some(Sighting::Narrow));
+                let allows_one_path = to_mark.is_some();
+                let is_due = env.now >= holder.next_ask
+                    || allows_one_path
+                        && !holder.is_allowed
+                        && (is_last_resort || env.now + ASK_EVERY >= holder.next_ask + HEAD_START);
                 let stock = StockId { source: node, destination: env.me(), grade };
-                let message = StockMessage::Seek(claim.clone(), history.earlier.len() as u32, false);
-                if tell(env, stock, message) {
-                    holder.next_ask = env.now + ASK_EVERY;
+                let message =
+                    StockMessage::Seek(claim.clone(), history.earlier.len() as u32, allows_one_path);
+                if is_due && tell(env, stock, message) {
+                    (holder.next_ask, holder.is_allowed) = (env.now + ASK_EVERY, allows_one_path);
+                    to_mark.into_iter().for_each(|promise| promise.single_path = true);
                 }
             }
             match holder.said {
@@ -146,10 +234,15 @@ impl Seeker {
             if self.promises.get(&untagged).is_some_and(|promise| promise.claim == claim) {
                 self.call_off(untagged);
             }
-        } else if sighting == Sighting::Coming {
-            let (stored, untold) = Default::default();
-            let promise = Promise { claim, stage: Stage::Coming, since: now, stored, untold };
-            self.promises.entry(untagged).or_insert(promise);
+        } else if sighting.is_coming() {
+            let (stored, single_path) = Default::default();
+            let promise = Promise { claim, stage: Stage::Coming, since: now, stored, single_path };
+            let promise = self.promises.entry(untagged).or_insert(promise);
+            promise.single_path |= sighting == Sighting::Marked;
+            // A holder that was allowed one path may still take it, so the promise must not lapse meanwhile.
+            if promise.single_path && promise.stage == Stage::Coming {
+                promise.since = now;
+            }
         }
     }
 
@@ -161,7 +254,7 @@ impl Seeker {
     }
 
     /// Takes in a key that `from` has shipped, if it was promised.
-    pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, key: StoredKey) {
+    pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, mut key: StoredKey) {
         let Some(promise) = self.promises.get_mut(&id).filter(|promise| promise.stage == Stage::Coming)
         else {
             return;
@@ -173,12 +266,16 @@ impl Seeker {
         };
         if holders(env, history, guests.source).contains(&from) && ledger.locate(env.me(), id).is_none() {
             promise.stage = Stage::Arrived;
+            self.searches.remove(&promise.claim);
+            key.single_path |= promise.single_path;
+            let earlier = self.departed.remove(&id).into_iter().flat_map(|guest| guest.read_under);
+            key.read_under.extend(Vec::from_iter(earlier.filter(|token| !key.read_under.contains(token))));
             ledger.restore(env, guests, id, key);
             promise.stored = env.journal.once_durable(());
         }
     }
 
-    /// Tells the holders of each guest that has been read.
+    /// Tells the holders of each guest that has been sent or read.
     pub fn tick(
         &mut self,
         env: &mut Env,
@@ -187,35 +284,50 @@ impl Seeker {
     ) {
         let (now, moves) = (env.now, env.config.moves.clone());
         self.searches.retain(|_, search| now < search.started + ANSWERS_LAST);
+        for id in ledger.take_guests_sent() {
+            let claim = self.promises.get(&id).map(|promise| promise.claim.clone());
+            self.untold.extend(claim.map(|claim| News { claim, progress: Progress::Written, since: now }));
+        }
         self.take_news(now, ledger);
-        self.promises.retain(|&id, Promise { claim, stage, since, untold, .. }| {
-            let Some(guests) = StockId::of_guest(id) else { return false };
-            untold.retain(|&retry| {
-                let all = moves.of(&claim.slave).map(|history| holders(env, history, guests.source));
-                let (me, mut is_told) = (env.me(), true);
-                for node in all.into_iter().flatten().filter(|node| *node != me) {
-                    let stock = StockId { source: node, destination: me, grade: guests.grade };
-                    is_told &= tell(env, stock, StockMessage::Taken(KeyClaim { retry, ..claim.clone() }));
-                }
-                !is_told && now < *since + PROMISE_LASTS
-            });
-            match stage {
-                Stage::Arrived => ledger.get(guests, id).is_some(),
-                Stage::Coming | Stage::Finished => now < *since + PROMISE_LASTS,
+        self.untold.retain(|News { claim, progress, since }| {
+            let Some(guests) = StockId::of_guest(claim.id) else { return false };
+            let all = moves.of(&claim.slave).map(|history| holders(env, history, guests.source));
+            let (me, mut is_told) = (env.me(), true);
+            for node in all.into_iter().flatten().filter(|node| *node != me) {
+                let message = match *progress {
+                    Progress::Read => StockMessage::Taken(KeyClaim { retry: None, ..claim.clone() }),
+                    Progress::ReadUnder(token) => {
+                        StockMessage::Taken(KeyClaim { retry: Some(token), ..claim.clone() })
+                    }
+                    _ => StockMessage::Handed(claim.clone()),
+                };
+                is_told &= tell(env, StockId { source: node, destination: me, grade: guests.grade }, message);
             }
+            !is_told && now < *since + PROMISE_LASTS
+        });
+        self.promises.retain(|&id, promise| match promise.stage {
+            Stage::Arrived => StockId::of_guest(id).is_some_and(|guests| ledger.get(guests, id).is_some()),
+            Stage::Coming | Stage::Finished => now < promise.since + PROMISE_LASTS,
         });
     }
 
     fn take_news(&mut self, now: Micros, ledger: &mut Ledger) {
         for (id, token) in ledger.guests_read.drain(..) {
+            let progress = token.map_or(Progress::Read, Progress::ReadUnder);
             let Some(promise) = self.promises.get_mut(&id) else { continue };
-            promise.untold.push(token);
+            self.untold.push(News { claim: promise.claim.clone(), progress, since: now });
             promise.since = now;
-            if token.is_none() {
+            if progress == Progress::Read {
                 promise.stage = Stage::Finished;
             }
         }
     }
+}
+
+fn erase(env: &mut Env, untagged: KeyId) {
+    StockId::of_guest(untagged)
+        .into_iter()
+        .for_each(|guests| env.journal.delete(Record::Key(guests, untagged)));
 }
 
 /// The nodes that may have a copy of a key from `source`, outside the stock that this one shares with it.
@@ -231,6 +343,7 @@ pub(super) fn sight(
     asker: StockId,
     claim: &KeyClaim,
     stays: u32,
+    has_one_path: impl FnOnce(&Env) -> bool,
 ) -> Option<Sighting> {
     let history = residence(env, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
     let untagged = claim.id.untagged();
@@ -246,21 +359,37 @@ pub(super) fn sight(
     } else if ledger.may_be_stale(env, stock, untagged) {
         None
     } else {
-        // The new home reports nothing until the key is read.
+        let (is_marked, is_picky) = (held.stored.single_path, held.stored.refuses_single_path);
+        // No recount asks the new home.
         ledger.leave_quota(stock, untagged);
-        Some(Sighting::Coming)
+        Some(match is_marked {
+            true => Sighting::Marked,
+            false if !is_picky && !claim.refuse_single_path && has_one_path(env) => Sighting::Narrow,
+            false => Sighting::Coming,
+        })
     }
 }
 
 /// The slave has read the key at its new home.
 pub(super) fn on_taken(env: &mut Env, ledger: &mut Ledger, asker: StockId, claim: &KeyClaim) {
-    let stock = residence(env, asker, claim).and_then(|history| copy_for(env, ledger, history, claim.id));
-    if let Some(stock) = stock.filter(|stock| ledger.check_claim(env, *stock, claim).is_ok()) {
+    if let Some(stock) = claimed_copy(env, ledger, asker, claim) {
         match claim.retry {
             Some(token) => ledger.keep_for(env, stock, claim.id.untagged(), token),
             None => ledger.finish(env, stock, claim.id.untagged(), Ending::Collected),
         }
     }
+}
+
+/// The slave has been sent the key at its new home.
+pub(super) fn on_handed(env: &Env, ledger: &mut Ledger, asker: StockId, claim: &KeyClaim) {
+    if let Some(stock) = claimed_copy(env, ledger, asker, claim) {
+        ledger.on_sent_elsewhere(stock, claim.id.untagged());
+    }
+}
+
+fn claimed_copy(env: &Env, ledger: &Ledger, asker: StockId, claim: &KeyClaim) -> Option<StockId> {
+    let stock = residence(env, asker, claim).and_then(|history| copy_for(env, ledger, history, claim.id));
+    stock.filter(|stock| ledger.check_claim(env, *stock, claim).is_ok())
 }
 
 /// An ID is no secret, so only the operator's word that the slave lives at the asker entitles that to the

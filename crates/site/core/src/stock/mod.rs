@@ -28,8 +28,8 @@ use context::{Common, Context};
 pub(crate) use context::{Order, StockEvent};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
-use ledger::Ledger;
 pub(crate) use ledger::Replay;
+use ledger::{Ledger, StoredKey};
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
@@ -61,8 +61,11 @@ impl Stocks {
         let ledger = &mut self.common.ledger;
         match record {
             Record::Key(stock, id) if stock.is_for_guests() => {
-                ledger.load_guest(id, journal::decode(value)?);
-                env.journal.delete(record);
+                let stored: StoredKey = journal::decode(value)?;
+                self.common.seeker.load(env, stock, id, &stored);
+                if stored.key.is_some() {
+                    ledger.load_guest(id, stored);
+                }
             }
             Record::BlindSlaves => self.common.blind = journal::decode(value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
@@ -249,6 +252,7 @@ impl Stocks {
 
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
+        self.common.seeker.expire(env);
         self.table.retain(|end| end.expire(env, &mut self.common.ledger));
     }
 

@@ -14,6 +14,7 @@ use super::ledger::{Ledger, StoredKey, TagKey};
 use super::payload;
 use super::shared::Shared;
 use super::shipping::{Contents, Purpose, Resent, Shipment, is_settling};
+use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, Span, StockId, StockMessage};
@@ -213,18 +214,7 @@ impl Restoring {
             // Each part needs a byte for each lane.
             let least =
                 if key.bytes < LEAST_PART_BYTES + MIN_KEY_BYTES { key.bytes } else { LEAST_PART_BYTES };
-            let least = least + payload::overhead(shared.id, false);
-            let query = Query {
-                to: shared.channel.peer,
-                claim,
-                shielded: shared.id.grade.shielded,
-                size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
-                overhead: 0,
-                key_bytes: 1,
-                awaited: Some(0),
-                avoid: &shared.shipping.suspects(cx.env.now),
-            };
-            let route = policy::route(cx.env, cx.carrier.levels(), &query).ok();
+            let route = find_route(cx.env, cx.carrier, shared, claim, least);
             route.filter(|route| route.second.is_some() || key.takes_one_path)
         };
         // A key that waits for a second path holds up no other.
@@ -283,6 +273,27 @@ impl Restoring {
         }
         candidates
     }
+}
+
+/// Whether a key that a slave waits for could go now, but only over one path.
+pub(super) fn has_one_path(env: &Env, carrier: &Carrier, shared: &Shared) -> bool {
+    let route = find_route(env, carrier, shared, Claim::Essential, LEAST_PART_BYTES);
+    route.is_some_and(|route| route.second.is_none())
+}
+
+fn find_route(env: &Env, carrier: &Carrier, shared: &Shared, claim: Claim, least: u32) -> Option<Route> {
+    let least = least + payload::overhead(shared.id, false);
+    let query = Query {
+        to: shared.channel.peer,
+        claim,
+        shielded: shared.id.grade.shielded,
+        size: Size { least, most: SHIPMENT_BYTES, ..Size::default() },
+        overhead: 0,
+        key_bytes: 1,
+        awaited: Some(0),
+        avoid: &shared.shipping.suspects(env.now),
+    };
+    policy::route(env, carrier.levels(), &query).ok()
 }
 
 /// An owed key, which is in another stock if its slave has moved.

@@ -93,7 +93,9 @@ impl Ledger {
         if !held.stored.is_handed_over {
             env.counters.keys_delivered += 1;
             self.on_collected(stock, untagged);
-            self.account(stock).collected.extend(stock.peer_of(env.me()).map(|_| untagged));
+            if stock.source != stock.destination {
+                self.account(stock).collected.push(untagged);
+            }
             self.unstored.push((stock, untagged));
             if planted::has(Bug::MoveOnAtOnce)
                 && let Some(issued) = self.get(stock, untagged).and_then(|held| held.stored.issued.clone())
@@ -155,6 +157,18 @@ impl Ledger {
         account.uncollected -= usize::from(account.issued > 0 && held.is_uncollected());
         held.stored.is_handed_over = true;
         self.leave_quota(stock, untagged);
+    }
+
+    /// The same, by its slave's new home, which will not say so again.
+    pub fn on_sent_elsewhere(&mut self, stock: StockId, untagged: KeyId) {
+        self.on_collected(stock, untagged);
+        self.unstored.push((stock, untagged));
+    }
+
+    /// The guests that have been sent to their slaves since the last call.
+    pub fn take_guests_sent(&mut self) -> Vec<KeyId> {
+        let guests = self.accounts.iter_mut().filter(|(stock, _)| stock.is_for_guests());
+        guests.flat_map(|(_, account)| account.collected.drain(..)).collect()
     }
 
     pub fn leave_quota(&mut self, stock: StockId, untagged: KeyId) {
