@@ -5,6 +5,7 @@ mod blind;
 mod carried;
 mod evidence;
 mod lifetimes;
+mod moved;
 mod quota;
 mod rate;
 mod released;

@@ -25,7 +25,7 @@ pub(crate) struct Slaves {
 impl Slaves {
     pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
         if request.is_blind {
-            stocks.on_blind_slave(env, &request.slave);
+            stocks.on_blind_slave(env, &request.slave, request.revoked[1]);
         }
         self.consider(env, stocks, Call { id, request, arrived: env.now });
     }

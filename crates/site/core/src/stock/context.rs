@@ -21,7 +21,8 @@ pub(crate) struct Order {
 impl Order {
     pub(super) fn spare_blind_slave(&mut self, blind: &BlindSlaves) {
         let request = &mut self.request;
-        request.refuse_single_path |= !request.slave_accepts_single_path && blind.has(&request.slave);
+        request.refuse_single_path |=
+            !request.slave_accepts_single_path && blind.has(&request.slave, request.revoked[1]);
     }
 }
 
@@ -40,8 +41,10 @@ pub(crate) struct Common {
     pub serials: Serials,
     pub lender: Lender,
     pub(super) seeker: Seeker,
-    /// This node's own.
+    /// This node's own, and those that have moved.
     pub(super) blind: BlindSlaves,
+    /// There is news of them, or of moves.
+    pub(super) must_review_blind: bool,
     pub events: Vec<StockEvent>,
 }
 

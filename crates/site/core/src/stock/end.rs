@@ -1,5 +1,6 @@
 //! One end of a stock: passes each message and timer to the part that handles it.
 
+use super::blind::BlindSlaves;
 use super::context::{Common, Context, Order};
 use super::landing::Landing;
 use super::ledger::{Account, Ledger};
@@ -181,7 +182,10 @@ impl End {
             }
             (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
             (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
-            (Blind(slave, _), Some(source)) => source.on_blind(&slave),
+            (Blind(slave, revoked), Some(source)) => {
+                source.on_blind(&slave, revoked);
+                common.must_review_blind = true;
+            }
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
@@ -261,6 +265,11 @@ impl End {
     /// Returns whether this is the source, which alone knows the paths.
     pub fn discard_by_path(&mut self, cx: &mut Context, is_doomed: &impl Fn(&[NodeId]) -> bool) -> bool {
         self.source.as_mut().map(|source| source.discard_by_path(cx, &mut self.shared, is_doomed)).is_some()
+    }
+
+    /// Those that the destination has named.
+    pub fn blind_slaves(&self) -> Option<&BlindSlaves> {
+        self.source.as_deref().map(|source| &source.blind)
     }
 
     pub fn frozen_bytes(&self) -> u64 {

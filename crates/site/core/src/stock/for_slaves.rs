@@ -15,7 +15,7 @@ use crate::env::Env;
 use crate::journal::Record;
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId, StockMessage};
-use crate::{AppName, CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served};
+use crate::{AppName, CollectRequest, Denied, Grade, KeyId, Micros, Progress, Refusal, Served};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -28,17 +28,47 @@ pub(crate) enum Finding {
 }
 
 impl Stocks {
-    pub fn on_blind_slave(&mut self, env: &mut Env, slave: &AppName) {
-        if self.common.blind.add(slave) {
+    pub fn on_blind_slave(&mut self, env: &mut Env, slave: &AppName, revoked: u32) {
+        if self.common.blind.add(slave, revoked) {
             env.journal.put(Record::BlindSlaves, &self.common.blind);
             self.table.each(|end| {
                 let is_destination = !end.shared.channel.leads;
                 if is_destination {
-                    end.shared.send(StockMessage::Blind(slave.clone(), 0));
+                    end.shared.send(StockMessage::Blind(slave.clone(), revoked));
                 }
                 is_destination
             });
         }
+    }
+
+    /// Takes up what former homes have said of blind slaves, and finds the new homes that this node must tell.
+    pub(super) fn review_blind(&mut self, env: &mut Env) {
+        let mut heard = Vec::new();
+        for end in self.table.iter() {
+            for (slave, revoked, history) in end.blind_slaves().into_iter().flat_map(|blind| blind.moved(env))
+            {
+                let is_from_a_home = history.former_homes().any(|home| home == end.shared.channel.peer);
+                heard.extend(is_from_a_home.then(|| (slave.clone(), revoked)));
+            }
+        }
+        heard.into_iter().for_each(|(slave, revoked)| self.on_blind_slave(env, &slave, revoked));
+        let left = self.common.blind.moved(env).map(|(.., history)| history);
+        let left = left.filter(|history| history.former_homes().any(|home| home == env.me()));
+        self.new_homes = left.map(|history| history.home).filter(|home| *home != env.me()).collect();
+        self.call_new_homes(env);
+    }
+
+    /// A destination names its blind slaves as a session opens.
+    pub(super) fn call_new_homes(&mut self, env: &mut Env) {
+        self.new_homes.retain(|&source| {
+            let stock = StockId { source, destination: env.me(), grade: Grade::default() };
+            if env.is_retired(source) {
+                return false;
+            }
+            let end = self.table.activate(env, stock);
+            end.connect(env);
+            !end.shared.channel.is_open()
+        });
     }
 
     /// If the answer depends on another node, this asks it.

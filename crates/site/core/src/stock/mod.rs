@@ -24,6 +24,8 @@ mod shipping;
 mod source;
 mod table;
 
+use std::collections::BTreeSet;
+
 use context::{Common, Context};
 pub(crate) use context::{Order, StockEvent};
 pub(crate) use for_masters::Quota;
@@ -47,13 +49,16 @@ pub(crate) struct Stocks {
     table: Table,
     pub common: Common,
     one_copy_since: one_copy::OneCopySince,
+    /// Blind slaves have left for these, with which there has been no session since.
+    new_homes: BTreeSet<NodeId>,
 }
 
 impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
-        let (table, seeker, blind, events, one_copy_since) = Default::default();
-        Self { table, common: Common { ledger, serials, lender, seeker, blind, events }, one_copy_since }
+        let (table, seeker, blind, events, one_copy_since, new_homes) = Default::default();
+        let common = Common { ledger, serials, lender, seeker, blind, must_review_blind: false, events };
+        Self { table, common, one_copy_since, new_homes }
     }
 
     /// Returns `None` if the record is damaged.
@@ -116,6 +121,7 @@ impl Stocks {
 
     /// The node has started, or its configuration has changed from `before`.
     fn follow_moves(&mut self, env: &Env, before: &Moves) {
+        self.common.must_review_blind = true;
         self.common.serials.aim_at(env.config.moves.highest_floor(env.me()));
         if env.config.moves.has_returns(env.me(), before) {
             self.common.ledger.on_return();
@@ -248,6 +254,7 @@ impl Stocks {
         seeker.tick(env, |env, to, news| self.table.activate(env, to).tell(env, news), ledger);
         self.table.each(|end| end.tick(env, &self.common.ledger));
         self.review_copies(env);
+        self.call_new_homes(env);
     }
 
     pub fn expire(&mut self, env: &mut Env) {
@@ -258,6 +265,9 @@ impl Stocks {
 
     /// Runs every stock that has had news. Returns whether there were any.
     pub fn advance(&mut self, env: &mut Env, carrier: &mut Carrier) -> bool {
+        if std::mem::take(&mut self.common.must_review_blind) {
+            self.review_blind(env);
+        }
         for stock in self.common.ledger.sweep(env) {
             if stock.peer_of(env.me()).is_some() {
                 self.table.activate(env, stock);

@@ -54,7 +54,7 @@ pub(super) struct Source {
     /// Since when waiting requests have had key that lacks only a second lane.
     one_path_since: Option<Micros>,
     /// Those at the destination.
-    blind: BlindSlaves,
+    pub blind: BlindSlaves,
     bind_paused_until: Option<Micros>,
     /// One of the two has just lost its secrets, or says so, and a slave may be waiting there.
     is_rescuing: bool,
@@ -121,6 +121,7 @@ impl Source {
     pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, mut order: Order) {
         let now = env.now;
         order.spare_blind_slave(&self.blind);
+        order.spare_blind_slave(&common.blind);
         if shared.channel.liveness.is_suspect(now) {
             shared.channel.liveness.suspect(now);
             return common.refuse(&order, Refusal::PeerUnreachable);
@@ -166,8 +167,8 @@ impl Source {
         self.supply.is_secret_exposed = true;
     }
 
-    pub fn on_blind(&mut self, slave: &AppName) {
-        if self.blind.add(slave) {
+    pub fn on_blind(&mut self, slave: &AppName, revoked: u32) {
+        if self.blind.add(slave, revoked) {
             self.waiting.iter_mut().for_each(|(order, _)| order.spare_blind_slave(&self.blind));
         }
     }

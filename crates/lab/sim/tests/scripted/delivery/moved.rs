@@ -1,0 +1,145 @@
+//! What is known of a key, or of its slave, survives the slave's move.
+
+use std::sync::Arc;
+
+use keybraid_core::{
+    AuditEvent, CollectRequest, Denied, Event, Input, Limits, MILLISECOND, NodeId, Progress, Refusal,
+    Revocations, SECOND,
+};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Delivery, DiskFate, Request};
+
+use crate::net::*;
+
+fn move_slave(net: &mut Net, to: NodeId) -> Pair {
+    let mut mover = Mover::default();
+    mover.relocate(&"slave-0".into(), B, to);
+    let machines =
+        Vec::from_iter(EVERY_NODE.into_iter().flat_map(|node| Vec::from_iter(net.world().machines_of(node))));
+    machines.into_iter().for_each(|machine| mover.tell(net.world(), machine));
+    net.wait(MILLISECOND);
+    Pair::new(0, A, to)
+}
+
+fn call_blind(net: &mut Net) {
+    let request = CollectRequest { slave: "slave-0".into(), is_blind: true, ..CollectRequest::default() };
+    net.call(B, Request::Collect(request), Delivery::Whole).unwrap().unwrap();
+}
+
+#[test]
+fn a_key_that_either_holder_sends_over_one_path_is_marked() {
+    let links = [(A, R1), (A, R2), (R1, B), (R2, B), (A, R3), (R3, R4), (R1, R4)];
+    let mut net = Net::warm_with(&links, Limits::default());
+    let keys = [(); 10].map(|()| net.ask(&Pair::a_to_b()).unwrap());
+    let moved = move_slave(&mut net, R4);
+    net.kill(R2, DiskFate::Kept);
+    net.wait(5 * SECOND);
+    [A, B].into_iter().for_each(|holder| _ = net.world().trail(holder.into()));
+    for key in keys {
+        let mut is_marked = false;
+        net.within(5 * SECOND, |net| {
+            net.collect(&moved, &key).map(|got| is_marked = got.single_path).is_ok()
+        });
+        net.wait(SECOND);
+        let took_one_path = [A, B].into_iter().any(|holder| {
+            let trail = net.world().trail(holder.into());
+            let mut own = trail.iter().filter(|entry| entry.id == key.keys[0].0.untagged());
+            own.any(|entry| entry.event == AuditEvent::Resent && entry.paths.len() == 1)
+        });
+        assert_eq!(is_marked, took_one_path);
+    }
+}
+
+const SPUR: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, B), (B, R3), (R3, R4)];
+
+#[test]
+fn a_key_reaches_a_new_home_that_has_one_path_and_is_marked() {
+    let mut net = Net::warm_with(SPUR, Limits::default());
+    let keys = [(); 2].map(|()| net.ask(&Pair::a_to_b()).unwrap());
+    let moved = move_slave(&mut net, R4);
+    net.within(5 * SECOND, |net| net.collect(&moved, &keys[0]).is_ok_and(|got| got.single_path));
+    assert!(net.collect(&moved, &keys[1]).unwrap().single_path);
+}
+
+#[test]
+fn a_blind_slave_is_still_spared_at_its_new_home() {
+    // The master's node has not heard of it from the former home, which may also be down during the move.
+    for is_down in [false, true] {
+        let mut net = Net::warm_with(SPUR, Limits::default());
+        call_blind(&mut net);
+        net.wait(2 * SECOND);
+        let down = is_down.then(|| net.kill(B, DiskFate::Kept));
+        let moved = move_slave(&mut net, R4);
+        down.into_iter().for_each(|down| net.end(down));
+        net.wait(10 * SECOND);
+        net.within(5 * SECOND, |net| net.try_rekey(&Pair::new(1, A, R4)).is_ok());
+        assert_eq!(refusal(&net.ask(&moved)), Some(Refusal::Shortage));
+    }
+}
+
+#[test]
+fn the_next_holder_of_a_blind_slaves_name_starts_afresh() {
+    let mut net = Net::warm_with(&[(A, R1), (R1, B), (R1, R2), (R2, R3), (R3, R4)], Limits::default());
+    call_blind(&mut net);
+    net.wait(3 * SECOND);
+    assert_eq!(refusal(&net.ask(&Pair::a_to_b())), Some(Refusal::Shortage));
+    let counts = Arc::new(Revocations([("slave-0".into(), 1)].into()));
+    for node in EVERY_NODE {
+        net.world().reconfigure(node, |config| config.revocations = counts.clone());
+    }
+    net.wait(SECOND);
+    assert!(net.rekey(&Pair::a_to_b().with(|request| request.revoked = [0, 1])).single_path);
+}
+
+#[test]
+fn evidence_counts_after_the_new_home_has_handed_over() {
+    for (retry, hand_overs) in [(None, 1), (Some([1; 16]), 1), (None, 2)] {
+        let mut net = Net::warm();
+        net.world().add_standby(R1);
+        net.wait(2 * SECOND);
+        let keys = net.ask(&Pair::a_to_b()).unwrap();
+        let plain = move_slave(&mut net, R1);
+        let moved = plain.clone().with(|request| request.retry = retry);
+        net.within(5 * SECOND, |net| net.collect_with(&moved, &keys, Delivery::Unconfirmed).unwrap().is_ok());
+        for _ in 0..hand_overs {
+            net.wait(3 * SECOND);
+            net.world().hand_over(R1);
+        }
+        net.wait(SECOND);
+        let (ids, progress) = (vec![keys.keys[0].0], retry.map_or(Progress::Read, Progress::ReadUnder));
+        net.world().command(R1.into(), Event::Node(Input::Replied { ids, progress }));
+        net.wait(6 * SECOND);
+        assert_eq!(net.collect(&plain, &keys).unwrap_err(), Denied::NotFound);
+        assert_eq!(net.disk_holds(A, keys.keys[0].1.expose()), retry.is_some());
+        assert_eq!(net.collect(&moved, &keys).is_ok(), retry.is_some());
+    }
+}
+
+#[test]
+fn a_key_that_was_sent_at_a_new_home_is_not_recorded_as_expired() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 30, ..Limits::default() });
+    let [sent, left] = [(); 2].map(|()| net.ask(&Pair::a_to_b()).unwrap());
+    let moved = move_slave(&mut net, R1);
+    net.within(5 * SECOND, |net| net.collect_with(&moved, &sent, Delivery::Unconfirmed).unwrap().is_ok());
+    net.wait(5 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    net.world().trail(A.into());
+    net.wait(60 * SECOND);
+    let expired = net.world().trail(A.into()).iter().filter(|entry| entry.event == AuditEvent::Expired);
+    assert_eq!(Vec::from_iter(expired.map(|entry| entry.id)), [left.keys[0].0]);
+}
+
+#[test]
+fn a_slave_with_a_long_backlog_is_never_refused_as_overloaded() {
+    let mut net = Net::warm();
+    let batches = Pair::a_to_b().with(|request| (request.count, request.key_bytes) = (128, 2));
+    let backlog = [(); 70].map(|()| {
+        net.wait(300 * MILLISECOND);
+        net.ask(&batches).unwrap()
+    });
+    let moved = move_slave(&mut net, R1);
+    let calls = backlog.each_ref().map(|keys| net.world().call(R1, moved.collection(keys), Delivery::Whole));
+    for (keys, call) in backlog.iter().zip(calls) {
+        assert_ne!(refusal(&net.finish_collecting(&moved, keys, call).unwrap()), Some(Refusal::Overloaded));
+    }
+}
