@@ -67,7 +67,6 @@ pub struct Engine {
     peers: Peers,
     devices: Devices,
     disk: Disk,
-    committing: bool,
     stop_at: Option<Micros>,
     /// When each was last raised.
     alarms: BTreeMap<Alarm, Instant>,
@@ -128,7 +127,6 @@ impl Engine {
                 peers,
                 devices,
                 disk,
-                committing: false,
                 stop_at: None,
                 alarms: BTreeMap::new(),
             },
@@ -174,9 +172,8 @@ impl Engine {
             self.stock_queries.answer(now.micros, &self.machine);
             let ask_at = self.inquiries.poll(now.micros, &mut self.peers);
 
-            let stop_at = self.stop_at.filter(|_| !self.committing);
             let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
-            let stop_at = stop_at.map_or(Micros::MAX, |at| at + lingers);
+            let stop_at = self.stop_at.map_or(Micros::MAX, |at| at + lingers);
             if now.micros >= stop_at {
                 return self.finish();
             }
@@ -199,10 +196,7 @@ impl Engine {
 
     fn take(&mut self, now: Now, event: Event) -> Result<(), DiskFailure> {
         match event {
-            Event::Input(input) => {
-                self.committing &= !matches!(input, Input::Synced);
-                self.give(now, input);
-            }
+            Event::Input(input) => self.give(now, input),
             Event::Machine(event) => self.machine.handle(now, event),
             Event::Call(call, caller) => {
                 // One of two passes calls on to the end, so that nobody is refused.
@@ -283,10 +277,7 @@ impl Engine {
     fn perform(&mut self, now: Micros, output: Output) {
         match output {
             Output::Send { .. } => unreachable!("a machine addresses its own messages"),
-            Output::Commit(batch) => {
-                self.committing = true;
-                self.disk.submit(Job::Commit(batch));
-            }
+            Output::Commit(batch) => self.disk.submit(Job::Commit(batch)),
             Output::Draw { peer, max_bytes, skip } => self.devices.draw(peer, max_bytes, &skip),
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),
