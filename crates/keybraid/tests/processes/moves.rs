@@ -62,6 +62,8 @@ async fn a_dead_nodes_applications_move_on_an_operators_word_and_lost_keys_are_r
     net.run("admin move alice --node n1").fails(1, "--stopped");
     follow(net.dir(), &mut out);
     assert_eq!(out.master.enc_keys_status("bob").await, Some(503));
+    let status = net.run("status --seconds 1").stdout;
+    assert!(status.contains("\"alice\": its move is unfinished"), "{status}");
     out.collect(&sent).await;
     let said = net.run("admin move alice --node n1 --stopped").stdout;
     assert!(said.contains("carry on above") && said.contains("cannot be collected"), "{said}");

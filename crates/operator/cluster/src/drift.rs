@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use keybraid_core::MachineId;
 use keybraid_model::{Network, first_few};
-use keybraid_node::config::{Edition, Editions, Revision, SharedFile, sha256_hex};
+use keybraid_node::config::{Edition, Editions, Revision, SharedFile, parse_directory, sha256_hex};
 use keybraid_tls::Identity;
 
 use crate::{Deployment, Layout, Operator, files};
@@ -29,12 +29,19 @@ pub async fn drift(dir: &Path, network: Option<&Path>) -> Result<Vec<String>> {
     }
     let edition = Editions::read(&layout.edition_folder())?.in_force;
     let digest = |file| (file, layout.saved_file(edition.as_ref(), file).map(|text| sha256_hex(&text)));
+    let directory = layout.saved_file(edition.as_ref(), SharedFile::Directory).unwrap_or_default();
     let expected = Expected { layout, digests: SharedFile::ALL.map(digest), edition };
     let mut causes: BTreeMap<&str, Vec<String>> = BTreeMap::new();
     for (machine, report) in operator.map.machines().zip(reports) {
         let name = &operator.map.machine_name(machine);
         if let Some(cause) = report.ok().and_then(|report| expected.unlike(name, &report.revision)) {
             causes.entry(cause).or_default().push(format!("{name:?}"));
+        }
+    }
+    for (_, app) in parse_directory(&directory).flatten() {
+        if !app.revoked && app.moved_from.iter().any(|stay| stay.ceiling.is_none()) {
+            let cause = "its move is unfinished, so it gets no key as a master; run `keybraid admin sync`";
+            causes.entry(cause).or_default().push(format!("{:?}", app.name));
         }
     }
     let line = |(cause, names): (&str, Vec<String>)| format!("{}: {cause}", first_few(&names, NAMES_SHOWN));

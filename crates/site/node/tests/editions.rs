@@ -54,3 +54,13 @@ fn whoever_passes_an_edition_on_cannot_change_its_signers_chain() {
     assert!(Edition::parse(&edition.to_text()).is_ok());
     assert!(Edition::parse(&longer).unwrap_err().to_string().contains("its certificates are not those"));
 }
+
+#[test]
+fn a_large_change_is_still_described_to_a_node_that_gets_only_a_later_edition() {
+    let (ann, none) = (operator("ann"), Revocations::default());
+    let what = vec!["revoke application \"bob\"".to_string(); 10_000];
+    let large = Edition::sign(&ann, &[], what.clone(), &Default::default(), none.clone()).unwrap();
+    let later = after(&[&after(&[&large], &ann, &none)], &ann, &none);
+    let (_, change) = later.changes().find(|(id, _)| *id == large.id()).unwrap();
+    assert!(change.what == what);
+}

@@ -20,7 +20,7 @@ pub const FORMAT: u32 = 2;
 /// Keeps an operator's signature on anything else from passing for one on an edition.
 const PURPOSE: &str = "edition";
 const MAX_HISTORY: usize = 1000;
-/// Earlier changes keep their descriptions, newest first, up to this much.
+/// Earlier changes keep their descriptions, newest first, until they come to this much.
 const MAX_DESCRIPTION_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -136,10 +136,10 @@ impl Edition {
         history.truncate(MAX_HISTORY);
         let mut bytes = 0;
         for (_, change) in &mut history {
-            bytes += change.what.iter().map(String::len).sum::<usize>();
             if bytes > MAX_DESCRIPTION_BYTES {
                 change.what.clear();
             }
+            bytes += change.what.iter().map(String::len).sum::<usize>();
         }
         let change = Change {
             number: history.first().map_or(1, |(_, newest)| newest.number.saturating_add(1)),
