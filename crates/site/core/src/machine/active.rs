@@ -118,6 +118,10 @@ impl Active {
         self.follower.is_some() && parts.canvass.is_releasing()
     }
 
+    pub fn followers_line(&self) -> Option<u64> {
+        self.follower.as_ref().map(|follower| follower.line)
+    }
+
     pub fn is_covered(&self, parts: &Parts) -> bool {
         let could_either_win = self.partner_could_win() && parts.canvass.could_win(&parts.port);
         self.node.is_some() && self.is_in_step(parts) && could_either_win

@@ -25,6 +25,8 @@ mod reach;
 mod replaced;
 mod roles;
 mod roll;
+#[cfg(test)]
+mod tests;
 pub mod vote;
 mod votes;
 mod waiting;

@@ -137,6 +137,7 @@ impl Machine {
                 self.has_stale_calls_until = parts.port.time() + STALE_CALLS_LAST;
                 let mut waiting = Waiting::new(parts, false);
                 waiting.give_way(&parts.port, hands_over);
+                waiting.led_on = active.followers_line();
                 waiting
             }
         });

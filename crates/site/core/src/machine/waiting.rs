@@ -25,6 +25,8 @@ pub(super) struct Waiting {
     pub is_heir: bool,
     gives_way_until: Micros,
     next_offer: Micros,
+    /// The connection of the session that it has just led, where the follower must hear its first offer.
+    pub led_on: Option<u64>,
     /// When the partner was first and last heard.
     partner_heard: Option<(Micros, Micros)>,
     /// Since when the partner has said that it is in session with another process.
@@ -42,6 +44,7 @@ impl Waiting {
             is_heir: false,
             gives_way_until: 0,
             next_offer: 0,
+            led_on: None,
             partner_heard: None,
             spurned_since: None,
         }
@@ -112,7 +115,7 @@ impl Waiting {
         if !self.tries_vote_first(&mut parts.port) && parts.port.is_due(&mut self.next_offer, OFFER_EVERY) {
             let offer =
                 if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
-            parts.port.tell_partner(None, &offer);
+            parts.port.tell_partner(self.led_on.take(), &offer);
         }
         if parts.disk.records().is_some() && parts.port.has_waited_until(self.claim_at) {
             parts.claim();

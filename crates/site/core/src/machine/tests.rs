@@ -1,0 +1,49 @@
+//! Two machines whose dials have crossed, so that they have two connections. The simulator has only one.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+
+use super::*;
+use crate::{Input, MILLISECOND, Output, Side};
+
+const NODE: NodeId = NodeId(0);
+
+fn start(side: Side) -> Machine {
+    let (topology, moves, revocations, limits) = Default::default();
+    let config = Config { id: NODE, topology, moves, revocations, witnesses: vec![], limits };
+    let machines = Machines { side, paired: Arc::new(BTreeSet::from([NODE])), gone: Arc::default() };
+    let mut seeds = rand_chacha::ChaCha8Rng::seed_from_u64(side as u64);
+    let entropy = move || Box::new(rand_chacha::ChaCha8Rng::from_rng(&mut seeds)) as _;
+    Machine::new(config, machines, Vec::new(), entropy, Now { micros: 0, unix_ms: 0 }).unwrap()
+}
+
+/// A message goes on the `newest` connection unless it names another.
+fn settle(machines: &mut [Machine; 2], ms: u64, newest: u64, event: Option<Event>) {
+    let (now, mut actions) = (Now { micros: ms * MILLISECOND, unix_ms: ms }, Vec::new());
+    let mut queue = VecDeque::from([(0, event), (1, None)]);
+    while let Some((at, event)) = queue.pop_front() {
+        event.into_iter().for_each(|event| machines[at].handle(now, event));
+        machines[at].poll(now, &mut actions);
+        queue.extend(actions.drain(..).filter_map(|action| match action {
+            Action::ToPartner { line, bytes } => {
+                let from = Line { machine: machines[at].parts.port.me(), serial: line.unwrap_or(newest) };
+                Some((1 - at, Some(Event::Message { from, bytes: bytes.expose().to_vec() })))
+            }
+            Action::Node(Output::Commit(_)) => Some((at, Some(Event::Node(Input::Synced)))),
+            _ => None,
+        }));
+    }
+}
+
+#[test]
+fn a_hand_over_works_although_the_session_began_on_an_older_connection() {
+    let mut machines = [Side::First, Side::Second].map(start);
+    (0..100).for_each(|ms| settle(&mut machines, ms, 1, None));
+    assert_eq!(machines.each_ref().map(Machine::role), [Role::Active, Role::Standby]);
+
+    settle(&mut machines, 100, 2, Some(Event::HandOver));
+    (101..110).for_each(|ms| settle(&mut machines, ms, 2, None));
+    assert_eq!(machines.each_ref().map(Machine::role), [Role::Standby, Role::Active]);
+}
