@@ -67,7 +67,9 @@ impl Refused {
                 unserved.filter(|_| cause.reason == Refusal::RateLimit).map_or(cause, |entry| entry.cause);
             let gap =
                 unserved.map_or(Duration::ZERO, |entry| now.saturating_duration_since(entry.refused_at));
-            let listed_for = if has_partner { AFTER_SERVICE.max(2 * gap) } else { WITHOUT_SERVICE };
+            // A client's quick retries say nothing of how often it rekeys.
+            let usual = unserved.map_or(AFTER_SERVICE, |entry| entry.listed_for).max(2 * gap);
+            let listed_for = if has_partner { usual } else { WITHOUT_SERVICE };
             if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
                 entries.insert(asker, Entry { cause, refused_at: now, is_served: false, listed_for });
             }
@@ -160,7 +162,7 @@ mod tests {
     fn a_pair_that_seldom_asks_stays_listed_at_a_machine_with_a_partner() {
         let (refused, start) = (Refused::default(), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
-        for seconds in [0, 30] {
+        for seconds in [0, 1, 30, 31] {
             refused.note_refusal(at(seconds), master("slow"), shortage(Priority::Normal, 1), true);
         }
         assert_eq!([59, 95].map(|seconds| refused.report(at(seconds), |_| true).pairs), [1, 0]);
