@@ -91,7 +91,7 @@ mod planted {
 
     #[test]
     fn replying_without_the_standbys_confirmation() {
-        is_caught(Bug::ReplyUnconfirmed, &[IdOrder, NeverCollected, RepeatedKey]);
+        is_caught(Bug::ReplyUnconfirmed, &[Driver]);
     }
 
     #[test]

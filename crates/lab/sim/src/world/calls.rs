@@ -127,6 +127,9 @@ impl World {
         if attempt.caller.is_some() && waited > DEADLINE {
             self.misbehaved(process.node, format!("one of its machines took {waited} µs to answer"));
         }
+        if reply.is_ok() && !self.hosts[attempt.host].is_confirmed_since(attempt.made_at) {
+            self.misbehaved(process.node, "it gave keys with neither its partner's word nor the vote".into());
+        }
         // A client closes the connection of the machine that it no longer waits for.
         let delivery = self.calls.open.get(&attempt.call).map_or(Delivery::Broken, |call| call.delivery);
         if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects || delivery == Delivery::Broken)

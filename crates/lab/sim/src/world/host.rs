@@ -50,6 +50,8 @@ struct Running {
     machine: Machine,
     incarnation: Option<Incarnation>,
     is_alone: bool,
+    /// When it last heard its partner, or needed no word from it.
+    confirmed_at: Micros,
     started: Micros,
     /// The earliest wake-up on the agenda.
     wake_at: Micros,
@@ -63,6 +65,10 @@ struct Running {
 }
 
 impl Host {
+    pub fn is_confirmed_since(&self, time: Micros) -> bool {
+        self.running.as_ref().is_some_and(|running| running.confirmed_at >= time)
+    }
+
     pub fn for_node(config: Config) -> [Self; HOSTS_PER_NODE] {
         let first = MachineId::first(config.id);
         [(first, false), (first.partner(), false), (first, true)]
@@ -178,6 +184,7 @@ impl World {
                     machine,
                     incarnation: None,
                     is_alone: false,
+                    confirmed_at: 0,
                     started,
                     wake_at,
                     unsynced: None,
@@ -370,6 +377,9 @@ impl World {
         if let Some(trace) = &self.trace {
             trace.event(self.now, host.machine, &event);
         }
+        if matches!(&event, MachineEvent::Message { from, .. } if from.machine == host.machine.partner()) {
+            running.confirmed_at = self.now;
+        }
         running.machine.handle(clock, event);
     }
 
@@ -387,6 +397,9 @@ impl World {
             self.agenda.add(wake_at, Event::Wake(id));
         }
         let is_alone = running.machine.is_alone();
+        if is_alone || running.is_alone {
+            running.confirmed_at = self.now;
+        }
         if !std::mem::replace(&mut running.is_alone, is_alone) && is_alone {
             self.note_alone(id);
         }
