@@ -62,7 +62,8 @@ async fn a_client_with_both_addresses_keeps_its_keys_through_a_kill_and_a_pause_
         let after = alice.new_key("bob").await.unwrap();
         assert!(after.id > before.id && after.bytes != before.bytes);
         for key in [before, after] {
-            assert_eq!(bob.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+            let collected = bob.collect_key("alice", key.id).await.unwrap();
+            assert_eq!((collected.id, &collected.bytes), (key.id, &key.bytes));
         }
         if kills { net.cluster.restart(active) } else { net.cluster.resume(active) }.unwrap();
         covered(&operator, node).await;
@@ -94,7 +95,8 @@ async fn a_machine_whose_disk_is_full_leaves_the_node_to_its_partner() {
         .unwrap();
     until("it has stopped", async || !net.cluster.newly_ended().is_empty()).await;
     for key in [before, alice.new_key("bob").await.unwrap()] {
-        assert_eq!(bob.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+        let collected = bob.collect_key("alice", key.id).await.unwrap();
+        assert_eq!((collected.id, &collected.bytes), (key.id, &key.bytes));
     }
 }
 
@@ -214,7 +216,8 @@ async fn sigterm_hands_over_and_a_machine_that_is_behind_waits_for_an_operator()
     assert!(later.id > unseen.id && later.bytes != unseen.bytes);
     let bob = client(&net, "bob", "east");
     for key in [unseen, later] {
-        assert_eq!(bob.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+        let collected = bob.collect_key("alice", key.id).await.unwrap();
+        assert_eq!((collected.id, &collected.bytes), (key.id, &key.bytes));
     }
 }
 

@@ -27,7 +27,8 @@ async fn one_command_brings_back_every_site_that_waits_after_a_blackout() {
     let said = net.run("admin take-over --all").succeeds().stdout;
     assert_eq!(said, "\"west.standby\" is active.\n\"east\" is active.\n");
     for key in [waiting, alice.new_key("bob").await.unwrap()] {
-        assert_eq!(bob.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+        let collected = bob.collect_key("alice", key.id).await.unwrap();
+        assert_eq!((collected.id, &collected.bytes), (key.id, &key.bytes));
     }
 }
 
@@ -53,7 +54,8 @@ async fn arbiters_take_the_place_of_voters_with_standbys() {
     }
     active.into_iter().for_each(|machine| net.cluster.kill(machine).unwrap());
     let key = client(&net, "alice", "n0").new_key("bob").await.unwrap();
-    assert_eq!(client(&net, "bob", "n2").collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+    let collected = client(&net, "bob", "n2").collect_key("alice", key.id).await.unwrap();
+    assert_eq!((collected.id, &collected.bytes), (key.id, &key.bytes));
 }
 
 #[test]
