@@ -1,6 +1,6 @@
 # The journal
 
-Each file records one design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
+Each file records one [bug](#bugs), design decision or review: the problem, the options tried with their numbers, and what went wrong. Its figures are
 those of its day. [Performance](../docs/performance.md) has the current ones.
 
 ## Keeping key single-use
@@ -73,3 +73,208 @@ those of its day. [Performance](../docs/performance.md) has the current ones.
 - [stalls-and-ceiling](stalls-and-ceiling.md): aligned pairs, large batches, and how close a node comes to a server that does nothing.
 - [peers](peers.md): side by side with `pqkd-relay`.
 - [separate-machines](separate-machines.md): up to 1,000 nodes on real machines.
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, the fix and its test. Those marked open are the README's [known issues](../README.md#known-issues).
+
+### Key is used twice, or is weaker than it seems
+
+- [K1](K1.md): witnesses that had been left vouched for a backup.
+- [K2](K2.md): a machine that had been taken over from vouched for spent key.
+- [K3](K3.md): a device that got another number had its pad used twice.
+- [K4](K4.md): devices that went to another relay had their pad used twice.
+- [K5](K5.md): key outlived the devices that it came from.
+- [K6](K6.md): an emptied leader hid a digest under spent pad.
+- [K7](K7.md): a key that was sent again took one path.
+- [K8](K8.md): the settlement example accepts a replayed or spliced stream.
+- [K9](K9.md): a store of unknown size was taken for an empty one.
+- [K10](K10.md): the Rust client drops a key's marks.
+- [K11](K11.md): a process that slept through its copy trusted its memory.
+- [K12](K12.md): a standby that was behind became active, and its key was thawed.
+- [K13](K13.md): a renewed client certificate reset a device's number.
+
+### Saved data is lost
+
+- [L1](L1.md): a slave that cancels with the reply unread loses its key.
+- [L2](L2.md): a slave that is killed in mid-reply loses its key.
+- [L3](L3.md): a collection that cannot print, or is cancelled, loses its key.
+- [L4](L4.md): keys that were read crowded out one that was not.
+- [L5](L5.md): one pair's rekeys finished another pair's key.
+- [L6](L6.md): a slave that was down was taken to have moved on.
+- [L7](L7.md): a retry under its token got 400.
+- [L8](L8.md): a takeover erased the keys of a new name.
+- [L9](L9.md): an old disk won the vote.
+- [L10](L10.md): a replaced process took the node back.
+- [L11](L11.md): `replace` of a running machine left the revoked one active.
+- [L12](L12.md): one `apply` moved applications and retired their node.
+- [L13](L13.md): `status` was clean while keys had one copy.
+- [L14](L14.md): a journal that was cut to no bytes went unnoticed.
+- [L15](L15.md) (**open**): two copies of one machine put IDs out of order.
+- [L16](L16.md): a key that a copy had loaded expired early.
+- [L17](L17.md): `admin` signed edits that nodes refuse.
+- [L18](L18.md): `remove-standby` after `replace` dropped audit entries.
+- [L19](L19.md): a jump of the clock emptied a quiet audit trail.
+- [L20](L20.md): a power cut left empty certificate and key files.
+- [L21](L21.md) (**open**): a SKIP slave was refused its master's single-path key.
+- [L22](L22.md): a raised lifetime was ignored.
+- [L23](L23.md): a stale disk outranked the current one by a clock.
+- [L24](L24.md): the key that a slave asked for waited behind a backlog.
+- [L25](L25.md): a huge ledger lost its newest keys.
+- [L26](L26.md): `pull` settled a race for the minority.
+- [L27](L27.md): `pull` revoked an application that nobody had revoked.
+- [L28](L28.md): an edition that dropped a running standby left both machines serving.
+- [L29](L29.md): a `move` after a hand edit forgot the application's real home.
+- [L30](L30.md): a moved slave's deliveries left no trace in a crash.
+- [L31](L31.md) (**open**): a crash of all a node's machines loses half a second of audit entries.
+- [L32](L32.md): `up --dir` overwrote a user's own CA and keys.
+- [L33](L33.md) (**open**): one empty disk loses a key between two applications of one node.
+- [L34](L34.md): `add-ca` deleted the only copy of the CA's key.
+- [L35](L35.md): a slave that pipelines loses its keys when replies are dropped.
+- [L36](L36.md): one large key blocked the restoring of all others.
+- [L37](L37.md): a lone machine that restarted empty overwrote its standby's disk.
+- [L38](L38.md): an old disk held back keys for a node that was retired.
+- [L39](L39.md): a moved slave never got its keys while its class was refused.
+- [L40](L40.md): one flipped bit in a reply loses the key.
+- [L41](L41.md): behind HAProxy, a slave that times out can lose its key.
+
+### A revocation does not hold, or one caller stops a node
+
+- [A1](A1.md): a revoked name's keys came back when it was enrolled again.
+- [A2](A2.md): a handshake that straddles a revocation is served for good.
+- [A3](A3.md): `pull` undid a CRL's revocations.
+- [A4](A4.md): forged editions keep a revocation from coming into force.
+- [A5](A5.md): a revocation is ignored after a failed write, while a disk hangs, or beside invalid settings.
+- [A6](A6.md): a renewed auditor's earlier certificate outlived `revoke-cert`.
+- [A7](A7.md): an earlier release's `admin` widened a CA and lifted a restriction.
+- [A8](A8.md): after an upgrade, `apply` undid `restrict`, `cap`, `move` and `retire-link`.
+- [A9](A9.md): `audit` accepted an export that a revoked machine signed.
+- [A10](A10.md): one stranger's certificate chain stalls a node.
+- [A11](A11.md): strangers' hellos keep all new callers out.
+- [A12](A12.md): a peer or a revoked operator fills a node's memory.
+- [A13](A13.md): one caller's large bodies or pipelining delay a critical pair.
+- [A14](A14.md): keys that had been sent outlived a revocation.
+- [A15](A15.md): keys taken from a standby during `revoke` survived it.
+- [A16](A16.md): a leaked key was certified again.
+- [A17](A17.md): a node that missed the operator's move to another CA served a revoked application for good.
+- [A18](A18.md): a restored backup that rotated the operator's certificate undid later revocations.
+- [A19](A19.md): a hand-over wiped out a master's debt under its cap.
+- [A20](A20.md): a hand edit revived a revoked certificate.
+- [A21](A21.md): `remove-standby` left a `[dial]` line.
+- [A22](A22.md): `replace` missed a certificate from a renewal that lost a race.
+- [A23](A23.md): `revoke` turns a leaked certificate into another application's.
+- [A24](A24.md): earlier nodes ignored a CRL and a CA's limits in silence.
+- [A25](A25.md): a race voided a `revoke` and a `retire-link`.
+- [A26](A26.md): a site that was down during `revoke` serves the revoked application as it starts.
+- [A27](A27.md): the slave's node delivered a revoked master's keys.
+- [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
+- [A29](A29.md): a large CRL stopped every later change.
+- [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
+
+### Something stops or hangs
+
+- [S1](S1.md): `remove-standby`, or a refused `apply`, stopped a site.
+- [S2](S2.md): sites moved to arbiters that were not installed.
+- [S3](S3.md): only the first of three arbiters voted, and retired voters were kept.
+- [S4](S4.md): a blocked standard error hangs every call.
+- [S5](S5.md): a rush of callers, with few open files, stops the node.
+- [S6](S6.md): a full disk could not start with a lower `[audit] megabytes`.
+- [S8](S8.md): a hung far device stalled the link's other devices.
+- [S9](S9.md): a host name defeats the client's deadline.
+- [S10](S10.md): the stunnel recipe does not start again after a kill.
+- [S11](S11.md) (**open**): standbys on too few cores take over needlessly.
+- [S12](S12.md): one empty `Shelve` kept a node from starting.
+- [S13](S13.md): a false report or an altered secret did lasting harm.
+- [S14](S14.md): a voter remembered an incarnation from a wrong clock.
+- [S15](S15.md): a stopping machine won the vote, and exited with it.
+- [S16](S16.md): a machine whose disk had just hung took the node.
+- [S17](S17.md): a deaf machine took the vote.
+- [S18](S18.md): one host stopped a site that was said to need three.
+- [S19](S19.md): a second operator stopped or rolled back the link simulators.
+- [S20](S20.md): small stores at both ends stopped a link for good.
+- [S21](S21.md): the Rust client fails for 40 s once its connections go silent.
+- [S22](S22.md): a crash of the slave's node left a pair refused.
+- [S23](S23.md): keys that expired together stalled a site.
+- [S24](S24.md): with two sites, a restarted node hands over no key while the other is down.
+- [S25](S25.md): health checks crowd each other out.
+- [S26](S26.md): no other copy of the directory could follow a change of CA.
+- [S27](S27.md): SIGTERM never stopped a node with a slow disk.
+- [S28](S28.md): an offline change of CA locked the operator out.
+- [S29](S29.md): the Rust client sticks to an overloaded machine.
+- [S30](S30.md): a node that was down during `pull` refused every later edition.
+- [S31](S31.md): `revoke-cert` of one operator's key locked out another operator.
+- [S32](S32.md): with few open files, idle connections bury others' health checks.
+- [S33](S33.md): the settlement stream dies if the receiver's node is down at the first key.
+- [S34](S34.md): an edition shut out the operator who brought it.
+- [S40](S40.md): a hand-over failed after the two machines' dials had crossed.
+
+### Wrong answers
+
+- [W1](W1.md): a final 400 or 401 from an old directory.
+- [W2](W2.md): in a move both nodes gave 401.
+- [W3](W3.md): a machine with no role gave final answers.
+- [W4](W4.md): a key that was read came back.
+- [W5](W5.md) (**open**): after a lost disk, a master's retry gets new keys.
+- [W6](W6.md): `audit query` believed a damaged block.
+- [W7](W7.md): `/readyz` was wrong both ways.
+- [W8](W8.md): the follower's device reported an eavesdropper unheard.
+- [W9](W9.md): commands gave wrong verdicts.
+- [W10](W10.md): five slips in `admin`.
+- [W11](W11.md): two runs shared serial numbers, and IDs went back after a crash loop.
+- [W12](W12.md): a node that was linked later had no witnesses.
+- [W13](W13.md): `status` stopped starting relay, and counted keys that could not be had.
+- [W14](W14.md): `Connection: close` cuts off a large batch.
+- [W15](W15.md): three slips at the interfaces.
+- [W16](W16.md): the alert rules give false, missing and double pages.
+- [W17](W17.md): `quota` for a pair that had collected every key.
+- [W18](W18.md): a collected key was recorded as expired.
+- [W19](W19.md) (**open**): full reserves hid a cut link.
+- [W20](W20.md): settings that cannot work were taken.
+- [W21](W21.md): slips with certificates, advice and `audit verify`.
+- [W22](W22.md): slips in files, `drill`, `plan` and `up`.
+- [W23](W23.md): the dashboard says things that are untrue.
+- [W24](W24.md): the Rust client gives up early, and reports a refusal as a timeout.
+- [W25](W25.md): a node with no links counted as retired.
+- [W26](W26.md): applications that share a common name count as one caller.
+- [W27](W27.md): an old disk delivered finished keys after a second restart.
+- [W28](W28.md): three kinds of trouble give no page.
+- [W29](W29.md): a machine with no role answered `status` with 0 keys.
+- [W30](W30.md): three slips of the operator's tools.
+- [W31](W31.md): evidence was dropped while a second copy of the call was answered.
+- [W32](W32.md): `certificate-expiring` clears as a busy application is shut out.
+- [W33](W33.md): two slips at the clients.
+- [W34](W34.md): a retry got IDs below those of a takeover.
+- [W35](W35.md): behind the HAProxy recipe, a slave that closes after each call never finishes a key.
+
+### Not served in 200 ms, or not refused at once
+
+- [P1](P1.md): new connections are closed with no answer.
+- [P2](P2.md): a call is held for a second as a node starts.
+- [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`.
+- [P4](P4.md): large bulk calls make critical ones miss.
+- [P5](P5.md): a refused critical batch starved other pairs for 14 s.
+- [P6](P6.md) (**open**): `shortage` with ample supply, just after a fault.
+- [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply.
+- [P8](P8.md): rekeys were missed in takeovers although a path had key.
+- [P9](P9.md) (**open**): an overload refuses flows that need no scarce link.
+- [P10](P10.md): one relay's hung disk had calls refused while another path was full.
+- [P11](P11.md) (**open**): many uncollected keys slow a takeover.
+- [P12](P12.md): devices with allowed habits starved their link.
+- [P13](P13.md): a machine that had handed over went on emptying a small device.
+- [P14](P14.md): a hung link simulator held up every change.
+- [P15](P15.md): a slow link refused everything until it held 2.5 kB.
+- [P16](P16.md) (**open**): young links that burst refuse more than they did.
+- [P17](P17.md): `demo` fails on two cores.
+
+### Checks that cannot see a bug
+
+- [T1](T1.md) (**open**): the judge excused too much.
+- [T2](T2.md) (**open**): the fault search stopped drawing faults after they failed.
+- [T3](T3.md): `check` passed damaged histories, and `load` passed on an earlier run's keys.
+- [T4](T4.md) (**open**): excuses were widened after failing runs.
+- [T5](T5.md): some tests passed by trying again.
+
+### Limits of earlier releases
+
+- [C13](C13.md): # C13, a part of W11: both of a node's machines won the vote.
+- [C17](C17.md) (**open**): a slave that takes a whole reply and drops it loses the key.
