@@ -91,7 +91,7 @@ fn advice(kind: AlarmKind) -> &'static str {
         }
         AlarmKind::RepeatedIds => {
             "A device's key IDs have been taken before, so its keys are dropped. If two devices count their IDs \
-             alike, give each its own `id_series`."
+             alike, give each its own id_series."
         }
         AlarmKind::BadFrame => {
             "A message failed authentication. Renew and revoke the certificates of the nodes involved, and \

@@ -65,9 +65,12 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    /// Only an operator's word, given as a series, can tell that two are not one device.
+    /// Only an operator's word, given as a series, can tell that two are not one device. What was taken under none
+    /// may be any device's past.
     fn may_be(self, earlier: Self) -> bool {
-        self.series == 0 || self.series == earlier.series || self == Self { series: self.series, ..earlier }
+        self.series == 0
+            || [0, self.series].contains(&earlier.series)
+            || self == Self { series: self.series, ..earlier }
     }
 }
 
@@ -89,7 +92,7 @@ impl SpentKeys {
                     journal::decode(value)?;
                 let window =
                     self.windows.entry(Origin { peer, device, link_generation, series }).or_default();
-                window.store_bytes = window.store_bytes.max(store_bytes);
+                window.cover(store_bytes);
                 // No run writes such numbers, and they would leave no room to count on or to erase.
                 let is_sound = generation < u64::MAX / 2 && (page as usize) < GENERATION_IDS;
                 let generation = window.generations.entry(is_sound.then_some(generation)?).or_default();
@@ -134,14 +137,14 @@ impl SpentKeys {
         let unused =
             namesakes.filter_map(|(_, window)| Some(window.generations.last_key_value()?.0 + 1)).max();
         let window = self.windows.entry(origin).or_default();
-        window.store_bytes = window.store_bytes.max(store_bytes);
+        window.cover(store_bytes);
         let (generation, page) = window.add(&fresh, key_bytes as u64, unused.unwrap_or(0));
         (window.open_page.link_generation, window.open_page.series) = (link_generation, series);
         journal.put(Record::Taken { peer, device, generation, page }, &window.open_page);
         if window.open_page.fingerprints.len() >= PAGE_IDS {
             window.open_page = Page::default();
         }
-        if let Some((generation, Generation { pages, .. })) = window.forget_oldest(store_bytes > 0) {
+        if let Some((generation, Generation { pages, .. })) = window.forget_oldest() {
             (0..pages).for_each(|page| journal.delete(Record::Taken { peer, device, generation, page }));
             if (device, link_generation) == (0, 0) {
                 for ((_, slot), _) in self.old_blocks.extract_if((peer, 0)..=(peer, u8::MAX), |_, _| true) {
@@ -168,6 +171,12 @@ impl SpentKeys {
 }
 
 impl Window {
+    /// A store of unknown size counts as the largest, and for good, since a status that understates it agrees with
+    /// itself again once the store is empty.
+    fn cover(&mut self, store_bytes: u64) {
+        self.store_bytes = if store_bytes == 0 { u64::MAX } else { self.store_bytes.max(store_bytes) };
+    }
+
     /// Returns the generation and the number of the open page, which has them now. A new generation gets the
     /// number `unused`.
     fn add(&mut self, fingerprints: &[u64], key_bytes: u64, unused: u64) -> (u64, u32) {
@@ -187,13 +196,12 @@ impl Window {
         (number, generation.pages - 1)
     }
 
-    /// Removes the oldest generation, if the later ones make a whole window without it. A store of unknown
-    /// size counts as the largest.
-    fn forget_oldest(&mut self, is_store_known: bool) -> Option<(u64, Generation)> {
+    /// Removes the oldest generation, if the later ones make a whole window without it.
+    fn forget_oldest(&mut self) -> Option<(u64, Generation)> {
         let later = || self.generations.values().skip(1);
         let full = later().filter(|one| one.is_full()).count();
         let covers_store = later().map(|one| one.key_bytes).fold(0, u64::saturating_add) >= self.store_bytes;
-        let is_due = full >= if is_store_known && covers_store { 1 } else { MAX_FULL_GENERATIONS };
+        let is_due = full >= if covers_store { 1 } else { MAX_FULL_GENERATIONS };
         is_due.then(|| self.generations.pop_first())?
     }
 }

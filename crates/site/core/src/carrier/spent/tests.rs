@@ -95,6 +95,7 @@ fn a_key_is_known_under_any_other_name_for_its_device() {
 fn a_series_sets_a_device_apart_from_others_and_never_from_its_own_past() {
     let mut end = End::new(100);
     let first = end.origin;
+    end.origin.series = 3;
     assert!(end.takes(0..100));
     end.origin = Origin { device: 1, series: 5, ..first };
     assert!(end.takes(0..200));
@@ -104,6 +105,34 @@ fn a_series_sets_a_device_apart_from_others_and_never_from_its_own_past() {
     for series in [5, 0] {
         end.origin = Origin { peer: NodeId(2), series, ..first };
         assert!(end.remembers(0..200));
+    }
+}
+
+#[test]
+fn a_device_keeps_the_past_that_it_had_before_its_series_wherever_it_goes() {
+    let mut end = End::new(100);
+    let unnamed = Origin { device: 1, ..end.origin };
+    end.origin = unnamed;
+    assert!(end.takes(0..100));
+    let named = Origin { series: 5, ..unnamed };
+    for origin in [Origin { device: 0, link_generation: 1, ..named }, Origin { peer: NodeId(2), ..named }] {
+        end.origin = origin;
+        assert!(end.remembers(0..100));
+        end.restart();
+    }
+}
+
+#[test]
+fn a_store_whose_size_was_once_unknown_keeps_the_budget() {
+    for is_restarted in [false, true] {
+        let mut end = End::new(0);
+        assert!(end.takes(0..100));
+        if is_restarted {
+            end.restart();
+        }
+        end.store_bytes = 100 * KEY_BYTES as u64;
+        end.takes_in_blocks(100..4 * GENERATION_IDS, 512);
+        assert!(end.remembers(0..100));
     }
 }
 
@@ -119,26 +148,31 @@ fn a_device_does_not_push_out_the_window_of_the_one_that_had_its_number() {
 
 #[test]
 fn the_window_slides_over_restarts_and_always_covers_the_store() {
-    for (store_keys, block) in [(100, 1), (100, 7), (50_000, 1000)] {
-        let (mut end, window) = (End::new(store_keys), store_keys.max(GENERATION_IDS));
+    let cases = [(100, 1, 1), (100, 7, 1), (50_000, 1000, 1), (100, 7, 0), (50_000, 1000, 0)];
+    for (store_keys, block, later_bytes) in cases {
+        let budget = MAX_FULL_GENERATIONS * GENERATION_IDS;
+        let window = if later_bytes == 0 { budget } else { store_keys.max(GENERATION_IDS) };
+        let mut end = End::new(store_keys);
         for round in 1..=8 {
             let taken = round * 10_007;
             end.takes_in_blocks(taken - 10_007..taken, block);
             end.restart();
-            // It may claim a smaller store from now on.
-            end.store_bytes = 1;
+            // It may claim a smaller store from now on, or have no status to read.
+            end.store_bytes = later_bytes;
             assert!(end.remembers(taken.saturating_sub(window)..taken));
-            assert!(end.bytes_on_disk() < 11 * (window + GENERATION_IDS + block));
+            assert!(end.bytes_on_disk() < 11 * (window.min(taken) + GENERATION_IDS + block));
         }
-        assert!(!end.remembers(0..1));
+        assert_eq!(end.remembers(0..1), later_bytes == 0);
     }
 }
 
 #[test]
 fn a_store_that_is_boundless_or_of_unknown_size_gets_the_budget() {
-    for store_keys in [1 << 40, 0] {
+    for (store_keys, later_bytes) in [(1 << 40, 1 << 45), (0, 0), (100, 0)] {
         let (mut end, budget) = (End::new(store_keys), MAX_FULL_GENERATIONS * GENERATION_IDS);
-        end.takes_in_blocks(0..budget + GENERATION_IDS, GENERATION_IDS);
+        assert!(end.takes(0..GENERATION_IDS));
+        end.store_bytes = later_bytes;
+        end.takes_in_blocks(GENERATION_IDS..budget + GENERATION_IDS, GENERATION_IDS);
         assert!(end.remembers(GENERATION_IDS..2 * GENERATION_IDS) && !end.remembers(0..1));
     }
 }
