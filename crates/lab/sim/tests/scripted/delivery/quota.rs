@@ -53,6 +53,19 @@ fn a_master_with_many_dead_slaves_hoards_little_more_and_keeps_its_live_ones() {
 }
 
 #[test]
+fn a_small_quota_is_still_counted_from_the_last_key_collected_once_the_master_is_at_its_bound() {
+    let mut net = with_quota(4);
+    (1..=10).for_each(|number| _ = net.ask(&to_slave(number, B, 4)).unwrap());
+    let one = to_slave(0, B, 1);
+    for _ in 0..20 {
+        net.ask(&one).unwrap();
+        net.rekey(&one);
+    }
+    net.ask(&to_slave(0, B, 4)).unwrap();
+    assert_eq!(refusal(&net.ask(&one)), Some(Refusal::Quota));
+}
+
+#[test]
 fn a_repeat_does_not_keep_a_key_counted_where_no_recount_can_be_had() {
     let (mut net, pair) = (with_quota(10), to_slave(0, B, 10));
     let keys = net.ask(&pair).unwrap();
@@ -86,10 +99,12 @@ fn abandoned_keys_leave_the_quota_once_a_later_one_is_collected_and_are_never_ev
         let mut abandoned = Vec::new();
         while let Ok(keys) = net.ask(&to_slave(0, node, 9)) {
             abandoned.push(keys);
-            assert!(net.try_rekey(&one).is_ok() || abandoned.len() == 12);
+            net.rekey(&one);
         }
-        // Ten quotas are all the memory that a master may take, but for its other pairs' few batches.
-        assert_eq!((abandoned.len(), refusal(&net.ask(&one))), (12, Some(Refusal::Quota)));
+        abandoned.push(net.ask(&to_slave(0, node, 4)).unwrap());
+        // Past ten quotas, 256 keys for each pair are all the memory that a master may take.
+        let held: usize = abandoned.iter().map(|issued| issued.keys.len()).sum();
+        assert_eq!((held, refusal(&net.ask(&one))), (256, Some(Refusal::Quota)));
         net.rekey(&to_slave(1, node, 10));
         abandoned.iter().for_each(|keys| assert!(net.collect(&one, keys).is_ok()));
         net.rekey(&one);

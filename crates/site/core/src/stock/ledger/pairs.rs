@@ -51,14 +51,11 @@ impl Pair {
 
     fn has_room(&self, env: &Env, masters_keys: u32, count: u32) -> bool {
         let quota = env.config.limits.quota_keys;
-        match masters_keys < quota.saturating_mul(QUOTAS_PER_MASTER) {
-            true => self.awaited.len() as u32 + count <= quota,
-            // The last reply on a kept connection stays unread until the next, so those have room of their own.
-            false => {
-                self.uncollected() + count <= quota.min(SQUEEZED_QUOTA)
-                    && self.unread.len() as u32 <= SQUEEZED_QUOTA
-            }
-        }
+        // The last reply on a kept connection stays unread until the next, so those have room of their own.
+        let holds_few =
+            self.uncollected() + count <= SQUEEZED_QUOTA && self.unread.len() as u32 <= SQUEEZED_QUOTA;
+        self.awaited.len() as u32 + count <= quota
+            && (holds_few || masters_keys < quota.saturating_mul(QUOTAS_PER_MASTER))
     }
 }
 
