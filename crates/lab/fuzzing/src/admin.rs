@@ -102,8 +102,9 @@ fn examples() -> Vec<Vec<u8>> {
         Editions::read(&dir.path().join("nodes/a")).expect("signed").all().cloned().collect();
     let [marked, revoked] = [deployment.layout().map(), deployment.layout().applications()]
         .map(|path| std::fs::read_to_string(path).ok());
+    let records = std::fs::read_to_string(dir.path().join("nodes/a/records.json")).ok();
     let updates = [
-        Update { editions, map: marked, directory: revoked, ..Update::default() },
+        Update { editions, map: marked, directory: revoked, records, ..Update::default() },
         Update { settings: settings.clone(), map, directory, ..Update::default() },
         Update { settings, ca, cert, key, ..Update::default() },
         with_device,
