@@ -213,3 +213,76 @@ async fn a_replaced_machine_that_comes_back_is_told_by_the_next_sync() {
     fleet.admin("sync").fails(1, "its certificate is revoked");
     is_shut_out(&at_old).await;
 }
+
+#[tokio::test]
+async fn neither_node_of_a_key_leaves_while_the_other_awaits_its_new_machine() {
+    for (first, second) in [("west", "east"), ("east", "west")] {
+        let mut fleet = Fleet::start(&diamond(false)).await;
+        let key = client_in(&fleet.dir, "alice").new_key("bob").await.unwrap();
+        fleet.admin(&format!("replace {first}")).succeeds();
+        fleet.admin(&format!("replace {second}")).fails(2, &format!("shares with {first:?}"));
+        fleet.install(&fleet.dir.clone(), first);
+        let collected =
+            eventually(async || client_in(&fleet.dir, "bob").collect_key("alice", key.id).await).await;
+        assert_eq!(collected.bytes, key.bytes);
+    }
+}
+
+#[tokio::test]
+async fn a_site_that_answers_but_has_no_active_machine_is_not_retired() {
+    let mut fleet = Fleet::start(&diamond(true).replace("relay_only = true", "relay_only = false")).await;
+    let collect = leave_a_key(&fleet).await;
+    for change in ["move alice --node north", "move carol --node north"] {
+        fleet.admin(change).succeeds();
+    }
+    fleet.kill(&["west", "west.standby"]);
+    fleet.revive(&["west"]);
+    let (operator, west) = (fleet.operator(), keybraid_core::MachineId::first(keybraid_core::NodeId(0)));
+    until("it waits", async || {
+        operator.machine_status(west).await.is_ok_and(|it| it.status.machine.role == Role::Waiting)
+    })
+    .await;
+    fleet.admin("retire-node west").fails(2, "no active machine");
+    fleet.revive(&["west.standby"]);
+    fleet.settle().await;
+    collect(&fleet).await;
+}
+
+#[tokio::test]
+async fn the_kept_trail_has_the_keys_that_a_machine_issued_while_it_was_being_replaced() {
+    let fleet = Fleet::start(&diamond(false)).await;
+    let (alice, dir) = (fleet.app_at("alice", "west"), fleet.dir.clone());
+    let mut issued = vec![alice.enc_keys("bob").await.unwrap().keys[0].id];
+    let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
+    while !replace.is_finished() {
+        issued.extend(alice.enc_keys("bob").await.map(|reply| reply.keys[0].id));
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    let said = replace.join().unwrap().succeeds().stdout;
+    let trail = said.lines().find_map(|line| line.strip_prefix("Audit trail: ")).unwrap();
+    let trail = std::fs::read_to_string(trail).unwrap();
+    issued.retain(|id| !trail.contains(&id.to_string()));
+    assert!(issued.is_empty(), "not in the trail: {issued:?}");
+}
+
+#[tokio::test]
+async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
+    for is_collected in [true, false] {
+        let fleet = Fleet::start(&diamond(false).replace("relay_only = true", "relay_only = false")).await;
+        let (alice, bob) = (client_in(&fleet.dir, "alice"), client_in(&fleet.dir, "bob"));
+        let key = alice.new_key("bob").await.unwrap();
+        alice.close().await;
+        if is_collected {
+            bob.collect_key("alice", key.id).await.unwrap();
+            bob.close().await;
+            until("it is finished", async || fleet.report("west").await.status.uncollected_keys == 0).await;
+        }
+        for change in ["move alice --node north", "move carol --node north", "retire-node west"] {
+            fleet.admin(change).succeeds();
+        }
+        match is_collected {
+            true => drop(fleet.admin("replace east").succeeds()),
+            false => drop(fleet.admin("replace east").fails(2, "the only copy")),
+        }
+    }
+}

@@ -4,7 +4,7 @@
 //! and only then tell the rest. Departures are found by comparing the directory with what is in force, so a
 //! later command picks up after one that was killed or made offline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -120,6 +120,11 @@ impl Departures {
         last.map(|departure| (&*departure.former, departure.machine))
     }
 
+    /// Whether they go on answering once the change is saved. Under `up` they are ended.
+    pub fn outlast_the_save(&self) -> bool {
+        self.0.iter().all(|it| !it.runs_in_place)
+    }
+
     /// Returns once every partner has all that its machine holds, is active, and holds the vote. Otherwise
     /// it puts the roles back and fails. A removal that cannot be held back, or is forced, gives a warning instead.
     pub async fn make_safe(&self, deployment: &Deployment, force: bool) -> Result<Vec<String>> {
@@ -213,6 +218,25 @@ fn kind(deployment: &Deployment, then: &Snapshot, machine: MachineId) -> Option<
     }
 }
 
+/// A node learns that it has the only copy of a key only once the other node's new disk has connected.
+async fn check_keep_their_keys(deployment: &Deployment, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
+    let operator = Operator::open(deployment.layout.root())?;
+    let is_settled =
+        |it: StatusReport| it.status.machine.role == Role::Active && (it.status.ready || !it.has_new_disk);
+    let check = async |node: NodeId| {
+        let machines = operator.map.machines().filter(|it| it.node == node);
+        let reports = join_all(machines.map(|it| operator.machine_status(it))).await;
+        ensure!(
+            reports.is_empty() || reports.into_iter().flatten().any(is_settled),
+            "it may have the only copy of keys that it shares with {:?}, which is not serving. Bring that node \
+             back first, on its new machine if it was replaced",
+            deployment.map.nodes[node.index()].name
+        );
+        Ok(())
+    };
+    try_join_all(nodes.map(check)).await.map(drop)
+}
+
 impl Departure {
     /// `None` if its successor answers in its place.
     async fn ask(self, deployment: &Deployment) -> Option<Self> {
@@ -304,6 +328,15 @@ impl Departure {
     /// For a node's last machine. One that is silent is dead, on the operator's word.
     async fn check_nothing_is_only_here(&self, deployment: &Deployment, all: &Departures) -> Result<()> {
         let Some(report) = self.report.as_ref().filter(|it| it.status.machine.role == Role::Active) else {
+            let is_checked =
+                |it: &Departure| it.machine.node == self.machine.node && it.role() == Some(Role::Active);
+            // One that has been told is active no more.
+            ensure!(
+                self.report.is_none() || self.has_spread || all.0.iter().any(is_checked),
+                "no active machine of its node answers, so nothing shows which keys it alone has. Start its \
+                 partner, or run `keybraid admin take-over {}`",
+                self.name()
+            );
             return Ok(());
         };
         let node: NodeId = self.machine.node;
@@ -333,6 +366,28 @@ impl Departure {
                 "it has uncollected keys, whose other copies {:?} may have. Remove one node at a time",
                 other.name()
             );
+        }
+        // A slave's node cannot tell which of its keys were issued, so it waits only for a node that was replaced.
+        let may_share = |other: &NodeId| {
+            let was_replaced =
+                |it: MachineId| it.node == *other && deployment.inventory.machine(it).replacements > 0;
+            let is_leaving =
+                |it: &Departure| it.machine.node == *other && it.survivor.is_none() && it.report.is_some();
+            (report.status.uncollected_keys > 0
+                || slaves_at(node).next().is_some() && deployment.map.machines().any(was_replaced))
+                && *other != node
+                && !all.0.iter().any(is_leaving)
+                && slaves_at(*other).next().is_some()
+        };
+        let others = BTreeSet::from_iter(deployment.map.machines().map(|it| it.node));
+        check_keep_their_keys(deployment, others.into_iter().filter(may_share)).await?;
+        // Any key that is only here was issued here, or by a node that has retired.
+        let mut records = deployment.map.nodes.iter().zip(&deployment.inventory.nodes).enumerate();
+        if report.status.uncollected_keys == 0
+            && records
+                .all(|(place, (it, record))| !it.retired || record.left_no_keys || place == node.index())
+        {
+            return Ok(());
         }
         // A master's node has the last copy for a slave that has left a retired one.
         let slaves = deployment.applications.iter().filter(|app| {

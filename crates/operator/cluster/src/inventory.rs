@@ -102,6 +102,9 @@ pub(crate) struct NodeRecord {
     #[serde(flatten)]
     pub first: MachineRecord,
     pub relay_only: bool,
+    /// It retired with every key that it had issued finished, so what others still hold of its stock is nobody's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub left_no_keys: bool,
     /// Of its latest standby. The map says whether it still has that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standby: Option<MachineRecord>,

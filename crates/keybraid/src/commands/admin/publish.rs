@@ -37,6 +37,7 @@ impl Publication {
     ) -> Result<bool> {
         let Manner { offline, force } = self.manner;
         let witnesses = deployment.review_witnesses()?;
+        deployment.note_keys_left_behind(survey).await?;
         let staged = deployment.stage()?;
         let departures = match offline {
             true => Departures::default(),
@@ -45,7 +46,13 @@ impl Publication {
         let warnings = departures.make_safe(deployment, force).await?;
         let saved = async {
             let layout = deployment.layout();
-            let trails = if force { Trails::default() } else { Trails::export(&departures, layout).await? };
+            let trails = if force {
+                Trails::default()
+            } else {
+                Trails::export(&departures, layout)
+                    .await
+                    .context("nothing was changed; --force gives the trail up")?
+            };
             let has_stopped_any = departures.stop_those_in_place().await?;
             let saved = deployment.commit(staged);
             if has_stopped_any { saved.context(Begun) } else { saved }.map(|()| trails)
@@ -57,7 +64,8 @@ impl Publication {
         };
 
         let mut failures = Vec::new();
-        match trails.keep(deployment.layout(), deployment.edition().map_or(0, Edition::number)) {
+        let number = deployment.edition().map_or(0, Edition::number);
+        match trails.keep(deployment.layout(), number) {
             Ok(kept) => kept.iter().for_each(|path| println!("Audit trail: {}", path.display())),
             Err(cause) => failures.push(cause),
         }
@@ -70,6 +78,12 @@ impl Publication {
         let sent = if offline { Ok(true) } else { send(deployment, &newcomers, survey).await };
         if let Some(edition) = deployment.edition() {
             departures.release(edition).await;
+        }
+        // They served until they were told, so the first export is only the safeguard.
+        if !force && departures.outlast_the_save() {
+            let whole = Trails::export(&departures, deployment.layout()).await;
+            let kept = whole.and_then(|trails| trails.keep(deployment.layout(), number));
+            failures.extend(kept.context("a kept audit trail may lack its last moments").err());
         }
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));

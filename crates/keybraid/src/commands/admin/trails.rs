@@ -23,9 +23,7 @@ impl Trails {
                 write_export(operator, machine, 0, &mut out).await?;
                 anyhow::Ok(out.into_inner().map_err(|full| full.into_error())?.sync_all()?)
             };
-            export
-                .await
-                .with_context(|| format!("cannot keep the audit trail of {name:?}; --force gives it up"))?;
+            export.await.with_context(|| format!("cannot keep the audit trail of {name:?}"))?;
             trails.0.push((name, file));
         }
         Ok(trails)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use keybraid_core::MachineId;
+use keybraid_core::{AlarmKind, MachineId};
 use keybraid_model::first_lines;
 use keybraid_node::admin_api::{CallerRecord, CertificatesReport};
 use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
@@ -54,6 +54,25 @@ impl Deployment {
     pub async fn ask_what_is_in_use(&mut self, survey: Option<&Survey>) -> Result<()> {
         let is_asked = |machine: &MachineId| survey.is_none_or(|it| it.certificates.contains_key(machine));
         self.unsaved.in_use = Operator::open(self.layout.root())?.certificate_reports(is_asked).await;
+        Ok(())
+    }
+
+    /// Asks each node that the edits retire whether a key of its can still be waiting. Its slaves' nodes cannot tell.
+    pub async fn note_keys_left_behind(&mut self, survey: &Survey) -> Result<()> {
+        let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
+        for node in answered {
+            if !self.map.nodes.get(node.index()).is_some_and(|it| it.retired) {
+                continue;
+            }
+            let Ok(report) = Operator::open(self.layout.root())?.status(node).await else { continue };
+            let status = &report.status;
+            self.inventory.nodes[node.index()].left_no_keys = status.machine.role == keybraid_core::Role::Active
+                && status.ready
+                && status.uncollected_keys == 0
+                && !report.has_applications
+                // Or it may have forgotten some.
+                && status.alarms.iter().all(|it| !matches!(it.kind, AlarmKind::OneCopy | AlarmKind::RolledBack));
+        }
         Ok(())
     }
 
