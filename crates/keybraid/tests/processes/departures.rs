@@ -270,6 +270,11 @@ async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
     for is_collected in [true, false] {
         let fleet = Fleet::start(&diamond(false).replace("relay_only = true", "relay_only = false")).await;
         let (alice, bob) = (client_in(&fleet.dir, "alice"), client_in(&fleet.dir, "bob"));
+        // Steady demand has `west` bind keys ahead of it.
+        for _ in 0..20 {
+            bob.collect_key("alice", alice.new_key("bob").await.unwrap().id).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
         let key = alice.new_key("bob").await.unwrap();
         alice.close().await;
         if is_collected {
@@ -282,7 +287,7 @@ async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
         }
         match is_collected {
             true => drop(fleet.admin("replace east").succeeds()),
-            false => drop(fleet.admin("replace east").fails(2, "the only copy")),
+            false => fleet.admin("replace east").fails(2, "the only copy"),
         }
     }
 }
