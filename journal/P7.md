@@ -10,6 +10,17 @@
 
 **Cost.** Where links cannot carry both lanes, keys take one path and are marked, and pairs that refuse those are refused.
 
+**What the fix broke.** `critical_pairs_lose_nothing_in_a_deep_overload_and_others_are_refused_at_once` in `scenarios/classes.rs` had 19 refusals of over 10 ms, where it allows 12. A lane that the floors kept out was awaited for 80 ms, like one whose link is coming back, and meanwhile others took the first lane's key. Routing now says when only the floors are in the way, and then a request does not wait, unless a link is reopening or either node has just started. In that test:
+
+| Second lanes | Refusals over 10 ms | Longest refusal | p99.9 of served waits | Keys over one path, of about 33,700 |
+|---|---|---|---|---|
+| No floor | 0 | 3.8 ms | 5.7 ms | 4 |
+| A floor, and awaited | 19 | 81 ms | 83 ms | 420 |
+| Not awaited if only floors are in the way (kept) | 0 | 4.6 ms | 5.8 ms | 675 |
+| Nor if a link is empty | 0 | 4.6 ms | 5.8 ms | 486 |
+
+The last was left out, since a link that has just come back may look empty for a moment. It was not tried under faults.
+
 **Still open.** Bulk must leave a band of up to 21 s, so it is refused on young links and after a rush. Floors also refuse a little before a true shortage. Its draw on a large reserve is mended with [T1](T1.md).
 
 **Test.** `second_lanes_do_not_starve_the_pairs_that_need_their_links` in `scenarios/slow_links.rs`.

@@ -47,6 +47,8 @@ pub(crate) struct Query<'a> {
 pub(crate) struct Route {
     pub first: Path,
     pub second: Option<Path>,
+    /// There is no second path only because its links keep their key for other pairs.
+    pub is_second_withheld: bool,
     /// The query's claim, marked if the route is doubtful.
     pub claim: Claim,
     /// Of key, and how many of those take the second path.
@@ -136,6 +138,7 @@ impl<'a> Router<'a> {
         };
         let seconds_held = self.seconds_held(&first, Claim::Essential) as u32;
         Ok(Route {
+            is_second_withheld: second.is_none() && self.is_second_withheld(&first),
             first: first.into(),
             second: second.map(Path::from),
             claim,
@@ -224,6 +227,13 @@ impl<'a> Router<'a> {
             None => self.pair(&first, true, cost).unwrap_or((first, None)),
             second => (first, second),
         }
+    }
+
+    /// Whether a second lane would have a path but for the floors, and no link that is reopening may bring it another.
+    fn is_second_withheld(&self, first: &[NodeId]) -> bool {
+        let bytes = self.affordable(first).div_ceil(THIN_LANE);
+        let cost = |hop| self.cost_if_admitted(hop, Claim::Essential, bytes);
+        !self.levels.is_any_reopening(self.now) && self.pair(first, true, cost).is_some()
     }
 
     /// The cheaper path comes first.

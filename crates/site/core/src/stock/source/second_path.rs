@@ -45,6 +45,13 @@ impl SecondPath {
         };
     }
 
+    /// Its links are up and keep their key for others, which a moment's wait will not change.
+    pub fn on_withheld(&mut self, now: Micros) {
+        if let Self::Missing { since, .. } = self {
+            *since = now.saturating_sub(URGENT_WAIT).min(*since);
+        }
+    }
+
     /// Routing found no path at all, so a second one that was missing still is.
     pub fn on_no_route(&mut self, now: Micros) {
         self.on_routed(now, self.is_found(), now);

@@ -7,7 +7,7 @@ use crate::stock::context::Context;
 use crate::stock::lots::Lots;
 use crate::stock::payload;
 use crate::stock::shared::Shared;
-use crate::stock::shipping::{Contents, Purpose};
+use crate::stock::shipping::{Contents, Purpose, is_settling};
 use crate::wire::Claim;
 use crate::{Grade, MILLISECOND, Micros, Path, Refusal, SECOND};
 
@@ -231,6 +231,9 @@ impl Supply {
             route.first = second;
         }
         self.second_path.on_routed(now, route.second.is_some(), lost_at.unwrap_or(now));
+        if route.is_second_withheld && need.is_some() && !is_settling(cx.env, &shared.channel) {
+            self.second_path.on_withheld(now);
+        }
         Ok(route)
     }
 
