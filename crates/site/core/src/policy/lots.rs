@@ -54,7 +54,11 @@ impl Demand {
 
     /// Whether a stock that holds this much has less than `status` calls have earned it.
     pub fn lacks_hinted(&self, now: Micros, held: u64) -> bool {
-        held < u64::from(HINTED_KEYS.start * self.hinted_bytes(now))
+        held < u64::from(self.earned_by_hints(now))
+    }
+
+    pub fn earned_by_hints(&self, now: Micros) -> u32 {
+        HINTED_KEYS.start * self.hinted_bytes(now)
     }
 
     /// For such a stock.

@@ -64,6 +64,28 @@ fn status_starts_relay_again_once_a_stock_is_empty() {
 }
 
 #[test]
+fn status_starts_relay_beside_keys_of_another_size_and_then_rests() {
+    for key_bytes in [16, 48, 64, 1024] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        for _ in 0..3 {
+            net.rekey(&pair.clone().with(|request| request.key_bytes = key_bytes));
+            net.wait(500 * MILLISECOND);
+        }
+        let poll_for_5_s = |net: &mut Net| {
+            for _ in 0..20 {
+                net.world().ask_status(A, &pair.request);
+                net.wait(250 * MILLISECOND);
+            }
+            assert!(ready_keys(net) > 0, "no key is counted beside those of {key_bytes} bytes");
+        };
+        poll_for_5_s(&mut net);
+        let start = net.sent.len();
+        poll_for_5_s(&mut net);
+        assert_eq!(net.pad_used_since(start), 0);
+    }
+}
+
+#[test]
 fn status_does_not_count_keys_that_are_bound_in_another_size() {
     let mut net = Net::warm();
     for _ in 0..20 {

@@ -8,6 +8,7 @@ use super::second_path::patience_ends;
 use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
 use crate::channel::Channel;
 use crate::env::Env;
+use crate::policy::DEFAULT_KEY_BYTES;
 use crate::stock::context::{Context, Order};
 use crate::stock::shared::Shared;
 use crate::stock::shipping::is_settling;
@@ -120,6 +121,15 @@ impl Source {
         let sizes = demand.sizes.usual();
         let bound = |ready: &ReadyKeys| sizes.iter().map(|&(size, _)| size * ready.count(size)).sum::<u32>();
         if self.supply.lots.bytes() > 0 && demand.is_predictable(now) {
+            // What `status` calls have earned must not be cut to a size that they do not count.
+            if sizes.iter().any(|&(size, _)| size != DEFAULT_KEY_BYTES) {
+                self.bind_ahead(
+                    cx,
+                    shared,
+                    DEFAULT_KEY_BYTES,
+                    demand.earned_by_hints(now) / DEFAULT_KEY_BYTES,
+                );
+            }
             let stock = f64::from(self.supply.lots.bytes() + bound(&self.ready));
             for &(key_bytes, share) in &sizes {
                 self.bind_ahead(cx, shared, key_bytes, (share * stock) as u32 / key_bytes);
@@ -128,7 +138,8 @@ impl Source {
         // The stock is as low as the size that will run out first.
         let lasts =
             |&(size, share): &(u32, f64)| (f64::from(size * (self.ready.count(size) + 1)) / share) as u32;
-        self.supply.top_up(cx, shared, sizes.iter().map(lasts).fold(bound(&self.ready), u32::min));
+        let bound_bytes = sizes.iter().map(lasts).fold(bound(&self.ready), u32::min);
+        self.supply.top_up(cx, shared, bound_bytes, self.announced_bytes());
     }
 
     fn bind_ahead(&mut self, cx: &mut Context, shared: &mut Shared, key_bytes: u32, target: u32) {

@@ -25,6 +25,7 @@ use super::shipping::{Purpose, Shipment};
 use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
 use crate::journal::Pending;
+use crate::policy::DEFAULT_KEY_BYTES;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
 use crate::{
@@ -105,7 +106,12 @@ impl Source {
 
     /// Whether key should be shipped with no request to prompt it.
     pub fn is_top_up_due(&self, now: Micros) -> bool {
-        self.supply.is_top_up_due(now, self.ready.bytes())
+        self.supply.is_top_up_due(now, self.announced_bytes().into())
+    }
+
+    /// The bytes that are bound in the size that `status` counts.
+    fn announced_bytes(&self) -> u32 {
+        self.ready.count(DEFAULT_KEY_BYTES) * DEFAULT_KEY_BYTES
     }
 
     pub fn hint(&mut self, env: &Env) {
@@ -114,7 +120,7 @@ impl Source {
         self.supply.demand.hint(
             env.now,
             rates.min().unwrap_or(0),
-            self.ready.bytes() == 0 && self.supply.lots.bytes() == 0,
+            self.announced_bytes() + self.supply.lots.bytes() < DEFAULT_KEY_BYTES,
         );
     }
 

@@ -20,25 +20,27 @@ const STOCKING_EVERY: Micros = 20 * SECOND;
 
 impl Supply {
     /// Whether a top-up is due with no request to prompt it.
-    pub fn is_top_up_due(&self, now: Micros, bound_bytes: u64) -> bool {
+    pub fn is_top_up_due(&self, now: Micros, announced_bytes: u64) -> bool {
         now >= self.next_top_up
-            && (self.put_off_at_level.is_some() || self.demand.lacks_hinted(now, bound_bytes))
+            && (self.put_off_at_level.is_some() || self.demand.lacks_hinted(now, announced_bytes))
     }
 
-    pub fn top_up(&mut self, cx: &mut Context, shared: &mut Shared, bound_bytes: u32) {
+    /// `bound_bytes` are those of the usual sizes, and `announced_bytes` those of the size that `status` counts.
+    pub fn top_up(&mut self, cx: &mut Context, shared: &mut Shared, bound_bytes: u32, announced_bytes: u32) {
         let now = cx.env.now;
         if now < self.next_top_up || !shared.shipping.has_room(now) {
             return;
         }
-        let held = bound_bytes + self.lots.bytes() + shared.shipping.bytes_for(&Purpose::Working);
+        let unbound = self.lots.bytes() + shared.shipping.bytes_for(&Purpose::Working);
+        let (held, announced) = (bound_bytes + unbound, announced_bytes + unbound);
         let put_off = self.put_off_at_level.take();
         let low_water = self.demand.low_water(cx.env.config.limits.tuning, now).max(put_off.unwrap_or(0));
         let lacking = low_water.saturating_sub(held);
-        if put_off.is_none() && self.should_put_off(now, held, lacking) {
+        if put_off.is_none() && self.should_put_off(now, held, announced, lacking) {
             (self.put_off_at_level, self.next_top_up) = (Some(low_water), now + LET_BURST_PASS);
             return;
         }
-        let Some((purpose, size)) = self.wish(cx.env, shared, held, lacking) else { return };
+        let Some((purpose, size)) = self.wish(cx.env, shared, announced, lacking) else { return };
         if let Ok(route) = self.route(cx, shared, size, None)
             && !self.second_path.holds_up_top_up(now)
             && (route.second.is_some() || purpose == Purpose::Working)
@@ -58,19 +60,26 @@ impl Supply {
         }
     }
 
-    fn should_put_off(&self, now: Micros, held: u32, lacking: u32) -> bool {
-        let has_wish = lacking > 0 || self.demand.lacks_hinted(now, held.into()) || now >= self.next_stocking;
+    fn should_put_off(&self, now: Micros, held: u32, announced: u32, lacking: u32) -> bool {
+        let has_wish =
+            lacking > 0 || self.demand.lacks_hinted(now, announced.into()) || now >= self.next_stocking;
         let rate = self.demand.per_second(now);
         has_wish && rate > 0.0 && f64::from(held) >= CAN_WAIT_S * rate
     }
 
     /// The shipment that is most worth making. The reserve is looked at only now and then.
-    fn wish(&mut self, env: &mut Env, shared: &Shared, held: u32, lacking: u32) -> Option<(Purpose, Size)> {
+    fn wish(
+        &mut self,
+        env: &mut Env,
+        shared: &Shared,
+        announced: u32,
+        lacking: u32,
+    ) -> Option<(Purpose, Size)> {
         let (tuning, now) = (env.config.limits.tuning, env.now);
         if lacking > 0 {
             Some((Purpose::Working, self.demand.for_top_up(tuning, now, env.random() as u32)))
-        } else if self.demand.lacks_hinted(now, held.into()) {
-            Some((Purpose::Working, self.demand.for_hints(tuning, now, held, || env.random() as u32)))
+        } else if self.demand.lacks_hinted(now, announced.into()) {
+            Some((Purpose::Working, self.demand.for_hints(tuning, now, announced, || env.random() as u32)))
         } else if now >= self.next_stocking {
             self.next_stocking = now + STOCKING_EVERY / 2 + env.random() % STOCKING_EVERY;
             let held = shared.pool.reserve_bytes() + u64::from(shared.shipping.bytes_for(&Purpose::Reserve));
