@@ -93,6 +93,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K11](K11.md): a process that slept through its copy trusted its memory.
 - [K12](K12.md): a standby that was behind became active, and its key was thawed.
 - [K13](K13.md): a renewed client certificate reset a device's number.
+- [K14](K14.md): an `id_series` cut a device off from its own past.
+- [K15](K15.md): a moved slave's key took one path, and was not marked.
+- [K16](K16.md): a status that understated the store shrank the window of spent IDs.
 
 ### Saved data is lost
 
@@ -137,6 +140,13 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L39](L39.md): a moved slave never got its keys while its class was refused.
 - [L40](L40.md): one flipped bit in a reply loses the key.
 - [L41](L41.md): behind HAProxy, a slave that times out can lose its key.
+- [L42](L42.md): a move forgot that a slave uses SKIP.
+- [L43](L43.md) (**open**): a running node left while the other copy of its keys was gone.
+- [L44](L44.md): `retire-node` checked nothing if the machine that answered was not active.
+- [L45](L45.md): the kept trail of a replaced machine lacked its last keys.
+- [L46](L46.md) (**open**): a backup with an unsigned retirement cannot be restored.
+- [L47](L47.md) (**open**): after a race, `pull` carries out an unsent removal with no check.
+- [L48](L48.md) (**open**): a restarted standby paired with a refused copy and overwrote the lone machine.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -170,6 +180,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
 - [A29](A29.md): a large CRL stopped every later change.
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
+- [A31](A31.md) (**open**): a move wipes out a master's debt under its cap.
+- [A33](A33.md) (**open**): a saved removal that cannot go ahead holds up `revoke`.
 
 ### Something stops or hangs
 
@@ -206,7 +218,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S32](S32.md): with few open files, idle connections bury others' health checks.
 - [S33](S33.md): the settlement stream dies if the receiver's node is down at the first key.
 - [S34](S34.md): an edition shut out the operator who brought it.
+- [S35](S35.md): a master with many slaves had a pair refused for an hour.
+- [S36](S36.md): one SKIP call stopped the keys of a name's next holder.
+- [S37](S37.md): a file system that reports no size was taken for a full one.
+- [S38](S38.md): keys that a retired node had never issued kept its slaves' nodes from leaving.
+- [S39](S39.md) (**open**): a small store at only the far end stops its link.
 - [S40](S40.md): a hand-over failed after the two machines' dials had crossed.
+- [S41](S41.md) (**open**): `pull` keeps a lost `replace` but spoils its bundle.
+- [S42](S42.md) (**open**): a refused copy of the standby turned SIGTERM into a site that stays stopped.
 
 ### Wrong answers
 
@@ -245,6 +264,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W33](W33.md): two slips at the clients.
 - [W34](W34.md): a retry got IDs below those of a takeover.
 - [W35](W35.md): behind the HAProxy recipe, a slave that closes after each call never finishes a key.
+- [W36](W36.md): a moved slave's read key came back after a hand-over.
+- [W37](W37.md): `status` stayed at 0 beside keys of another size.
+- [W38](W38.md): a moved slave's collected key was recorded as expired.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -265,6 +287,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P15](P15.md): a slow link refused everything until it held 2.5 kB.
 - [P16](P16.md) (**open**): young links that burst refuse more than they did.
 - [P17](P17.md): `demo` fails on two cores.
+- [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`.
+- [P19](P19.md) (**open**): a batch that was refused for lack of a second path starves other pairs.
+- [P20](P20.md) (**open**): one witness's restart during a cut made a node discard its reserves.
 
 ### Checks that cannot see a bug
 
