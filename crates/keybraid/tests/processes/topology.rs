@@ -170,4 +170,21 @@ fn a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then() {
         net.run("admin --offline sync").succeeds();
         assert_eq!(has_changed(), has_left, "{to}");
     }
+
+    let ca = net.cluster.settings("n1").unwrap().devices.remove(0).ca.unwrap();
+    let [second, third, fourth] = ["second", "third", "fourth"]
+        .map(|vendor| keybraid_tls::Authority::create(vendor).unwrap().pem().cert.clone());
+    let both = std::fs::read_to_string(settings.with_file_name(&ca)).unwrap() + &second;
+    for (certificates, has_left) in [(both, false), (second, false), (third, true)] {
+        std::fs::write(settings.with_file_name(&ca), certificates).unwrap();
+        net.run("admin --offline sync").succeeds();
+        assert_eq!(has_changed(), has_left, "after its CA's file was overwritten");
+    }
+    std::fs::write(settings.with_file_name("vendor.pem"), fourth).unwrap();
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(&settings, text.replace(ca.to_str().unwrap(), "vendor.pem")).unwrap();
+    for has_left in [true, false] {
+        net.run("admin --offline sync").succeeds();
+        assert_eq!(has_changed(), has_left, "after another CA's file was named");
+    }
 }

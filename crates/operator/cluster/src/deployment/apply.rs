@@ -9,6 +9,7 @@ use keybraid_model::{Device, DeviceEnd, Link, Network, first_lines};
 use keybraid_node::config::sha256_hex;
 
 use super::Deployment;
+use super::links::keeps_a_ca;
 use crate::files;
 use crate::{Difference, Placement};
 
@@ -271,13 +272,11 @@ fn all_stay(old: &Link, new: &Link) -> Result<bool> {
         let ends = |device: Device| device.ends.map(|end| DeviceEnd { cert: PathBuf::new(), ..end });
         devices_of(link).map(|all| Vec::from_iter(all.into_iter().map(|device| device.map(ends))))
     };
-    let cas_of = |device: &Device| anyhow::Ok(pem::parse_many(files::read_certificates(&device.ca)?)?);
     for (old, new) in old.parts().iter().zip(new.parts()) {
-        if let (Some(old), Some(new)) = (&old.device, &new.device) {
-            let (old, new) = (cas_of(old)?, cas_of(new)?);
-            if !old.iter().any(|ca| new.contains(ca)) {
-                return Ok(false);
-            }
+        if let (Some(old), Some(new)) = (&old.device, &new.device)
+            && !keeps_a_ca(&files::read_certificates(&old.ca)?, &files::read_certificates(&new.ca)?)?
+        {
+            return Ok(false);
         }
     }
     Ok(ends_of(new)?.starts_with(&ends_of(old)?))

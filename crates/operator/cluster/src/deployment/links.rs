@@ -11,8 +11,8 @@ use keybraid_model::{Device, Link};
 use keybraid_node::config::{DeviceSettings, MapLink, NodeSettings};
 
 use super::Deployment;
-use crate::IdentityFiles;
 use crate::layout::{CA, stem};
+use crate::{IdentityFiles, files};
 
 impl Deployment {
     /// If the nodes have a link already, the new devices feed that one, and its rate grows.
@@ -88,8 +88,8 @@ impl Deployment {
         Ok(())
     }
 
-    /// Gives a new generation to each link that an edit of a `node.toml` has taken a device from, and the link's
-    /// generation to each device that an edit has added.
+    /// Gives a new generation to each link that an edit of a `node.toml` or a CA's file has taken a device from, and
+    /// the link's generation to each device that an edit has added.
     pub(super) fn take_edited_devices(&mut self) -> Result<()> {
         let Some(records) = self.last_saved_records()? else { return Ok(()) };
         let (mut renewed, mut edited) = (BTreeSet::new(), BTreeSet::new());
@@ -101,11 +101,21 @@ impl Deployment {
             let (was, now) = (NodeSettings::parse(saved)?.devices, now.devices);
             let link_of =
                 |device: &DeviceSettings| Some(LinkEnds::new(node, self.node_id(&device.peer).ok()?));
-            let has_left = |old: &&DeviceSettings| !now.iter().any(|new| is_same_device(old, new));
+            // A CA outside the bundle is not on record, and may be only on the node's machine.
+            let has_other_cas = |old: &DeviceSettings, new: &DeviceSettings| {
+                let (old, new) =
+                    (path.with_file_name(old.ca.as_ref()?), path.with_file_name(new.ca.as_ref()?));
+                let saved = old.strip_prefix(self.layout.root()).ok().and_then(|old| records.get(old));
+                let old = saved.cloned().or_else(|| files::read_certificates(&old).ok())?;
+                Some(!keeps_a_ca(&old, &files::read_certificates(&new).ok()?).ok()?)
+            };
+            let has_left = |old: &&DeviceSettings| {
+                !now.iter().any(|new| is_same_device(old, new) && has_other_cas(old, new) != Some(true))
+            };
             renewed.extend(was.iter().filter(has_left).filter_map(link_of));
             edited.extend(was.iter().chain(&now).filter(|_| was != now).filter_map(link_of));
         }
-        for ends in edited {
+        for &ends in edited.union(&renewed) {
             let (a, b) = (ends.leader, ends.follower);
             let names = [a, b].map(|end| self.name(end).to_owned());
             let is_it = |link: &&mut MapLink| names.iter().all(|name| link.ends.contains(name));
@@ -170,4 +180,10 @@ fn new_generation() -> u32 {
 
 fn is_same_device(a: &DeviceSettings, b: &DeviceSettings) -> bool {
     (&a.peer, &a.url, &a.peer_sae_id, &a.server_name) == (&b.peer, &b.url, &b.peer_sae_id, &b.server_name)
+}
+
+/// Whether two PEM texts share a CA. A device whose CAs have all changed is another device.
+pub(super) fn keeps_a_ca(old: &str, new: &str) -> Result<bool> {
+    let new = pem::parse_many(new)?;
+    Ok(pem::parse_many(old)?.iter().any(|ca| new.contains(ca)))
 }
