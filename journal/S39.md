@@ -4,7 +4,7 @@
 
 **Found by** a model testing the link devices. It is another case of [S20](S20.md).
 
-**How it shows.** The leader's device holds 100,000 keys. The follower's holds 100, says so, and drops the oldest. The link takes in nothing, and every rekey gets `shortage`. No key is lost or used twice.
+**How it shows.** The leader's device holds 100,000 keys. The follower's holds 100, says so, and drops the oldest. The link takes in little or nothing, and half or more of the rekeys get `shortage`. No key is lost or used twice.
 
 **Cause.** Only the leader's store paces draws. The follower reads its own status, but never tells the leader. A failed fetch takes 2.5 s, so each next block is again larger than the far store.
 
