@@ -9,4 +9,8 @@ It becomes active with the copy as its follower, and displaces the original. Onc
 
 **Fix to try.** Stop a spurned process for good. That must never hit a machine whose partner is only slow to drop its last process.
 
+**Tried, and not kept.** `Replaced::on_copy_seen` set `is_copy` after 2 s of unbroken spurning. The copy then showed as `replaced`, and one run each of this script and [S42](S42.md)'s held.
+But a copy that starts while the standby is down is never spurned in time, and in one such run the site was still not ready and covered 60 s after the copy had gone.
+The fault search's 2,000 seeds also failed on that build, whose base was not tried without the change. Neither was traced. The rule may stop the original when the partner has paired with the copy, so agreement between waiting machines may need the voters' word instead.
+
 **Test.** `bugs/cases/l48_refused_copy_lets_a_stale_standby_win.py`, which fails by timing.

@@ -6,6 +6,6 @@
 
 **Cause.** As in [L48](L48.md), a spurned copy goes on offering, so the machine that gives way can hand over to both. The lasting stop is new with [L10](L10.md)'s fix.
 
-**Fix to try.** That of L48.
+**Fix to try.** That of L48. One attempt is described there.
 
 **Test.** `bugs/cases/s42_refused_copy_spoils_a_handover.py`, which fails by timing.
