@@ -44,6 +44,9 @@ fn a_seed_replays_exactly() {
 /// Bugs can be planted only with debug assertions on.
 #[cfg(debug_assertions)]
 mod planted {
+    use std::ops::Range;
+
+    use keybraid_check::Violation;
     use keybraid_check::ViolationKind::{self, *};
     use keybraid_core::planted::{Bug, plant};
 
@@ -53,11 +56,13 @@ mod planted {
         is_caught_in(0..2000, bug, kinds);
     }
 
-    fn is_caught_in(mut seeds: std::ops::Range<u64>, bug: Bug, kinds: &[ViolationKind]) {
+    fn is_caught_in(seeds: Range<u64>, bug: Bug, kinds: &[ViolationKind]) {
+        is_caught_as(seeds, bug, |found| kinds.contains(&found.kind));
+    }
+
+    fn is_caught_as(mut seeds: Range<u64>, bug: Bug, is_sign: impl Fn(&Violation) -> bool) {
         plant(Some(bug));
-        let shows_bug = |seed: &u64| {
-            Trial::draw(*seed).run(None).violations.iter().any(|found| kinds.contains(&found.kind))
-        };
+        let shows_bug = |seed: &u64| Trial::draw(*seed).run(None).violations.iter().any(&is_sign);
         let seed = seeds.find(shows_bug).expect("some seed shows the bug");
         plant(None);
         assert_eq!(Trial::draw(seed).run(None).violations, [], "the bug is what fails seed {seed}");
@@ -91,7 +96,7 @@ mod planted {
 
     #[test]
     fn replying_without_the_standbys_confirmation() {
-        is_caught(Bug::ReplyUnconfirmed, &[Driver]);
+        is_caught_as(0..2000, Bug::ReplyUnconfirmed, |found| found.detail.contains("its partner's word"));
     }
 
     #[test]
