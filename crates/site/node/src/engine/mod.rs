@@ -175,7 +175,7 @@ impl Engine {
             let lingers = if self.calls.is_idle() || !self.has_partner() { 0 } else { STOP_GRACE };
             let stop_at = self.stop_at.map_or(Micros::MAX, |at| at + lingers);
             if now.micros >= stop_at {
-                return self.finish();
+                return self.finish().await;
             }
 
             let wake_at = self.machine.wake_at().min(stop_at).min(ask_at).min(now.micros + 60 * SECOND);
@@ -187,11 +187,13 @@ impl Engine {
         }
     }
 
-    fn finish(self) -> Result<(), DiskFailure> {
+    async fn finish(self) -> Result<(), DiskFailure> {
         // Until the IDs in doubt are listed, the next start must still count as one after a crash.
         let stop = self.machine.has_all_entries().then_some(Job::NoteStop);
         [Job::Commit(self.machine.stop())].into_iter().chain(stop).for_each(|job| self.disk.submit(job));
-        self.disk.close()
+        // The disk may be slow, or hung. Without these, every call is refused at once meanwhile.
+        drop((self.events, self.calls, self.stock_queries, self.inquiries));
+        tokio::task::spawn_blocking(|| self.disk.close()).await.expect("closing does not panic")
     }
 
     fn take(&mut self, now: Now, event: Event) -> Result<(), DiskFailure> {
