@@ -32,3 +32,5 @@ So it costs a third to a half more CPU, and nothing here shows that it breaks th
 - Most other scenarios and searches, the process tests, the drill with standbys and `demo` on two cores were not run. A slower disk, shared by 60 nodes, may matter most to the last.
 
 Once it is in, `record_doubt` and `has_all_entries` can go, though old `in-doubt` entries must stay readable. A disk that hangs at a node with no standby then refuses `dec_keys` too.
+
+[L31.patch](L31.patch) is the attempt, against the parent of `1b68dc6`.
