@@ -65,3 +65,22 @@ fn witnesses_that_restart_in_turn_cost_no_reserve() {
     }
     assert!(before > 0 && net.link(A, R1).reserve_bytes == before);
 }
+
+#[test]
+fn a_node_that_was_cut_off_waits_for_the_witnesses_that_did_not_restart() {
+    let mut net = Net::warm_with(&[(A, R1), (A, R2), (R1, R3), (R2, R3)], Default::default());
+    net.begin(Fault::DevicesDown);
+    net.wait(3 * SECOND);
+    let before = net.link(A, R1).reserve_bytes;
+    let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+    net.wait(12 * SECOND);
+    net.restart(&[R2], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    let late = net.begin(Fault::Pause(R3));
+    net.end(cut);
+    net.wait(3 * SECOND);
+    net.end(late);
+    net.wait(10 * SECOND);
+    assert!(before > 0);
+    assert_eq!(net.link(A, R1).reserve_bytes, before);
+}

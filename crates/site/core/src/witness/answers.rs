@@ -21,7 +21,7 @@ pub(super) struct Answers {
 }
 
 /// A witness that has owed an answer for this long is no longer waited for.
-const PATIENCE: Micros = 5 * SECOND;
+pub(super) const PATIENCE: Micros = 5 * SECOND;
 /// Whatever is sent to a paused witness piles up, so after this long it is sent less.
 const LONG_SILENCE: Micros = 10 * SECOND;
 const LONG_SILENT_RESEND: Micros = 4 * SECOND;

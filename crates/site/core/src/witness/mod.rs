@@ -16,7 +16,7 @@ mod roster;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use answers::Answers;
+use answers::{Answers, PATIENCE};
 pub(crate) use for_others::NotesForOthers;
 
 use crate::encoding::encode_secret;
@@ -78,6 +78,8 @@ pub(crate) struct Witnesses {
     /// Enough witnesses have told of earlier runs for this one to take a lease and move the stamp on.
     has_begun: bool,
     answers: Answers,
+    /// When no quorum was last present. The node itself may have been cut off, so silence until then says nothing.
+    isolated_at: Option<Micros>,
     roll_call: Option<roll_call::RollCall>,
     /// The witnesses' runs that had answered before the stamp was made.
     candidates: BTreeMap<NodeId, RunId>,
@@ -110,6 +112,7 @@ impl Witnesses {
             is_confirmed: false,
             has_begun: false,
             answers: Answers::default(),
+            isolated_at: None,
             roll_call: None,
             candidates: BTreeMap::new(),
             conflict: None,
@@ -267,7 +270,13 @@ impl Witnesses {
     fn review_trust(&mut self, env: &mut Env) -> Option<Ruling> {
         let is_present = |witness| self.answers.is_present(env.now, witness);
         let can_confirm = |witness| is_present(witness) && self.answers.is_trusted(witness);
-        (self.is_quorum(is_present) && !self.is_quorum(can_confirm)).then(|| {
+        if !self.is_quorum(is_present) {
+            self.isolated_at = Some(env.now);
+            return None;
+        }
+        let awaits_the_rest = self.isolated_at.is_some_and(|at| env.now < at + PATIENCE)
+            && self.is_quorum(|witness| self.answers.is_trusted(witness));
+        (!awaits_the_rest && !self.is_quorum(can_confirm)).then(|| {
             (self.judges, self.is_ceiling_lost) = (None, true);
             self.begin_lineage(env);
             if planted::has(Bug::TrustMemory) { Ruling::Vouched } else { Ruling::Unwitnessed }
