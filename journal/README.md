@@ -96,6 +96,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K14](K14.md): an `id_series` cut a device off from its own past.
 - [K15](K15.md): a moved slave's key took one path, and was not marked.
 - [K16](K16.md): a status that understated the store shrank the window of spent IDs.
+- [K17](K17.md): a device whose CAs were changed by hand kept its pad.
 
 ### Saved data is lost
 
@@ -226,6 +227,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S40](S40.md): a hand-over failed after the two machines' dials had crossed.
 - [S41](S41.md) (**open**): `pull` keeps a lost `replace` but spoils its bundle.
 - [S42](S42.md) (**open**): a refused copy of the standby turned SIGTERM into a site that stays stopped.
+- [S43](S43.md): a stopping machine with a slow disk hung calls.
 
 ### Wrong answers
 
@@ -267,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W36](W36.md): a moved slave's read key came back after a hand-over.
 - [W37](W37.md): `status` stayed at 0 beside keys of another size.
 - [W38](W38.md): a moved slave's collected key was recorded as expired.
+- [W39](W39.md) (**open**): `/readyz` gives 200 while the standby's hung disk stops every `enc_keys`.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -289,7 +292,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P17](P17.md): `demo` fails on two cores.
 - [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`.
 - [P19](P19.md) (**open**): a batch that was refused for lack of a second path starves other pairs.
-- [P20](P20.md) (**open**): one witness's restart during a cut made a node discard its reserves.
+- [P20](P20.md): one witness's restart during a cut made a node discard its reserves.
 
 ### Checks that cannot see a bug
 
