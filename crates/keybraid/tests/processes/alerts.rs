@@ -35,6 +35,7 @@ impl Watched {
         watched
             .until(&[r#"keybraid_covered{instance="west",} 1"#, r#"keybraid_covered{instance="east",} 1"#])
             .await;
+        watched.outlast(&["shortage", "peer_unreachable"]).await;
         watched
     }
 
@@ -78,7 +79,19 @@ impl Watched {
         })
         .await;
         self.scrape().await;
-        self.scrape().await;
+        self.outlast(&["overloaded", "catching_up"]).await;
+    }
+
+    /// Scrapes until no pair is listed for these reasons. One refusal lists it for 15 s, which must not be held.
+    async fn outlast(&mut self, reasons: &[&str]) {
+        let lists = |series: &String| {
+            series.starts_with("keybraid_going_without") && reasons.iter().any(|why| series.contains(why))
+        };
+        until("a passing refusal is forgotten", async || {
+            self.scrape().await;
+            !self.scrapes.last().unwrap().keys().any(lists)
+        })
+        .await;
     }
 
     /// No page fires at any time but these.
