@@ -8,4 +8,6 @@
 
 **Fix.** A large call waits in the line of [A13](A13.md) for its size, with a weight of 1, 4 or 16 by class, and is then shed by its own wait. A slave's goes ahead after 100 ms.
 
-**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`.
+**Still open.** In one burst of three, 4 to 8 of 300 critical rekeys are late on a quiet machine. That is not traced.
+
+**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `bugs/cases/p4_large_calls_ignore_priority.py` for the rest.
