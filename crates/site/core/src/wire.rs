@@ -421,6 +421,21 @@ pub enum StockMessage {
     Checked(u64, u64),
     /// The slave has been sent this key at its new home.
     Handed(KeyClaim),
+    /// Before the last part of a `Ledger`, the memos that the sender holds. Later, new ones for the destination to store.
+    Memos(Vec<(KeyId, Memo)>),
+    /// The new memos of these keys are durable.
+    MemosStored(Vec<KeyId>),
+}
+
+/// What a source did with a bound key, which it must know again if it loses its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    /// The ID that the master got, with its tag.
+    pub id: KeyId,
+    /// The token of the master's call, and its pair's counts.
+    pub call: Option<(RetryToken, Revoked)>,
+    /// 0 if the master got this key. Otherwise it got the XOR of this many, for a slave at its own node.
+    pub shares: u8,
 }
 
 /// An ID as a slave has named it, with its tag.
