@@ -250,9 +250,24 @@ async fn a_site_that_answers_but_has_no_active_machine_is_not_retired() {
 
 #[tokio::test]
 async fn the_kept_trail_has_the_keys_that_a_machine_issued_while_it_was_being_replaced() {
+    replace_west_while_it_issues(&Fleet::start(&diamond(false)).await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs strace"]
+async fn the_kept_trail_has_the_last_keys_of_a_machine_with_a_slow_disk() {
     let fleet = Fleet::start(&diamond(false)).await;
+    let (west, log) = (fleet.processes["west"].id().to_string(), fleet.folder("strace.log"));
+    let delay = "inject=fdatasync:delay_enter=60ms";
+    let _slow = Daemon::start(&["strace", "-f", "-e", "trace=fdatasync", "-e", delay, "-p", &west], &log);
+    until("syncs are slow", async || std::fs::read_to_string(&log).unwrap().contains("DELAYED")).await;
+    replace_west_while_it_issues(&fleet).await;
+}
+
+async fn replace_west_while_it_issues(fleet: &Fleet) {
     let (alice, dir) = (fleet.app_at("alice", "west"), fleet.dir.clone());
-    let mut issued = vec![alice.enc_keys("bob").await.unwrap().keys[0].id];
+    // The first key has no stock to come from, so a busy machine may be too late with it.
+    let mut issued = vec![eventually(async || alice.enc_keys("bob").await).await.keys[0].id];
     let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
     while !replace.is_finished() {
         issued.extend(alice.enc_keys("bob").await.map(|reply| reply.keys[0].id));

@@ -31,7 +31,6 @@ const CLOCK_SLACK_MS: u64 = 60_000;
 /// Lets an entry that is on its way in a commit arrive, so that it is not added twice. It also leaves
 /// the disk to commits between pages.
 const SETTLE: Duration = Duration::from_millis(300);
-const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 const PAGE_LIMIT: Duration = Duration::from_secs(60);
 const MAX_ASK_BYTES: u32 = 256;
@@ -76,7 +75,8 @@ impl Refill {
 
     async fn give(self, mut stream: Stream) -> Result<()> {
         let caller = Identity::of_peer(stream.get_ref().1)?;
-        self.wait_for_the_disk().await?;
+        // Entries that are still queued for this disk would be in no page, and the partner does not ask twice.
+        self.engine.wait_for_the_disk().await.context("the node is stopping")?;
         loop {
             let ((time_ms, from), audit): (Ask, _) =
                 (receive(&mut stream, MAX_ASK_BYTES).await?, self.audit.clone());
@@ -87,17 +87,6 @@ impl Refill {
             let page: Page = spawn_blocking(move || audit.keys(time_ms, from)).await??;
             send(&mut stream, &page).await?;
         }
-    }
-
-    /// Entries that are still queued for this disk would be in no page, and the partner does not ask twice.
-    async fn wait_for_the_disk(&self) -> Result<()> {
-        let writes = async || self.engine.status().await.map(|report| report.status.machine.writes);
-        let (begun, mut durable) = writes().await.context("the node is stopping")?;
-        while durable < begun {
-            sleep(ASK_DISK_EVERY).await;
-            (_, durable) = writes().await.context("the node is stopping")?;
-        }
-        Ok(())
     }
 
     /// Any change of role may have cost entries.

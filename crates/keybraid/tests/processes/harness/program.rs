@@ -49,6 +49,10 @@ impl Daemon {
         Self(process.args(&command[1..]).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
     }
 
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn has_ended(&mut self) -> bool {
         self.0.try_wait().unwrap().is_some()
     }

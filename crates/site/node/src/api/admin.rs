@@ -51,6 +51,8 @@ impl Api {
                 self.read_audit(request, search).await
             }
             (&Method::POST, AUDIT_EXPORT_PATH) => {
+                // The last entries of a machine that has just stopped serving are still on their way there.
+                self.engine.wait_for_the_disk().await.ok_or_else(|| failed("the node is stopping"))?;
                 let export = move |audit: &AuditReader, query: &ExportQuery| {
                     let mut page = audit.export(query)?;
                     let own = MachineId { node: config.core.id, side: config.machines.side };

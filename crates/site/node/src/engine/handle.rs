@@ -1,7 +1,7 @@
 //! How the rest of the daemon talks to the engine.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keybraid_core::{
     AppName, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, Refusal, Served, Testimony,
@@ -15,6 +15,8 @@ use super::editions::Doubt;
 use super::receipt::Receipt;
 use crate::admin_api::StatusReport;
 use crate::config::Loaded;
+
+const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
 
 /// A running node stopped because it could not make a write durable.
 #[derive(Debug, thiserror::Error)]
@@ -103,6 +105,17 @@ impl EngineHandle {
 
     pub async fn status(&self) -> Option<StatusReport> {
         self.ask(Event::Status).await
+    }
+
+    /// Returns once every write that has begun is durable, or `None` if the node is stopping.
+    pub async fn wait_for_the_disk(&self) -> Option<()> {
+        let writes = async || self.status().await.map(|report| report.status.machine.writes);
+        let (begun, mut durable) = writes().await?;
+        while durable < begun {
+            tokio::time::sleep(ASK_DISK_EVERY).await;
+            (_, durable) = writes().await?;
+        }
+        Some(())
     }
 
     pub async fn testimony(&self, stays: Vec<(AppName, NodeId)>) -> Option<Vec<Testimony>> {
