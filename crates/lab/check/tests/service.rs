@@ -62,6 +62,7 @@ fn without_the_wire_link_bits_are_labelled_estimates() {
                 reserve_bytes: 50,
                 working_bytes: 5,
                 intake_bytes: 90,
+                made_bytes: None,
                 sent_bytes: 20,
                 received_bytes: 10,
             }

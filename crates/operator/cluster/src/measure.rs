@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, NodeId};
+use keybraid_core::{AlarmKind, AlarmSubject, LinkEnds, LinkSpec, LinkStatus, NodeId};
 use keybraid_model::{Link, Network, Node, Scenario, Traffic};
 use keybraid_node::admin_api::StatusReport;
 use keybraid_node::config::{MapNode, NetworkMap};
@@ -77,7 +77,7 @@ fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String
         if !last.contains_key(&leader) || !last.contains_key(&follower) {
             continue;
         }
-        let bytes_per_s = yield_of(spec.ends, first, last).unwrap_or_else(|| {
+        let bytes_per_s = yield_of(spec, first, last).unwrap_or_else(|| {
             unmeasured += 1;
             spec.bytes_per_s.into()
         });
@@ -90,14 +90,15 @@ fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String
     }
     if unmeasured > 0 {
         notes.push(format!(
-            "links that count at their nominal rate, being full or just restarted: {unmeasured}"
+            "links that count at their nominal rate, being full, just restarted or fed from an uncounted store: {unmeasured}"
         ));
     }
     Ok(links)
 }
 
-/// In bytes a second. `None` if the node did not take all that the link could have given.
-fn yield_of(ends: LinkEnds, first: &Sample, last: &Sample) -> Option<f64> {
+/// In bytes a second. `None` if what the node took does not show what the link can give.
+fn yield_of(spec: &LinkSpec, first: &Sample, last: &Sample) -> Option<f64> {
+    let ends = spec.ends;
     let is_dry = last[&ends.leader].status.alarms.iter().any(|alarm| {
         alarm.about == AlarmSubject::Link(ends)
             && matches!(alarm.kind, AlarmKind::NoKey | AlarmKind::Eavesdropping)
@@ -108,8 +109,47 @@ fn yield_of(ends: LinkEnds, first: &Sample, last: &Sample) -> Option<f64> {
     let read = |sample: &Sample| {
         let report = sample.get(&ends.leader)?;
         let link = report.status.links.iter().find(|link| link.peer == ends.follower && !link.full)?;
-        Some((report.uptime_s, link.intake_bytes))
+        Some((report.uptime_s, link.clone()))
     };
     let ((then_s, then), (now_s, now)) = (read(first)?, read(last)?);
-    (now_s > then_s).then_some(now.checked_sub(then)? as f64 / (now_s - then_s))
+    lasting_rate(&then, &now, now_s - then_s, spec.bytes_per_s)
+}
+
+/// A device's backlog is taken at many times the link's rate, and is no part of its yield.
+fn lasting_rate(then: &LinkStatus, now: &LinkStatus, seconds: f64, nominal: u32) -> Option<f64> {
+    let rate = |then: u64, now: u64| (seconds > 0.0).then_some(now.checked_sub(then)? as f64 / seconds);
+    let taken = rate(then.intake_bytes, now.intake_bytes)?;
+    match then.made_bytes.zip(now.made_bytes) {
+        Some((then, now)) => Some(taken.min(rate(then, now)?)),
+        None => (taken <= nominal.into()).then_some(taken),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Over 10 s, at a nominal 1,000 bytes a second.
+    fn rate(intake_bytes: u64, made_bytes: Option<u64>) -> Option<f64> {
+        let status = |intake_bytes, made_bytes| LinkStatus {
+            peer: NodeId(1),
+            usable: true,
+            reserve_bytes: 0,
+            frozen_bytes: 0,
+            working_bytes: 0,
+            full: false,
+            intake_bytes,
+            made_bytes,
+            sent_bytes: 0,
+            received_bytes: 0,
+        };
+        lasting_rate(&status(0, made_bytes.map(|_| 0)), &status(intake_bytes, made_bytes), 10.0, 1000)
+    }
+
+    #[test]
+    fn a_link_yields_neither_its_devices_backlog_nor_what_it_fails_to_confirm() {
+        assert_eq!(rate(50_000, Some(12_000)), Some(1200.0));
+        assert_eq!(rate(3000, Some(12_000)), Some(300.0));
+        assert_eq!([50_000, 3000].map(|taken| rate(taken, None)), [None, Some(300.0)]);
+    }
 }

@@ -106,6 +106,10 @@ pub struct LinkStatus {
     pub full: bool,
     /// Confirmed key taken from the device since this node started.
     pub intake_bytes: u64,
+    /// What its devices have made since then. Intake is higher while it draws on their backlog. Only the leader knows,
+    /// and only if they count what they hold.
+    #[serde(default)]
+    pub made_bytes: Option<u64>,
     /// Pad that this end has sent under since it started.
     pub sent_bytes: u64,
     /// Pad that the other end has sent under since this node started.

@@ -137,3 +137,19 @@ fn a_cut_raises_an_alarm_although_the_device_has_a_backlog() {
     net.end(cut);
     net.within(5 * SECOND, |net| !is_dry(net));
 }
+
+#[test]
+fn what_a_device_makes_is_told_from_the_backlog_that_a_rush_draws_on() {
+    let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
+    net.wait(200 * SECOND);
+    let (before, pair) = (net.link(A, R1), Pair::new(0, A, R1).with(|it| it.count = 16));
+    for _ in 0..200 {
+        net.rekey(&pair);
+        net.wait(100 * MILLISECOND);
+    }
+    let after = net.link(A, R1);
+    let percent = |bytes: u64| 100 * bytes / (20 * BYTES_PER_S);
+    assert!(percent(after.intake_bytes - before.intake_bytes) > 150);
+    let made = percent(after.made_bytes.unwrap() - before.made_bytes.unwrap());
+    assert!((90..=115).contains(&made), "{made}");
+}

@@ -61,6 +61,7 @@ impl Ring {
             reserve_bytes: 29_000,
             working_bytes: 1000,
             intake_bytes: if cut == Some(LinkEnds::new(id, peer)) { 0 } else { total(1000.0) },
+            made_bytes: None,
             sent_bytes: total(750.0),
             received_bytes: total(250.0),
         };

@@ -57,11 +57,14 @@ impl Device {
 }
 
 #[derive(Default)]
-pub(super) struct Devices(BTreeMap<u8, Device>);
+pub(super) struct Devices {
+    by_number: BTreeMap<u8, Device>,
+    made_bytes: u64,
+}
 
 impl Devices {
     pub fn on_drawn(&mut self, now: Micros, state: DeviceState, keys: Vec<DeviceKey>, bytes_per_s: u32) {
-        let device = self.0.entry(state.number).or_insert_with(|| Device {
+        let device = self.by_number.entry(state.number).or_insert_with(|| Device {
             state: DeviceState::default(),
             last_answer: now,
             confirmed: Cadence::new(now),
@@ -77,31 +80,37 @@ impl Devices {
             (Some(before), Some(after)) => after.saturating_add(drawn).saturating_sub(before),
             _ => drawn,
         };
+        self.made_bytes = self.made_bytes.saturating_add(made);
         if made > 0 {
             device.made.on_block(now, u32::try_from(made).unwrap_or(u32::MAX), bytes_per_s);
         }
         (device.state, device.last_answer) = (state, now);
         device.gathered.extend(keys);
-        self.0.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
+        self.by_number.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
+    }
+
+    /// What they have made so far, drawn or not. `None` if one does not count what it holds.
+    pub fn made_bytes(&self) -> Option<u64> {
+        self.by_number.values().all(|device| device.state.stored_bytes.is_some()).then_some(self.made_bytes)
     }
 
     pub fn get(&mut self, number: u8) -> Option<&mut Device> {
-        self.0.get_mut(&number)
+        self.by_number.get_mut(&number)
     }
 
     pub fn all(&mut self) -> impl Iterator<Item = &mut Device> {
-        self.0.values_mut()
+        self.by_number.values_mut()
     }
 
     pub fn excuse_silence(&mut self, now: Micros) {
-        for device in self.0.values_mut() {
+        for device in self.by_number.values_mut() {
             device.confirmed.excuse_silence(now);
             device.made.excuse_silence(now);
         }
     }
 
     pub fn is_any_overdue(&self, now: Micros) -> bool {
-        self.0.values().any(|device| device.confirmed.is_overdue(now) || device.made.is_overdue(now))
+        self.by_number.values().any(|device| device.confirmed.is_overdue(now) || device.made.is_overdue(now))
     }
 
     pub fn is_any_repeating(&mut self, now: Micros) -> bool {
@@ -109,6 +118,6 @@ impl Devices {
     }
 
     pub fn is_any_eavesdropped(&self) -> bool {
-        self.0.values().any(|device| device.state.eavesdropping)
+        self.by_number.values().any(|device| device.state.eavesdropping)
     }
 }

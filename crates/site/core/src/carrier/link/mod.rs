@@ -127,6 +127,7 @@ impl Link {
             working_bytes: self.pool.memory_bytes(),
             full: self.was_full,
             intake_bytes: self.intake_bytes,
+            made_bytes: self.intake.devices.made_bytes().filter(|_| self.leads()),
             sent_bytes: self.sent_bytes,
             received_bytes: self.received_bytes,
         }

@@ -34,7 +34,7 @@ const MAX_FLUSH: u32 = 1 << 20;
 pub(super) struct Intake {
     pub cadence: Cadence,
     pub spec: LinkSpec,
-    devices: Devices,
+    pub devices: Devices,
     /// The blocks under way, by their device's number.
     leading: BTreeMap<u8, Leading>,
     /// A seed is not authenticated, so it has a place of its own, where it can neither displace pad nor wait for it.
