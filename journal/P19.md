@@ -1,11 +1,11 @@
-# P19: a batch that was refused for lack of a second path starves other pairs
+# P19: a batch that was refused for lack of a second path starved other pairs
 
-**Found by** a model testing the changes of role and the witnesses. **Open.**
+**Found by** a model testing the changes of role and the witnesses.
 
-**How it shows.** While one of two relays is down, a critical master with `refuse_single_path` asks five times for a large batch, and gives up. When the relay is back, its stock fills for nobody, and a pair that uses a quarter of the supply gets `shortage` for 9 to 12 s. `9f647e8` does the same.
+**How it showed.** While one of two relays was down, a critical master with `refuse_single_path` asked five times for a large batch, and gave up. When the relay was back, its stock filled for nobody, and a pair that used a quarter of the supply got `shortage` for 9 to 12 s.
 
-**Cause.** What is left of [P5](P5.md). `refuse` in `stock/source/mod.rs` lets demand lapse only after a shortage with a second path found, but every request is counted as demand. By the code, one that ends in `peer_unreachable` is not forgotten either.
+**Cause.** What was left of [P5](P5.md). Every request counted as demand, but only one refused for lack of key lapsed. So a batch that ended in `peer_unreachable`, `catching_up` or `quota` did the same.
 
-**Fix to try.** Let the demand of every refused request lapse, whatever the refusal. It was not attempted.
+**Fix.** Every request that leaves a stock with no keys lapses after 2 s. Only a refusal of at least a quarter of its size puts that off, or a small pair that went on being refused would keep the batch alive.
 
-**Test.** `bugs/cases/p19_batch_refused_for_one_path_starves_others.py`, which fails by timing.
+**Test.** `a_batch_that_was_given_up_takes_no_more_key_whatever_it_was_refused_for` in `scripted/supply/hitches.rs`. With nothing lapsing, its three cases burn 32 to 115 kB of pad after the batch is given up, and now under 400 bytes.

@@ -12,6 +12,8 @@ const MEMORY_SECONDS: u64 = 10;
 const SHORT_FOR: Micros = 5 * SECOND;
 /// After this long with no request, a stock is topped up for only one. Others may be waiting for that link key.
 const QUIET_AFTER: Micros = 2 * SECOND;
+/// A request that is this many times smaller than a refused one is not that one again.
+const LIKE_SIZE: u32 = 4;
 pub(crate) const MAX_LOT: u32 = 128 << 10;
 /// So many keys in under a second are a stream, not one burst.
 const FLOOD_KEYS: f64 = 512.0;
@@ -38,8 +40,8 @@ pub(crate) struct Demand {
     /// Shows that a pair which asks only every few minutes does come back.
     pub(super) bytes_ever: Fading<1200>,
     served: Fading<MEMORY_SECONDS>,
-    /// Unless another request is refused by then, those that were count as given up.
-    gives_up_at: Option<Micros>,
+    /// Unless one of about their size is refused by then, the requests that were count as given up. With the largest's bytes.
+    gives_up: Option<(Micros, u32)>,
     /// What `keys`, `sizes` and `last` would be without them.
     served_keys: Fading<MEMORY_SECONDS>,
     served_sizes: Sizes,
@@ -103,7 +105,7 @@ impl Demand {
 
     /// Nobody waits for a request that was refused and not made again, and it may be minutes of a link's key.
     pub fn forget_given_up(&mut self, now: Micros) {
-        if self.gives_up_at.take_if(|at| now >= *at).is_some() {
+        if self.gives_up.take_if(|(at, _)| now >= *at).is_some() {
             (self.bytes, self.keys, self.sizes) = (self.served, self.served_keys, self.served_sizes.clone());
             let (count, key_bytes) =
                 self.last_served.map_or((1, DEFAULT_KEY_BYTES), |it| (it.count, it.key_bytes));
@@ -112,10 +114,17 @@ impl Demand {
         }
     }
 
-    /// A request has been refused for lack of key.
+    /// A request has ended with no keys, for whatever reason.
+    pub fn unserved(&mut self, now: Micros, bytes: u32) {
+        let largest = self.gives_up.map_or(bytes, |(_, largest)| largest.max(bytes));
+        if bytes >= largest / LIKE_SIZE {
+            self.gives_up = Some((now + QUIET_AFTER, largest));
+        }
+    }
+
+    /// That was for lack of key.
     pub fn refused(&mut self, now: Micros, bytes: u32) {
         self.short_until = now + SHORT_FOR;
-        self.gives_up_at = Some(now + QUIET_AFTER);
         self.just_refused.add(now, bytes);
     }
 

@@ -182,3 +182,37 @@ fn a_batch_that_was_refused_and_given_up_takes_no_more_key() {
         assert_eq!(refused, []);
     }
 }
+
+/// The batch is refused for another reason than a lack of key.
+#[test]
+fn a_batch_that_was_given_up_takes_no_more_key_whatever_it_was_refused_for() {
+    let mut grown = Vec::new();
+    // With R3 paused for good, a small pair of the same stock goes on being refused.
+    for (paused, is_for_good) in [(R3, false), (R3, true), (B, false)] {
+        let mut net = Net::cold(TWO_PATHS, Limits::default());
+        net.wait(8 * SECOND);
+        let small = Pair::a_to_b().with(|it| it.grade.priority = Priority::Critical);
+        net.rekey(&small);
+        let small = small.with(|it| it.refuse_single_path = paused == R3);
+        let batch = small.clone().with(|it| (it.count, it.key_bytes) = (128, 1024));
+        let pause = net.begin(Fault::Pause(paused));
+        net.wait(if paused == R3 { 5 * SECOND } else { MILLISECOND });
+        for asking in [(); 5].map(|()| net.begin_asking(&batch)) {
+            assert!(net.finish_asking(&batch, asking).unwrap().is_err());
+        }
+        if !is_for_good {
+            net.end(pause);
+        }
+        let mut used_after = |seconds: u64| {
+            let start = net.sent.len();
+            for _ in 0..seconds {
+                _ = net.ask(&small);
+                net.wait(SECOND);
+            }
+            net.pad_used_since(start)
+        };
+        let (_, used) = (used_after(3), used_after(10));
+        grown.extend((used > 3000).then_some((paused, is_for_good, used)));
+    }
+    assert_eq!(grown, []);
+}

@@ -29,8 +29,8 @@ use crate::policy::DEFAULT_KEY_BYTES;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
 use crate::{
-    AlarmKind, AlarmSubject, AppName, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal,
-    SECOND, StockStatus,
+    AlarmKind, AlarmSubject, AppName, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId,
+    Refusal, SECOND, StockStatus,
 };
 
 /// How often an overdue answer is asked for again.
@@ -260,7 +260,7 @@ impl Source {
                 continue;
             }
             if common.ledger.pairs.exceeds_quota(env, request) {
-                self.shares.leave(request);
+                self.leave_unserved(now, request);
                 common.return_over_quota(order);
                 continue;
             }
@@ -331,11 +331,16 @@ impl Source {
 
     /// Refuses one request, with no bearing on others.
     fn turn_away(&mut self, env: &mut Env, common: &mut Common, order: &Order, refusal: Refusal) {
-        self.shares.leave(&order.request);
+        self.leave_unserved(env.now, &order.request);
         if refusal == Refusal::Shortage {
             self.raise(env, order, AlarmKind::Shortage);
         }
         common.refuse(order, refusal);
+    }
+
+    fn leave_unserved(&mut self, now: Micros, request: &IssueRequest) {
+        self.shares.leave(request);
+        self.supply.demand.unserved(now, request.count * request.key_bytes);
     }
 
     /// Asks again for whatever a waiting request lacks, and of a suspect whether it is back.
