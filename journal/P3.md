@@ -2,8 +2,11 @@
 
 **Found by** models testing calls and heavy load. It happened behind waiting `enc_keys` calls, after a stalled reply, and at a machine that was starved of CPU.
 
-**Cause.** `requests_in_flight` counted slaves too, and a reply that was still being written blocked its retry. A starved machine names that reason when a call reaches its deadline.
+**Cause.** `requests_in_flight` counted slaves too, and a reply that was still being written blocked its retry. A starved machine refused every call at its deadline, although it had hardly run since the call came.
 
-**Fix.** Slaves are exempt from `requests_in_flight`. A reply that is under way counts as unconfirmed, so its retry is served, and marked unless it has the same token. A starved machine must still refuse at its deadline, and that part is open.
+**Fix.** Slaves are exempt from `requests_in_flight`. A reply that is under way counts as unconfirmed, so its retry is served, and marked unless it has the same token.
+A starved machine refuses only masters at the deadline. A slave's call waits until the machine has run for 192 ms without a stall.
 
-**Test.** `a_reply_that_is_still_under_way_…` in `crates/lab/sim/tests/scripted/delivery/quota.rs`, and `past_the_limit_a_master_is_refused_and_a_slave_is_not` in `crates/site/node/src/engine/calls.rs`.
+**What is left.** Callers give up after a second, so at 900 ms it is refused with `catching_up` all the same. Its key stays.
+
+**Test.** `a_starved_site_serves_its_slaves_late_and_refuses_only_masters` in `scripted/starving.rs`, `a_reply_that_is_still_under_way_…` in `scripted/delivery/quota.rs`, and `past_the_limit_a_master_is_refused_and_a_slave_is_not` in `crates/site/node/src/engine/calls.rs`.

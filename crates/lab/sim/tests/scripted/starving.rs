@@ -1,7 +1,7 @@
 //! Sites whose machines are short of CPU, played as a string of pauses.
 
-use keybraid_core::{MILLISECOND, MachineId, Micros, SECOND};
-use keybraid_sim::world::{Fault, Which};
+use keybraid_core::{MILLISECOND, MachineId, Micros, Refusal, SECOND};
+use keybraid_sim::world::{Delivery, Fault, Which};
 
 use crate::net::*;
 
@@ -13,8 +13,8 @@ fn covered() -> (Net, Pair) {
 }
 
 /// Gives these machines a core for only a moment after each stall. Stalls grow to 300 ms.
-fn starve(net: &mut Net, machines: &[Which]) {
-    for stall in (1..=60).map(|nth: Micros| (10 * nth).min(300) * MILLISECOND) {
+fn starve(net: &mut Net, machines: &[Which], rounds: u64) {
+    for stall in (1..=rounds).map(|nth: Micros| (10 * nth).min(300) * MILLISECOND) {
         for which in machines {
             let pause = net.begin(Fault::Pause(A).at(*which));
             net.wait(stall);
@@ -32,7 +32,7 @@ fn takeovers(net: &mut Net) -> u64 {
 #[test]
 fn machines_that_starve_together_keep_their_roles_and_are_quick_again_afterwards() {
     let (mut net, pair) = covered();
-    starve(&mut net, &[Which::Standby, Which::Active]);
+    starve(&mut net, &[Which::Standby, Which::Active], 60);
     assert_eq!(takeovers(&mut net), 0);
 
     net.rekey_for(12 * SECOND, &pair);
@@ -44,6 +44,35 @@ fn machines_that_starve_together_keep_their_roles_and_are_quick_again_afterwards
 #[test]
 fn a_healthy_standby_replaces_a_starved_partner() {
     let (mut net, _) = covered();
-    starve(&mut net, &[Which::Active]);
+    starve(&mut net, &[Which::Active], 60);
     assert!(takeovers(&mut net) > 0);
+}
+
+/// Each machine runs for a moment in every 240 ms, so a call that needs both takes longer than a master's may.
+#[test]
+fn a_starved_site_serves_its_slaves_late_and_refuses_only_masters() {
+    let (mut net, pair) = (Net::warm(), Pair::new(0, B, A));
+    net.world().add_standby(A);
+    net.rekey_for(2 * SECOND, &pair);
+    let keys = Vec::from_iter((0..10).map(|_| net.ask(&pair).unwrap()));
+    let machines = [Which::Standby, Which::Active];
+    starve(&mut net, &machines, 12);
+    let mut pauses = machines.map(|which| net.begin(Fault::Pause(A).at(which)));
+    let mut take_turns = |net: &mut Net| {
+        for (pause, which) in pauses.iter_mut().zip(machines) {
+            net.wait(120 * MILLISECOND);
+            net.end(*pause);
+            net.wait(50);
+            *pause = net.begin(Fault::Pause(A).at(which));
+        }
+    };
+    for keys in &keys {
+        let call = net.world().call(A, pair.collection(keys), Delivery::Whole);
+        (0..4).for_each(|_| take_turns(&mut net));
+        net.finish_collecting(&pair, keys, call).unwrap().expect("the slave gets the key");
+    }
+    let master = Pair::new(1, A, B);
+    let call = net.begin_asking(&master);
+    (0..4).for_each(|_| take_turns(&mut net));
+    assert_eq!(refusal(&net.finish_asking(&master, call).unwrap()), Some(Refusal::Overloaded));
 }

@@ -3,6 +3,7 @@
 //! Only this machine has their connections, so it owns their deadline, and the node hears of any keys that miss it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::api::Action;
 use super::messages::Call;
@@ -14,6 +15,8 @@ use crate::{
 
 /// Just after the node's own deadline, since the node can say more exactly why it refuses.
 const DEADLINE: Micros = 192 * MILLISECOND;
+/// A slave's key is spent already, so a starved machine answers it late rather than refuse it. Callers give up after a second.
+const STARVED_SLAVES_DEADLINE: Micros = 900 * MILLISECOND;
 /// A node that has served for this long since it was told that a reply was read has stored that.
 const STORED_WITHIN: Micros = 2 * SECOND;
 
@@ -21,6 +24,8 @@ const STORED_WITHIN: Micros = 2 * SECOND;
 pub(super) struct Calls {
     /// Oldest first, each with when it came.
     unanswered: BTreeMap<RequestId, (Micros, Call)>,
+    /// Only slaves' calls are left up to this one.
+    spared_to: Option<RequestId>,
     /// Evidence of reading that may be on no disk yet, each with when it came.
     read: VecDeque<(Micros, Call)>,
     serving_since: Micros,
@@ -71,13 +76,28 @@ impl Calls {
     /// `is_hopeless` refuses every call, so that its application can try the other machine.
     pub fn refuse_overdue(&mut self, port: &mut Port, is_hopeless: bool) {
         let is_starved = !is_hopeless && port.lateness.round_trip() >= STARVED_SLACK;
-        while let Some(oldest) = self.unanswered.first_entry()
-            && (is_hopeless || port.reached(oldest.get().0 + DEADLINE))
+        while is_starved
+            && let after = self.spared_to.map_or(Unbounded, Excluded)
+            && let Some((&id, (came, call))) = self.unanswered.range((after, Unbounded)).next()
+            && port.reached(came + DEADLINE)
         {
-            let (id, _) = oldest.remove_entry();
-            let refusal = if is_starved { Refusal::Overloaded } else { Refusal::CatchingUp };
-            *self.refused.entry(refusal).or_default() += 1;
-            port.out.push(Action::Node(Output::Reply(id, Err(Denied::Refused(refusal)))));
+            self.spared_to = Some(id);
+            if matches!(call, Call::Issue(..)) {
+                self.refuse(port, id, Refusal::Overloaded);
+            }
         }
+        let on_time_since = if is_starved { port.stalled_at } else { 0 };
+        while let Some((&id, &(came, _))) = self.unanswered.first_key_value()
+            && let deadline = (came.max(on_time_since) + DEADLINE).min(came + STARVED_SLAVES_DEADLINE)
+            && (is_hopeless || port.reached(deadline))
+        {
+            self.refuse(port, id, Refusal::CatchingUp);
+        }
+    }
+
+    fn refuse(&mut self, port: &mut Port, id: RequestId, refusal: Refusal) {
+        self.unanswered.remove(&id);
+        *self.refused.entry(refusal).or_default() += 1;
+        port.out.push(Action::Node(Output::Reply(id, Err(Denied::Refused(refusal)))));
     }
 }

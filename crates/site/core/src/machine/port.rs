@@ -11,6 +11,7 @@ use crate::encoding::encode_secret;
 use crate::wire::{MachineMessage, Packet};
 use crate::{Alarm, AlarmKind, AlarmSubject, Config, MILLISECOND, Micros, NodeId, Now, Output, Side};
 
+const STALL: Micros = 7 * MILLISECOND;
 /// A machine that wakes this late was not running, and gets as long again to read what has come.
 const OVERSLEPT: Micros = 30 * MILLISECOND;
 /// After a pause as long as a call's whole time, a machine takes about as long again to read what piled up.
@@ -28,6 +29,8 @@ pub(super) struct Port {
     /// The earliest time at which some part has asked to run again.
     pub wake: Micros,
     pub lateness: Lateness,
+    /// When it last ran later than timers do at the best of times.
+    pub stalled_at: Micros,
     /// Until then, another machine's silence may be this one's own.
     drowsy_until: Micros,
     stale_until: Micros,
@@ -48,6 +51,7 @@ impl Port {
             alarms,
             wake: now.micros,
             lateness,
+            stalled_at: 0,
             drowsy_until: 0,
             stale_until: 0,
             rng,
@@ -55,6 +59,9 @@ impl Port {
     }
 
     pub fn set_time(&mut self, now: Now) {
+        if now.micros > self.wake.saturating_add(STALL) {
+            self.stalled_at = now.micros;
+        }
         if now.micros > self.wake.saturating_add(OVERSLEPT) {
             self.drowsy_until = now.micros + OVERSLEPT;
         }
