@@ -126,16 +126,23 @@ impl Net {
 
     /// `at_km` places each node, and so sets the delays between them.
     pub fn cold_at(links: &[(NodeId, NodeId)], limits: Limits, at_km: impl Fn(usize) -> [f64; 2]) -> Self {
-        let nodes = links.iter().map(|(a, b)| a.max(b).index() + 1).max().unwrap();
+        let links = links.iter().map(|&(a, b)| (a, b, BYTES_PER_S as f64 / 125.0));
+        Self::new(&Vec::from_iter(links), limits, at_km)
+    }
+
+    /// Each link has its own rate, in kbit/s.
+    pub fn cold_on(links: &[(NodeId, NodeId, f64)]) -> Self {
+        Self::new(links, Limits::default(), |_| [0.0; 2])
+    }
+
+    fn new(links: &[(NodeId, NodeId, f64)], limits: Limits, at_km: impl Fn(usize) -> [f64; 2]) -> Self {
+        let nodes = links.iter().map(|(a, b, _)| a.max(b).index() + 1).max().unwrap();
         let network = Network {
             name: "script".into(),
             nodes: (0..nodes)
                 .map(|index| Node { name: index.to_string(), at_km: at_km(index), ..Node::default() })
                 .collect(),
-            links: links
-                .iter()
-                .map(|&(a, b)| Link::simulated(a, b, BYTES_PER_S as f64 / 125.0, 0.0))
-                .collect(),
+            links: links.iter().map(|&(a, b, kbps)| Link::simulated(a, b, kbps, 0.0)).collect(),
         };
         let (answers, sent, alarms, device_keys) = Default::default();
         Self {

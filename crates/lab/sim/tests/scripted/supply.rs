@@ -224,3 +224,18 @@ fn a_stock_refills_between_bursts_of_requests_and_not_during_them() {
     let all = ahead_of_need(&net);
     assert!(all >= 10 && 4 * during <= all, "{during} of {all}");
 }
+
+/// Its second lane needs a fifth of the thin link, which another site floods.
+#[test]
+fn a_flood_elsewhere_takes_no_second_lane_from_a_pair_that_needs_one() {
+    let mut net = Net::cold_on(&[(A, R1, 100.0), (R1, R3, 100.0), (A, R2, 2.0), (R2, R3, 2.0)]);
+    net.wait(8 * SECOND);
+    let picky = Pair::new(0, A, R3).with(|it| it.refuse_single_path = true);
+    let (greedy, mut refused) = (Pair::new(1, R2, R3), [0, 0]);
+    for turn in 0..1500 {
+        refused[0] += u32::from(net.try_rekey(&picky).is_err());
+        refused[1] += u32::from(turn % 3 > 0 && net.try_rekey(&greedy).is_err());
+        net.wait(20 * MILLISECOND);
+    }
+    assert!(refused[0] == 0 && refused[1] > 500, "{refused:?}");
+}

@@ -49,6 +49,7 @@ pub(crate) struct Demand {
     just_served: Fading<3>,
     just_refused: Fading<3>,
     pub(super) short_until: Micros,
+    pub(super) needs_two_paths_until: Micros,
     /// When the current spell of requests began.
     spell_began: Micros,
     last: Option<Request>,
@@ -77,6 +78,11 @@ impl Demand {
         self.bytes.add(now, count * key_bytes);
         self.bytes_ever.add(now, count * key_bytes);
         self.keys.add(now, count);
+    }
+
+    /// That request refuses keys which took one path.
+    pub fn needs_two_paths(&mut self, now: Micros) {
+        self.needs_two_paths_until = now + MEMORY_SECONDS * SECOND;
     }
 
     /// An application has asked for `status`, so it will probably ask for keys. Once there have been requests, that is

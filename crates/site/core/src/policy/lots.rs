@@ -29,6 +29,8 @@ pub(crate) struct Size {
     /// It is for requests of a stock that has lately been refused. They are not kept waiting on the chance
     /// that old news of a link is wrong: shipments ahead of need find that out.
     pub trusts_old_news: bool,
+    /// It is for a pair that refuses keys which took one path.
+    pub needs_two_paths: bool,
 }
 
 impl Demand {
@@ -93,12 +95,13 @@ impl Demand {
         let usual = (f64::from(tuning.lot_s) * rate).min(tuning.usual_lot_bytes.into());
         let most = usual.max(rate / 4.0).max(habitual).min(MAX_LOT.into());
         let least = (rate / 16.0).max(worthwhile).min(most) as u32;
-        Size { least, most: most as u32, guessed_from: Some(rate as f32), ..Size::default() }
+        let needs_two_paths = now < self.needs_two_paths_until;
+        Size { least, most: most as u32, guessed_from: Some(rate as f32), needs_two_paths, ..Size::default() }
     }
 
     /// Anything more than the usual lot is not a guess from demand.
     fn size(&self, tuning: &Tuning, now: Micros, least: u32, most: u32) -> Size {
         let lot = self.lot(tuning, now);
-        Size { least, most, guessed_from: lot.guessed_from.filter(|_| most <= lot.most), ..Size::default() }
+        Size { least, most, guessed_from: lot.guessed_from.filter(|_| most <= lot.most), ..lot }
     }
 }

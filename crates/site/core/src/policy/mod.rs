@@ -12,6 +12,6 @@ mod strain;
 
 pub(crate) use demand::{Demand, MAX_LOT};
 pub(crate) use lots::Size;
-pub(crate) use router::{Query, Route, THIN_LANE, awaits_link, route, second_lane_claim};
+pub(crate) use router::{Query, Route, THIN_LANE, awaits_link, route};
 pub(crate) use sizes::DEFAULT_KEY_BYTES;
 pub(crate) use strain::Strain;

@@ -51,6 +51,7 @@ pub(crate) struct Route {
     pub is_second_withheld: bool,
     /// The query's claim, marked if the route is doubtful.
     pub claim: Claim,
+    pub second_claim: Claim,
     /// Of key, and how many of those take the second path.
     pub bytes: u32,
     pub second_bytes: u32,
@@ -67,14 +68,13 @@ pub(crate) fn awaits_link(env: &Env, levels: &Levels, query: &Query) -> bool {
     levels.is_any_reopening(env.now) && Router::new(env, levels, query).awaits_link()
 }
 
-/// A second lane is in its stock's class, and counts as a quarter of its stock's rate. So it finds key where its stock
-/// is about as modest as others, and a large stock's gives way to pairs that have no other path.
-pub(crate) fn second_lane_claim(claim: Claim) -> Claim {
-    match claim {
-        Claim::Share { priority, bytes_per_s, .. } => {
-            Claim::Share { priority, bytes_per_s: bytes_per_s / 4, is_doubtful: false }
-        }
-        Claim::Essential => claim,
+impl Query<'_> {
+    /// A second lane is in its stock's class. One that a pair cannot do without claims just what it burns. Any other counts
+    /// as a quarter of its stock's rate, so that a large stock's gives way to pairs that have no other path.
+    fn second_claim(&self) -> Claim {
+        let Claim::Share { priority, bytes_per_s, .. } = self.claim else { return self.claim };
+        let part = if self.size.needs_two_paths { self.key_bytes.clamp(2, THIN_LANE) } else { 4 };
+        Claim::Share { priority, bytes_per_s: bytes_per_s / part, is_doubtful: false }
     }
 }
 
@@ -142,6 +142,7 @@ impl<'a> Router<'a> {
             first: first.into(),
             second: second.map(Path::from),
             claim,
+            second_claim: if self.query.shielded { claim } else { self.query.second_claim() },
             bytes,
             second_bytes,
             seconds_held,
@@ -222,7 +223,7 @@ impl<'a> Router<'a> {
         // It is too thin to be worth headroom, and always worth asking for.
         let size = Size { trusts_old_news: false, ..self.query.size };
         let lane = Router { query: &Query { awaited: Some(0), size, ..*self.query }, ..*self };
-        let cost = |hop| lane.cost_if_admitted(hop, second_lane_claim(self.query.claim), bytes);
+        let cost = |hop| lane.cost_if_admitted(hop, self.query.second_claim(), bytes);
         match paths::beside(&self.levels.topology, &first, overlap, cost) {
             None => self.pair(&first, true, cost).unwrap_or((first, None)),
             second => (first, second),

@@ -6,7 +6,7 @@ use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::policy::{Route, second_lane_claim};
+use crate::policy::Route;
 use crate::wire::{BlockId, Booking, Claim, Manifest, Receipt, RunId, Span, StockId, Ticket};
 use crate::{KeyId, MILLISECOND, Micros, NodeId, Path, SECOND, Secret};
 
@@ -107,10 +107,8 @@ impl Shipment {
         let lane =
             |path, bytes, claim| Lane { path, bytes, claim, booked: false, silent: None, awaits_last: false };
         let mut lanes = vec![lane(route.first, total - contents.second_bytes, route.claim)];
-        lanes.extend(second_path.map(|path| match shielded {
-            true => lane(path, total, route.claim),
-            false => lane(path, contents.second_bytes, second_lane_claim(route.claim)),
-        }));
+        let second_bytes = if shielded { total } else { contents.second_bytes };
+        lanes.extend(second_path.map(|path| lane(path, second_bytes, route.second_claim)));
         let (block, started) = (env.random(), env.now);
         Self { block, contents, manifest, receipt: None, lanes, started, launched: false, stalled: false }
     }

@@ -141,6 +141,7 @@ impl Source {
         self.supply.demand.asked(now, order.request.count, order.request.key_bytes);
         if order.request.refuse_single_path {
             self.picky_until = now + UNISSUED_LIFETIME;
+            self.supply.demand.needs_two_paths(now);
         }
         let rank = self.shares.enter(now, &order.request);
         if self.shares.must_yield(now, rank) {
