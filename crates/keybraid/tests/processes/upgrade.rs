@@ -317,6 +317,40 @@ async fn a_name_that_was_revoked_and_enrolled_again_keeps_its_keys_through_two_s
 }
 
 #[tokio::test]
+async fn a_name_that_is_revoked_at_the_upgrade_leaves_no_key_to_its_next_holder() {
+    let released = Released::format_4().await;
+    released.run("admin --offline revoke frank").succeeds();
+    for machine in &released.machines {
+        for file in ["applications.jsonl", "edition.json", "map.json", "records.json"] {
+            let [from, to] = ["operator/nodes", "machines"].map(|at| format!("{at}/{machine}/{file}"));
+            std::fs::copy(released.path(&from), released.path(&to)).unwrap();
+        }
+    }
+    let _nodes = Vec::from_iter(released.machines.iter().map(|machine| released.start("node", machine)));
+    until("every node takes the thaw", async || released.run("admin thaw").code == Some(0)).await;
+    let enrolled = released.run("admin enrol frank --node east");
+    assert!(enrolled.stdout.contains("In force on 5 of 6"), "all but the link simulator: {enrolled:?}");
+
+    let waiting = released.json("waiting.jsonl");
+    let (franks, others): (Vec<_>, Vec<_>) =
+        waiting.iter().partition(|key| key["master"] == "frank" || key["slave"] == "frank");
+    assert_eq!(franks.len(), 5);
+    for key in others {
+        released.assert_is_collected(key).await;
+    }
+    for key in franks {
+        let request = Request::dec_keys(key["master"].as_str().unwrap(), &[&key["key_ID"]]);
+        let slave = released.app(&key["slave"]);
+        let answer = eventually(async || {
+            let status = slave.send(&request).await?.status;
+            anyhow::ensure!(status != 503, "it cannot say yet");
+            Ok(status)
+        });
+        assert_eq!(answer.await, 400, "{key}");
+    }
+}
+
+#[tokio::test]
 async fn a_search_that_matches_nothing_still_names_the_old_trails_restart() {
     let released = Released::format_2();
     let _west = released.start("node", "west");

@@ -102,7 +102,7 @@ impl Changing {
                 lab.safety.raise_lifetime(lab.now_s(), lifetime_s);
             }
             Change::Revoke(name) => {
-                *self.revocations.0.entry(name).or_default() += 1;
+                *self.revocations.counts.entry(name).or_default() += 1;
                 for machine in machines {
                     let within = pick(&mut self.rng, &[MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
                     self.steps.add(now + self.rng.random_range(0..within), Change::Tell(machine));

@@ -213,8 +213,10 @@ impl Loaded {
             self.api_tls = keybraid_tls::api_server(&self.credentials, &self.trust)?;
             self.peer_tls = keybraid_tls::peer_server(&self.credentials, &self.trust)?;
         }
-        let counts = self.revoked.applications.iter().map(|(name, times)| (name.into(), *times));
-        self.core.revocations = Arc::new(keybraid_core::Revocations(counts.collect()));
+        let counts = self.revoked.applications.iter().map(|(name, times)| (name.into(), *times)).collect();
+        let vacant = self.revoked.applications.keys().filter(|name| self.directory.find(name).is_none());
+        let vacant = vacant.map(Into::into).collect();
+        self.core.revocations = Arc::new(keybraid_core::Revocations { counts, vacant });
         self.revision.edition = editions.in_force.as_ref().map_or(0, Edition::number);
         self.revision.editions = editions.ids();
         Ok(Self { editions, ..self })

@@ -83,7 +83,7 @@ fn the_next_holder_of_a_blind_slaves_name_starts_afresh() {
     call_blind(&mut net);
     net.wait(3 * SECOND);
     assert_eq!(refusal(&net.ask(&Pair::a_to_b())), Some(Refusal::Shortage));
-    let counts = Arc::new(Revocations([("slave-0".into(), 1)].into()));
+    let counts = Arc::new(Revocations { counts: [("slave-0".into(), 1)].into(), ..Default::default() });
     for node in EVERY_NODE {
         net.world().reconfigure(node, |config| config.revocations = counts.clone());
     }

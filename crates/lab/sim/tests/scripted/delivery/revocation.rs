@@ -9,8 +9,10 @@ use crate::net::*;
 
 /// Tells these nodes, and returns the pair's new holders.
 fn revoke(net: &mut Net, nodes: &[NodeId], revoked: Revoked) -> Pair {
-    let counts =
-        Arc::new(Revocations(["master-0".into(), "slave-0".into()].into_iter().zip(revoked).collect()));
+    let counts = Arc::new(Revocations {
+        counts: ["master-0".into(), "slave-0".into()].into_iter().zip(revoked).collect(),
+        ..Default::default()
+    });
     nodes
         .iter()
         .for_each(|node| net.world().reconfigure(*node, |config| config.revocations = counts.clone()));

@@ -20,7 +20,7 @@ const NAMES_PER_MESSAGE: usize = 2048;
 const MAX_NAMES: usize = 1 << 17;
 const MAX_NAME_BYTES: usize = 1024;
 
-/// Store format 4 had no revocation counts, in tags or in records. Its keys count as issued at these.
+/// Store format 4 had no revocation counts, in tags or in records. Its keys count as the last holders' at the upgrade.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Upgrade {
     last_key: KeyId,
@@ -109,10 +109,11 @@ impl Ledger {
 
     /// Call once every record has been loaded.
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
+        let counts = Arc::new(env.config.revocations.of_last_holders());
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
             if account.terms.stored.is_none() {
-                let counts = env.config.revocations.clone();
-                account.terms.upgrade = Some(Upgrade { last_key: account.complete_to, counts });
+                account.terms.upgrade =
+                    Some(Upgrade { last_key: account.complete_to, counts: counts.clone() });
                 env.journal.hurry();
             }
             account.review_terms(env, *stock);
@@ -141,7 +142,7 @@ impl Ledger {
         let Some(Upgrade { last_key, counts }) = &self.account(stock).terms.upgrade else {
             return Vec::new();
         };
-        let counts = Vec::from_iter(counts.0.clone());
+        let counts = Vec::from_iter(counts.counts.clone());
         counts
             .chunks(NAMES_PER_MESSAGE)
             .map(|part| StockMessage::Upgraded(*last_key, part.to_vec()))
@@ -154,9 +155,9 @@ impl Ledger {
         let has_own = account.entries.range(..=last_key).any(|(_, held)| held.stored.key.is_some());
         let upgrade = account.terms.upgrade.get_or_insert_default();
         upgrade.last_key = upgrade.last_key.max(last_key);
-        if !has_own && upgrade.counts.0.len() + counts.len() <= MAX_NAMES {
+        if !has_own && upgrade.counts.counts.len() + counts.len() <= MAX_NAMES {
             let counts = counts.into_iter().filter(|(name, _)| name.len() <= MAX_NAME_BYTES);
-            Arc::make_mut(&mut upgrade.counts).0.extend(counts);
+            Arc::make_mut(&mut upgrade.counts).counts.extend(counts);
         }
     }
 
