@@ -188,3 +188,32 @@ fn a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then() {
         assert_eq!(has_changed(), has_left, "after another CA's file was named");
     }
 }
+
+#[test]
+fn a_device_keeps_its_series_until_its_link_is_retired() {
+    let (net, scratch) = (Net::prepare(&chain(2, 20.0), Default::default()), Scratch::new());
+    let file = scratch.path().join("network.toml");
+    let apply = |series: &str| {
+        let network = format!("{}[link.device]\n{}{series}\n", chain(2, 20.0), dry_device(&net, "n0"));
+        std::fs::write(&file, network).unwrap();
+        net.run(&format!("admin --offline apply --yes {}", file.display()))
+    };
+    apply("").succeeds();
+    apply("id_series = 'first'").succeeds();
+    for series in ["id_series = 'second'", ""] {
+        apply(series).fails(2, "must keep its id_series");
+    }
+
+    let settings = net.layout().node("n1").config();
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(&settings, text.replace("\"first\"", "\"second\"")).unwrap();
+    net.run("admin --offline sync").fails(2, "must keep its id_series");
+    std::fs::write(&settings, text).unwrap();
+
+    let renamed = std::fs::read_to_string(&file).unwrap() + "id_series = 'second'\n";
+    for network in [renamed.split("[[link]]").next().unwrap(), &renamed] {
+        std::fs::write(&file, network).unwrap();
+        net.run(&format!("admin --offline apply --yes {}", file.display())).succeeds();
+    }
+    assert_eq!(net.cluster.settings("n1").unwrap().devices[0].id_series.as_deref(), Some("second"));
+}

@@ -9,7 +9,7 @@ use keybraid_model::{Device, DeviceEnd, Link, Network, first_lines};
 use keybraid_node::config::sha256_hex;
 
 use super::Deployment;
-use super::links::keeps_a_ca;
+use super::links::{keep_series, keeps_a_ca};
 use crate::files;
 use crate::{Difference, Placement};
 
@@ -176,6 +176,7 @@ impl Deployment {
                 None => self.add_link(&link)?,
                 Some(old) if devices_of(&old)? != devices_of(&link)? => {
                     let kept = if all_stay(&old, &link)? { self.generation(&link) } else { None };
+                    let was = self.settings(a)?.devices.clone();
                     self.retire_link(a, b)?;
                     match kept {
                         Some(generation) => {
@@ -184,6 +185,7 @@ impl Deployment {
                         }
                         None => self.add_link(&link)?,
                     }
+                    keep_series(&was, &self.settings(a)?.devices)?;
                 }
                 Some(old) => {
                     let rates =

@@ -99,6 +99,7 @@ impl Deployment {
             // A file that cannot be read is reported where it is needed.
             let Ok(now) = self.read_settings(MachineId::first(node)) else { continue };
             let (was, now) = (NodeSettings::parse(saved)?.devices, now.devices);
+            keep_series(&was, &now)?;
             let link_of =
                 |device: &DeviceSettings| Some(LinkEnds::new(node, self.node_id(&device.peer).ok()?));
             // A CA outside the bundle is not on record, and may be only on the node's machine.
@@ -180,6 +181,20 @@ fn new_generation() -> u32 {
 
 fn is_same_device(a: &DeviceSettings, b: &DeviceSettings) -> bool {
     (&a.peer, &a.url, &a.peer_sae_id, &a.server_name) == (&b.peer, &b.url, &b.peer_sae_id, &b.server_name)
+}
+
+/// A node checks a device against the past of its series, so one that stays under another name would lose its past.
+pub(super) fn keep_series(was: &[DeviceSettings], now: &[DeviceSettings]) -> Result<()> {
+    for old in was {
+        let Some(series) = &old.id_series else { continue };
+        ensure!(
+            now.iter().all(|new| !is_same_device(old, new) || new.id_series == old.id_series),
+            "the device at {} must keep its id_series {series:?}, or keys that it repeats would be used twice. \
+             If it is another device, or has started afresh, retire its link and then add it again",
+            old.url
+        );
+    }
+    Ok(())
 }
 
 /// Whether two PEM texts share a CA. A device whose CAs have all changed is another device.
