@@ -46,7 +46,6 @@ const LAST_TRY: Duration = Duration::from_millis(200);
 const LONGEST_DEADLINE: Duration = Duration::from_secs(u32::MAX as u64);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const MAX_IDLE_CONNECTIONS: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -211,9 +210,8 @@ impl Client {
         });
         let reply = site.send(request).await.inspect_err(|_| self.idle().clear())?;
         ScopeGuard::into_inner(silence);
-        if self.idle().len() < MAX_IDLE_CONNECTIONS {
-            self.idle().push(site);
-        }
+        // Only a later request on it shows the node that this reply was read.
+        self.idle().push(site);
         reply.success()?;
         Ok(reply)
     }

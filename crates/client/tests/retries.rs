@@ -35,7 +35,7 @@ async fn scripted_server(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>, 
     let (seen, steps, kept) = (tokens.clone(), Arc::new(steps), server.clone());
     tokio::spawn(server.clone().serve(listener, move |_, request: HttpRequest| {
         let mut seen = seen.lock().unwrap();
-        seen.push(String::from_utf8(request.header("idempotency-key").unwrap().into()).unwrap());
+        seen.push(String::from_utf8(request.header("idempotency-key").unwrap_or_default().into()).unwrap());
         let reply = match &steps[seen.len().min(steps.len()) - 1] {
             Step::Serve(id) => {
                 Some(response::keys([(Uuid::from_u128(*id), Secret::zeroed(32))], Default::default()))
@@ -145,6 +145,21 @@ async fn one_silent_connection_ends_all_that_are_kept() {
         1,
         "the retry took a connection that was as old as the silent one"
     );
+}
+
+/// A node holds a key, and counts it in its master's quota, until the connection that took it is used again.
+#[tokio::test]
+async fn closing_reaches_every_connection_of_a_burst() {
+    const AT_ONCE: usize = 96;
+    let (client, tokens) = scripted(vec![Step::Serve(1)]).await;
+    let client = Arc::new(client);
+    let mut tasks = tokio::task::JoinSet::new();
+    for client in std::iter::repeat_n(client.clone(), AT_ONCE) {
+        tasks.spawn(async move { client.collect_key("bob", Uuid::from_u128(1)).await.unwrap() });
+    }
+    tasks.join_all().await;
+    Arc::into_inner(client).unwrap().close().await;
+    assert_eq!(tokens.lock().unwrap().iter().filter(|token| token.is_empty()).count(), AT_ONCE);
 }
 
 #[test]
