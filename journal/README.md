@@ -97,6 +97,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K15](K15.md): a moved slave's key took one path, and was not marked.
 - [K16](K16.md): a status that understated the store shrank the window of spent IDs.
 - [K17](K17.md): a device whose CAs were changed by hand kept its pad.
+- [K19](K19.md): a device whose series was renamed lost its past.
 
 ### Saved data is lost
 
@@ -183,6 +184,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
 - [A31](A31.md) (**open**): a move wipes out a master's debt under its cap.
 - [A33](A33.md) (**open**): a saved removal that cannot go ahead holds up `revoke`.
+- [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
 
 ### Something stops or hangs
 
@@ -228,6 +230,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S41](S41.md) (**open**): `pull` keeps a lost `replace` but spoils its bundle.
 - [S42](S42.md) (**open**): a refused copy of the standby turned SIGTERM into a site that stays stopped.
 - [S43](S43.md): a stopping machine with a slow disk hung calls.
+- [S46](S46.md): a shared Rust client stopped its own pair with `quota`.
 
 ### Wrong answers
 
@@ -249,7 +252,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W16](W16.md): the alert rules give false, missing and double pages.
 - [W17](W17.md): `quota` for a pair that had collected every key.
 - [W18](W18.md): a collected key was recorded as expired.
-- [W19](W19.md) (**open**): full reserves hid a cut link.
+- [W19](W19.md): full reserves hid a cut link and a shortage.
 - [W20](W20.md): settings that cannot work were taken.
 - [W21](W21.md): slips with certificates, advice and `audit verify`.
 - [W22](W22.md): slips in files, `drill`, `plan` and `up`.
@@ -291,8 +294,9 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P16](P16.md) (**open**): young links that burst refuse more than they did.
 - [P17](P17.md): `demo` fails on two cores.
 - [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`.
-- [P19](P19.md) (**open**): a batch that was refused for lack of a second path starves other pairs.
+- [P19](P19.md): a batch that was refused for lack of a second path starved other pairs.
 - [P20](P20.md): one witness's restart during a cut made a node discard its reserves.
+- [P23](P23.md): one greedy pair had another site's two-path pair refused.
 
 ### Checks that cannot see a bug
 
