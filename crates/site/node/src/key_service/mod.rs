@@ -60,9 +60,9 @@ impl KeyService {
 
     pub fn refused_pairs(&self) -> RefusedPairs {
         let config: Arc<Loaded> = self.config.borrow().clone();
-        let (now, is_enrolled) = (Instant::now(), |name: &str| config.directory.find(name).is_some());
-        let shut_out = self.shut_out.report(now, config.core.id, is_enrolled);
-        RefusedPairs { shut_out, ..self.refused.report(now, is_enrolled) }
+        let (now, home) = (Instant::now(), |name: &str| config.directory.find(name).map(|it| it.node));
+        let shut_out = self.shut_out.report(now, config.core.id, |name| home(name).is_some());
+        RefusedPairs { shut_out, ..self.refused.report(now, config.core.id, home) }
     }
 
     /// The application that a certificate stands for, if it may call this node.

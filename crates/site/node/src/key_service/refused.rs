@@ -83,11 +83,14 @@ impl Refused {
         }
     }
 
-    /// Forgets the pairs for which `is_enrolled` no longer holds.
-    pub fn report(&self, now: Instant, is_enrolled: impl Fn(&str) -> bool) -> RefusedPairs {
+    /// Forgets the pairs that this `node` can no longer serve, by where each name now has its `home`.
+    pub fn report(&self, now: Instant, node: NodeId, home: impl Fn(&str) -> Option<NodeId>) -> RefusedPairs {
         let mut groups = BTreeMap::new();
         self.edit(now, |entries| {
-            entries.retain(|asker, _| asker.pair.iter().all(|name| is_enrolled(name)));
+            entries.retain(|Asker { pair, is_slave }, _| {
+                home(&pair[usize::from(*is_slave)]) == Some(node)
+                    && pair.iter().all(|name| home(name).is_some())
+            });
             for (asker, entry) in
                 entries.iter().filter(|(_, entry)| now < entry.refused_at + entry.listed_for)
             {
@@ -130,6 +133,8 @@ impl Refused {
 mod tests {
     use super::*;
 
+    const HERE: NodeId = NodeId(0);
+
     fn master(name: &str) -> Asker {
         Asker { pair: [name.into(), "bob".into()], is_slave: false }
     }
@@ -148,7 +153,9 @@ mod tests {
         refused.note_service(&master("served"));
         refused.note_service(&Asker { is_slave: true, ..master("waiting") });
         let listed = |seconds| {
-            let report = refused.report(start + Duration::from_secs(seconds), |name| name != "revoked");
+            let report = refused.report(start + Duration::from_secs(seconds), HERE, |name| {
+                (name != "revoked").then_some(HERE)
+            });
             Vec::from_iter(
                 report.groups.iter().flat_map(|group| &group.named).map(|[name, _]| name.to_string()),
             )
@@ -159,13 +166,29 @@ mod tests {
     }
 
     #[test]
+    fn a_pair_is_forgotten_once_the_side_that_was_refused_has_moved_away() {
+        let listed = |is_slave, moved: &str| {
+            let (refused, now) = (Refused::default(), Instant::now());
+            refused.note_refusal(
+                now,
+                Asker { is_slave, ..master("alice") },
+                shortage(Priority::Normal, 0),
+                false,
+            );
+            refused.report(now, HERE, |name| Some(NodeId((name == moved).into()))).pairs
+        };
+        assert_eq!([listed(false, "alice"), listed(true, "bob")], [0, 0]);
+        assert_eq!([listed(false, "bob"), listed(true, "alice")], [1, 1]);
+    }
+
+    #[test]
     fn a_pair_that_seldom_asks_stays_listed_at_a_machine_with_a_partner() {
         let (refused, start) = (Refused::default(), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
         for seconds in [0, 1, 30, 31] {
             refused.note_refusal(at(seconds), master("slow"), shortage(Priority::Normal, 1), true);
         }
-        assert_eq!([59, 95].map(|seconds| refused.report(at(seconds), |_| true).pairs), [1, 0]);
+        assert_eq!([59, 95].map(|seconds| refused.report(at(seconds), HERE, |_| Some(HERE)).pairs), [1, 0]);
     }
 
     #[test]
@@ -173,7 +196,7 @@ mod tests {
         let (refused, now, short) = (Refused::default(), Instant::now(), shortage(Priority::Normal, 1));
         let reason_after = |cause| {
             refused.note_refusal(now, master("capped"), cause, false);
-            refused.report(now, |_| true).groups[0].reason
+            refused.report(now, HERE, |_| Some(HERE)).groups[0].reason
         };
         let capped = Cause { reason: Refusal::RateLimit, ..short };
         assert_eq!([short, capped].map(reason_after), [Refusal::Shortage; 2]);
@@ -193,7 +216,7 @@ mod tests {
                 false,
             );
         }
-        let report = refused.report(now, |_| true);
+        let report = refused.report(now, HERE, |_| Some(HERE));
         assert_eq!((report.pairs, report.groups.len()), (MAX_PAIRS, MAX_GROUPS));
         assert_eq!(report.groups[0].named, [master("ledger").pair]);
         assert_eq!((report.groups[1].pairs, report.groups[1].named.len()), (20, MAX_NAMED));
