@@ -1,11 +1,7 @@
-# L46: a backup with an unsigned retirement cannot be restored
+# L46. A backup with an unsigned retirement could not be restored
 
-**Found by** a model testing the operator's commands. **Open, and not attempted.**
-
-**How it shows.** `map.json` has `retired: true` for a node, by an edit that is not yet signed. `backup` exits with 0, and `restore` says that the file is not a whole backup.
-
-**Cause.** `back_up` lists the files of the deployment as it is after the edit, but archives them as they are on disk. `restore` takes the edit again, and needs the retired node's settings.
-
-**Fix to try.** List the files of the signed map too, or refuse a backup while an edit is unsigned.
-
-**Test.** `bugs/cases/l46_backup_cannot_be_restored.py`, which is expected to fail.
+- **Found by** a model testing the operator's commands.
+- **How it showed.** `map.json` had `retired: true` for a node, by an edit that was not yet signed. `backup` exited with 0, and `restore` said that the file was not a whole backup.
+- **Cause.** `back_up` listed the files of the network as it is after the edit, but archived them as they are on disk. `restore` takes the edit again, and needs the retired node's settings.
+- **Fix.** A backup also has every file that the last edition lists. That covers a dropped standby and an unsettled race too.
+- **Test.** In `crates/keybraid/tests/processes/held_back.rs`: `a_backup_with_an_unsigned_retirement_can_be_restored`.

@@ -20,6 +20,7 @@ mod drills;
 mod editions;
 mod erasure;
 mod harness;
+mod held_back;
 mod hosts;
 mod monitoring;
 mod moves;

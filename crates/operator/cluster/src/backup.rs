@@ -40,6 +40,9 @@ pub fn back_up(deployment: &Deployment, to: &Path) -> Result<usize> {
     let optional =
         optional.chain(auditors.flat_map(|IdentityFiles { cert, key }| [cert, key])).chain(waiting);
     paths.extend(optional.filter(|path| path.exists()));
+    // An edit or a race that is yet to be signed is taken again from these, though it may leave them out.
+    let signed = deployment.last_saved_records()?.into_iter().flatten().map(|(name, _)| root.join(name));
+    paths.extend(Vec::from_iter(signed.filter(|path| path.exists() && !paths.contains(path))));
     if !elsewhere.is_empty() {
         let names: Vec<_> = elsewhere.iter().map(|path| path.strip_prefix(root)).collect::<Result<_, _>>()?;
         let (list, mut header) = (serde_json::to_vec(&names)?, tar::Header::new_gnu());

@@ -59,7 +59,10 @@ pub async fn pull(
         return Err(survey.silent.pop().context("there is no node")?.context("no node answers"));
     }
     let own = deployment.edition().cloned();
-    let tips = judge(&deployment, &mut survey, verdict)?;
+    // One that holds only revocations is no side that a node could be on.
+    let (bare, tips): (Vec<_>, Vec<_>) = judge(&deployment, &mut survey, verdict)?
+        .into_iter()
+        .partition(|it| it.digest(SharedFile::Map).is_empty());
     let is_own = |edition: &Edition| own.as_ref().is_some_and(|own| own.id() == edition.id());
     let mut rivals = race::sides(&tips, own.as_ref(), &survey);
     if force {
@@ -109,7 +112,7 @@ pub async fn pull(
     overruled.extend(survey.overruled.iter().map(|edition| edition.id().into()));
     for (rival, held) in rivals.iter().zip(held) {
         let was_in_force = !rival.nodes.is_empty() || !silent.is_empty();
-        losers.extend(held.map(|held| Loser { held, was_in_force }));
+        losers.extend(held.map(|held| Loser { held, was_in_force, is_own: is_own(&rival.tip) }));
     }
 
     // Whoever settled an earlier race may not have had this side's files, and so not known of its machines.
@@ -118,12 +121,16 @@ pub async fn pull(
             && !own.has_signer_in(&winner.tip.revocations)
     };
     if own.as_ref().zip(winner.as_ref()).is_some_and(has_lost) {
-        losers.extend(deployment.last_saved_snapshot()?.map(|held| Loser { held, was_in_force: false }));
+        losers.extend(deployment.last_saved_snapshot()?.map(|held| Loser {
+            held,
+            was_in_force: false,
+            is_own: true,
+        }));
     }
 
     let (winner, mut rivals) = (winner.map(|it| it.tip), Vec::from_iter(rivals.into_iter().map(|it| it.tip)));
     let mut pulled = Pulled {
-        taken: changes_beyond(winner.as_slice(), own.as_ref()),
+        taken: changes_beyond(&[&bare, winner.as_slice()].concat(), own.as_ref()),
         lost: changes_beyond(&rivals, winner.as_ref()),
         overruled: changes_beyond(&survey.overruled, winner.as_ref()),
         ..Pulled::default()
@@ -140,10 +147,14 @@ pub async fn pull(
             let (signer, what) = (deployment.operator_credentials(&change)?, "keep unsigned revocations");
             rivals.push(Edition::sign(&signer, &[], vec![what.into()], &Files::new(), listed)?);
         }
-        pulled.superseded_keys = adopt(&deployment.layout, winner, files, &mut change)?;
+        let own_machines = losers.iter().filter(|it| it.is_own).flat_map(|it| it.replaces_of(won));
+        let kept = Vec::from_iter(
+            own_machines.map(|machine| deployment.layout.node(&won.map.machine_name(machine)).identity().key),
+        );
+        pulled.superseded_keys = adopt(&deployment.layout, winner, files, &kept, &mut change)?;
         pulled.superseded_keys.extend(set_storage_keys_aside(&deployment, won, &mut change));
     }
-    rivals.extend(survey.overruled.iter().chain(&deployment.editions.aside).cloned());
+    rivals.extend(bare.iter().chain(&survey.overruled).chain(&deployment.editions.aside).cloned());
     if !rivals.is_empty() {
         change.update(deployment.layout.edition_folder().join(ASIDE_FILE), &serde_json::to_string(&rivals)?);
     }
@@ -248,7 +259,7 @@ fn set_storage_keys_aside(deployment: &Deployment, won: &Snapshot, change: &mut 
 /// The part of [`pull`] that needs no node: puts an edition's files in place of the directory's.
 pub fn adopt_edition(deployment: Deployment, edition: &Edition, files: &Files) -> Result<Deployment> {
     let mut change = Transaction::default();
-    adopt(&deployment.layout, edition, files, &mut change)?;
+    adopt(&deployment.layout, edition, files, &[], &mut change)?;
     change.commit(deployment.layout.root())?;
     deployment.reopen()
 }
@@ -262,11 +273,13 @@ pub fn changes_beyond(editions: &[Edition], other: Option<&Edition>) -> Vec<Chan
     changes
 }
 
-/// Stages the edition's files in place of the directory's. Returns the keys that it sets aside.
+/// Stages the edition's files in place of the directory's. Returns the keys that it sets aside. Those in `kept`
+/// stay, since the merge brings their certificates back.
 fn adopt(
     layout: &Layout,
     edition: &Edition,
     files: &Files,
+    kept: &[PathBuf],
     change: &mut Transaction,
 ) -> Result<Vec<PathBuf>> {
     let map = NetworkMap::parse_known(&files[&SharedFile::Map])
@@ -301,7 +314,8 @@ fn adopt(
         if files::read_certificates(&path).is_ok_and(|old| old == cert) {
             continue;
         }
-        superseded.extend(set_key_aside(&path.with_extension("key"), &cert, change));
+        let key = Some(path.with_extension("key")).filter(|key| !kept.contains(key));
+        superseded.extend(key.and_then(|key| set_key_aside(&key, &cert, change)));
         // A key may share the certificate's file.
         let is_more = |old: &str| files::has_private_key(old) || files::only_certificates(old).is_err();
         if change.read(&path).is_some_and(|old| is_more(&old)) {

@@ -27,6 +27,8 @@ pub struct Survey {
     pub(crate) genuine: HashSet<String>,
     /// By an edition's ID, the machines that have it in force.
     pub(crate) holders: BTreeMap<String, Vec<MachineId>>,
+    /// What any of the machines that answered holds revoked.
+    pub(crate) enforced: Revocations,
     /// The fingerprint of the certificate of each machine that answered.
     pub(crate) certificates: BTreeMap<MachineId, String>,
     /// The digest of the settings of each.
@@ -89,8 +91,9 @@ impl Operator {
         }
         let reports = if offline { Vec::new() } else { self.statuses().await };
         survey.nodes_asked = self.node_ids().count();
-        let mut known: HashSet<String> =
-            own.in_force.iter().flat_map(Edition::changes).map(|(id, _)| id.into()).collect();
+        let mut known: HashSet<String> = own.in_force.iter().map(|own| own.id().into()).collect();
+        let history: HashSet<&str> = own.all().flat_map(Edition::changes).map(|(id, _)| id).collect();
+        let mut is_own_held = false;
         for (machine, report) in reports {
             let Ok(report) = report.map_err(|cause| survey.silent.push(cause)) else { continue };
             survey.certificates.insert(machine, report.revision.certificate);
@@ -99,18 +102,21 @@ impl Operator {
             if let Some(in_force) = ids.first().filter(|_| report.revision.edition > 0) {
                 survey.holders.entry(in_force.clone()).or_default().push(machine);
             }
+            is_own_held |= own.in_force.iter().any(|own| ids.iter().any(|id| id == own.id()));
             if !ids.iter().all(|id| known.contains(id)) {
                 let reply = self.call_machine(machine, &Request::get(EDITIONS_PATH)).await;
                 let mut held: Vec<Edition> =
                     reply.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
                 held.truncate(MAX_FROM_A_NODE);
+                for edition in held.iter().filter(|it| history.contains(it.id()) || is_trusted(it)) {
+                    survey.enforced.add(&edition.revocations);
+                }
                 // Or one node could hide an edition, by offering it first with a spoilt certificate.
-                known.extend(
-                    held.iter().filter(|edition| is_trusted(edition)).map(|edition| edition.id().into()),
-                );
+                known.extend(held.iter().filter(|it| is_trusted(it)).map(|it| it.id().into()));
                 found.extend(held);
             }
         }
+        own.in_force.iter().filter(|_| is_own_held).for_each(|own| survey.enforced.add(&own.revocations));
 
         // An expired key could sign anything, under any date. But most nodes took this one in time.
         let is_widely_held = |edition: &Edition| {

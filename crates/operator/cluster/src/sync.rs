@@ -88,6 +88,18 @@ impl Operator {
             .map(drop)
     }
 
+    /// Has the machine enforce and store what an edition revokes, although it cannot put that in force.
+    pub(crate) async fn tell_revocations(&self, machine: MachineId, edition: &Edition) -> Result<()> {
+        let body = serde_json::to_vec(&Update::shared(vec![edition.clone()], []))?;
+        let Err(cause) = self.call_machine(machine, &Request::post(CONFIGURATION_PATH, body)).await else {
+            return Ok(());
+        };
+        match cause.downcast_ref() {
+            Some(ClientError::Api(refusal)) if refusal.status == StatusCode::CONFLICT => Ok(()),
+            _ => Err(cause),
+        }
+    }
+
     async fn update_machines(
         &self,
         machines: impl Iterator<Item = MachineId>,

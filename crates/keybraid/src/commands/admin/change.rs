@@ -174,9 +174,10 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     change.applications().into_iter().for_each(|name| deployment.respell(name));
     let survey = pull::check_is_current(&deployment, offline).await?;
     if let Change::Apply(args @ apply::Args { dry_run: true, .. }) = &change {
+        let publication = Publication::begin(&deployment, manner);
         args.edit(&mut deployment)?;
         deployment.check_moves(&survey)?;
-        deployment.stage()?;
+        publication.rehearse(&mut deployment, &survey).await?;
         return Ok(pull::has_been_told(&survey));
     }
     let mut notes = deployment.take_renewals(&survey).await?;
@@ -205,7 +206,7 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         }
         Change::Move { name, stopped: true, .. } => publication.stopped = Some(name.clone()),
         // Installing a certificate may start a node under `up`, and that one must be sent it too.
-        Change::Certificates(_) => publication.machines = None,
+        Change::Certificates(_) => publication.reaches_newcomers = true,
         _ => {}
     }
     let may_move = matches!(change, Change::Apply(_) | Change::Move { .. });

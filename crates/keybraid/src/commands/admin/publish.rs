@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use keybraid_cluster::{Begun, Departures, Deployment, Operator, Survey, Unfinished};
+use keybraid_cluster::{Begun, Departures, Deployment, Operator, Staged, Survey, Unfinished};
 use keybraid_node::config::Edition;
 
 use super::Manner;
@@ -15,8 +15,9 @@ use crate::commands::moves;
 /// How things stood before an edit, to tell what it adds.
 pub struct Publication {
     manner: Manner,
-    /// `None` if every machine is to be sent the change, even a new one.
-    pub machines: Option<BTreeSet<(String, u32)>>,
+    machines: BTreeSet<(String, u32)>,
+    /// Even a new machine is to be sent the change.
+    pub reaches_newcomers: bool,
     simulators: BTreeSet<PathBuf>,
     /// An application whose old node has stopped, on the operator's word.
     pub stopped: Option<String>,
@@ -24,8 +25,30 @@ pub struct Publication {
 
 impl Publication {
     pub fn begin(deployment: &Deployment, manner: Manner) -> Self {
-        let (machines, simulators) = (Some(deployment.machines()), deployment.simulator_folders());
-        Self { manner, machines, simulators, stopped: None }
+        let (machines, simulators) = (deployment.machines(), deployment.simulator_folders());
+        Self { manner, machines, reaches_newcomers: false, simulators, stopped: None }
+    }
+
+    /// Fails if [`publish`](Self::publish) would refuse the edit as things stand. It changes nothing.
+    pub async fn rehearse(&self, deployment: &mut Deployment, survey: &Survey) -> Result<()> {
+        let (_, _, departures) = self.prepare(deployment, survey).await?;
+        departures.check(deployment, self.manner.force).await
+    }
+
+    /// The first is a line for each change of witnesses.
+    async fn prepare(
+        &self,
+        deployment: &mut Deployment,
+        survey: &Survey,
+    ) -> Result<(Vec<String>, Staged, Departures)> {
+        let witnesses = deployment.review_witnesses()?;
+        deployment.note_keys_left_behind(survey).await?;
+        let staged = deployment.stage()?;
+        let departures = match self.manner.offline {
+            true => Departures::default(),
+            false => Departures::find(deployment, Some(&staged), survey).await?,
+        };
+        Ok((witnesses, staged, departures))
     }
 
     /// Returns whether the change is whole, and in force everywhere. `announce` runs once it is saved.
@@ -36,31 +59,20 @@ impl Publication {
         announce: impl FnOnce(&Deployment) -> Result<()>,
     ) -> Result<bool> {
         let Manner { offline, force } = self.manner;
-        let witnesses = deployment.review_witnesses()?;
-        deployment.note_keys_left_behind(survey).await?;
-        let staged = deployment.stage()?;
-        let departures = match offline {
-            true => Departures::default(),
-            false => Departures::find(deployment, Some(&staged), survey).await?,
+        let (witnesses, staged, departures) = self.prepare(deployment, survey).await?;
+        let ahead = match departures.are_all_among(&self.machines) {
+            true => None,
+            false => departures.revoke_ahead(deployment, survey).await?,
         };
-        let warnings = departures.make_safe(deployment, force).await?;
-        let saved = async {
-            let layout = deployment.layout();
-            let trails = if force {
-                Trails::default()
-            } else {
-                Trails::export(&departures, layout)
-                    .await
-                    .context("nothing was changed; --force gives the trail up")?
-            };
-            let has_stopped_any = departures.stop_those_in_place().await?;
-            let saved = deployment.commit(staged);
-            if has_stopped_any { saved.context(Begun) } else { saved }.map(|()| trails)
-        };
-        let trails = match saved.await {
-            Err(cause) if cause.is::<Unfinished>() => return Err(cause),
-            Err(cause) => return Err(departures.call_off(cause).await),
-            Ok(trails) => trails,
+        let (warnings, trails) = match ahead {
+            None => save(deployment, staged, &departures, force).await?,
+            Some(outcomes) => {
+                let saved = async {
+                    let staged = deployment.stage()?;
+                    save(deployment, staged, &departures, force).await
+                };
+                saved.await.map_err(|cause| report_revocations(&outcomes, cause))?
+            }
         };
 
         let mut failures = Vec::new();
@@ -92,7 +104,7 @@ impl Publication {
 
     /// Returns the names of the machines that are yet to be installed.
     fn mention_bundles(&self, deployment: &Deployment) -> Vec<String> {
-        let is_new = |machine: &_| self.machines.as_ref().is_some_and(|before| !before.contains(machine));
+        let is_new = |machine: &_| !self.reaches_newcomers && !self.machines.contains(machine);
         let newcomers =
             Vec::from_iter(deployment.machines().into_iter().filter(is_new).map(|(name, _)| name));
         for name in &newcomers {
@@ -103,6 +115,43 @@ impl Publication {
         }
         newcomers
     }
+}
+
+/// Saves the edit once no machine that leaves is needed. Returns any warnings, and the trails to keep.
+async fn save(
+    deployment: &mut Deployment,
+    staged: Staged,
+    departures: &Departures,
+    force: bool,
+) -> Result<(Vec<String>, Trails)> {
+    let warnings = departures.make_safe(deployment, force).await?;
+    let saved = async {
+        let trails = match force {
+            true => Trails::default(),
+            false => {
+                Trails::export(departures, deployment.layout()).await.context("--force gives the trail up")?
+            }
+        };
+        let has_stopped_any = departures.stop_those_in_place().await?;
+        let saved = deployment.commit(staged);
+        if has_stopped_any { saved.context(Begun) } else { saved }.map(|()| trails)
+    };
+    match saved.await {
+        Err(cause) if cause.is::<Unfinished>() => Err(cause),
+        Err(cause) => Err(departures.call_off(cause).await),
+        Ok(trails) => Ok((warnings, trails)),
+    }
+}
+
+/// For a change of which only the revocations were made. Returns the error to report.
+fn report_revocations(outcomes: &[Result<()>], cause: anyhow::Error) -> anyhow::Error {
+    let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
+    failures.iter().for_each(|failure| eprintln!("not updated: {failure:#}"));
+    println!(
+        "Revocations are saved, and in force on {} processes. Nodes pass them on, and raise `config-conflict` until the next whole change.",
+        outcomes.len() - failures.len()
+    );
+    cause.context("all but the revocations must be made again").context(Begun)
 }
 
 /// Whether every process now agrees with the directory. `newcomers` are not running yet.

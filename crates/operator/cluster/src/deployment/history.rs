@@ -27,7 +27,7 @@ impl Deployment {
         text.map_or(Ok(NetworkMap::default()), |text| NetworkMap::parse(&text))
     }
 
-    pub(super) fn last_saved_records(&self) -> Result<Option<Records>> {
+    pub(crate) fn last_saved_records(&self) -> Result<Option<Records>> {
         Ok(self.last_saved(SharedFile::Records).map(|text| serde_json::from_str(&text)).transpose()?)
     }
 

@@ -26,6 +26,31 @@ pub(crate) struct Loser {
     pub held: Snapshot,
     /// Some node has had it in force, or may have.
     pub was_in_force: bool,
+    /// It is this directory's, so the keys in the bundles are for its machines.
+    #[serde(default)]
+    pub is_own: bool,
+}
+
+impl Loser {
+    /// The winner's machines in whose place it has put others.
+    pub fn replaces_of<'a>(&'a self, won: &'a Snapshot) -> impl Iterator<Item = MachineId> + 'a {
+        let Snapshot { map, inventory, .. } = &self.held;
+        won.map.machines().filter(move |&it| {
+            has(map, it, &won.map.nodes[it.node.index()].name)
+                && has_shut_out(map, inventory.machine(it), won.inventory.machine(it))
+        })
+    }
+}
+
+fn has(map: &NetworkMap, MachineId { node, side }: MachineId, name: &str) -> bool {
+    map.nodes.get(node.index()).is_some_and(|node| {
+        node.name == name && !node.retired && (side == Side::First || node.standby.is_some())
+    })
+}
+
+/// Whether the side with this map and the record `own` has revoked the machine that the other side has.
+fn has_shut_out(map: &NetworkMap, own: &MachineRecord, other: &MachineRecord) -> bool {
+    own.replacements > other.replacements && other.keys().any(|key| map.revoked_certs.contains(key))
 }
 
 /// What a `pull` has left for the next save.
@@ -55,11 +80,11 @@ impl Deployment {
 
     pub(super) fn merge_losers(&mut self) -> Result<()> {
         let Race { losers, overruled } = self.race()?;
-        for Loser { held, was_in_force } in &losers {
+        for Loser { held, was_in_force, is_own } in &losers {
             // An earlier release's edition has its CRLs in this file alone.
             self.map.revoked_certs.extend(Trust::from_pem(&held.ca)?.listed());
             self.merge_keys(&held.inventory.keys);
-            self.merge_machines(held)?;
+            self.merge_machines(held, *is_own)?;
             if *was_in_force {
                 self.give_up_numbers_of(&held.map)?;
             }
@@ -67,7 +92,15 @@ impl Deployment {
         if !self.editions.aside.is_empty() {
             self.merge_revocations(&overruled)?;
         }
-        losers.iter().try_for_each(|loser| self.merge_applications(loser))
+        losers.iter().try_for_each(|loser| self.merge_applications(loser))?;
+        for app in self.applications.iter().filter(|app| !losers.is_empty() && !app.revoked) {
+            if let Ok(node) = self.node_id(&app.node)
+                && std::mem::take(&mut self.inventory.nodes[node.index()].relay_only)
+            {
+                self.unsaved.kept.push(format!("let {:?} have applications", app.node));
+            }
+        }
+        Ok(())
     }
 
     /// Revokes all that the editions set aside did, except those that the operator has overruled.
@@ -137,15 +170,7 @@ impl Deployment {
     }
 
     /// A machine that either side has shut out, or that the winner lacks, loses the keys that both gave it.
-    fn merge_machines(&mut self, theirs: &Snapshot) -> Result<()> {
-        let has = |map: &NetworkMap, MachineId { node, side }, name: &str| {
-            map.nodes.get(node.index()).is_some_and(|node: &MapNode| {
-                node.name == name && !node.retired && (side == Side::First || node.standby.is_some())
-            })
-        };
-        let has_shut_out = |map: &NetworkMap, own: &MachineRecord, other: &MachineRecord| {
-            own.replacements > other.replacements && other.keys().any(|key| map.revoked_certs.contains(key))
-        };
+    fn merge_machines(&mut self, theirs: &Snapshot, is_own: bool) -> Result<()> {
         for machine in theirs.map.machines() {
             let record = theirs.inventory.machine(machine);
             let keys = record.keys().cloned().chain(theirs.certificate(machine).map(|own| own.key_id));
@@ -155,7 +180,7 @@ impl Deployment {
             }
             let ours = self.inventory.machine(machine);
             if has_shut_out(&theirs.map, record, ours) {
-                self.take_machine(machine, theirs)?;
+                self.take_machine(machine, theirs, is_own)?;
             } else if has_shut_out(&self.map, ours, record) || ours.host != record.host {
                 self.map.revoked_certs.extend(keys);
             } else {
@@ -188,7 +213,7 @@ impl Deployment {
     }
 
     /// Puts the machine by which the other side replaced ours in its place.
-    fn take_machine(&mut self, machine: MachineId, theirs: &Snapshot) -> Result<()> {
+    fn take_machine(&mut self, machine: MachineId, theirs: &Snapshot, is_own: bool) -> Result<()> {
         self.revoke_machine(&Holder::Node(machine))?;
         let (record, node) = (theirs.inventory.machine(machine), &theirs.map.nodes[machine.node.index()]);
         if record.host != self.host(machine) {
@@ -210,10 +235,10 @@ impl Deployment {
         if let Some(cert) = theirs.file(machine, |bundle| bundle.identity().cert) {
             let (bundle, new) = (self.bundle(machine), theirs.certificate(machine));
             let identity = bundle.identity();
-            // What this directory holds may be the old machine's.
-            self.unsaved
-                .strays
-                .extend([identity.key, bundle.storage_key()].into_iter().filter(|path| path.exists()));
+            // Unless this directory made the new one, what it holds is the old machine's.
+            self.unsaved.strays.extend(
+                [identity.key, bundle.storage_key()].into_iter().filter(|path| !is_own && path.exists()),
+            );
             self.unsaved.files.push((identity.cert, cert.clone().into()));
             self.unsaved.renewed_in_place.extend(new.map(|new| (machine, new)));
         }
@@ -221,7 +246,7 @@ impl Deployment {
         Ok(())
     }
 
-    fn merge_applications(&mut self, Loser { held, was_in_force }: &Loser) -> Result<()> {
+    fn merge_applications(&mut self, Loser { held, was_in_force, .. }: &Loser) -> Result<()> {
         let numbers = held.map.ids()?;
         for mut theirs in held.applications()? {
             // A node that has given up its number is known by that number.

@@ -3,6 +3,7 @@
 //! Edits are checked and kept in memory, and [`Deployment::save`] writes all of them or none.
 //! A new network is an empty one to which every node, link and application is added.
 
+mod ahead;
 mod applications;
 mod apply;
 mod authorities;

@@ -1,0 +1,184 @@
+//! A removal that has not reached the nodes waits for its checks, whoever finds it, and no revocation waits for it.
+
+use std::path::Path;
+
+use keybraid_core::Role;
+use keybraid_etsi::{Key, Request};
+use keybraid_model::Network;
+
+use crate::harness::*;
+
+/// `alice`, `carol` and `erin` are at `west`, and `bob` and `dave` at `east`.
+fn sites(has_standby: bool) -> String {
+    SMALL
+        .replace("apps = [\"alice\"]", &format!("standby = {has_standby}, apps = ['alice', 'carol', 'erin']"))
+        .replace("apps = [\"bob\"]", "apps = ['bob', 'dave']")
+        .replace("link = [", "link = [{ ends = ['north', 'south'], kbps = 30.0 },")
+}
+
+/// A key that only `west` has, with the slave that is to collect it there.
+struct OnlyCopy(App, Key);
+
+impl OnlyCopy {
+    async fn leave(fleet: &Fleet) -> Self {
+        let key = client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
+        Self(fleet.app_at("carol", "west"), Key { id: key.id, bytes: key.bytes })
+    }
+
+    async fn collect(self) {
+        let Self(carol, key) = self;
+        assert_eq!(eventually(async || carol.dec_keys("alice", &key).await).await.keys, [key]);
+    }
+}
+
+async fn is_let_in(app: &App) -> bool {
+    app.send(&Request::status("alice")).await.is_ok_and(|reply| reply.status != 401)
+}
+
+/// Returns what it printed, once nothing is held back any more.
+async fn sync_once_west_may_leave(fleet: &Fleet) -> String {
+    let sync = async || Some(fleet.admin("sync")).filter(|it| !it.stderr.contains("cannot leave yet"));
+    eventually(async || sync().await.ok_or("it is held back")).await.stdout
+}
+
+fn edit_map(dir: &Path, edit: impl FnOnce(&mut keybraid_node::config::NetworkMap)) {
+    let mut map = keybraid_cluster::Operator::open(dir).unwrap().map;
+    edit(&mut map);
+    std::fs::remove_file(dir.join("map.json")).unwrap();
+    std::fs::write(dir.join("map.json"), map.to_text()).unwrap();
+}
+
+#[tokio::test]
+async fn pull_holds_back_an_unsent_removal_that_lost_a_race_and_keeps_its_bundle_whole() {
+    for is_south_silent in [false, true] {
+        let mut fleet = Fleet::start(&sites(false)).await;
+        let (copy, key) = (fleet.copy(), OnlyCopy::leave(&fleet).await);
+        fleet.admin("--offline replace west").succeeds();
+        run_in(&copy, "admin cap bob 9000").succeeds();
+        fleet.kill(if is_south_silent { &["south"] } else { &[] });
+        fleet.admin("pull").fails(1, "the only copy");
+        fleet.revive_and_wait(&["south"]).await;
+        key.collect().await;
+
+        assert!(sync_once_west_may_leave(&fleet).await.contains("Audit trail: "));
+        fleet.install(&fleet.dir.clone(), "west");
+        client_in(&fleet.dir, "alice").new_key("bob").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn pull_does_not_stop_a_standby_that_serves_alone() {
+    let mut fleet = Fleet::start(&sites(true)).await;
+    let (copy, standby) = (fleet.copy(), fleet.app_at("alice", "west.standby"));
+    fleet.admin("--offline remove-standby west").succeeds();
+    run_in(&copy, "admin cap bob 9000").succeeds();
+    fleet.kill(&["west"]);
+    let operator = keybraid_cluster::Operator::open(&copy).unwrap();
+    let machine = operator.map.machine_named("west.standby").unwrap();
+    let is_active =
+        async || operator.machine_status(machine).await.unwrap().status.machine.role == Role::Active;
+    until("it has taken over", is_active).await;
+    fleet.admin("pull").fails(1, "\"west\" must run");
+    eventually(async || standby.enc_keys("bob").await).await;
+}
+
+#[tokio::test]
+async fn an_unsent_removal_is_checked_when_no_other_machine_answers() {
+    let mut fleet = Fleet::start(&sites(false)).await;
+    let key = OnlyCopy::leave(&fleet).await;
+    fleet.admin("--offline replace west").succeeds();
+    fleet.kill(&["north", "south", "east"]);
+    fleet.admin("sync").fails(2, "the only copy");
+    fleet.revive(&["north", "south", "east"]);
+    key.collect().await;
+}
+
+#[tokio::test]
+async fn revocations_go_ahead_of_a_removal_that_is_held_back() {
+    let mut fleet = Fleet::start(&sites(false)).await;
+    let (copy, key) = (fleet.copy(), OnlyCopy::leave(&fleet).await);
+    let [bob, dave, erin] =
+        [("bob", "east"), ("dave", "east"), ("erin", "west")].map(|(name, at)| fleet.app_at(name, at));
+    fleet.admin("--offline replace west").succeeds();
+    fleet.admin("cap bob 9000").fails(2, "the only copy");
+    fleet.admin("revoke bob").fails(1, "the only copy");
+    assert!(!is_let_in(&bob).await && is_let_in(&dave).await && is_let_in(&erin).await);
+    // One at the machine that leaves, by its certificate, and one that was saved behind the removal.
+    let cert = fleet.operator().layout.application("erin").cert;
+    fleet.admin(&format!("revoke-cert {}", cert.display())).fails(1, "the only copy");
+    assert!(!is_let_in(&erin).await);
+    fleet.admin("--offline revoke dave").succeeds();
+    fleet.admin("sync").fails(1, "the only copy");
+    assert!(!is_let_in(&dave).await);
+
+    // Another operator takes them in, although a node is down.
+    fleet.kill(&["south"]);
+    run_in(&copy, "admin pull").fails(1, "node \"south\"");
+    fleet.revive_and_wait(&["south"]).await;
+    fleet.admin("pull").fails(1, "the only copy");
+    key.collect().await;
+    sync_once_west_may_leave(&fleet).await;
+    fleet.install(&fleet.dir.clone(), "west");
+    for node in ["west", "north", "south", "east"] {
+        assert_eq!(fleet.report(node).await.revision.editions.len(), 1, "{node} is still in conflict");
+    }
+    assert!(!is_let_in(&bob).await && !is_let_in(&dave).await && !is_let_in(&erin).await);
+}
+
+#[tokio::test]
+async fn a_revocation_goes_ahead_of_a_removal_by_hand_and_outlasts_its_undoing() {
+    let mut fleet = Fleet::start(&sites(true)).await;
+    let (bob, standby) = (fleet.app_at("bob", "east"), fleet.app_at("alice", "west.standby"));
+    let signed = fleet.operator().map;
+    fleet.kill(&["west"]);
+    edit_map(&fleet.dir, |map| map.nodes[0].standby = None);
+    fleet.admin("revoke bob").fails(1, "\"west\" must run");
+    assert!(!is_let_in(&bob).await);
+    eventually(async || standby.enc_keys("dave").await).await;
+
+    edit_map(&fleet.dir, |map| *map = signed);
+    fleet.revive_and_wait(&["west"]).await;
+    fleet.admin("sync").succeeds();
+    fleet.settle().await;
+    assert!(fleet.operator().applications().unwrap().unwrap().iter().all(|app| app.name != "bob"));
+}
+
+#[test]
+fn a_backup_with_an_unsigned_retirement_can_be_restored() {
+    let (net, scratch) = (Deployed::bundle(), Scratch::new());
+    let (file, restored) = (scratch.path().join("net.tar"), scratch.path().join("net"));
+    edit_map(&net.dir, |map| map.nodes[1].retired = true);
+    run_in(&net.dir, &format!("admin backup {}", file.display())).succeeds();
+    run_in(&restored, &format!("admin restore {}", file.display())).succeeds();
+    assert!(keybraid_cluster::Operator::open(&restored).unwrap().map.nodes[1].retired);
+}
+
+#[tokio::test]
+async fn a_dry_run_is_refused_where_apply_would_be() {
+    let fleet = Fleet::start(&sites(false).replace("relay_only = true", "relay_only = false")).await;
+    let mut network = Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap();
+    network.nodes[1].apps = std::mem::take(&mut network.nodes[0].apps);
+    let (moved, file) = (network.to_toml(), fleet.folder("edited.toml"));
+    std::fs::write(&file, Vec::from_iter(moved.lines().filter(|it| !it.contains("\"west\""))).join("\n"))
+        .unwrap();
+    fleet.admin(&format!("apply --dry-run {}", file.display())).fails(2, "has yet to finish moving");
+}
+
+#[tokio::test]
+async fn a_node_at_which_pull_keeps_an_application_is_not_relay_only() {
+    let mut fleet = Fleet::start(&sites(false).replace("relay_only = true", "relay_only = false")).await;
+    let (copy, file, rest) = (fleet.copy(), fleet.folder("edited.toml"), ["west", "south", "east"]);
+    let mut network = Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap();
+    network.nodes[1].relay_only = true;
+    std::fs::write(&file, network.to_toml()).unwrap();
+    fleet.kill(&rest);
+    fleet.admin("enrol frank --node north").fails(1, "not updated");
+    fleet.kill(&["north"]);
+    fleet.revive_and_wait(&rest).await;
+    run_in(&copy, &format!("admin apply --yes {}", file.display())).fails(1, "not updated");
+    fleet.revive_and_wait(&["north"]).await;
+
+    fleet.admin("pull").succeeds();
+    let north = &Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap().nodes[1];
+    assert!(!north.relay_only && north.apps.len() == 1);
+}

@@ -1,0 +1,281 @@
+//! Takes machines out of a running network without losing what they hold.
+//!
+//! Every removal has one order: check them all, make each partner safe, save, tell the machines that leave,
+//! and only then tell the rest. Departures are found by comparing the directory with what is in force, so a
+//! later command picks up after one that was killed or made offline.
+//!
+//! Signed or not, a removal is held back until its checks pass, unless a machine is seen to enforce it already.
+
+mod find;
+mod only_copies;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::{join_all, try_join_all};
+use keybraid_core::{MachineId, Role};
+use keybraid_node::admin_api::StatusReport;
+use keybraid_node::config::Edition;
+use keybraid_tls::Identity;
+use tokio::time::timeout;
+
+use crate::snapshot::Snapshot;
+use crate::{Begun, Deployment, Operator, Survey};
+
+/// How long a removal that goes ahead in any case waits to be made safe.
+const BEST_EFFORT: Duration = Duration::from_secs(5);
+/// A machine whose partner has just died has won the vote by now, if it can.
+const TAKEOVER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Replaced,
+    /// A standby, whose node carries on without one.
+    Unpaired,
+    Retired,
+}
+
+struct Departure {
+    machine: MachineId,
+    kind: Kind,
+    /// For the network as it was with this machine.
+    former: Rc<Operator>,
+    /// How many machines had been in its place before it.
+    replacements: u32,
+    /// Both are `None` if it does not answer.
+    report: Option<StatusReport>,
+    shown: Option<Identity>,
+    /// When this command began.
+    has_answered: bool,
+    /// An earlier command has signed it.
+    is_signed: bool,
+    /// Some machine that answers enforces it, so holding it back would save nothing.
+    has_spread: bool,
+    /// Only the losing side of a race has it, so voters on the other do not know that its site votes.
+    is_stray: bool,
+    /// The node's other machine, if that stays.
+    survivor: Option<MachineId>,
+    /// It runs from its bundle in the directory, as under `up`, which ends it once that has gone.
+    runs_in_place: bool,
+}
+
+/// The machines that are in force somewhere, and that a change leaves out.
+#[derive(Default)]
+pub struct Departures {
+    all: Vec<Departure>,
+    /// What the machines may have in force.
+    known: Vec<Snapshot>,
+}
+
+impl Departures {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    /// Whether each is one of these [machines](Deployment::machines), and so no removal was waiting then.
+    pub fn are_all_among(&self, machines: &BTreeSet<(String, u32)>) -> bool {
+        self.all.iter().all(|it| machines.contains(&(it.name(), it.replacements)))
+    }
+
+    /// Saves and sends what the directory revokes, apart from machines, so that no removal holds that up.
+    /// Returns how each process fared, or `None` if the machines have it all already.
+    pub async fn revoke_ahead(
+        &self,
+        deployment: &mut Deployment,
+        survey: &Survey,
+    ) -> Result<Option<Vec<Result<()>>>> {
+        let (operator, shown) =
+            (Operator::open(deployment.layout.root())?, self.all.iter().flat_map(|it| &it.shown));
+        let Some(edition) = deployment.save_revocations_alone(&self.known, shown, &survey.enforced)? else {
+            return Ok(None);
+        };
+        let leaving = self.all.iter().filter(|it| it.report.is_some() && !it.has_answered);
+        let machines = survey.certificates.keys().map(|machine| (&operator, *machine));
+        let machines = machines.chain(leaving.map(|it| (&*it.former, it.machine)));
+        let certs = &edition.revocations.certs;
+        let (mut outcomes, of_simulators) = tokio::join!(
+            join_all(machines.map(|(operator, machine)| operator.tell_revocations(machine, &edition))),
+            join_all(operator.simulators().map(|simulator| simulator.revoke(certs.clone())))
+        );
+        outcomes.extend(of_simulators);
+        Ok(Some(outcomes))
+    }
+
+    /// Each running machine whose audit trail no other has, with an operator that reaches it.
+    pub fn with_only_trails(&self) -> impl Iterator<Item = (&Operator, MachineId)> {
+        let last =
+            self.all.iter().filter(|it| it.survivor.is_none() && it.report.is_some() && !it.has_spread);
+        last.map(|departure| (&*departure.former, departure.machine))
+    }
+
+    /// Whether they go on answering once the change is saved. Under `up` they are ended.
+    pub fn outlast_the_save(&self) -> bool {
+        self.all.iter().all(|it| !it.runs_in_place)
+    }
+
+    /// Fails unless each machine that can be held back may leave. It changes nothing.
+    pub async fn check(&self, deployment: &Deployment, force: bool) -> Result<()> {
+        let free = self.all.iter().filter(|it| !it.is_bound(force));
+        join_all(free.map(async |it| it.check(deployment, self).await.map_err(|cause| it.refusal(cause))))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Returns once every partner has all that its machine holds, is active, and holds the vote. Otherwise
+    /// it puts the roles back and fails. A removal that cannot be held back, or is forced, gives a warning instead.
+    pub async fn make_safe(&self, deployment: &Deployment, force: bool) -> Result<Vec<String>> {
+        self.check(deployment, force).await?;
+        let (bound, free): (Vec<_>, Vec<_>) = self.all.iter().partition(|it| it.is_bound(force));
+        let secured =
+            join_all(free.iter().map(async |it| it.secure().await.map_err(|cause| it.refusal(cause))));
+        if let Some(refusal) = secured.await.into_iter().find_map(Result::err) {
+            return Err(self.call_off(refusal).await);
+        }
+        let attempt = async |it: &&Departure| {
+            let checked = if it.survivor.is_none() { it.check(deployment, self).await } else { Ok(()) };
+            let secured =
+                timeout(BEST_EFFORT, it.secure()).await.context("its partner was not ready in time");
+            let cause = checked.and(secured.flatten()).err().filter(|_| it.report.is_some())?;
+            Some(format!("{:?} leaves although {cause:#}", it.name()))
+        };
+        Ok(join_all(bound.iter().map(attempt)).await.into_iter().flatten().collect())
+    }
+
+    /// Comes just before the save, since a standby cannot record the order to stop once its folder has gone.
+    /// Returns whether there were any.
+    pub async fn stop_those_in_place(&self) -> Result<bool> {
+        let stopping =
+            self.all.iter().filter(|it| it.runs_in_place && it.kind == Kind::Unpaired && it.report.is_some());
+        Ok(!try_join_all(stopping.map(|it| it.former.stop(it.machine))).await.context(Begun)?.is_empty())
+    }
+
+    /// Undoes [`make_safe`](Self::make_safe), since nothing is to be saved. Returns the error to report.
+    pub async fn call_off(&self, cause: anyhow::Error) -> anyhow::Error {
+        let restore = async |it: &Departure| {
+            let Some(survivor) = it.survivor else { return Ok(()) };
+            // It lapses by itself.
+            let _ = it.former.stand_alone(survivor, false).await;
+            if it.role() == Some(Role::Active) { it.former.hand_over(it.machine).await } else { Ok(()) }
+        };
+        match join_all(self.all.iter().map(restore)).await.into_iter().find_map(Result::err) {
+            None => cause,
+            Some(failure) => {
+                cause.context(format!("a site keeps its new roles ({failure:#})")).context(Begun)
+            }
+        }
+    }
+
+    /// Sends the saved edition to each machine that leaves and answers, which then serves no more.
+    pub async fn dismiss(&self) -> Vec<anyhow::Error> {
+        let dismiss = async |it: &Departure| {
+            let told = it.former.tell_revoked(it.machine).await;
+            let stopped = if it.kind == Kind::Unpaired { it.former.stop(it.machine).await } else { Ok(()) };
+            let outcome = if it.kind == Kind::Unpaired { told.or(stopped) } else { told };
+            outcome.with_context(|| format!("{:?} may still be serving, so switch it off", it.name()))
+        };
+        let running = self.all.iter().filter(|it| it.report.is_some());
+        // One that is replaced in place would find its successor's certificate, and take it for its own.
+        let running = running.filter(|it| !it.runs_in_place || it.kind == Kind::Retired);
+        join_all(running.map(dismiss)).await.into_iter().filter_map(Result::err).collect()
+    }
+
+    /// Lets each partner that has `edition` in force be covered again.
+    pub async fn release(&self, edition: &Edition) {
+        let release = async |it: &Departure| {
+            let survivor = it.survivor?;
+            let in_force = it.former.machine_status(survivor).await.ok()?.revision.editions;
+            in_force.first().filter(|id| *id == edition.id())?;
+            it.former.stand_alone(survivor, false).await.ok()
+        };
+        join_all(self.all.iter().map(release)).await;
+    }
+}
+
+impl Departure {
+    fn name(&self) -> String {
+        self.former.map.machine_name(self.machine)
+    }
+
+    fn role(&self) -> Option<Role> {
+        self.report.as_ref().map(|report| report.status.machine.role)
+    }
+
+    /// Whether it leaves whatever the checks find. One that is silent does if an operator has signed that it is gone,
+    /// or a race has decided so.
+    fn is_bound(&self, force: bool) -> bool {
+        force || self.has_spread || (self.is_signed || self.is_stray) && self.report.is_none()
+    }
+
+    fn refusal(&self, cause: anyhow::Error) -> anyhow::Error {
+        anyhow!("{:?} cannot leave yet: {cause:#}. To remove it whatever is lost, add --force", self.name())
+    }
+
+    /// Changes nothing.
+    async fn check(&self, deployment: &Deployment, all: &Departures) -> Result<()> {
+        let (operator, name) = (&self.former, self.name());
+        ensure!(
+            self.report.is_some() || !self.has_answered,
+            "it answered a moment ago, and now does not. Run this again"
+        );
+        let Some(survivor) = self.survivor else {
+            return self.check_nothing_is_only_here(deployment, all).await;
+        };
+        let partner = operator.map.machine_name(survivor);
+        if self.report.is_some() {
+            operator.machine_status(survivor).await.with_context(|| format!("{partner:?} must run first"))?;
+            if self.role() == Some(Role::Active) && self.needs_vote() {
+                let is_covered = |it: &StatusReport| it.status.machine.covered;
+                operator
+                    .wait_for(self.machine, "covered, for want of its partner or its voters,", is_covered)
+                    .await?;
+            }
+            return operator.wait_for_trail(survivor).await;
+        }
+        let is_active = |it: &StatusReport| it.status.machine.role == Role::Active;
+        let _ = timeout(TAKEOVER, operator.wait_for(survivor, "active", is_active)).await;
+        match operator.machine_status(survivor).await.map(|report| report.status.machine.role) {
+            Ok(Role::Active) => Ok(()),
+            Ok(Role::Standby | Role::CatchingUp) => {
+                bail!("it does not answer, but {partner:?} follows it. Switch it off first")
+            }
+            // The site has stopped already, and a new machine is one way to start it.
+            _ if self.kind == Kind::Replaced => Ok(()),
+            Ok(_) => bail!(
+                "{partner:?} may be behind it. If {name:?} is off, run `keybraid admin take-over {partner}`"
+            ),
+            Err(cause) => Err(cause.context(format!("{partner:?} must run, so `replace` it first"))),
+        }
+    }
+
+    /// With no voters, neither machine can win, and the first needs no vote once it has no partner.
+    fn needs_vote(&self) -> bool {
+        let has_voters =
+            |it: &StatusReport| it.status.voters.as_ref().is_none_or(|all| !all.in_force.is_empty());
+        self.kind == Kind::Replaced || !self.is_stray && self.report.as_ref().is_none_or(has_voters)
+    }
+
+    /// Once the partner holds the vote, the order in which nodes hear cannot give it to the machine that leaves.
+    async fn secure(&self) -> Result<()> {
+        let (operator, Some(survivor)) = (&self.former, self.survivor) else { return Ok(()) };
+        if self.report.is_some() {
+            operator.hand_over(survivor).await?;
+            // A change of role may have cost entries. One that has heard compares no more.
+            if !self.has_spread {
+                operator.wait_for_trail(survivor).await?;
+            }
+        } else if !operator
+            .machine_status(survivor)
+            .await
+            .is_ok_and(|it| it.status.machine.role == Role::Active)
+        {
+            return Ok(());
+        }
+        if self.is_stray {
+            let _ = timeout(TAKEOVER, operator.win_vote(survivor)).await;
+        }
+        if self.needs_vote() { operator.win_vote(survivor).await } else { Ok(()) }
+    }
+}

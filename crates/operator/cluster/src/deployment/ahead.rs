@@ -1,0 +1,66 @@
+//! Revocations that go ahead of a change which has to wait.
+//!
+//! Each edition carries all earlier ones, so none can be sent while it removes a machine that may not leave yet.
+//! But one with no files and no history can. Nodes take it for one side of a race, and enforce what it revokes. The
+//! directory keeps it in the same way, so its next edition follows this one too.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use keybraid_node::config::{ASIDE_FILE, Edition, Fingerprint, Revocations};
+use keybraid_tls::{Identity, Role, Trust, is_from_a_crl};
+
+use super::Deployment;
+use crate::inventory::Inventory;
+use crate::snapshot::{Files, Snapshot};
+use crate::transaction::Transaction;
+
+const LINES_SIGNED: usize = 100;
+
+impl Deployment {
+    /// Leaves out all that the machines of `known`, or those that show these certificates, need until they have
+    /// the rest of the change. `None` if nothing else is missing from `enforced`. It comes after a [`stage`](Self::stage).
+    pub(crate) fn save_revocations_alone<'a>(
+        &mut self,
+        known: &[Snapshot],
+        shown: impl Iterator<Item = &'a Identity>,
+        enforced: &Revocations,
+    ) -> Result<Option<Edition>> {
+        let (mut keys, mut identities) = (BTreeSet::<Fingerprint>::new(), Vec::from_iter(shown.cloned()));
+        for then in known {
+            keys.extend(then.map.machines().flat_map(|it| then.inventory.machine(it).keys()).cloned());
+            keys.extend(then.inventory.simulator_certificates.values().flatten().cloned());
+            let cas = Trust::from_pem(&then.ca)?.grants().into_iter();
+            keys.extend(cas.filter(|(_, role)| *role == Role::Node).map(|(key, _)| key));
+            identities.extend(then.map.machines().filter_map(|it| then.certificate(it)));
+        }
+        let is_needed = |name: &Fingerprint| {
+            let alone = BTreeSet::from([name.clone()]);
+            keys.contains(name) || identities.iter().any(|it| it.is_revoked(&alone))
+        };
+        let mut revoked = Revocations::of(&self.map, &self.applications);
+        revoked.certs.retain(|name| is_from_a_crl(name) || !is_needed(name));
+        (revoked.nodes, revoked.withdrawn.grants) = Default::default();
+        revoked.withdrawn.links.retain(|(ends, _)| self.map.links.iter().all(|it| it.identity().0 != *ends));
+        let what = revoked.missing_from(enforced).take(LINES_SIGNED);
+        let what = Vec::from_iter(what.map(|it| format!("revoke {it}, ahead of a removal")));
+        if what.is_empty() {
+            return Ok(None);
+        }
+
+        let mut change = Transaction::default();
+        let edition = Edition::sign(&self.operator_credentials(&change)?, &[], what, &Files::new(), revoked)?;
+        self.editions.set_aside(edition.clone());
+        change.update(
+            self.layout.edition_folder().join(ASIDE_FILE),
+            &serde_json::to_string(&self.editions.aside)?,
+        );
+        // Only now can the nodes say which keys a revoked application had.
+        let mut inventory = Inventory::read(&self.layout)?;
+        inventory.keys.applications.clone_from(&self.inventory.keys.applications);
+        inventory.keys.revoked_unix_s.clone_from(&self.inventory.keys.revoked_unix_s);
+        change.update(self.layout.inventory(), &(serde_json::to_string_pretty(&inventory)? + "\n"));
+        change.commit(self.layout.root())?;
+        Ok(Some(edition))
+    }
+}
