@@ -5,7 +5,6 @@ promise does not hold, and the probe must notice.
 """
 
 import asyncio
-import re
 import shutil
 import signal
 import time
@@ -337,7 +336,6 @@ async def trail(rig: Rig, sabotaged: bool) -> Broken:
         expected.append(("issued", reply.keys[0][0], master, slave))
         if turn % 5 and (await rig.dec(slave, master, reply)).status == 200:
             expected.append(("delivered", reply.keys[0][0], master, slave))
-    await asyncio.sleep(1)  # Twice the time for which a crash may lose entries.
     await rig.restart(["west"], "kept")
     await rig.restart(["east"], "empty" if sabotaged else "kept")
     if sorted(await rig.trail()) != sorted(expected):
@@ -356,17 +354,14 @@ async def trail_takeover(rig: Rig, sabotaged: bool) -> Broken:
         yield f"the trail lacks {len(lacking)} of {len(events)} entries"
 
 
-async def trail_doubt(rig: Rig, sabotaged: bool) -> Broken:
-    """After every node crashes, `verify` lists each ID whose entry was lost."""
+async def trail_blackout(rig: Rig, sabotaged: bool) -> Broken:
+    """A crash of every node loses no entry."""
     await rig.start()
     events = await rig.rekeys(100)
     await rig.restart(list(rig.cluster.nodes), "empty" if sabotaged else "kept")
     await asyncio.sleep(LAG_S)
-    _, text = await rig.run("audit", "verify", "--dir", str(rig.cluster.dir))
-    doubts = tuple(re.findall(r"(?m)^in doubt +([-0-9a-f]+)", text))
-    lacking = events - {entry[:2] for entry in await rig.trail()}
-    if unlisted := [key_id for _, key_id in lacking if not key_id.startswith(doubts)]:
-        yield f"{len(unlisted)} entries are neither in the trail nor in doubt"
+    if lacking := events - {entry[:2] for entry in await rig.trail()}:
+        yield f"the trail lacks {len(lacking)} of {len(events)} entries"
 
 
 async def export(rig: Rig, sabotaged: bool) -> Broken:
@@ -403,6 +398,6 @@ PROBES: list[Callable[[Rig, bool], Broken]] = [
     single_path,
     trail,
     trail_takeover,
-    trail_doubt,
+    trail_blackout,
     export,
 ]

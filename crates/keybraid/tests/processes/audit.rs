@@ -250,7 +250,7 @@ async fn losing_one_machine_of_two_loses_no_entry() {
 }
 
 #[tokio::test]
-async fn after_a_blackout_each_id_is_recorded_or_listed_as_in_doubt() {
+async fn after_a_blackout_each_id_is_recorded() {
     let mut net = Net::start(&with_standbys()).await;
     let (mut pair, saved) = (net.pair(), Scratch::new());
     let recorded = rekeys(&mut pair).await;
@@ -268,22 +268,16 @@ async fn after_a_blackout_each_id_is_recorded_or_listed_as_in_doubt() {
     pair.rekey().await;
 
     let (verdict, found) = (verify_network(net.dir()).succeeds().stdout, query(&net, "").stdout);
-    let is_in_doubt = |id: &String| verdict.contains(&format!("in doubt   {}", &id[..25]));
-    let is_delivered =
-        |id: &String| lines(&found).iter().any(|e| e["id"] == **id && e["event"] == "delivered");
-    for id in last.iter().chain(&recorded) {
-        assert_ne!(is_in_doubt(id), is_delivered(id), "{id}: {verdict}");
-    }
-    for id in last.iter().filter(|id| is_in_doubt(id)) {
-        assert!(query(&net, &format!("--id {id}")).stdout.contains("\"in-doubt\""));
+    assert!(verdict.ends_with("No ID is in doubt.\n"), "{verdict}");
+    for (id, event) in last.iter().chain(&recorded).flat_map(|id| [(id, "issued"), (id, "delivered")]) {
+        assert!(lines(&found).iter().any(|e| e["id"] == **id && e["event"] == event), "{id}: {found}");
     }
 
     // The exports of several nodes are no sign of a lost disk.
     let files =
         machines.iter().map(|machine| export(&net, &operator.map.machine_name(*machine), saved.path()));
     let offline = audit(&format!("verify {}", Vec::from_iter(files).join(" "))).succeeds().stdout;
-    let doubts = |text: &str| text.lines().filter(|line| line.starts_with("in doubt")).collect::<String>();
-    assert!(doubts(&offline) == doubts(&verdict) && !offline.contains("leaves out"), "{offline}");
+    assert!(offline.ends_with("No ID is in doubt.\n") && !offline.contains("leaves out"), "{offline}");
 }
 
 #[tokio::test]

@@ -342,7 +342,7 @@ pub enum AuditEvent {
     Resent,
     /// Asked for by a slave that has moved, when the nodes that would hold it have all been retired.
     Lost,
-    /// Held when the node came back from a crash, so its other entries may be lost. It has no tag or pair.
+    /// Only in store format 4's entries: held in a crash, which may have lost its others. It has no tag or pair.
     InDoubt,
 }
 

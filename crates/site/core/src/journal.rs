@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding;
 use crate::planted::{self, Bug};
 use crate::wire::{ChannelId, Span, StockId};
-use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, RetryToken};
+use crate::{AuditEntry, Batch, KeyId, MILLISECOND, Micros, NodeId, RecordKey, RetryToken, SECOND};
 
 /// How long a write that nothing waits for may stay in memory. Erasures are among them.
 const LAZY_DELAY: Micros = 400 * MILLISECOND;
@@ -104,10 +104,6 @@ impl Journal {
         self.open.audit.push(entry);
     }
 
-    pub fn uncommitted_audit(&self) -> &[AuditEntry] {
-        &self.open.audit
-    }
-
     /// Commits what has been written without the usual delay.
     pub fn hurry(&mut self) {
         self.wanted = self.committed + 1;
@@ -154,6 +150,11 @@ impl Journal {
     /// Whether a sync has been outstanding for long enough to hold up requests.
     pub fn is_stalled(&self, now: Micros) -> bool {
         self.durable < self.committed && now >= self.committed_at + 100 * MILLISECOND
+    }
+
+    /// Whether it has been outstanding for so long that no request should wait for it.
+    pub fn has_hung(&self, now: Micros) -> bool {
+        self.durable < self.committed && now >= self.committed_at + SECOND
     }
 
     pub fn synced(&mut self) {

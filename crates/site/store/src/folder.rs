@@ -43,7 +43,6 @@ const MAX_JOURNAL_BYTES: u64 = 128 << 20;
 
 pub struct Folder {
     dir: PathBuf,
-    pub(crate) had_crashed: bool,
     sealer: Sealer,
     pub(crate) front: Mutex<Front>,
     /// Wakes the thread that folds, when `front` is full or closing.
@@ -95,7 +94,8 @@ impl Folder {
 
         let [journal, spare] = JOURNALS.map(|name| Journal::open(dir, name, false));
         let (mut journal, mut spare) = (journal?, spare?);
-        if database.format() < SEALED_FORMAT {
+        let is_upgrade = database.format() < SEALED_FORMAT;
+        if is_upgrade {
             replay(dir, &sealer, &[journal.read_whole()?, spare.read_whole()?], 0, &mut database)?;
             journal.start(&sealer)?;
             spare.start(&sealer)?;
@@ -112,12 +112,12 @@ impl Folder {
         let start = match committed {
             0 => vec![Entry::Created { unix_ms }],
             _ if database.was_stopped()? => vec![started],
-            // The second entry tells this start from one by a release that listed no IDs in doubt.
+            // Earlier releases replied ahead of their entries. A start just after a restart says that none is missing unlisted.
+            _ if is_upgrade => vec![started, Entry::Restarted { unix_ms }],
             _ => vec![Entry::Restarted { unix_ms }, started],
         };
         let folder = Self {
             dir: dir.clone(),
-            had_crashed: matches!(start[0], Entry::Restarted { .. }),
             sealer,
             front: Mutex::new(Front { journal, committed, closing: false }),
             due: Condvar::new(),

@@ -62,11 +62,6 @@ impl Store {
         self.folder.commit(&batch.writes, batch.audit.iter().map(Stored::from).collect())
     }
 
-    /// Whether the last process on this folder ended without [`note_stop`](Self::note_stop).
-    pub fn had_crashed(&self) -> bool {
-        self.folder.had_crashed
-    }
-
     /// Every record, as of the last commit.
     pub fn records(&self) -> Result<Records, StoreError> {
         self.folder.fold()?.database.records()

@@ -419,3 +419,18 @@ fn a_migration_seals_only_the_rows_that_are_sound() {
     assert_eq!(Vec::from_iter(page.events.iter().map(|(_, it)| &it.kind)), ["first", "third", "started"]);
     assert_eq!(page.gaps.iter().filter(|gap| gap.cause == GapCause::Damage).count(), 1);
 }
+
+#[test]
+fn a_crash_is_a_gap_only_if_an_earlier_release_had_it() {
+    for (steps, is_gap) in [(&STEPS[..2], true), (STEPS, false)] {
+        let dir = tempdir().unwrap();
+        drop(Folder::open(dir.path(), IDENTITY, Retention::default(), steps).unwrap());
+        let reader = AuditReader(open(dir.path()).unwrap().0.into());
+        let mut verifier = crate::audit::Verifier::default();
+        let blocks = reader.export(&Default::default()).unwrap().blocks;
+        let findings = Vec::from_iter(blocks.iter().flat_map(|block| verifier.check(block)));
+        assert!(
+            matches!(findings[..], [crate::audit::Finding::Restarted { lists_doubt, .. }] if lists_doubt != is_gap)
+        );
+    }
+}

@@ -76,7 +76,7 @@ impl<Out: Write> Answer<Out> {
                      begins last, at that time"
                 ),
                 GapCause::Crash => eprintln!(
-                    "warning: {node:?} came back from a crash {when}: `audit verify` lists the IDs in doubt"
+                    "warning: {node:?} came back from a crash {when}: `audit verify` lists any ID in doubt"
                 ),
                 GapCause::OldDisk => eprintln!(
                     "warning: {node:?} found its disk old or empty {when}: earlier entries are missing"

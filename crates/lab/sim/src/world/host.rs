@@ -174,11 +174,7 @@ impl World {
         let entropy = move || Box::new(ChaCha8Rng::from_rng(&mut seeds)) as _;
         let host = &mut self.hosts[id];
         match Machine::new(host.config.clone(), machines, host.stored(), entropy, host.clock(self.now)) {
-            Ok(mut machine) => {
-                // Even one that stopped in good order counts as crashed.
-                if host.runs > 0 {
-                    machine.handle(host.clock(self.now), MachineEvent::Crashed);
-                }
+            Ok(machine) => {
                 let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
                 host.running = Some(Running {
                     machine,

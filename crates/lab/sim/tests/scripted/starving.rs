@@ -56,6 +56,8 @@ fn a_starved_site_serves_its_slaves_late_and_refuses_only_masters() {
     net.rekey_for(2 * SECOND, &pair);
     let keys = Vec::from_iter((0..10).map(|_| net.ask(&pair).unwrap()));
     let machines = [Which::Standby, Which::Active];
+    // A reply's sync fits in the moment for which each machine runs.
+    net.begin(Fault::SlowDisk { node: A, sync_time: 10 });
     starve(&mut net, &machines, 12);
     let mut pauses = machines.map(|which| net.begin(Fault::Pause(A).at(which)));
     let mut take_turns = |net: &mut Net| {

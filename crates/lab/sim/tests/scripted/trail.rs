@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keybraid_bugs::open_bug;
-use keybraid_core::{AuditEvent, KeyId, MILLISECOND, MachineId, NodeId, SECOND};
+use keybraid_core::{AuditEvent, KeyId, MILLISECOND, MachineId, NodeId, Refusal, SECOND};
 use keybraid_sim::world::{Crash, DiskFate, Fault, Which};
 
 use crate::net::*;
@@ -20,7 +19,7 @@ fn recording(standbys: &[NodeId]) -> (Net, Pair) {
     (net, pair)
 }
 
-/// Too quickly for a commit to come between the last few and a crash.
+/// Too quickly for a lazy commit to come between the last few and a crash.
 fn rekey(net: &mut Net, pair: &Pair) -> BTreeSet<KeyId> {
     (0..5).map(|_| net.rekey(pair).keys[0].0.untagged()).collect()
 }
@@ -31,7 +30,7 @@ fn recorded(net: &mut Net, machine: MachineId, event: AuditEvent) -> BTreeSet<Ke
 }
 
 #[test]
-fn losing_one_machine_of_two_loses_no_entry_and_leaves_no_doubt() {
+fn losing_one_machine_of_two_loses_no_entry() {
     for (node, event) in ENDS {
         for (which, silent) in [(Which::Active, false), (Which::Active, true), (Which::Standby, false)] {
             let (mut net, pair) = recording(&[node]);
@@ -43,29 +42,7 @@ fn losing_one_machine_of_two_loses_no_entry_and_leaves_no_doubt() {
                 assert!(recorded(&mut net, survivor, event).is_superset(&given), "{node:?} {which:?}");
                 net.end(fault);
                 net.rekey_for(3 * SECOND + 130 * MILLISECOND, &pair);
-                assert_eq!(recorded(&mut net, survivor, AuditEvent::InDoubt), [].into());
             }
-        }
-    }
-}
-
-#[test]
-fn every_key_that_a_crash_leaves_without_an_entry_is_listed_as_in_doubt() {
-    for (node, event) in ENDS {
-        for standbys in [&[][..], &[node]] {
-            let (mut net, pair) = recording(standbys);
-            let long_ago = rekey(&mut net, &pair);
-            net.wait(5 * SECOND);
-            let given = rekey(&mut net, &pair);
-            let machines = Vec::from_iter(net.world().machines_of(node));
-            net.restart(&[node], DiskFate::Kept);
-            net.wait(2 * SECOND);
-
-            let mut at_either =
-                |event| BTreeSet::from_iter(machines.iter().flat_map(|at| recorded(&mut net, *at, event)));
-            let (lost, in_doubt) = (&given - &at_either(event), at_either(AuditEvent::InDoubt));
-            assert!(!lost.is_empty() && lost.is_subset(&in_doubt), "{node:?} {standbys:?}: {lost:?}");
-            assert!(in_doubt.is_disjoint(&long_ago));
         }
     }
 }
@@ -79,9 +56,40 @@ fn a_crash_of_all_of_a_nodes_machines_loses_no_entry() {
             net.restart(&[node], DiskFate::Kept);
             net.wait(2 * SECOND);
             let kept = BTreeSet::from_iter(machines.iter().flat_map(|at| recorded(&mut net, *at, event)));
-            open_bug("L31", "before its entry was stored", || {
-                assert!(kept.is_superset(&given), "a reply left before its entry was stored");
-            });
+            assert!(kept.is_superset(&given), "a reply left before its entry was stored");
         }
     }
+}
+
+#[test]
+fn no_key_leaves_while_the_disk_hangs_and_none_is_lost() {
+    let (mut net, pair) = recording(&[]);
+    let keys = net.ask(&pair).unwrap();
+    let hangs = [A, B].map(|node| net.begin(Fault::HungDisk(node)));
+    for _ in 0..8 {
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Overloaded));
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::Overloaded));
+    }
+    let asked = net.now();
+    assert!(net.ask(&pair).is_err() && net.collect(&pair, &keys).is_err());
+    assert!(net.now() < asked + 10 * MILLISECOND, "a call waited for a disk that had hung");
+
+    hangs.into_iter().for_each(|hang| net.end(hang));
+    assert!(net.collect(&pair, &keys).is_ok());
+    net.rekey_for(SECOND, &pair);
+    net.within(5 * SECOND, |net| net.status(A).uncollected_keys == 0);
+    assert!(recorded(&mut net, A.into(), AuditEvent::Expired).len() <= 1);
+}
+
+#[test]
+fn calls_that_come_during_a_sync_share_the_next() {
+    let (mut net, pair) = recording(&[]);
+    net.begin(Fault::SlowDisk { node: A, sync_time: 40 * MILLISECOND });
+    let calls = Vec::from_iter((0..8).map(|_| {
+        net.wait(MILLISECOND);
+        net.begin_asking(&pair)
+    }));
+    let asked = net.now();
+    calls.into_iter().for_each(|id| assert!(net.finish_asking(&pair, id).unwrap().is_ok()));
+    assert!(net.now() <= asked + 130 * MILLISECOND);
 }

@@ -471,9 +471,6 @@ impl Active {
                 .drain(..)
                 .map(Call::into_input)
                 .for_each(|input| node.handle(parts.port.now, input));
-            if !std::mem::replace(&mut parts.has_all_entries, true) {
-                node.record_doubt();
-            }
             if parts.disk.is_shared(&parts.port) {
                 node.set_incarnation(self.numbering.current.number);
             }
@@ -482,9 +479,6 @@ impl Active {
             parts.replaced.set_witnesses(node.witnesses());
             node.set_slack(parts.port.lateness.round_trip());
             node.poll(parts.port.now, &mut outputs);
-            if let Some(follower) = self.follower.as_mut().filter(|_| !node.uncommitted_audit().is_empty()) {
-                follower.audit(&mut parts.port, node.uncommitted_audit());
-            }
             parts.port.wake = parts.port.wake.min(node.wake_at());
             outputs.drain(..).for_each(|output| self.perform(parts, output));
             self.fence.release(parts, self.follower.as_mut());

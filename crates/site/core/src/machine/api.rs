@@ -77,8 +77,6 @@ pub enum Event {
     StandAlone(bool),
     /// An operator's word that the node's other machine has stopped. It is ignored if that one is heard.
     TakeOver,
-    /// The last process on this disk did not [stop](super::Machine::stop). It comes before the first poll.
-    Crashed,
     /// Whether this machine's certificate is about to run out, after which nobody will talk to it.
     Expiring(bool),
     /// Calls are queueing here, and this node's other machines should send fewer.

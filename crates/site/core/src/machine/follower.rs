@@ -8,7 +8,7 @@ use super::lateness::Transit;
 use super::messages::{Candidate, Follow, Lead, Order, ToPartner};
 use super::port::Port;
 use crate::encoding::encode_secret;
-use crate::{AuditEntry, Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
+use crate::{Batch, MAX_MESSAGE_BYTES, MILLISECOND, Micros, RecordKey, SECOND, Secret};
 
 /// A standby takes over once a beat is overdue, so a machine beats faster while it has calls to serve.
 pub(super) const IDLE_BEAT: Micros = 45 * MILLISECOND;
@@ -57,8 +57,6 @@ pub(super) struct Follower {
     pub incarnation: u64,
     pub sent: Mark,
     received: u64,
-    /// How many of the next commit's audit entries it has.
-    audited: usize,
     orders: Vec<Secret>,
     order_bytes: usize,
     sent_at: Micros,
@@ -93,7 +91,6 @@ impl Follower {
             incarnation: 0,
             sent: 0,
             received: 0,
-            audited: 0,
             orders: Vec::from_iter(needs_copy.then(|| encode_secret(&Order::Copy))),
             order_bytes: 0,
             sent_at: now,
@@ -126,7 +123,6 @@ impl Follower {
             self.send(port);
         }
         match order {
-            Order::Audit(_) => {}
             Order::Reply(..) => self.replies += 1,
             _ => self.is_urgent = true,
         }
@@ -135,18 +131,10 @@ impl Follower {
         self.orders.push(order);
     }
 
-    /// Sends entries ahead of their commit, so that the partner has them before it confirms a reply.
-    pub fn audit(&mut self, port: &mut Port, uncommitted: &[AuditEntry]) {
-        for entry in &uncommitted[std::mem::replace(&mut self.audited, uncommitted.len())..] {
-            self.push(port, Order::Audit(entry.clone()));
-        }
-    }
-
     pub fn commit(&mut self, port: &mut Port, batch: &Batch) -> Mark {
-        self.audit(port, &batch.audit);
-        self.audited = 0;
+        let entries = batch.audit.iter().cloned().map(Order::Audit);
         let writes = batch.writes.iter().map(|(key, value)| Order::Write(key.clone(), value.clone()));
-        writes.chain([Order::Commit]).for_each(|order| self.push(port, order));
+        entries.chain(writes).chain([Order::Commit]).for_each(|order| self.push(port, order));
         // The follower speaks when it has stored this.
         self.sent + 1
     }

@@ -82,13 +82,6 @@ impl Following {
         self.reported.0 > 0
     }
 
-    /// Stores the entries of the replies that it has confirmed, since their commit may never come.
-    pub fn stop(&mut self, parts: &mut Parts) {
-        if !self.batch.audit.is_empty() {
-            parts.disk.write(Batch { audit: std::mem::take(&mut self.batch.audit), ..Batch::default() });
-        }
-    }
-
     pub fn pass_on(&mut self, call: Call) {
         if let Call::Expect { node, grade } = call {
             self.asked.insert((node, grade));
@@ -108,7 +101,6 @@ impl Following {
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
         parts.learn_of(lead.incarnation);
-        parts.has_all_entries |= lead.is_ready;
         lead.orders
             .iter()
             .filter_map(|order| decode(order.expose()))

@@ -46,8 +46,6 @@ pub(crate) struct Candidate {
     pub position: Position,
     /// It has just handed over.
     pub gives_way: bool,
-    /// See [`Parts::has_all_entries`](super::parts::Parts::has_all_entries).
-    pub has_all_entries: bool,
 }
 
 /// From the active machine to its follower. Each is numbered from 1, and a gap ends the session.

@@ -80,7 +80,7 @@ impl Machine {
         let (disk, roll) = Disk::new(stored, &port.config.witnesses)?;
         let canvass = Canvass::new(roll, Roll::of(&port.config.witnesses), disk.position);
         let (life, entropy) = (port.random(), Box::new(entropy));
-        let (latest, has_all_entries) = (Incarnation { number: 0, nonce: life }, true);
+        let latest = Incarnation { number: 0, nonce: life };
         let mut parts = Parts {
             port,
             disk,
@@ -93,7 +93,6 @@ impl Machine {
             entropy,
             life,
             latest,
-            has_all_entries,
             unissued: Vec::new(),
         };
         let mut waiting = Waiting::new(&mut parts, false);
@@ -166,7 +165,6 @@ impl Machine {
             Event::Expiring(is_expiring) => self.parts.port.is_expiring = is_expiring,
             Event::Busy(node, busy) => self.tell_of_queue(node, busy),
             Event::TakeOver => self.take_over_on_word(),
-            Event::Crashed => self.parts.has_all_entries = false,
         }
     }
 
@@ -201,11 +199,6 @@ impl Machine {
     pub fn stop(mut self) -> Batch {
         self.step_down();
         self.parts.disk.into_batch()
-    }
-
-    /// False after [`Event::Crashed`], until the node has run here or at the partner.
-    pub fn has_all_entries(&self) -> bool {
-        self.parts.has_all_entries
     }
 
     /// `None` unless this machine is running it.

@@ -32,8 +32,6 @@ pub(super) struct Parts {
     pub life: u64,
     /// The highest number that this process knows its node to have had, and the nonce of its own incarnations.
     pub latest: Incarnation,
-    /// Each key that the node has given out has an audit entry at one of its machines, or is listed as in doubt.
-    pub has_all_entries: bool,
     /// What the partner's last run left. It is in one process's memory only, so only one run can issue it.
     pub unissued: Unissued,
 }

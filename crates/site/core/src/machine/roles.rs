@@ -108,17 +108,15 @@ impl Machine {
     pub(super) fn take_over_on_word(&mut self) {
         let parts = &mut self.parts;
         match &self.state {
-            _ if parts.is_out() => return,
+            _ if parts.is_out() => {}
             State::Waiting(waiting) if !waiting.hears_partner(parts.port.time()) => self.go_alone(false),
             // Its node's memory may be older than what the partner has done since.
             State::Active(active) if !active.is_serving(parts) => {
                 self.step_down();
                 self.go_alone(false);
             }
-            _ => return,
+            _ => {}
         }
-        // The partner may have served alone.
-        self.parts.has_all_entries = false;
     }
 
     pub(super) fn step_down(&mut self) {
@@ -126,7 +124,6 @@ impl Machine {
         self.state = State::Waiting(match &mut self.state {
             State::Waiting(_) => return,
             State::Following(following) => {
-                following.stop(parts);
                 let mut waiting = Waiting::new(parts, following.has_caught_up());
                 waiting.is_heir = following.has_caught_up() && following.is_ready;
                 waiting
@@ -195,7 +192,6 @@ impl Machine {
                 parts.learn_of(candidate.position.incarnation.number);
                 if waiting.outranks(parts, &candidate) {
                     self.takeovers += u64::from(candidate.gives_way);
-                    parts.has_all_entries &= candidate.has_all_entries || candidate.gives_way;
                     // An empty disk, or one of another history, may have replaced one that was ahead.
                     if candidate.position.incarnation != parts.disk.position.incarnation {
                         parts.disk.doubt(&parts.port);

@@ -125,8 +125,7 @@ impl Waiting {
 
     fn candidate(&self, parts: &Parts) -> Candidate {
         let gives_way = parts.port.time() < self.gives_way_until || parts.port.is_stopping;
-        let &Parts { life, has_all_entries, .. } = parts;
-        Candidate { life, session: self.session, position: parts.disk.position, gives_way, has_all_entries }
+        Candidate { life: parts.life, session: self.session, position: parts.disk.position, gives_way }
     }
 }
 

@@ -146,8 +146,9 @@ impl Node {
     }
 
     /// Ends the run. Commit the batch after any that is outstanding: it holds the writes that
-    /// nothing was waiting for, such as audit entries and erasures.
+    /// nothing was waiting for, such as erasures.
     pub(crate) fn stop(mut self, has_heir: bool) -> (Batch, Unissued) {
+        self.masters.stop(&mut self.env, &mut self.stocks);
         let unissued = self.stocks.stop(&mut self.env, has_heir);
         (self.env.journal.into_batch(), unissued)
     }
@@ -225,15 +226,6 @@ impl Node {
             sole_copies: self.stocks.common.ledger.sole_copies(&self.env, application),
             ..Testimony::of_configuration(&self.env.config.moves, application)
         }
-    }
-
-    pub(crate) fn uncommitted_audit(&self) -> &[crate::AuditEntry] {
-        self.env.journal.uncommitted_audit()
-    }
-
-    /// An earlier run may have lost its last audit entries.
-    pub(crate) fn record_doubt(&mut self) {
-        self.stocks.common.ledger.record_doubt(&mut self.env);
     }
 
     /// A witness that asks which process this is may have noted another's lease, above this one's.

@@ -2,7 +2,8 @@
 
 use super::deferred::Deferred;
 use super::guesses::Guesses;
-use crate::env::{Env, REQUEST_DEADLINE};
+use super::replies::Replies;
+use crate::env::{Env, REQUEST_DEADLINE, STARVED_SLACK};
 use crate::stock::{Finding, Stocks};
 use crate::{CollectRequest, Denied, MILLISECOND, Micros, Output, Refusal, RequestId};
 
@@ -20,6 +21,7 @@ struct Call {
 pub(crate) struct Slaves {
     deferred: Deferred<Call>,
     guesses: Guesses,
+    replies: Replies,
 }
 
 impl Slaves {
@@ -31,6 +33,8 @@ impl Slaves {
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        let ready = self.replies.take_ready(env, stocks, may_be_late(env));
+        env.out.extend(ready.into_iter().map(|(id, served)| Output::Reply(id, Ok(served))));
         for call in self.deferred.take_due(env) {
             self.consider(env, stocks, call);
         }
@@ -61,6 +65,7 @@ impl Slaves {
                 Finding::Denied(other) => denied = denied.or(Some(other)),
             }
         }
+        let due = (id, arrived + REQUEST_DEADLINE);
         let reply = match (denied, unsure) {
             (Some(Denied::NotFound), _) => stocks.replay_delivered(env, request).ok_or(Denied::NotFound),
             (Some(denied), _) => {
@@ -69,11 +74,20 @@ impl Slaves {
                 }
                 Err(denied)
             }
-            (None, Some(refusal)) => {
-                return self.deferred.push(env, (id, arrived + REQUEST_DEADLINE), call, refusal);
+            (None, Some(refusal)) => return self.deferred.push(env, due, call, refusal),
+            (None, None) if env.journal.is_stalled(env.now) && !may_be_late(env) => {
+                return self.deferred.await_disk(env, due, call);
             }
-            (None, None) => Ok(stocks.hand_over(env, request)),
+            (None, None) => {
+                let served = stocks.hand_over(env, request);
+                return self.replies.hold(env, due, call.request.ids, served);
+            }
         };
         env.out.push(Output::Reply(id, reply));
     }
+}
+
+/// A slave's key is spent already, so a machine that is short of CPU answers it late rather than refuse it.
+fn may_be_late(env: &Env) -> bool {
+    env.slack >= STARVED_SLACK && !env.journal.has_hung(env.now)
 }

@@ -35,6 +35,14 @@ impl<Request> Deferred<Request> {
         self.requests.push(request);
     }
 
+    /// For a request whose reply would wait behind a sync that has stalled. It takes no key meanwhile.
+    pub fn await_disk(&mut self, env: &mut Env, (id, deadline): (RequestId, Micros), request: Request) {
+        match env.journal.has_hung(env.now) {
+            true => env.refuse(id, Refusal::Overloaded),
+            false => self.push(env, (id, deadline), request, Refusal::Overloaded),
+        }
+    }
+
     pub fn take_due(&mut self, env: &mut Env) -> Vec<Request> {
         match !self.requests.is_empty() && env.reached(self.next_look) {
             true => std::mem::take(&mut self.requests),

@@ -27,7 +27,11 @@ impl Masters {
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
-        self.replies.advance(env, stocks);
+        for (id, served) in self.replies.take_ready(env, stocks, false) {
+            env.counters.keys_issued += served.keys.len() as u64;
+            env.counters.single_path_keys += if served.single_path { served.keys.len() as u64 } else { 0 };
+            env.out.push(Output::Reply(id, Ok(served)));
+        }
         let mut arrived = std::mem::take(&mut self.arrived);
         for order in self.deferred.take_due(env).into_iter().chain(arrived.drain(..)) {
             self.consider(env, stocks, order);
@@ -37,11 +41,17 @@ impl Masters {
         self.caps.store(env);
     }
 
+    pub fn stop(self, env: &mut Env, stocks: &mut Stocks) {
+        self.replies.withdraw(env, stocks);
+    }
+
     /// Answers the orders that the stocks have filled or refused.
     pub fn answer(&mut self, env: &mut Env, stocks: &mut Stocks) {
         for event in stocks.take_events() {
             match event {
-                StockEvent::Filled(order, ids, served) => self.replies.send(env, order, ids, served),
+                StockEvent::Filled(order, ids, served) => {
+                    self.replies.hold(env, (order.id, order.deadline), ids, served)
+                }
                 StockEvent::Refused(id, refusal) => env.refuse(id, refusal),
                 StockEvent::OverQuota(order) => self.defer(env, order, Refusal::Overloaded),
             }
@@ -60,6 +70,9 @@ impl Masters {
             Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
             Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
+        }
+        if env.journal.is_stalled(env.now) {
+            return self.deferred.await_disk(env, (order.id, order.deadline), order);
         }
         let floor = env.config.moves.floor((&request.master, env.me()), (&request.slave, request.slave_node));
         let Some(floor) = floor else { return env.refuse(order.id, Refusal::CatchingUp) };

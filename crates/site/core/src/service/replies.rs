@@ -1,14 +1,13 @@
-//! Sends masters their keys once any write that they depend on is durable, each pair's in order.
-
-use std::collections::BTreeMap;
+//! Sends keys once their audit entries are durable. Each waits for the next commit, so they leave in order.
 
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::stock::{Order, Stocks};
-use crate::{AppName, IssueRequest, KeyId, Output, Progress, Refusal, Served};
+use crate::stock::Stocks;
+use crate::{KeyId, Micros, Progress, Refusal, RequestId, Served};
 
 struct Held {
-    order: Order,
+    id: RequestId,
+    deadline: Micros,
     ids: Vec<KeyId>,
     served: Pending<Served>,
 }
@@ -16,47 +15,44 @@ struct Held {
 #[derive(Default)]
 pub(super) struct Replies {
     held: Vec<Held>,
-    /// The write that a pair's last reply waits for. Its next one must too.
-    unsynced: BTreeMap<(AppName, AppName), Pending>,
 }
 
 impl Replies {
-    pub fn send(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>, mut served: Pending<Served>) {
-        if let Some(earlier) = self.unsynced.get(&pair(&order.request)) {
-            served = served.and(earlier);
-        }
-        match env.journal.release(served) {
-            Ok(served) => reply(env, &order, served),
-            Err(served) => {
-                env.wake_at(order.deadline);
-                self.unsynced.insert(pair(&order.request), served.hold(()));
-                self.held.push(Held { order, ids, served });
-            }
-        }
+    pub fn hold(
+        &mut self,
+        env: &mut Env,
+        (id, deadline): (RequestId, Micros),
+        ids: Vec<KeyId>,
+        served: Pending<Served>,
+    ) {
+        env.wake_at(deadline);
+        self.held.push(Held { id, deadline, ids, served });
     }
 
-    /// Must run after a sync and before any further [`send`](Self::send).
-    pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
-        self.unsynced.retain(|_, write| !env.journal.is_done(write));
-        for Held { order, ids, served } in std::mem::take(&mut self.held) {
+    /// Returns those that may leave now, and refuses those that are out of time.
+    pub fn take_ready(
+        &mut self,
+        env: &mut Env,
+        stocks: &mut Stocks,
+        may_be_late: bool,
+    ) -> Vec<(RequestId, Served)> {
+        let mut ready = Vec::new();
+        let is_settled =
+            |held: &mut Held| env.journal.is_done(&held.served) || !may_be_late && env.reached(held.deadline);
+        for Held { id, ids, served, .. } in Vec::from_iter(self.held.extract_if(.., is_settled)) {
             match env.journal.release(served) {
-                Ok(served) => reply(env, &order, served),
-                Err(served) if !env.reached(order.deadline) => self.held.push(Held { order, ids, served }),
+                Ok(served) => ready.push((id, served)),
                 Err(_) => {
-                    stocks.common.ledger.on_replied(env, &ids, Progress::Unsent);
-                    env.refuse(order.id, Refusal::Overloaded);
+                    stocks.on_replied(env, &ids, Progress::Unsent);
+                    env.refuse(id, Refusal::Overloaded);
                 }
             }
         }
+        ready
     }
-}
 
-fn pair(request: &IssueRequest) -> (AppName, AppName) {
-    (request.master.clone(), request.slave.clone())
-}
-
-fn reply(env: &mut Env, order: &Order, served: Served) {
-    env.counters.keys_issued += served.keys.len() as u64;
-    env.counters.single_path_keys += if served.single_path { served.keys.len() as u64 } else { 0 };
-    env.out.push(Output::Reply(order.id, Ok(served)));
+    /// The run is ending, and its successor gets the calls afresh.
+    pub fn withdraw(self, env: &mut Env, stocks: &mut Stocks) {
+        self.held.iter().for_each(|held| stocks.on_replied(env, &held.ids, Progress::Unsent));
+    }
 }

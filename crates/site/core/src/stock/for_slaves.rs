@@ -12,7 +12,7 @@ use super::Stocks;
 use super::context::Common;
 use super::ledger::{Replay, State};
 use crate::env::Env;
-use crate::journal::Record;
+use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
 use crate::wire::{KeyClaim, StockId, StockMessage};
 use crate::{AppName, CollectRequest, Denied, Grade, KeyId, Micros, Progress, Refusal, Served};
@@ -132,9 +132,6 @@ impl Stocks {
             }
             return Finding::Unsure(Refusal::CatchingUp);
         }
-        if place.is_for_guests() && !self.common.seeker.is_stored(env, untagged) {
-            return Finding::Unsure(Refusal::CatchingUp);
-        }
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
 
@@ -160,9 +157,10 @@ impl Stocks {
     }
 
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
-    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Served {
+    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Pending<Served> {
         request.ids.iter().for_each(|id| self.common.seeker.call_off(id.untagged()));
-        self.common.ledger.hand_over(env, request)
+        let served = self.common.ledger.hand_over(env, request);
+        env.journal.once_durable(served)
     }
 
     /// How far a reply has got, whichever run made it.

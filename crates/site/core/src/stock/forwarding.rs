@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ledger::{Ending, Issued, Ledger, StoredKey};
 use crate::env::{Env, MAX_WAITING};
-use crate::journal::{Pending, Record};
+use crate::journal::Record;
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
 use crate::{
     AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Progress, Refusal, RetryToken, SECOND,
@@ -65,8 +65,6 @@ struct Promise {
     claim: KeyClaim,
     stage: Stage,
     since: Micros,
-    /// The write that enters it. A crash after that leaves a trace, whatever becomes of its audit entry.
-    stored: Pending,
     /// Some holder's copy has taken one path, or has been allowed to.
     single_path: bool,
 }
@@ -116,8 +114,8 @@ impl Seeker {
                 Progress::Read if read_under.is_empty() => {
                     self.departed.remove(&untagged);
                     erase(env, untagged);
-                    let (stage, (stored, single_path)) = (Stage::Finished, Default::default());
-                    let promise = Promise { claim: claim.clone(), stage, since, stored, single_path };
+                    let promise =
+                        Promise { claim: claim.clone(), stage: Stage::Finished, since, single_path: false };
                     self.promises.insert(untagged, promise);
                 }
                 _ => continue,
@@ -146,10 +144,6 @@ impl Seeker {
             }
             _ => Err(Denied::WrongPair),
         }
-    }
-
-    pub fn is_stored(&self, env: &Env, untagged: KeyId) -> bool {
-        self.promises.get(&untagged).is_some_and(|promise| env.journal.is_done(&promise.stored))
     }
 
     /// Asks after a key that is not here, if its slave has moved here. A refusal may not last.
@@ -235,8 +229,7 @@ impl Seeker {
                 self.call_off(untagged);
             }
         } else if sighting.is_coming() {
-            let (stored, single_path) = Default::default();
-            let promise = Promise { claim, stage: Stage::Coming, since: now, stored, single_path };
+            let promise = Promise { claim, stage: Stage::Coming, since: now, single_path: false };
             let promise = self.promises.entry(untagged).or_insert(promise);
             promise.single_path |= sighting == Sighting::Marked;
             // A holder that was allowed one path may still take it, so the promise must not lapse meanwhile.
@@ -271,7 +264,6 @@ impl Seeker {
             let earlier = self.departed.remove(&id).into_iter().flat_map(|guest| guest.read_under);
             key.read_under.extend(Vec::from_iter(earlier.filter(|token| !key.read_under.contains(token))));
             ledger.restore(env, guests, id, key);
-            promise.stored = env.journal.once_durable(());
         }
     }
 

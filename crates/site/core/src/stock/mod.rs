@@ -30,8 +30,8 @@ use context::{Common, Context};
 pub(crate) use context::{Order, StockEvent};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
+use ledger::Ledger;
 pub(crate) use ledger::Replay;
-use ledger::{Ledger, StoredKey};
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
@@ -66,11 +66,7 @@ impl Stocks {
         let ledger = &mut self.common.ledger;
         match record {
             Record::Key(stock, id) if stock.is_for_guests() => {
-                let stored: StoredKey = journal::decode(value)?;
-                self.common.seeker.load(env, stock, id, &stored);
-                if stored.key.is_some() {
-                    ledger.load_guest(id, stored);
-                }
+                self.common.seeker.load(env, stock, id, &journal::decode(value)?)
             }
             Record::BlindSlaves => self.common.blind = journal::decode(value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,

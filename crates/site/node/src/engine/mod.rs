@@ -88,9 +88,6 @@ impl Engine {
         let entropy = || Box::<SystemEntropy>::default() as _;
         let mut machine =
             Machine::new(config.core.clone(), config.machines.clone(), records, entropy, now(started))?;
-        if store.had_crashed() {
-            machine.handle(now(started), MachineEvent::Crashed);
-        }
         if config.is_dismissed() {
             machine.handle(now(started), MachineEvent::Dismissed);
         }
@@ -188,9 +185,8 @@ impl Engine {
     }
 
     async fn finish(self) -> Result<(), DiskFailure> {
-        // Until the IDs in doubt are listed, the next start must still count as one after a crash.
-        let stop = self.machine.has_all_entries().then_some(Job::NoteStop);
-        [Job::Commit(self.machine.stop())].into_iter().chain(stop).for_each(|job| self.disk.submit(job));
+        self.disk.submit(Job::Commit(self.machine.stop()));
+        self.disk.submit(Job::NoteStop);
         // The disk may be slow, or hung. Without these, every call is refused at once meanwhile.
         drop((self.events, self.calls, self.stock_queries, self.inquiries));
         tokio::task::spawn_blocking(|| self.disk.close()).await.expect("closing does not panic")

@@ -25,7 +25,7 @@ pub enum Finding {
     /// The node started again. Entries that it had not yet synced, and so not numbered, are lost.
     Restarted {
         number: u64,
-        /// It was of a release that records which keys that leaves in doubt.
+        /// No key went out without an entry, but for any that the trail lists as in doubt.
         lists_doubt: bool,
     },
     /// The node noticed that it had started from an old disk.

@@ -115,11 +115,8 @@ fn a_crash_just_after_a_moved_slave_has_a_key_leaves_it_in_the_trail() {
     net.within(5 * SECOND, |net| net.collect(&moved, &keys).is_ok());
     net.restart(&[R1], DiskFate::Kept);
     net.wait(2 * SECOND);
-    let is_trace = |event| matches!(event, AuditEvent::Delivered | AuditEvent::InDoubt);
     let trail = net.world().trail(R1.into());
-    assert!(
-        trail.iter().any(|entry| entry.id.untagged() == keys.keys[0].0.untagged() && is_trace(entry.event))
-    );
+    assert!(trail.iter().any(|entry| entry.id == keys.keys[0].0 && entry.event == AuditEvent::Delivered));
 }
 
 #[test]

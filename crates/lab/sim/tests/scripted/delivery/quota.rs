@@ -141,7 +141,8 @@ fn calls_through_a_standby_that_stalls_do_not_lock_their_pair_out() {
         let (mut net, pair) = (with_quota(10), to_slave(0, B, 10));
         net.world().add_standby(A);
         let (second, mut lost) = (MachineId { node: A, side: Side::Second }, 0);
-        for after in (0..600).step_by(50) {
+        // The stall comes later each time, until the reply, which waits for a sync, has left before it.
+        for after in (0..DEADLINE).step_by(50) {
             net.wait(3 * SECOND);
             net.rekey(&pair);
             let id = net.world().call_machine(second, Request::Issue(pair.request.clone()), Delivery::Whole);
@@ -150,7 +151,10 @@ fn calls_through_a_standby_that_stalls_do_not_lock_their_pair_out() {
             net.wait(SECOND);
             net.end(stall);
             match net.finish_asking(&pair, id).unwrap() {
-                Ok(keys) => assert!(net.collect(&pair, &keys).is_ok()),
+                Ok(keys) => {
+                    assert!(net.collect(&pair, &keys).is_ok());
+                    break;
+                }
                 Err(_) => lost += 1,
             }
         }

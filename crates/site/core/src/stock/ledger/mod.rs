@@ -68,8 +68,6 @@ pub(crate) struct Ledger {
     read: ReadKeys,
     /// The guests that have been read, each under its token or for good. Their holders have yet to be told.
     pub guests_read: Vec<(KeyId, Option<RetryToken>)>,
-    /// The guests that the last run left on the disk.
-    former_guests: Vec<(KeyId, StoredKey)>,
     /// Changed since the last tick. Most are read so soon that they need no record of that.
     unstored: Vec<(StockId, KeyId)>,
     /// Issued keys, and when their owners are to be stored.
@@ -126,11 +124,6 @@ impl Ledger {
         self.account(stock).insert(untagged, held, stock.source == env.me());
     }
 
-    /// Its holders still have it, if it is unfinished.
-    pub fn load_guest(&mut self, untagged: KeyId, stored: StoredKey) {
-        self.former_guests.push((untagged, stored));
-    }
-
     /// Every record has been loaded.
     pub fn on_loaded(&mut self, env: &mut Env) {
         self.settle_terms(env);
@@ -150,23 +143,6 @@ impl Ledger {
             }
         }
         self.read.sort_by_id();
-    }
-
-    /// Names every key that an earlier run could have given out and lost the entry for. A key is durable
-    /// before it is given out, and is erased no sooner than its entry is durable, so it is still here.
-    pub fn record_doubt(&self, env: &mut Env) {
-        let own = self.accounts.values().flat_map(|account| &account.entries);
-        let guests = self.former_guests.iter().map(|(id, stored)| (*id, stored));
-        for (id, stored) in own.map(|(id, held)| (*id, &held.stored)).chain(guests) {
-            let nobody = Issued { id, master: "".into(), slave: "".into(), retry: None };
-            nobody.audit(
-                env,
-                AuditEvent::InDoubt,
-                stored.key.as_ref().unwrap_or(&Secret::default()),
-                &stored.paths,
-            );
-        }
-        env.journal.hurry();
     }
 
     /// Enters newly bound keys, and holds `value` until they are durable.
@@ -215,8 +191,7 @@ impl Ledger {
         self.store_alone(env, stock, untagged);
     }
 
-    /// Gives keys that this run bound to a pair. The reply waits for `bound`, the write that
-    /// entered them, and for one of its own if it may be retried.
+    /// Gives keys that this run bound to a pair. The reply waits for its audit entries, and for `bound`.
     pub fn issue(
         &mut self,
         env: &mut Env,
@@ -234,9 +209,10 @@ impl Ledger {
         if planted::has(Bug::RepeatId) && last.serial().is_multiple_of(16) {
             served.keys[0].0 = KeyId::new(0, env.me(), request.grade);
         }
-        let Some(call) = request.call() else { return bound.hold(served) };
-        let served = env.journal.once_durable(served);
-        self.retries.await_write(request.stock_at(env.me()), call, served.hold(()));
+        let served = env.journal.once_durable(served).and(bound);
+        if let Some(call) = request.call() {
+            self.retries.await_write(request.stock_at(env.me()), call, served.hold(()));
+        }
         served
     }
 
@@ -309,7 +285,6 @@ impl Ledger {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        self.former_guests.clear();
         self.store_owners(env.now);
         self.store_changes(env);
         self.retries.expire(env);
