@@ -425,12 +425,14 @@ pub enum StockMessage {
     Memos(Vec<(KeyId, Memo)>),
     /// The new memos of these keys are durable.
     MemosStored(Vec<KeyId>),
+    /// Whose these waiting keys or shares are, so that a revocation erases them whatever becomes of the source's disk.
+    Owners(Vec<KeyClaim>),
 }
 
 /// What a source did with a bound key, which it must know again if it loses its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
-    /// The ID that the master got, with its tag.
+    /// The key that the master got, [untagged](KeyId::untagged).
     pub id: KeyId,
     /// The token of the master's call, and its pair's counts.
     pub call: Option<(RetryToken, Revoked)>,

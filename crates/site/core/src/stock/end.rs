@@ -218,7 +218,7 @@ impl End {
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
             (Handed(claim), Some(_)) => forwarding::on_handed(env, &mut common.ledger, shared.id, &claim),
-            (Memos(_) | MemosStored(_), _) => {}
+            (Memos(_) | MemosStored(_) | Owners(_), _) => {}
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_),
