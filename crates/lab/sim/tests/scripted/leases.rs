@@ -1,6 +1,7 @@
 //! No two runs of a node share a serial number, and the clock keeps IDs rising when every record is lost.
 
 use keybraid_core::{MILLISECOND, MachineId, SECOND, Side};
+use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
 use crate::net::*;
@@ -75,4 +76,28 @@ fn two_machines_that_start_from_one_disk_take_different_leases() {
         net.end(cut);
         assert!(rekey_at(&mut net, first) > last);
     }
+}
+
+/// Its new home would take the same lease again, if the first had begun beyond the clock's bound.
+#[test]
+fn a_moved_masters_ids_rise_when_every_disk_goes_back_just_after_the_move() {
+    let (mut net, mut mover, pair) = (Net::warm(), Mover::default(), Pair::new(0, B, B));
+    let backup = net.back_up();
+    crash_loop(&mut net, 30);
+    net.within(3 * SECOND, |net| net.status(A).ready);
+    let tell = |net: &mut Net, mover: &Mover| {
+        EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+        net.wait(MILLISECOND);
+    };
+    mover.relocate(&pair.request.master, A, B);
+    tell(&mut net, &mover);
+    mover.settle(net.world(), &pair.request.master, false, |_| true).unwrap();
+    tell(&mut net, &mover);
+    let rekey = |net: &mut Net| {
+        net.within(3 * SECOND, |net| net.try_rekey(&pair).is_ok());
+        net.rekey(&pair).keys[0].0
+    };
+    let last = rekey(&mut net);
+    net.restart(&EVERY_NODE, backup);
+    assert!(rekey(&mut net) > last);
 }

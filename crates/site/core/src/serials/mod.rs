@@ -229,8 +229,8 @@ impl Serials {
 
     /// When a [renewal](Self::renewal) may be asked for, so that it begins within the [clock's bound](clock_bound).
     pub fn renewal_time(&mut self, now: Micros, unix_ms: u64) -> Micros {
-        let wait_ms =
-            (0..LONGEST_WAIT_MS).find(|wait| self.next <= clock_bound(unix_ms.saturating_add(*wait)));
+        let first = self.next.max(ordinary_from(self.aim));
+        let wait_ms = (0..LONGEST_WAIT_MS).find(|wait| first <= clock_bound(unix_ms.saturating_add(*wait)));
         let latest = *self.waiting_since.get_or_insert(now) + LONGEST_WAIT_MS * MILLISECOND;
         latest.min(now + wait_ms.unwrap_or(0) * MILLISECOND)
     }
