@@ -12,8 +12,13 @@ A follower sends no `Unspent`. One witness alone keeps no reserves through a res
 The reserves are discarded and not frozen. With two or three nodes a plain restart has this effect, and an alarm each time would teach operators to thaw without thought.
 No cheaper rule is sound there: a node whose only witness has restarted sees exactly what the sleeper sees.
 
-Not covered: with three or more witnesses, a sleeper is still one of a majority that vouches for another node. That takes a second witness that missed the same stamps, and a third that is restored or silent.
+A sleeper could still vouch for another node, together with a witness that had missed the same stamps, while the third was restored or silent. So each stamp is stored with the run of each witness that the next one will count on, and
+only those runs vouch for that disk. Witnesses that answer after a new lineage has begun count only once they have noted it.
 
-**Cost.** A node's reserves when most of its witnesses restart within a few round trips of each other. With one witness that is any restart of either node, and with two, a restart of the first. A node that restarts without a majority of first-hand witnesses now has frozen key even where its peer ran on.
+**What no rule can cover.** Say `west` restarts while its witness `W1` is cut off with a copy running in its place, and `W2` is cut off too. The key is frozen, an operator thaws it, and it is spent. Then `west` and its neighbour are restored,
+the copy and `W3` are down, and `W1` and `W2` return. All that `west` sees then is what it sees after a plain restart with `W3` down, when the key must thaw. Earlier, all that it saw was what it sees after a blackout with `W2` down, when a thaw must work.
+Waiting for every witness at either step stops one sleeper, but not one for each witness, since a restarted witness and a copy send the same bytes. So a thaw is also the operator's word that no earlier process is still running.
 
-**Test.** `scripted/sleepers.rs`, and the search's seeds for witnesses, which catch the planted `TrustMemory`.
+**Cost.** A node's reserves when most of its witnesses restart within a few round trips of each other. With one witness that is any restart of either node, and with two, a restart of the first. A node that restarts without a majority of first-hand witnesses now has frozen key even where its peer ran on. The node's own note grows by about 11 bytes for each witness.
+
+**Test.** `scripted/sleepers.rs`, where the second case reused pad before its fix, and the search's seeds for witnesses, which catch the planted `TrustMemory`.

@@ -14,8 +14,11 @@ A machine that had been alone won with any disk, even an empty one.
 
 The first rule also replaces the one that had a voter compare a claimant's incarnation with its partner's (S14).
 
-**What is left.** A lone machine can restart with a copy of its disk from the last second, which no voter can tell from the current one. Its partner's disk is older still, unless it caught up within that second and is down too.
+**What no rule can cover.** A lone machine can restart with a copy of its disk from after its voters last heard from it. If its partner caught up since, and is down too, that one's later disk is overwritten.
+The machine and its voters then have exactly the inputs of a lone machine that crashed when the copy was taken, which must come back by itself. Making the partner wait for the voters before it catches up would only leave the same keys on no disk.
+
+So what is lost is a key that was promised just one disk, which has gone back. Cover returns only once a majority has taken the lone machine's grants back, and from then on no copy of its disk wins.
 
 **Cost.** After a site's power cut one machine waits for the other, or for `take-over`. So does a lone machine that has lost its disk.
 
-**Test.** `one_voice::a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_later_one`, and the search's seeds for roles, which catch the planted `ClaimWithAnyDisk`.
+**Test.** In `one_voice`: `a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_later_one`, and `a_lone_machines_latest_copy_does_not_win_once_the_site_has_cover` for that limit. Also the search's seeds for roles, which catch the planted `ClaimWithAnyDisk`.

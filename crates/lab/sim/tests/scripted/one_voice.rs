@@ -218,6 +218,34 @@ fn a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_l
     }
 }
 
+/// A lone machine's copy from the last second passes for its own disk, but only until its partner could take over.
+#[test]
+fn a_lone_machines_latest_copy_does_not_win_once_the_site_has_cover() {
+    let mut cases = [0; 2];
+    for (hears_voters, delay) in [false, true].into_iter().flat_map(|it| (0..15).map(move |nth| (it, nth))) {
+        let (mut net, pair) = covered(NEW);
+        let away = net.begin(Fault::Kill(A, Crash::default()).at(SECOND_MACHINE));
+        net.wait(2 * SECOND);
+        let disk = net.back_up();
+        let keys = net.ask(&pair).unwrap();
+        let cut = (!hears_voters).then(|| net.begin(Fault::Cut(A, Cut::OtherNodes).at(FIRST)));
+        net.end(away);
+        net.wait(delay * delay * 10 * MILLISECOND);
+        let has_cover = net.status(A).machine.covered;
+        let down = [(DiskFate::Kept, SECOND_MACHINE), (disk, FIRST)];
+        let [second, first] = down.map(|(disk, which)| net.begin(power_cut(A, disk).at(which)));
+        cut.into_iter().chain([first]).for_each(|fault| net.end(fault));
+        net.wait(2 * SECOND);
+        net.end(second);
+        net.wait(2 * SECOND);
+        if has_cover {
+            net.collect(&pair, &keys).expect("a key that had cover is kept");
+        }
+        cases[usize::from(has_cover)] += 1;
+    }
+    assert!(cases[0] > 15 && cases[1] > 2, "{cases:?}");
+}
+
 /// Both machines lose power and come back together, so their disks alone decide which one overwrites the other.
 #[track_caller]
 fn assert_outlasts_a_restart_of_both(
@@ -293,6 +321,25 @@ fn a_history_that_was_abandoned_neither_stops_a_takeover_nor_outranks_the_presen
     let keys = net.ask(&pair).unwrap();
     let second = net.begin(power_cut(A, abandoned).at(SECOND_MACHINE));
     net.rekey_for(2 * SECOND, &Pair::new(1, A, B));
+    assert_outlasts_a_restart_of_both(&mut net, &pair, &keys, second);
+}
+
+/// Every disk goes back, so no witness or voter knows how far its numbers had come.
+#[test]
+fn nor_does_one_that_the_whole_network_has_forgotten() {
+    let (mut net, pair) = covered(NEW);
+    let snapshot = net.back_up();
+    for _ in 0..5 {
+        let crash = net.begin(power_cut(A, DiskFate::Kept).at(Which::Active));
+        net.wait(SECOND);
+        net.end(crash);
+        net.wait(3 * SECOND);
+    }
+    let abandoned = net.back_up();
+    net.restart(&EVERY_NODE, snapshot);
+    net.wait(5 * SECOND);
+    let keys = net.ask(&pair).unwrap();
+    let second = net.begin(power_cut(A, abandoned).at(SECOND_MACHINE));
     assert_outlasts_a_restart_of_both(&mut net, &pair, &keys, second);
 }
 

@@ -53,6 +53,39 @@ fn it_does_not_vouch_as_the_only_witness() {
     sleep_through_a_copy_and_a_restore(&[(A, R1)], R1);
 }
 
+/// `A` spends key on the word of the copy and of `R4`. Then the sleeper and `R3`, which was cut off, are a majority.
+#[test]
+fn it_does_not_vouch_with_a_witness_that_missed_the_same_stamps() {
+    for third_is_restored in [false, true] {
+        let (mut net, large) = (Net::warm(), Pair::new(0, A, R1).with(|request| request.count = 64));
+        let spend = |net: &mut Net| {
+            for _ in 0..20 {
+                _ = net.ask(&large);
+                net.wait(100 * MILLISECOND);
+            }
+        };
+        net.world().reconfigure(A, |config| config.witnesses = vec![R2, R3, R4]);
+        net.wait(10 * SECOND);
+        net.begin(Fault::DevicesDown);
+        let pause = net.begin(Fault::Pause(R2));
+        let others = vec![A, R1, R3, R4, B];
+        let deaf = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(others) }));
+        let copy = net.begin(Fault::SecondCopy { node: R2, copy_is_left: false });
+        net.wait(300 * MILLISECOND);
+        net.end(deaf);
+        net.wait(5 * SECOND);
+        let cut = net.begin(Fault::Partition(Partition::of(vec![R3])));
+        let (backup, before) = (net.back_up(), net.link(A, R1).reserve_bytes);
+        spend(&mut net);
+        assert!(net.link(A, R1).reserve_bytes < before && net.link(A, R1).frozen_bytes == 0);
+
+        let down = [A, R1, B, R4].map(|node| net.kill(node, backup));
+        [copy, pause, cut].into_iter().for_each(|fault| net.end(fault));
+        down[..3 + usize::from(third_is_restored)].iter().for_each(|fault| net.end(*fault));
+        spend(&mut net);
+    }
+}
+
 #[test]
 fn witnesses_that_restart_in_turn_cost_no_reserve() {
     let mut net = Net::warm();

@@ -1,7 +1,8 @@
 //! Numbers incarnations, so that the disk that was last acted on is the one with the greatest position.
 //!
-//! No clock has a say. A number is above every one that the machine's disk, its partner, its voters and its
-//! witnesses know of. The last two may answer only once the node runs, so the number on the disk can rise later.
+//! A number is above every one that the machine's disk, its partner, its voters and its witnesses know of. The last
+//! two may answer only once the node runs, so the number on the disk can rise later. A clock has a say only through
+//! a lease of serial numbers, which every later run hears of.
 
 use super::parts::Parts;
 use crate::wire::Incarnation;
@@ -9,7 +10,7 @@ use crate::wire::Incarnation;
 /// A machine that is alone leaves room for any incarnations that its partner began unseen, and never acted in.
 const LONE_STEP: u64 = 1 << 10;
 /// Far more than an old disk can be behind by, and too little for a false report to use the numbers up.
-const MOST_BEHIND: u64 = 1 << 44;
+const MOST_BEHIND: u64 = 1 << 46;
 
 /// The number under which one incarnation writes.
 pub(super) struct Numbering {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crate::quorum::majority;
 use crate::wire::{KeptNote, RunId};
 use crate::{Micros, NodeId, SECOND};
+
+/// By witness, a run of it.
+pub(super) type Runs = BTreeMap<NodeId, RunId>;
 
 #[derive(Default)]
 pub(super) struct Answers {
@@ -17,7 +19,7 @@ pub(super) struct Answers {
     /// For each that owes an answer, when it was first and last sent something.
     pub awaited: BTreeMap<NodeId, (Micros, Micros)>,
     /// The runs that would know of any rival's grant in this lineage. No other is given a note as first-hand.
-    pub trusted: BTreeMap<NodeId, RunId>,
+    pub trusted: Runs,
 }
 
 /// A witness that has owed an answer for this long is no longer waited for.
@@ -59,7 +61,7 @@ impl Answers {
     }
 
     /// The run of each that has answered.
-    pub fn runs(&self) -> BTreeMap<NodeId, RunId> {
+    pub fn runs(&self) -> Runs {
         self.first.keys().filter_map(|witness| Some((*witness, self.run_of(*witness)?))).collect()
     }
 
@@ -72,16 +74,13 @@ impl Answers {
         self.first.values().any(|answer| answer.note.stamp.count > 0)
     }
 
-    /// The runs that held this lineage first-hand when they first answered. A witness that has only its disk to go
-    /// by may have been rolled back too.
-    pub fn vouchers(&self, lineage: u64) -> BTreeMap<NodeId, RunId> {
-        let vouchers = self.first.iter().filter(|(_, kept)| kept.first_hand && kept.note.lineage == lineage);
-        vouchers.map(|(witness, kept)| (*witness, kept.witness_run)).collect()
-    }
-
-    /// Whether a later stamp of this lineage, if there were one, would have been reported.
-    pub fn vouch_for(&self, witnesses: &[NodeId], lineage: u64) -> bool {
-        let vouchers = self.vouchers(lineage);
-        witnesses.iter().filter(|witness| vouchers.contains_key(witness)).count() >= majority(witnesses.len())
+    /// Those of the `named` runs that held this lineage first-hand when they first answered. A majority of them would
+    /// have reported any later stamp. A witness that has only its disk to go by may have been rolled back too.
+    pub fn vouchers(&self, lineage: u64, named: &Runs) -> Runs {
+        let vouches = |(witness, run): &(NodeId, RunId)| {
+            let holds = |it: &KeptNote| it.first_hand && it.witness_run == *run && it.note.lineage == lineage;
+            self.first.get(witness).is_some_and(holds)
+        };
+        named.iter().map(|(witness, run)| (*witness, *run)).filter(vouches).collect()
     }
 }

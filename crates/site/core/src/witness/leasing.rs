@@ -35,6 +35,7 @@ impl Witnesses {
         }
         if self.is_quorum(|witness| self.answers.has_noted(witness, is_given)) {
             serials.on_leased(ceiling);
+            self.leased = ceiling;
             self.drop_closed_lists(env);
         } else if self.answers.latest.values().any(|kept| is_reached(kept) && !is_given(kept)) {
             serials.on_rival(ceiling);

@@ -6,6 +6,7 @@
 //!
 //! Memory can be old too: a copy of this process may have run while it was paused. So a stamp counts only once a
 //! quorum has it first-hand, and a witness that has restarted joins those only after they have confirmed a later one.
+//! So can a witness's. The disk names the one run of each that the next stamp counts on, and no other may vouch for it.
 
 mod answers;
 mod for_others;
@@ -13,10 +14,10 @@ mod leasing;
 mod roll_call;
 mod roster;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use answers::{Answers, PATIENCE};
+use answers::{Answers, PATIENCE, Runs};
 pub(crate) use for_others::NotesForOthers;
 
 use crate::encoding::encode_secret;
@@ -24,6 +25,7 @@ use crate::env::Env;
 use crate::journal::{self, Pending, Record};
 use crate::planted::{self, Bug};
 use crate::pool::Ruling;
+use crate::quorum::majority;
 use crate::serials::Serials;
 use crate::wire::{KeptNote, Note, Packet, Roster, RunId, Stamp, WitnessMessage};
 use crate::{AlarmKind, AlarmSubject, MILLISECOND, Micros, NodeId, SECOND, Secret};
@@ -36,14 +38,17 @@ const STAMP_EVERY: Micros = 4 * SECOND;
 const SILENT_AFTER: Micros = SECOND;
 const SILENCE_ALARM_AFTER: Micros = 5 * SECOND;
 const ROLLBACK_ALARM: Micros = 60 * SECOND;
+/// A lease is worth 16 lone starts, and by now more than the clock readings that store format 4 had for numbers.
+const SERIALS_PER_INCARNATION: u64 = 1 << 17;
 
-/// With the roster, the node's run as a witness, and [`Witnesses::may_be_behind`]. Store format 4 has only the note.
-type Stored = (Note, Option<Roster>, Option<RunId>, bool);
+/// With the roster, the node's run as a witness, [`Witnesses::may_be_behind`] and [`Witnesses::named`]. Store format 4
+/// has only the note, which no witness holds first-hand.
+type Stored = (Note, Option<Roster>, Option<RunId>, bool, Runs);
 
 /// The node's own note, marked as that of a disk which may be behind its partner's. `None` if it is damaged.
 pub(crate) fn mark_as_behind(own_note: &[u8]) -> Option<Secret> {
-    let (note, roster, witness_run, _): Stored = journal::decode(own_note)?;
-    let marked: Stored = (note, roster, witness_run, true);
+    let (note, roster, witness_run, _, named): Stored = journal::decode(own_note)?;
+    let marked: Stored = (note, roster, witness_run, true, named);
     Some(encode_secret(&marked))
 }
 
@@ -61,13 +66,15 @@ pub(crate) struct Witnesses {
     started: Micros,
     /// The note that this run started with.
     start_note: Note,
-    /// The witnesses that it started with, until they have vouched for the disk or shown it to be old.
-    judges: Option<Roster>,
+    /// The witnesses that it started with and their runs, until they have vouched for the disk or shown it to be old.
+    judges: Option<(Roster, Runs)>,
     roster: Roster,
     /// It does not wait for those of the former lists that are gone.
     has_given_up: bool,
     /// The witnesses may have forgotten a lease that a copy took after this run had its own.
     is_ceiling_lost: bool,
+    /// The last serial ceiling that a quorum has given this run.
+    leased: u64,
     /// What the disk holds, and the write that put it there.
     note: Note,
     written: Pending,
@@ -82,7 +89,9 @@ pub(crate) struct Witnesses {
     isolated_at: Option<Micros>,
     roll_call: Option<roll_call::RollCall>,
     /// The witnesses' runs that had answered before the stamp was made.
-    candidates: BTreeMap<NodeId, RunId>,
+    candidates: Runs,
+    /// Those, and the last run that was heard of each other witness.
+    named: Runs,
     /// The highest count of any stamp that shows the disk to be old.
     conflict: Option<u64>,
     next_send: Micros,
@@ -101,10 +110,11 @@ impl Witnesses {
             last_witness_run: None,
             started: env.now,
             start_note: Note::default(),
-            judges: Some(roster.clone()),
+            judges: Some((roster.clone(), Runs::new())),
             roster,
             has_given_up: false,
             is_ceiling_lost: false,
+            leased: 0,
             note: Note::default(),
             written: Pending::default(),
             stamp_written: Pending::default(),
@@ -114,7 +124,8 @@ impl Witnesses {
             answers: Answers::default(),
             isolated_at: None,
             roll_call: None,
-            candidates: BTreeMap::new(),
+            candidates: Runs::new(),
+            named: Runs::new(),
             conflict: None,
             next_send: 0,
             alarm_until: 0,
@@ -123,12 +134,12 @@ impl Witnesses {
 
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, serials: &mut Serials, value: &[u8]) -> Option<()> {
-        let (note, roster, witness_run, may_be_behind): Stored = journal::decode(value)?;
-        self.may_be_behind = may_be_behind;
+        let (note, roster, witness_run, may_be_behind, named): Stored = journal::decode(value)?;
+        (self.may_be_behind, self.named) = (may_be_behind, named);
         (self.note, self.start_note) = (note, note);
         self.last_witness_run = witness_run;
         if let Some(roster) = roster {
-            (self.judges, self.roster) = (Some(roster.clone()), roster);
+            (self.judges, self.roster) = (Some((roster.clone(), self.named.clone())), roster);
         }
         serials.resume(note.serial_ceiling);
         Some(())
@@ -199,8 +210,11 @@ impl Witnesses {
         self.note.serial_ceiling
     }
 
+    /// The highest number that an earlier run may have had. Leases rise even if every disk goes back, so this run's
+    /// bounds what the witnesses have forgotten.
     pub fn noted_incarnation(&self) -> u64 {
-        self.answers.first.values().map(|kept| kept.note.incarnation).max().unwrap_or(0)
+        let noted = self.answers.first.values().map(|kept| kept.note.incarnation);
+        noted.fold(self.leased / SERIALS_PER_INCARNATION, u64::max)
     }
 
     /// The witnesses keep it for a later run, whose disk may be older than this one.
@@ -238,16 +252,25 @@ impl Witnesses {
     }
 
     fn hear_vouchers(&mut self, env: &mut Env) -> Option<Ruling> {
-        let lineage = self.start_note.lineage;
-        let judges =
-            self.judges.take_if(|it| it.lists().all(|list| self.answers.vouch_for(list, lineage)))?;
+        let (judges, named) = self.judges.as_ref()?;
+        let mut vouchers = self.answers.vouchers(self.start_note.lineage, named);
+        // A new lineage counts on other runs too, so these must first have left the old one.
+        let has_moved_on = |witness, run| {
+            let is_told = |kept: &KeptNote| kept.witness_run == run && kept.note.lineage == self.note.lineage;
+            self.answers.has_noted(witness, is_told)
+        };
+        vouchers.retain(|witness, run| !self.has_begun || has_moved_on(*witness, *run));
+        let count = |list: &Vec<NodeId>| list.iter().filter(|witness| vouchers.contains_key(witness)).count();
+        if judges.lists().any(|list| count(list) < majority(list.len())) {
+            return None;
+        }
         (env.disk_may_be_old, self.may_be_behind) = (false, false);
         // One witness alone could be a process that slept while its copy noted a later disk.
         let is_sure = self.is_heir || judges.lists().all(|list| list.len() > 1);
         if !std::mem::replace(&mut self.has_begun, true) && is_sure {
-            self.answers.trusted = self.answers.vouchers(lineage);
+            self.answers.trusted = vouchers;
         }
-        (self.next_send, self.stamped_at) = (0, env.now);
+        (self.judges, self.next_send, self.stamped_at) = (None, 0, env.now);
         Some(Ruling::Vouched)
     }
 
@@ -336,14 +359,17 @@ impl Witnesses {
 
     fn restamp(&mut self, env: &mut Env) {
         self.note.stamp = Stamp { count: self.note.stamp.count.saturating_add(1), nonce: env.random() };
+        let members = self.members(env);
+        self.named.extend(self.answers.runs());
+        self.named.retain(|witness, _| members.contains(witness));
         self.write(env);
         self.stamp_written = self.written.hold(());
         (self.stamped_at, self.is_confirmed, self.candidates) = (env.now, false, self.answers.runs());
     }
 
     fn write(&mut self, env: &mut Env) {
-        let stored: Stored =
-            (self.note, Some(self.roster.clone()), Some(self.witness_run), self.may_be_behind);
+        let (roster, named) = (Some(self.roster.clone()), self.named.clone());
+        let stored: Stored = (self.note, roster, Some(self.witness_run), self.may_be_behind, named);
         env.journal.put(Record::OwnNote, &stored);
         self.written = env.journal.once_durable(());
         self.next_send = 0;
