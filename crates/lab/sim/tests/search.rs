@@ -3,7 +3,7 @@
 use std::thread::available_parallelism;
 
 use keybraid_check::Excuse;
-use keybraid_sim::search::{ROLE_SEEDS, Reached, Trial, WITNESS_SEEDS, search};
+use keybraid_sim::search::{MIXED_SEEDS, ROLE_SEEDS, Reached, Trial, WITNESS_SEEDS, search};
 
 /// Only the seeds that aim at roles draw these.
 const OF_ROLES: [Reached; 2] = [Reached::DiskHung, Reached::Terminated];
@@ -32,6 +32,14 @@ fn four_hundred_seeds_that_aim_at_witnesses_and_restores_break_no_promise() {
     let summary = search(WITNESS_SEEDS..WITNESS_SEEDS + 400, available_parallelism().unwrap(), || {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
+}
+
+#[test]
+fn two_hundred_seeds_that_mix_both_break_no_promise() {
+    let summary = search(MIXED_SEEDS..MIXED_SEEDS + 200, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
+    assert!(OF_ROLES.iter().all(|case| summary.reached[case] > 0), "{summary}");
 }
 
 #[test]

@@ -46,10 +46,13 @@ pub(super) struct Clients {
     pub healed_at: Micros,
     /// Every slave has moved on from the keys that it collected before then.
     pub moved_on_from: Micros,
+    /// The lifetime of every key that was collected before then is over.
+    pub expired_from: Micros,
     /// Slaves now show that they have read each reply.
     pub are_moving_on: bool,
     /// Until then each application calls the machine that last served it.
     balanced_from: Micros,
+    calls_copies: bool,
     slowness: u64,
     rng: ChaCha8Rng,
 }
@@ -106,8 +109,10 @@ impl Clients {
             echoes_made: 0,
             healed_at: trial.healed_at,
             moved_on_from: 0,
+            expired_from: 0,
             are_moving_on: false,
             balanced_from: if trial.has_drill { DRILL.end } else { 0 },
+            calls_copies: trial.calls_copies,
             slowness: trial.slowness,
             rng: trial.rng.clone(),
         }
@@ -334,7 +339,11 @@ impl Clients {
         if lab.world.has_standby(node) && now >= self.balanced_from && self.rng.random_ratio(1, 3) {
             lab.world.steer(&request, pick(&mut self.rng, &[Side::First, Side::Second]));
         }
-        let id = lab.world.call(node, request, delivery);
+        let reaches_copy = self.calls_copies && lab.world.second_copy(node).is_some();
+        let id = match reaches_copy && self.rng.random() {
+            true => lab.world.call_copy(node, request, delivery),
+            false => lab.world.call(node, request, delivery),
+        };
         self.echoes.insert(id, echoes);
         self.calls.insert(
             id,
@@ -363,7 +372,9 @@ impl Clients {
             || self.moving.home(&request.master, habits.node) != node;
         coverage.add_if(node != habits.node, Reached::ServedAtNewHome);
         let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
-        let had = if lab.world.has_standby(node) || has_moved { call.had } else { lab.safety.last_id(pair) };
+        let overlaps_copy = lab.safety.outages.has_copy(node, seconds(call.made_at)..seconds(now));
+        let may_be_passed = lab.world.has_standby(node) || has_moved || self.calls_copies && overlaps_copy;
+        let had = if may_be_passed { call.had } else { lab.safety.last_id(pair) };
         lab.safety.overtaken(pair, had, |safety| {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });

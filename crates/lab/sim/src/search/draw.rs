@@ -17,6 +17,9 @@ use super::witnesses::{self, WITNESS_SEEDS};
 use super::{feeds, restores, standbys};
 use crate::seconds;
 
+/// The seeds from here on have standbys, and add to an ordinary draw both the faults of [`roles`] and those of [`witnesses`].
+pub const MIXED_SEEDS: u64 = 3 << 40;
+
 /// Keeps a request within what a slow link makes in a few seconds.
 const MAX_REQUEST_BYTES: u32 = 1536;
 
@@ -33,6 +36,8 @@ pub struct Trial {
     pub(super) must_serve: Range<Micros>,
     /// One of each site's disks is never lost, so its node must not start without a key that is on either.
     pub(super) must_keep_keys: bool,
+    /// Applications call a second copy too, while the original runs.
+    pub(super) calls_copies: bool,
     pub(super) faults: Vec<Planned>,
     pub(super) moves: Vec<Move>,
     pub(super) changes: Vec<(Micros, Change)>,
@@ -78,10 +83,20 @@ impl Trial {
         if (ROLE_SEEDS..2 * ROLE_SEEDS).contains(&seed) {
             return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
         }
-        match seed >= WITNESS_SEEDS {
-            true => witnesses::redraw(Self::draw_losing(seed, Losses::Any)),
-            false => Self::draw_losing(seed, Losses::Few),
+        match seed {
+            MIXED_SEEDS.. => Self::draw_mixed(seed),
+            WITNESS_SEEDS.. => witnesses::redraw(Self::draw_losing(seed, Losses::Any)),
+            _ => Self::draw_losing(seed, Losses::Few),
         }
+    }
+
+    fn draw_mixed(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let has_standbys = |it: &Self| it.slowness == 1 && !standbys::of(&it.scenario.network).is_empty();
+        let mut trials = std::iter::repeat_with(|| Self::draw_losing(rng.random(), Losses::Any));
+        let mut trial = trials.find(has_standbys).expect("there is no end to them");
+        (trial.scenario.seed, trial.calls_copies) = (seed, true);
+        roles::add_to(witnesses::add_to(trial))
     }
 
     fn draw_losing(seed: u64, losses: Losses) -> Self {
@@ -147,6 +162,7 @@ impl Trial {
             has_drill,
             must_serve: feeds::DRILL,
             must_keep_keys: false,
+            calls_copies: false,
             faults,
             moves,
             changes,
@@ -283,8 +299,6 @@ impl fmt::Display for Trial {
 
 #[cfg(test)]
 mod tests {
-    use keybraid_bugs::open_bug;
-
     use super::*;
     use crate::world::{Crash, DiskFate, Fault};
 
@@ -305,15 +319,9 @@ mod tests {
         restores.iter().any(|&(at, _)| network.node_ids().all(|node| restores.contains(&(at, node))))
     }
 
-    /// The seeds for roles redraw the lower seeds, and so keep to [`Losses::Few`].
     #[test]
     fn a_machine_that_hangs_or_stops_is_drawn_together_with_a_quick_restore() {
-        let seeds = [0, ROLE_SEEDS, WITNESS_SEEDS].into_iter().flat_map(|first| first..first + 2000);
-        let trials = Vec::from_iter(seeds.map(Trial::draw));
-        assert!(trials.iter().any(has_hung_or_stopping_machine) && trials.iter().any(has_quick_restore));
-        open_bug("T2", "no seed draws both", || {
-            let has_both = |trial| has_hung_or_stopping_machine(trial) && has_quick_restore(trial);
-            assert!(trials.iter().any(has_both), "no seed draws both");
-        });
+        let mut trials = (MIXED_SEEDS..MIXED_SEEDS + 200).map(Trial::draw);
+        assert!(trials.any(|trial| has_hung_or_stopping_machine(&trial) && has_quick_restore(&trial)));
     }
 }

@@ -30,7 +30,7 @@ use serde::Serialize;
 use strum::IntoEnumIterator;
 
 pub use self::coverage::Reached;
-pub use self::draw::Trial;
+pub use self::draw::{MIXED_SEEDS, Trial};
 pub use self::roles::ROLE_SEEDS;
 pub use self::trial::Verdict;
 pub use self::witnesses::WITNESS_SEEDS;

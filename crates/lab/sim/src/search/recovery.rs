@@ -91,6 +91,9 @@ impl Clients {
 
     /// Why a collected key may wait on a disk until it expires.
     fn why_unerased(&self, order: &Order, holders: &BTreeSet<NodeId>, lab: &Lab) -> Option<Excuse> {
+        if self.has_expired(order) {
+            return None;
+        }
         let stranded = self.may_be_stranded(order, lab).then_some(Excuse::Stranded);
         let exchange = order.exchange();
         // An end that has no entry for it could tell the other that it is finished.
@@ -108,13 +111,17 @@ impl Clients {
         is_forgotten.then_some(Excuse::ForgottenByBoth).or(stranded)
     }
 
-    /// Whether its slave has given a sign that finishes its keys.
+    fn has_expired(&self, order: &Order) -> bool {
+        order.collected_at < Some(self.expired_from)
+    }
+
+    /// Whether its slave has given a sign that finishes its keys, or their lifetime has.
     fn is_finished(&self, order: &Order) -> bool {
         let habits = &self.pairs[order.pair];
         let has_moved_on = order.collected_at < Some(self.moved_on_from)
             && habits.servable
             && self.moving.times_moved(&habits.request.slave) == 0;
-        !order.is_unconfirmed && (has_moved_on || order.token.is_none())
+        self.has_expired(order) || !order.is_unconfirmed && (has_moved_on || order.token.is_none())
     }
 
     /// The finished orders whose keys are still on a disk, each with the nodes that have them.

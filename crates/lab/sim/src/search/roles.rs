@@ -26,11 +26,9 @@ struct Story {
     rng: ChaCha8Rng,
 }
 
-pub(super) fn redraw(trial: Trial, seed: u64) -> Trial {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    rng.set_stream(9);
-    let mut story = Story { site: trial.pairs[0].node, trial, rng };
-    story.trial.scenario.seed = seed;
+pub(super) fn redraw(mut trial: Trial, seed: u64) -> Trial {
+    trial.scenario.seed = seed;
+    let mut story = Story::new(trial);
     let has_standbys = !standbys::of(&story.trial.scenario.network).is_empty();
     match story.rng.random_range(0..4) {
         0 | 1 if has_standbys && story.trial.slowness == 1 => story.add_to_the_faults(),
@@ -38,13 +36,31 @@ pub(super) fn redraw(trial: Trial, seed: u64) -> Trial {
         2 => story.stale_disk(),
         _ => story.sleeper(),
     }
-    let mut trial = story.trial;
-    trial.faults.sort_by_key(|planned| planned.at);
-    trial.healed_at = trial.faults.iter().map(Planned::over_by).max().unwrap_or(0);
-    trial
+    story.finish()
+}
+
+pub(super) fn add_to(trial: Trial) -> Trial {
+    let mut story = Story::new(trial);
+    let healed_at = story.trial.healed_at;
+    story.add_to_the_faults();
+    let trial = story.finish();
+    Trial { healed_at: healed_at.max(trial.healed_at), ..trial }
 }
 
 impl Story {
+    fn new(trial: Trial) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(trial.scenario.seed);
+        rng.set_stream(9);
+        Self { site: trial.pairs[0].node, trial, rng }
+    }
+
+    fn finish(self) -> Trial {
+        let mut trial = self.trial;
+        trial.faults.sort_by_key(|planned| planned.at);
+        trial.healed_at = trial.faults.iter().map(Planned::over_by).max().unwrap_or(0);
+        trial
+    }
+
     /// Machines go deaf, stop or hang just as other faults strike their sites.
     fn add_to_the_faults(&mut self) {
         let paired = standbys::of(&self.trial.scenario.network);

@@ -9,6 +9,7 @@ use super::clients::Clients;
 use super::coverage::{Coverage, Reached, ReachedSet};
 use super::draw::Trial;
 use super::feeds::{self, DRILL};
+use super::mishaps::Planned;
 use super::record::{self, Recorder};
 use super::standbys;
 use crate::lab::Lab;
@@ -27,6 +28,8 @@ const STORM_PACKETS_PER_NODE: usize = 20_000;
 const REPEATING_DEVICES_EVERY: u64 = 5;
 /// One seed in this many runs on until its slaves have moved on, which takes a minute.
 const MOVING_ON_EVERY: u64 = 16;
+/// What a node adds to a key's lifetime if it does not know when the key was issued.
+const UNISSUED_LIFETIME: Micros = 600 * SECOND;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Verdict {
@@ -77,6 +80,7 @@ impl Trial {
         }
         if self.scenario.seed % MOVING_ON_EVERY == 2 {
             run.move_on();
+            run.outlive_keys();
         }
 
         let Run { mut lab, clients, coverage, .. } = run;
@@ -161,6 +165,21 @@ impl Run {
         }
     }
 
+    /// Lets every key's lifetime pass, after which no collected one may be stored, whatever its slave has shown. The
+    /// network sleeps through that, which costs no steps.
+    fn outlive_keys(&mut self) {
+        let Self { lab, nodes, .. } = self;
+        let (began, lifetime_s) = (lab.world.now(), lab.world.config(nodes[0]).limits.key_lifetime_s);
+        let lasts = lifetime_s * SECOND + UNISSUED_LIFETIME;
+        let faults = nodes.iter().copied().map(Fault::Pause).chain([Fault::DevicesDown]);
+        let faults = Vec::from_iter(faults.map(|fault| Planned { at: began, lasts, fault }));
+        lab.safety.outages.spans.extend(record::planned(&faults, &[]).spans);
+        faults.into_iter().for_each(|planned| lab.world.plan(began, lasts, planned.fault));
+        self.advance_to(began + lasts);
+        self.clients.expired_from = began;
+        self.recover(began + lasts, false);
+    }
+
     fn unfit_node(&self) -> Option<String> {
         self.nodes.iter().find_map(|&id| {
             let Some(node) = self.lab.world.node(id) else { return Some(format!("node {} is down", id.0)) };
@@ -175,8 +194,11 @@ impl Run {
 
     /// Runs to the next check, and returns its time.
     fn advance(&mut self) -> Micros {
+        self.advance_to(self.lab.world.now() + CHECK_EVERY)
+    }
+
+    fn advance_to(&mut self, until: Micros) -> Micros {
         let Self { lab, recorder, clients, coverage, nodes, must_keep_keys } = self;
-        let until = lab.world.now() + CHECK_EVERY;
         let mut most_packets = nodes.len() * STORM_PACKETS_PER_NODE;
         while most_packets > 0 {
             match lab.run_until(until.min(clients.next_at())) {
@@ -234,7 +256,6 @@ mod tests {
     use keybraid_core::Limits;
 
     use super::*;
-    use crate::search::mishaps::Planned;
     use crate::world::Noise;
 
     const QUOTA: u32 = 20;

@@ -21,21 +21,35 @@ struct Story {
 }
 
 pub(super) fn redraw(trial: Trial) -> Trial {
-    let mut rng = ChaCha8Rng::seed_from_u64(trial.scenario.seed);
-    rng.set_stream(10);
-    let mut story = Story { trial, rng };
+    let mut story = Story::new(trial);
     match story.rng.random_range(0..6) {
         0 | 1 => story.change_and_restore(),
         2 => story.sleeper(),
         _ => story.add_to_the_faults(),
     }
-    let mut trial = story.trial;
-    trial.faults.sort_by_key(|planned| planned.at);
-    trial.healed_at = trial.faults.iter().map(Planned::over_by).max().unwrap_or(0).max(trial.healed_at);
-    trial
+    story.finish()
+}
+
+pub(super) fn add_to(trial: Trial) -> Trial {
+    let mut story = Story::new(trial);
+    story.add_to_the_faults();
+    story.finish()
 }
 
 impl Story {
+    fn new(trial: Trial) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(trial.scenario.seed);
+        rng.set_stream(10);
+        Self { trial, rng }
+    }
+
+    fn finish(self) -> Trial {
+        let mut trial = self.trial;
+        trial.faults.sort_by_key(|planned| planned.at);
+        trial.healed_at = trial.faults.iter().map(Planned::over_by).max().unwrap_or(0).max(trial.healed_at);
+        trial
+    }
+
     /// Witnesses change while their node is down, and an old disk comes with the first list.
     fn add_to_the_faults(&mut self) {
         let kills = self.trial.faults.iter().filter_map(|it| match *it.fault.kind() {

@@ -86,12 +86,20 @@ impl World {
     pub fn call(&mut self, node: NodeId, request: Request, delivery: Delivery) -> RequestId {
         let machine = self.favourite(node, request.caller());
         let fallback = self.has_standby(node).then(|| (machine.partner(), request.clone()));
-        self.begin_call(machine, request, Call { delivery, fallback, attempts: 0, failure: None })
+        let call = Call { delivery, fallback, attempts: 0, failure: None };
+        self.begin_call(self.host_of(machine), request, call)
     }
 
     /// The same, by an application that knows only one machine.
     pub fn call_machine(&mut self, machine: MachineId, request: Request, delivery: Delivery) -> RequestId {
-        self.begin_call(machine, request, Call { delivery, fallback: None, attempts: 0, failure: None })
+        let call = Call { delivery, fallback: None, attempts: 0, failure: None };
+        self.begin_call(self.host_of(machine), request, call)
+    }
+
+    /// The same, by one that has been given the address of the node's second copy.
+    pub fn call_copy(&mut self, node: NodeId, request: Request, delivery: Delivery) -> RequestId {
+        let call = Call { delivery, fallback: None, attempts: 0, failure: None };
+        self.begin_call(self.spare_host(node), request, call)
     }
 
     /// An application asks its node for `status`, which hints that a request will follow.
@@ -115,7 +123,7 @@ impl World {
 
     pub(super) fn ask_other_machine(&mut self, id: RequestId) {
         if let Some((machine, request)) = self.calls.open.get_mut(&id).and_then(|call| call.fallback.take()) {
-            self.attempt(id, machine, request, true);
+            self.attempt(id, self.host_of(machine), request, true);
         }
     }
 
@@ -169,7 +177,7 @@ impl World {
         MachineId { node, side: side.unwrap_or_default() }
     }
 
-    fn begin_call(&mut self, machine: MachineId, request: Request, call: Call) -> RequestId {
+    fn begin_call(&mut self, host: HostId, request: Request, call: Call) -> RequestId {
         let (id, has_choice) = (RequestId(self.calls.made + 1), call.fallback.is_some());
         if has_choice {
             let is_issue = matches!(request, Request::Issue(_));
@@ -177,14 +185,14 @@ impl World {
             self.agenda.add(self.now + patience, Event::AskOtherMachine(id));
         }
         self.calls.open.insert(id, call);
-        self.attempt(id, machine, request, has_choice);
+        self.attempt(id, host, request, has_choice);
         id
     }
 
-    fn attempt(&mut self, call: RequestId, machine: MachineId, request: Request, has_choice: bool) {
+    fn attempt(&mut self, call: RequestId, host: HostId, request: Request, has_choice: bool) {
         self.calls.made += 1;
         self.calls.open.entry(call).and_modify(|call| call.attempts += 1);
-        let (id, host) = (RequestId(self.calls.made), self.host_of(machine));
+        let id = RequestId(self.calls.made);
         let Some(process) = self.process(host) else {
             return self.fail_attempt(call, None, self.hosts[host].is_powerless);
         };
