@@ -106,6 +106,7 @@ impl Change {
         self,
         deployment: &mut Deployment,
         signed: &mut Option<(PathBuf, String)>,
+        force: bool,
     ) -> Result<Vec<String>> {
         let is_sure = matches!(
             self,
@@ -123,7 +124,7 @@ impl Change {
                 Vec::new()
             }
             Self::InstallCert { files, key, .. } => {
-                let holders = deployment.install_certificates(&files, key.as_deref())?;
+                let holders = deployment.install_certificates(&files, key.as_deref(), force)?;
                 holders.iter().map(|holder| format!("Installed the certificate of {holder}.")).collect()
             }
             Self::Sign { request, role, out } => {

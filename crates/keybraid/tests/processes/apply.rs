@@ -110,6 +110,29 @@ fn links_with_real_devices_survive_an_export() {
 }
 
 #[tokio::test]
+async fn a_copy_that_pulls_a_renewed_device_certificate_can_still_reach_a_standby() {
+    let fleet = Fleet::start(&SMALL.replace("apps = [\"alice", "standby = true, apps = [\"alice")).await;
+    let (file, dir) = (fleet.folder("file.toml"), fleet.dir.display());
+    // The device never answers, and any identity will do.
+    let device = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = device.local_addr().unwrap();
+    let end = |name| {
+        let own = format!("{dir}/nodes/{name}/node");
+        format!("{{ url = 'https://{address}', sae_id = '{name}', cert = '{own}.pem', key = '{own}.key' }}")
+    };
+    std::fs::write(&file, format!("ca = '{dir}/ca.pem'\nends = [{}, {}]", end("west"), end("east"))).unwrap();
+    fleet.admin(&format!("add-link west east --kbps 9 --device {}", file.display())).succeeds();
+    let copy = fleet.copy();
+    for kind in ["pem", "key"] {
+        let own = fleet.dir.join(format!("nodes/west/devices/east/client.{kind}"));
+        std::fs::remove_file(&own).unwrap();
+        std::fs::copy(fleet.dir.join(format!("apps/alice.{kind}")), own).unwrap();
+    }
+    fleet.admin("sync").succeeds();
+    run_in(&copy, "admin pull").succeeds();
+}
+
+#[tokio::test]
 async fn plan_sizes_a_running_network_from_what_it_measures() {
     let net = Net::start(SMALL).await;
     let plan =

@@ -183,9 +183,6 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
     let mut notes = deployment.take_renewals(&survey).await?;
     if !offline && matches!(&change, Change::Certificates(change) if change.may_cut_off()) {
         deployment.ask_what_is_in_use(None).await?;
-    } else if !offline && matches!(change, Change::Revoke { .. } | Change::Apply(_)) {
-        // A revocation does not wait a second time for a machine that is silent.
-        deployment.ask_what_is_in_use(Some(&survey)).await?;
     }
     let mut is_unsent = deployment.edition().is_some_and(|edition| survey.lacks(edition));
     if !offline && matches!(&change, Change::Certificates(change) if change.needs_every_node(&deployment)) {
@@ -210,7 +207,7 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         _ => {}
     }
     let may_move = matches!(change, Change::Apply(_) | Change::Move { .. });
-    notes.extend(edit(&mut deployment, change, &mut signed)?);
+    notes.extend(edit(&mut deployment, change, &mut signed, manner.force)?);
     if may_move {
         deployment.check_moves(&survey)?;
     }
@@ -241,6 +238,7 @@ fn edit(
     deployment: &mut Deployment,
     change: Change,
     signed: &mut Option<(PathBuf, String)>,
+    force: bool,
 ) -> Result<Vec<String>> {
     match change {
         Change::Enrol {
@@ -307,7 +305,7 @@ fn edit(
             };
             return Ok(remade.into_iter().map(note).collect());
         }
-        Change::Certificates(change) => return change.make(deployment, signed),
+        Change::Certificates(change) => return change.make(deployment, signed, force),
         Change::Sync => Ok(()),
     }?;
     Ok(Vec::new())

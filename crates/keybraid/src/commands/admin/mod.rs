@@ -48,7 +48,8 @@ struct Manner {
     #[arg(long, global = true)]
     offline: bool,
 
-    /// Remove a machine although its site may stop or lose keys, settle a race without the silent nodes, or change CA offline
+    /// Remove a machine although its site may stop or lose keys, settle a race without the silent nodes, change CA offline,
+    /// or install a backdated certificate
     #[arg(long, global = true)]
     force: bool,
 }

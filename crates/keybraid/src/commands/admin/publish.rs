@@ -43,6 +43,10 @@ impl Publication {
     ) -> Result<(Vec<String>, Staged, Departures)> {
         let witnesses = deployment.review_witnesses()?;
         deployment.note_keys_left_behind(survey).await?;
+        if deployment.revokes_an_application() {
+            // A revocation does not wait a second time for a machine that is silent.
+            deployment.ask_what_is_in_use(Some(survey)).await?;
+        }
         let staged = deployment.stage()?;
         let departures = match self.manner.offline {
             true => Departures::default(),

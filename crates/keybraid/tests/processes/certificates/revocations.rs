@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use keybraid_cluster::{Layout, Operator};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
-use keybraid_node::config::{Edition, Editions, NetworkMap, SharedFile};
+use keybraid_node::config::{Edition, Editions, NetworkMap, SharedFile, directory_text};
 use keybraid_tls::Credentials;
 use serde_json::{Value, json};
 
@@ -217,6 +217,38 @@ async fn a_revoked_certificate_that_was_never_installed_cannot_be_installed() {
     assert!(is_alice(&fleet.dir, fresh).await && !is_alice(&fleet.dir, leaked).await);
 }
 
+#[tokio::test]
+async fn a_certificate_from_just_before_a_revocation_is_installed_only_on_the_operators_word() {
+    let (deployed, bank) = (Deployed::bundle(), Bank::new());
+    let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
+    bank.caller("unseen", "issuing", "/CN=alice", "");
+    admin("trust-ca @chain.pem").succeeds();
+    // Certificates are dated to the second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    for change in ["revoke alice", "enrol alice --node west"] {
+        admin(change).succeeds();
+    }
+    admin("install-cert @unseen.pem --yes").fails(2, "dates from before");
+    admin("install-cert @unseen.pem --yes --force").succeeds();
+}
+
+#[tokio::test]
+async fn a_revocation_by_hand_ends_the_key_that_the_application_calls_with() {
+    let (fleet, _, bank) = start().await;
+    let (leaked, list) =
+        (bank.caller("leaked", "issuing", "/CN=alice", ""), fleet.dir.join("applications.jsonl"));
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem").succeeds();
+    assert!(is_alice(&fleet.dir, leaked).await);
+    let mut apps = fleet.operator().applications().unwrap().unwrap();
+    apps.iter_mut().for_each(|app| app.revoked = app.name == "alice");
+    std::fs::remove_file(&list).unwrap();
+    write(list, directory_text(&apps)).unwrap();
+    for change in ["sync", "enrol alice --node west"] {
+        fleet.admin(change).succeeds();
+    }
+    bank.run(&fleet.dir, "admin install-cert @leaked.pem --yes --force").fails(2, "when it was revoked");
+}
+
 /// Writes `listed.pem`: the chain, and a CRL of one certificate.
 fn list_one(bank: &Bank) {
     bank.caller("lost", "issuing", "/CN=alice", "");
@@ -262,6 +294,19 @@ fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke()
     add_entry(8);
     admin("sync").fails(2, "the limit is 63 MiB");
     assert_eq!(last_edition(&deployed.dir).id(), last.id());
+}
+
+/// A race between two long CRLs, or one that an earlier release took, leaves a directory like this.
+#[test]
+fn a_directory_with_more_crl_entries_than_nodes_can_be_sent_can_still_revoke() {
+    let deployed = Deployed::bundle();
+    let path = deployed.dir.join("map.json");
+    let mut map = NetworkMap::parse(&read_to_string(&path).unwrap()).unwrap();
+    map.revoked_certs.insert(format!("00/{}", "0".repeat(32 << 20)));
+    write(path, map.to_text()).unwrap();
+    keybraid_bugs::open_bug("A29", "the limit is 63 MiB", || {
+        run_in(&deployed.dir, "admin --offline revoke alice").succeeds();
+    });
 }
 
 #[tokio::test]

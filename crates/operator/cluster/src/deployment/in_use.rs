@@ -57,6 +57,13 @@ impl Deployment {
         Ok(())
     }
 
+    /// Whether the edits do, be it by a command, a file or by hand.
+    pub fn revokes_an_application(&self) -> bool {
+        let signed = |name| self.edition().and_then(|last| last.revocations.applications.get(name).copied());
+        self.edition().is_some()
+            && self.applications.iter().any(|app| app.times_revoked() > signed(&app.name).unwrap_or(0))
+    }
+
     /// Asks each node that the edits retire whether a key of its can still be waiting. Its slaves' nodes cannot tell.
     pub async fn note_keys_left_behind(&mut self, survey: &Survey) -> Result<()> {
         let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));

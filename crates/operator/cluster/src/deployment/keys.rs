@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 use keybraid_node::config::Fingerprint;
-use keybraid_tls::{Identity, Role, now_unix_s, read_pem};
+use keybraid_tls::{Identity, Role, key_id, now_unix_s, read_pem};
 
 use super::Deployment;
 use super::holder::Holder;
@@ -14,8 +14,6 @@ use crate::{Layout, files};
 
 /// Every node is sent the record, which has a line for each application. A key that matches by chance is only refused.
 const KEY_DIGITS: usize = 16;
-/// CAs date a new certificate back, to allow for slow clocks: most by minutes, some by a day.
-const BACKDATING_S: i64 = 25 * 3600;
 
 /// By how its ID begins, each key that an application had when it was revoked, with that application.
 pub(super) struct DeadKeys(HashMap<String, String>);
@@ -102,15 +100,20 @@ impl Deployment {
     }
 
     /// Fails for a certificate from before the application's last revocation, since no node need have seen its key.
+    /// CAs date new ones back too, so it passes if the directory knows that its key has come since.
     pub(super) fn check_follows_revocation(&self, place: usize, new: &Identity) -> Result<()> {
-        let (name, record) = (&self.applications[place].name, &self.inventory.keys);
+        let (app, record) = (&self.applications[place], &self.inventory.keys);
         let begins = new.certificate().not_before_unix_s;
+        let noted = record.applications.get(&app.name).and_then(|keys| keys.get(&new.key_id[..KEY_DIGITS]));
+        let requested =
+            read_pem(&self.request_files(&Holder::Application(place)).key).and_then(|it| key_id(&it));
         ensure!(
-            record
-                .revoked_unix_s
-                .get(name)
-                .is_none_or(|revoked| begins >= revoked.saturating_sub(BACKDATING_S)),
-            "it dates from before application {name:?} was revoked. Have the CA certify a new key"
+            record.revoked_unix_s.get(&app.name).is_none_or(|revoked| begins >= *revoked)
+                || noted == Some(&app.times_revoked())
+                || requested.is_ok_and(|key| key == new.key_id),
+            "it dates from before application {:?} was revoked. Have the CA certify a new key. If it has just done \
+             so, and dated the certificate back, add --force",
+            app.name
         );
         Ok(())
     }

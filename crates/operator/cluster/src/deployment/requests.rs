@@ -72,7 +72,9 @@ impl Deployment {
         }
         let holder = self.holder_named(role, name)?;
         let cert = authority.sign(&request, &self.subject(&holder).hosts())?;
-        self.install(&holder, &Identity::from_pem(&cert)?, None, (&self.trust()?, &self.dead_keys()))?;
+        let new = Identity::from_pem(&cert)?;
+        self.check_is_alive(&new, &self.trust()?, &self.dead_keys())?;
+        self.install(&holder, &new, None)?;
         // The request has shown that its maker holds the key.
         self.unsaved.cut_off.clear();
         Ok(cert)
@@ -80,7 +82,13 @@ impl Deployment {
 
     /// Checks each certificate, and gives it to the holder that it names. `key` is for one whose key
     /// was made by hand. Returns the holders.
-    pub fn install_certificates(&mut self, files: &[PathBuf], key: Option<&Path>) -> Result<Vec<String>> {
+    /// `is_backdated` is the operator's word that none is from before a revocation, whatever its date.
+    pub fn install_certificates(
+        &mut self,
+        files: &[PathBuf],
+        key: Option<&Path>,
+        is_backdated: bool,
+    ) -> Result<Vec<String>> {
         ensure!(key.is_none() || files.len() == 1, "a key goes with one certificate");
         let (trust, key) = (self.trust()?, key.map(read_pem).transpose()?);
         let (mut installed, dead) = (Vec::new(), self.dead_keys());
@@ -90,7 +98,11 @@ impl Deployment {
                 let identity = trust.with_chain(Identity::from_pem(&text)?);
                 let holder = self.holder_of(&identity)?;
                 ensure!(installed.iter().all(|(other, _)| *other != holder), "{identity} has two of these");
-                self.install(&holder, &identity, key.clone(), (&trust, &dead)).map(|()| (holder, identity))
+                self.check_is_alive(&identity, &trust, &dead)?;
+                if let (Holder::Application(place), false) = (&holder, is_backdated) {
+                    self.check_follows_revocation(*place, &identity)?;
+                }
+                self.install(&holder, &identity, key.clone()).map(|()| (holder, identity))
             };
             let done = install().with_context(|| file.display().to_string())?;
             installed.push(done);
@@ -194,17 +206,7 @@ impl Deployment {
         }
     }
 
-    fn install(
-        &mut self,
-        holder: &Holder,
-        new: &Identity,
-        key: Option<Zeroizing<String>>,
-        (trust, dead): (&Trust, &DeadKeys),
-    ) -> Result<()> {
-        self.check_is_alive(new, trust, dead)?;
-        if let Holder::Application(place) = holder {
-            self.check_follows_revocation(*place, new)?;
-        }
+    fn install(&mut self, holder: &Holder, new: &Identity, key: Option<Zeroizing<String>>) -> Result<()> {
         if let Some(host) = self.subject(holder).hosts.iter().find(|host| !new.names_host(host)) {
             bail!("it lacks {host} as a subject alternative name, so callers would refuse it");
         }

@@ -76,8 +76,12 @@ impl Deployment {
             let (first, own) = (read(from.config())?, read(to.config())?);
             for device in &first.devices {
                 for path in [&device.ca, &device.cert, &device.key].into_iter().flatten() {
-                    if files::descends(path) && change.will_exist(&from.folder.join(path)) {
-                        change.link(&from.folder.join(path), to.folder.join(path));
+                    let (original, copy) = (from.folder.join(path), to.folder.join(path));
+                    match files::descends(path) {
+                        true if change.will_exist(&original) => change.link(&original, copy),
+                        // It is outdated, or is held by the machines alone.
+                        true if copy.exists() => drop(change.set_aside(&copy)),
+                        _ => {}
                     }
                 }
             }
