@@ -187,6 +187,15 @@ fn a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then() {
         net.run("admin --offline sync").succeeds();
         assert_eq!(has_changed(), has_left, "after another CA's file was named");
     }
+
+    let text = std::fs::read_to_string(&settings).unwrap();
+    let named = "ca = \"vendor.pem\"";
+    for (line, has_left) in [("", true), ("ca = 'ca.pem'", false), (named, true), ("ca = '/no/ca.pem'", true)]
+    {
+        std::fs::write(&settings, text.replace(named, line)).unwrap();
+        net.run("admin --offline sync").succeeds();
+        assert_eq!(has_changed(), has_left, "with {line:?}");
+    }
 }
 
 #[test]

@@ -98,21 +98,23 @@ impl Deployment {
             let Some(saved) = records.get(path.strip_prefix(self.layout.root())?) else { continue };
             // A file that cannot be read is reported where it is needed.
             let Ok(now) = self.read_settings(MachineId::first(node)) else { continue };
-            let (was, now) = (NodeSettings::parse(saved)?.devices, now.devices);
+            let (was, now, own_ca) = (NodeSettings::parse(saved)?.devices, now.devices, now.ca);
             keep_series(&was, &now)?;
             let link_of =
                 |device: &DeviceSettings| Some(LinkEnds::new(node, self.node_id(&device.peer).ok()?));
-            // A CA outside the bundle is not on record, and may be only on the node's machine.
-            let has_other_cas = |old: &DeviceSettings, new: &DeviceSettings| {
-                let (old, new) =
-                    (path.with_file_name(old.ca.as_ref()?), path.with_file_name(new.ca.as_ref()?));
+            let shares_a_ca = |old: &DeviceSettings, new: &DeviceSettings| {
+                let [old, new] = [old, new].map(|it| path.with_file_name(it.ca.as_ref().unwrap_or(&own_ca)));
                 let saved = old.strip_prefix(self.layout.root()).ok().and_then(|old| records.get(old));
                 let old = saved.cloned().or_else(|| files::read_certificates(&old).ok())?;
-                Some(!keeps_a_ca(&old, &files::read_certificates(&new).ok()?).ok()?)
+                keeps_a_ca(&old, &files::read_certificates(&new).ok()?).ok()
             };
-            let has_left = |old: &&DeviceSettings| {
-                !now.iter().any(|new| is_same_device(old, new) && has_other_cas(old, new) != Some(true))
+            // A CA outside the bundle is not on record, and may be only on the node's machine. The network's own
+            // changes by overlapping steps.
+            let stays = |old: &DeviceSettings, new: &DeviceSettings| {
+                let is_named = old.ca.is_some() || new.ca.is_some();
+                is_same_device(old, new) && (!is_named || shares_a_ca(old, new).unwrap_or(old.ca == new.ca))
             };
+            let has_left = |old: &&DeviceSettings| !now.iter().any(|new| stays(old, new));
             renewed.extend(was.iter().filter(has_left).filter_map(link_of));
             edited.extend(was.iter().chain(&now).filter(|_| was != now).filter_map(link_of));
         }
