@@ -98,6 +98,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K16](K16.md): a status that understated the store shrank the window of spent IDs.
 - [K17](K17.md): a device whose CAs were changed by hand kept its pad.
 - [K19](K19.md): a device whose series was renamed lost its past.
+- [K20](K20.md): a device kept its pad when its `ca` line was removed or added.
 
 ### Saved data is lost
 
@@ -131,7 +132,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L28](L28.md): an edition that dropped a running standby left both machines serving.
 - [L29](L29.md): a `move` after a hand edit forgot the application's real home.
 - [L30](L30.md): a moved slave's deliveries left no trace in a crash.
-- [L31](L31.md) (**open**): a crash of all a node's machines loses half a second of audit entries.
+- [L31](L31.md): a crash of all a node's machines lost half a second of audit entries.
 - [L32](L32.md): `up --dir` overwrote a user's own CA and keys.
 - [L33](L33.md) (**open**): one empty disk loses a key between two applications of one node.
 - [L34](L34.md): `add-ca` deleted the only copy of the CA's key.
@@ -146,8 +147,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L43](L43.md) (**open**): a running node left while the other copy of its keys was gone.
 - [L44](L44.md): `retire-node` checked nothing if the machine that answered was not active.
 - [L45](L45.md): the kept trail of a replaced machine lacked its last keys.
-- [L46](L46.md) (**open**): a backup with an unsigned retirement cannot be restored.
-- [L47](L47.md) (**open**): after a race, `pull` carries out an unsent removal with no check.
+- [L46](L46.md): a backup with an unsigned retirement could not be restored.
+- [L47](L47.md): after a race, `pull` carried out an unsent removal with no check.
 - [L48](L48.md) (**open**): a restarted standby paired with a refused copy and overwrote the lone machine.
 
 ### A revocation does not hold, or one caller stops a node
@@ -180,11 +181,12 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A26](A26.md): a site that was down during `revoke` serves the revoked application as it starts.
 - [A27](A27.md): the slave's node delivered a revoked master's keys.
 - [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
-- [A29](A29.md): a large CRL stopped every later change.
+- [A29](A29.md) (**open**): a large CRL stopped every later change.
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
 - [A31](A31.md) (**open**): a move wipes out a master's debt under its cap.
-- [A33](A33.md) (**open**): a saved removal that cannot go ahead holds up `revoke`.
+- [A33](A33.md): a saved removal that could not go ahead held up `revoke`.
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
+- [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit.
 
 ### Something stops or hangs
 
@@ -227,9 +229,10 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S38](S38.md): keys that a retired node had never issued kept its slaves' nodes from leaving.
 - [S39](S39.md) (**open**): a small store at only the far end stops its link.
 - [S40](S40.md): a hand-over failed after the two machines' dials had crossed.
-- [S41](S41.md) (**open**): `pull` keeps a lost `replace` but spoils its bundle.
+- [S41](S41.md): `pull` kept a lost `replace` but spoilt its bundle.
 - [S42](S42.md) (**open**): a refused copy of the standby turned SIGTERM into a site that stays stopped.
 - [S43](S43.md): a stopping machine with a slow disk hung calls.
+- [S45](S45.md): after a device's client certificate was renewed, no other copy of the directory could reach a standby.
 - [S46](S46.md): a shared Rust client stopped its own pair with `quota`.
 
 ### Wrong answers
@@ -273,6 +276,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W37](W37.md): `status` stayed at 0 beside keys of another size.
 - [W38](W38.md): a moved slave's collected key was recorded as expired.
 - [W39](W39.md) (**open**): `/readyz` gives 200 while the standby's hung disk stops every `enc_keys`.
+- [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
+- [W45](W45.md): after a move, the old node listed a served pair as going without.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -301,7 +306,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 ### Checks that cannot see a bug
 
 - [T1](T1.md) (**open**): the judge excused too much.
-- [T2](T2.md) (**open**): the fault search stopped drawing faults after they failed.
+- [T2](T2.md): the fault search stopped drawing faults after they failed.
 - [T3](T3.md): `check` passed damaged histories, and `load` passed on an earlier run's keys.
 - [T4](T4.md) (**open**): excuses were widened after failing runs.
 - [T5](T5.md): some tests passed by trying again.
