@@ -211,7 +211,7 @@ impl IssueRequest {
 }
 
 /// The driver has authenticated `slave`. `ids` has up to [`MAX_KEYS_PER_REQUEST`] distinct IDs. With none, the call
-/// only shows that the slave is blind.
+/// only shows that the caller is blind, and is answered once that is stored.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CollectRequest {
     pub master: AppName,
@@ -224,6 +224,8 @@ pub struct CollectRequest {
     pub refuse_single_path: bool,
     /// The reply cannot say that a key took one path, and the slave is not enrolled to accept that.
     pub is_blind: bool,
+    /// Whatever interface it has called by.
+    pub master_accepts_single_path: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::{CryptoRng, RngCore};
 
+use crate::blind::Blind;
 use crate::journal::Journal;
 use crate::wire::Packet;
 use crate::{
@@ -28,6 +29,7 @@ pub(crate) struct Env {
     /// Added to short waits for other nodes while this machine is short of CPU. Otherwise 0.
     pub slack: Micros,
     pub journal: Journal,
+    pub blind: Blind,
     pub out: Vec<Output>,
     pub alarms: BTreeSet<Alarm>,
     pub counters: Counters,
@@ -56,6 +58,7 @@ impl Env {
             started_at: now.micros,
             slack: 0,
             journal: Journal::default(),
+            blind: Blind::default(),
             out: Vec::new(),
             alarms: BTreeSet::new(),
             counters: Counters::default(),

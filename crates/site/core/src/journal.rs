@@ -41,6 +41,8 @@ pub(crate) enum Record {
     Debts,
     BlindSlaves,
     Generations,
+    /// They are numbered from 0, with no gap.
+    Blind(u32),
 }
 
 impl Record {

@@ -51,6 +51,7 @@
 //! | `carrier` | Carries bytes over links, under one-time pads |
 
 mod api;
+mod blind;
 mod carrier;
 mod channel;
 mod decay;

@@ -193,6 +193,9 @@ pub enum LinkMessage {
     /// Precedes an `Offer`. The leader has recorded these keys as spent, and has used none of their bytes.
     Name(Naming),
     Recorded(Recorded),
+    /// Somewhere this application has called by an interface whose replies cannot say that a key took one path. With how
+    /// often its name had been revoked by then.
+    Blind(AppName, u32),
 }
 
 /// The keys that a link's leader would make a block of.

@@ -31,6 +31,7 @@ impl Node {
             | Record::Terms(_)
             | Record::BlindSlaves
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
+            Record::Blind(_) => env.blind.load(value)?,
             Record::Debts => self.masters.load_debts(env.now, value)?,
             Record::Position => {}
         }

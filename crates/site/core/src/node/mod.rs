@@ -99,7 +99,10 @@ impl Node {
                     link.on_fetched(env, device, block, bytes);
                 }
             }
-            Input::Issue(id, request) => self.masters.submit(env.now, id, request),
+            Input::Issue(id, mut request) => {
+                env.blind.spare_slave(&mut request);
+                self.masters.submit(env.now, id, request)
+            }
             Input::Collect(id, request) => self.slaves.submit(env, stocks, id, request),
             Input::Replied { ids, progress } => stocks.on_replied(env, &ids, progress),
             Input::Expect { node, grade } if node != env.me() => {

@@ -25,10 +25,13 @@ pub(crate) struct Slaves {
 }
 
 impl Slaves {
-    pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, request: CollectRequest) {
+    pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, mut request: CollectRequest) {
         if request.is_blind {
             stocks.on_blind_slave(env, &request.slave, request.revoked[1]);
+            env.blind.add(&mut env.journal, (request.slave.clone(), request.revoked[1]));
         }
+        request.refuse_single_path |=
+            !request.master_accepts_single_path && env.blind.has(&request.master, request.revoked[0]);
         self.consider(env, stocks, Call { id, request, arrived: env.now });
     }
 

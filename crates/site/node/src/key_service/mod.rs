@@ -7,8 +7,9 @@ mod refused;
 mod shedding;
 mod shut_out;
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES, Refusal};
@@ -39,6 +40,7 @@ pub struct KeyService {
     refused: Refused,
     shut_out: ShutOutCallers,
     shed: AtomicU64,
+    noted_blind: Mutex<HashSet<(AppName, u32)>>,
 }
 
 impl KeyService {
@@ -50,6 +52,7 @@ impl KeyService {
             refused: Refused::default(),
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
+            noted_blind: Mutex::default(),
         }
     }
 
@@ -93,15 +96,21 @@ impl KeyService {
         Err(Rejection::Forbidden(cause.to_string()))
     }
 
-    /// The caller uses an interface whose replies cannot mark a key, and may yet be a slave.
-    pub async fn note_blind(&self, caller: &AppName) {
-        if self.config.borrow().directory.find(caller).is_some_and(|own| own.accept_single_path) {
-            return;
+    /// The caller uses an interface whose replies cannot mark a key. It must get no answer until that is stored.
+    pub async fn note_blind(&self, caller: &AppName) -> Result<(), Denied> {
+        let config: Arc<Loaded> = self.config.borrow().clone();
+        let revoked = config.core.revocations.of("", caller);
+        let holder = (caller.clone(), revoked[1]);
+        if config.directory.find(caller).is_some_and(|own| own.accept_single_path)
+            || self.noted_blind.lock().expect("no holder panics").contains(&holder)
+        {
+            return Ok(());
         }
-        let revoked = self.config.borrow().core.revocations.of("", caller);
         let request =
             CollectRequest { slave: caller.clone(), revoked, is_blind: true, ..CollectRequest::default() };
-        let _ = self.engine.call(KeyRequest::Collect(request)).await;
+        self.engine.call(KeyRequest::Collect(request)).await?;
+        self.noted_blind.lock().expect("no holder panics").insert(holder);
+        Ok(())
     }
 
     /// The applications that this one may pair with, or `None` if it is not restricted.
@@ -225,6 +234,7 @@ impl KeyService {
                 revoked,
                 refuse_single_path,
                 is_blind: would_be_misled,
+                master_accepts_single_path: other.accept_single_path,
             }),
         };
         let has_partner = config.has_standby(own.node);
@@ -240,6 +250,11 @@ impl KeyService {
         let answer = if !is_slave && is_shed(&turn) {
             self.shed.fetch_add(1, Ordering::Relaxed);
             Err(Denied::Refused(Refusal::Overloaded))
+        } else if !is_slave
+            && would_be_misled
+            && let Err(denied) = self.note_blind(&asker.pair[0]).await
+        {
+            Err(denied)
         } else {
             self.engine.call(request).await
         };

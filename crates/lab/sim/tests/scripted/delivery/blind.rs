@@ -38,3 +38,14 @@ fn a_key_that_it_is_refused_is_not_recorded_as_delivered() {
     assert!(net.world().trail(B.into()).iter().all(|entry| entry.event != AuditEvent::Delivered));
     assert!(!net.collect(&pair, &keys).unwrap().possible_repeat);
 }
+
+#[test]
+fn it_is_still_spared_after_any_nodes_crash_or_both_ends_lose_their_disks() {
+    for (nodes, disk) in [(&EVERY_NODE[..], DiskFate::Kept), (&[A, B], DiskFate::Empty)] {
+        let mut net = one_path();
+        collect_blind(&mut net, &Served::default()).unwrap();
+        net.restart(nodes, disk);
+        net.within(20 * SECOND, |net| net.try_rekey(&Pair::new(1, A, B)).is_ok());
+        assert_eq!(refusal(&net.ask(&Pair::a_to_b())), Some(Refusal::Shortage));
+    }
+}

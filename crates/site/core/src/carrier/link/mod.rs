@@ -54,6 +54,8 @@ pub(crate) struct Link {
     outbound: Outbound,
     health: Health,
     briefing: Briefing,
+    /// How many of the blind applications this session has named.
+    blind_told: usize,
     peer_beat: Beat,
     sending: Fading<SENDING_MEMORY_SECONDS>,
     next_gift: Micros,
@@ -77,6 +79,7 @@ impl Link {
             outbound: Outbound::default(),
             health: Health::default(),
             briefing: Briefing::default(),
+            blind_told: 0,
             peer_beat: Beat::default(),
             sending: Fading::default(),
             next_gift: 0,
@@ -204,6 +207,11 @@ impl Link {
     }
 
     pub fn flush(&mut self, env: &mut Env) {
+        if self.channel.is_open() {
+            for (name, revoked) in env.blind.news(&mut self.blind_told) {
+                self.channel.send(Message::Link(LinkMessage::Blind(name.clone(), *revoked)));
+            }
+        }
         if self.channel.has_output() {
             self.send_gossip();
             let beat = self.beat(env);
@@ -224,7 +232,7 @@ impl Link {
         self.pool.open_session(&mut self.channel);
         self.intake.open_session(now);
         self.outbound.restart(now);
-        self.peer_beat = Beat::default();
+        (self.peer_beat, self.blind_told) = Default::default();
         self.ask_for_gossip();
     }
 
@@ -235,6 +243,9 @@ impl Link {
                 reports.iter_mut().zip(kept).for_each(|(report, kept)| report.terms.kept = kept);
                 reports.iter_mut().zip(saved).for_each(|(report, saved)| report.terms.saved = saved);
                 return Some(Incoming::Gossip(reports));
+            }
+            Message::Link(LinkMessage::Blind(name, revoked)) => {
+                env.blind.hear(&mut env.journal, (name, revoked))
             }
             Message::Link(LinkMessage::AskGossip) => self.briefing.is_complete = false,
             Message::Link(LinkMessage::Recall { period_ms, usual_ms }) => {
