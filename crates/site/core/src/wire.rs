@@ -182,7 +182,8 @@ pub enum LinkMessage {
     /// The sender gives up its right to send under this pad.
     Give(Vec<Span>),
     /// The reports, and then each one's [`Terms::kept`] and [`Terms::saved`], since the items of a list cannot grow.
-    Gossip(Vec<LinkReport>, Vec<u32>, Vec<u32>),
+    /// Last come the places of those that are [recovering](Terms::is_recovering).
+    Gossip(Vec<LinkReport>, Vec<u32>, Vec<u32>, Vec<u32>),
     /// Asks for every report that the other end has.
     AskGossip,
     /// What the follower has seen of the link, for a leader that has just started. Zeros if it knows no more.
@@ -265,6 +266,9 @@ pub struct Terms {
     /// The bytes that it has put by for the end of a shortage, likewise.
     #[serde(skip)]
     pub saved: u32,
+    /// It is new or has run dry in an outage, and has since carried less than its inflow. This is carried apart too.
+    #[serde(skip)]
+    pub is_recovering: bool,
 }
 
 /// How a link's device releases key. For one that trickles, both numbers are small.

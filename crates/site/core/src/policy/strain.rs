@@ -118,6 +118,7 @@ impl Strain {
             taken: [self.critical, normal].map(|share| (255.0 * share) as u8),
             kept: kept_from_bulk(limits, link),
             saved: self.saved as u32,
+            is_recovering: false,
         };
     }
 

@@ -54,7 +54,7 @@ fn links_come_back_whatever_version_a_false_report_of_them_had() {
                 let version = version.unwrap_or_else(|| highest_of_epoch(&net, reporter, peer));
                 LinkReport { reporter, peer, version, level: None, burst, reach: 0, terms }
             });
-            let gossip = LinkMessage::Gossip(reports.into(), Vec::new(), Vec::new());
+            let gossip = LinkMessage::Gossip(reports.into(), Vec::new(), Vec::new(), Vec::new());
             say_and_go(&mut net, (R4, B), true, Message::Link(gossip));
             net.wait(25 * SECOND);
             net.rekey_for(SECOND, &Pair::new(1, B, A));

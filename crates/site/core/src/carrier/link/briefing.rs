@@ -43,7 +43,9 @@ impl Link {
         if !self.briefing.unsent.is_empty() {
             let reports = std::mem::take(&mut self.briefing.unsent);
             let (kept, saved) = reports.iter().map(|report| (report.terms.kept, report.terms.saved)).unzip();
-            self.channel.send(Message::Link(LinkMessage::Gossip(reports, kept, saved)));
+            let recovering = (0..).zip(&reports).filter(|(_, report)| report.terms.is_recovering);
+            let recovering = recovering.map(|(place, _)| place).collect();
+            self.channel.send(Message::Link(LinkMessage::Gossip(reports, kept, saved, recovering)));
         }
     }
 }

@@ -239,9 +239,12 @@ impl Link {
     fn on_message(&mut self, env: &mut Env, message: Message) -> Option<Incoming> {
         match message {
             Message::Relay(message) => return Some(Incoming::Relay(message)),
-            Message::Link(LinkMessage::Gossip(mut reports, kept, saved)) => {
+            Message::Link(LinkMessage::Gossip(mut reports, kept, saved, recovering)) => {
                 reports.iter_mut().zip(kept).for_each(|(report, kept)| report.terms.kept = kept);
                 reports.iter_mut().zip(saved).for_each(|(report, saved)| report.terms.saved = saved);
+                for place in recovering {
+                    reports.get_mut(place as usize).into_iter().for_each(|it| it.terms.is_recovering = true);
+                }
                 return Some(Incoming::Gossip(reports));
             }
             Message::Link(LinkMessage::Blind(name, revoked)) => {
