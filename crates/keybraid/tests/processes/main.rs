@@ -22,6 +22,7 @@ mod erasure;
 mod harness;
 mod held_back;
 mod hosts;
+mod last_copies;
 mod monitoring;
 mod moves;
 mod open_bugs;

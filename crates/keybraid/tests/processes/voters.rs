@@ -3,7 +3,7 @@
 use keybraid_core::{MachineId, Role};
 
 use crate::certificates::access::expiring;
-use crate::harness::{Net, SMALL, Scratch, chain, eventually, keybraid, ring, run_in, until};
+use crate::harness::{Fleet, Net, SMALL, Scratch, chain, eventually, keybraid, ring, run_in, until};
 use crate::standbys::{client, covered, paired};
 
 #[tokio::test]
@@ -128,4 +128,17 @@ fn voters_are_chosen_apart_from_a_sites_hosts_or_bundle_warns() {
     assert!(!bundle("a,b,c").contains("1 machine"));
     let east = std::fs::read_to_string(scratch.path().join("a,b,c/nodes/east/node.toml")).unwrap();
     assert!(east.contains("witnesses = [\"south\"]"), "{east}");
+}
+
+#[tokio::test]
+async fn a_voter_is_not_retired_from_under_a_lone_machine() {
+    let paired = SMALL.replace("apps = [\"alice", "standby = true, apps = [\"alice");
+    let mut fleet =
+        Fleet::start(&paired.replace("link = [", "link = [{ ends = ['west', 'east'], kbps = 30.0 },")).await;
+    fleet.kill(&["west.standby"]);
+    until("it serves alone", async || fleet.report("west").await.status.machine.is_alone).await;
+    fleet.admin("retire-node north").fails(1, "node \"west.standby\"");
+    fleet.admin("retire-node south").fails(2, "needs its vote");
+    let said = run_in(&fleet.dir, "status --seconds 1").stdout;
+    assert!(!said.split_once("VOTERS").unwrap().1.contains("north"), "{said}");
 }

@@ -102,6 +102,10 @@ impl Operator {
                 continue;
             };
             in_force.retain(|voter| voter.index() < self.map.nodes.len());
+            // A retired voter is a lost vote, which leaves the margin of a list that is two shorter.
+            let listed = in_force.len();
+            in_force.retain(|voter| !self.map.nodes[voter.index()].retired);
+            in_force.truncate((2 * in_force.len()).saturating_sub(listed));
             lists.insert(site, in_force);
             changing.extend(is_changing.then(|| name(site)));
         }

@@ -129,6 +129,21 @@ pub struct StockStatus {
     pub paths: Vec<(Path, u32)>,
 }
 
+/// The keys that a node holds of one stock, and that their slaves are not known to have read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub source: NodeId,
+    pub destination: NodeId,
+    pub grade: Grade,
+    /// Those that a master has had, or at the source, may have had.
+    pub issued: u64,
+    /// The rest, at the destination. It is not always told when one is issued.
+    pub unclaimed: u64,
+    /// Names the session in which the two ledgers were compared, if neither has lacked a key since as far as this
+    /// node knows. So both have every key if both name the same.
+    pub in_step: Option<[u64; 2]>,
+}
+
 /// Totals since the node started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {

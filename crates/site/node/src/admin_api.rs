@@ -2,8 +2,9 @@
 //! an operator's certificate. An error's body is `{ "message": "…" }`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use keybraid_core::{AppName, NodeId, NodeStatus, Priority, Refusal};
+use keybraid_core::{AppName, Holding, NodeId, NodeStatus, Priority, Refusal};
 use serde::{Deserialize, Serialize};
 
 pub use crate::config::{Revision, Update};
@@ -36,6 +37,13 @@ pub const STOP_PATH: &str = "/admin/v1/stop";
 /// `POST` `true`: the active machine wins the vote although its partner follows, and keeps it for a minute or
 /// until `false`. It comes before that partner is removed.
 pub const STAND_ALONE_PATH: &str = "/admin/v1/stand-alone";
+/// `POST` `true`: the machine refuses every call for keys, for [`LEAVING_LASTS`] or until `false`. So what it holds
+/// stays as it was checked, until it is removed.
+pub const LEAVE_PATH: &str = "/admin/v1/leave";
+/// A command that was cut short stops a site for no longer.
+pub const LEAVING_LASTS: Duration = Duration::from_secs(10);
+/// `GET`: [`Holdings`].
+pub const HOLDINGS_PATH: &str = "/admin/v1/holdings";
 /// `GET`, like the next two, also on `monitor_listen`: Prometheus text.
 pub const METRICS_PATH: &str = "/metrics";
 /// 200 while the node runs.
@@ -54,6 +62,17 @@ pub struct AuditAnswer {
     pub nodes: usize,
     #[serde(default)]
     pub has_partner: bool,
+}
+
+/// What would go with a machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    /// `None` unless the machine is active.
+    pub stocks: Option<Vec<Holding>>,
+    /// It refuses calls, by [`LEAVE_PATH`].
+    pub is_leaving: bool,
+    /// It has calls to answer still.
+    pub has_calls: bool,
 }
 
 /// What a change of certificates or CAs must take into account. Keys are named by their SHA-256.

@@ -95,12 +95,6 @@ impl Publication {
         if let Some(edition) = deployment.edition() {
             departures.release(edition).await;
         }
-        // They served until they were told, so the first export is only the safeguard.
-        if !force && departures.outlast_the_save() {
-            let whole = Trails::export(&departures, deployment.layout()).await;
-            let kept = whole.and_then(|trails| trails.keep(deployment.layout(), number));
-            failures.extend(kept.context("a kept audit trail may lack its last moments").err());
-        }
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
         Ok(sent.context(Begun)? && is_settled && failures.is_empty() && (force || warnings.is_empty()))
@@ -133,7 +127,10 @@ async fn save(
         let trails = match force {
             true => Trails::default(),
             false => {
-                Trails::export(departures, deployment.layout()).await.context("--force gives the trail up")?
+                let export = Trails::export(departures, deployment.layout());
+                departures
+                    .while_still(deployment, async { export.await.context("--force gives the trail up") })
+                    .await?
             }
         };
         let has_stopped_any = departures.stop_those_in_place().await?;

@@ -1,4 +1,4 @@
-//! Keeps the audit trail of a running machine that leaves, when no partner has it.
+//! Keeps the audit trail of a running machine that leaves. A partner has only its entries about keys.
 
 use std::io::BufWriter;
 use std::path::PathBuf;
@@ -16,7 +16,7 @@ pub struct Trails(Vec<(String, NamedTempFile)>);
 impl Trails {
     pub async fn export(departures: &Departures, layout: &Layout) -> Result<Self> {
         let mut trails = Self::default();
-        for (operator, machine) in departures.with_only_trails() {
+        for (operator, machine) in departures.running() {
             let (name, file) = (operator.map.machine_name(machine), NamedTempFile::new_in(layout.root())?);
             let export = async {
                 let mut out = BufWriter::new(file.as_file());

@@ -1,6 +1,6 @@
 //! Takes machines out of a running network without losing what they hold.
 //!
-//! Every removal has one order: check them all, make each partner safe, save, tell the machines that leave,
+//! Every removal has one order: check them all, make each partner safe, keep the trails, save, tell the machines that leave,
 //! and only then tell the rest. Departures are found by comparing the directory with what is in force, so a
 //! later command picks up after one that was killed or made offline.
 //!
@@ -15,11 +15,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
-use keybraid_core::{MachineId, Role};
-use keybraid_node::admin_api::StatusReport;
+use keybraid_core::quorum::majority;
+use keybraid_core::{MachineId, NodeId, Role};
+use keybraid_node::admin_api::{LEAVING_LASTS, StatusReport};
 use keybraid_node::config::Edition;
 use keybraid_tls::Identity;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::snapshot::Snapshot;
 use crate::{Begun, Deployment, Operator, Survey};
@@ -103,16 +104,10 @@ impl Departures {
         Ok(Some(outcomes))
     }
 
-    /// Each running machine whose audit trail no other has, with an operator that reaches it.
-    pub fn with_only_trails(&self) -> impl Iterator<Item = (&Operator, MachineId)> {
-        let last =
-            self.all.iter().filter(|it| it.survivor.is_none() && it.report.is_some() && !it.has_spread);
-        last.map(|departure| (&*departure.former, departure.machine))
-    }
-
-    /// Whether they go on answering once the change is saved. Under `up` they are ended.
-    pub fn outlast_the_save(&self) -> bool {
-        self.all.iter().all(|it| !it.runs_in_place)
+    /// Each machine that still runs as it did, with an operator that reaches it.
+    pub fn running(&self) -> impl Iterator<Item = (&Operator, MachineId)> {
+        let running = self.all.iter().filter(|it| it.report.is_some() && !it.has_spread);
+        running.map(|departure| (&*departure.former, departure.machine))
     }
 
     /// Fails unless each machine that can be held back may leave. It changes nothing.
@@ -144,6 +139,38 @@ impl Departures {
         Ok(join_all(bound.iter().map(attempt)).await.into_iter().flatten().collect())
     }
 
+    /// Has each node's last machine refuse calls, checks it again, and does `work`. What it holds then stays as it
+    /// is for long enough to save the change and tell it.
+    pub async fn while_still<T>(
+        &self,
+        deployment: &Deployment,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let last = || self.all.iter().filter(|it| it.is_last_and_running() && !it.has_spread);
+        let hold =
+            || {
+                try_join_all(last().map(async |it| {
+                    it.former.leave(it.machine, true).await.map_err(|cause| it.refusal(cause))
+                }))
+            };
+        let check =
+            async |it: &Departure| it.check(deployment, self).await.map_err(|cause| it.refusal(cause));
+        hold().await?;
+        let renew = async {
+            loop {
+                sleep(LEAVING_LASTS / 4).await;
+                if let Err(cause) = hold().await {
+                    return cause;
+                }
+            }
+        };
+        let done = tokio::select! {
+            done = async { try_join_all(last().map(check)).await?; work.await } => done?,
+            cause = renew => return Err(cause),
+        };
+        hold().await.map(|_| done)
+    }
+
     /// Comes just before the save, since a standby cannot record the order to stop once its folder has gone.
     /// Returns whether there were any.
     pub async fn stop_those_in_place(&self) -> Result<bool> {
@@ -155,8 +182,13 @@ impl Departures {
     /// Undoes [`make_safe`](Self::make_safe), since nothing is to be saved. Returns the error to report.
     pub async fn call_off(&self, cause: anyhow::Error) -> anyhow::Error {
         let restore = async |it: &Departure| {
-            let Some(survivor) = it.survivor else { return Ok(()) };
-            // It lapses by itself.
+            // Either order lapses by itself.
+            let Some(survivor) = it.survivor else {
+                if it.report.is_some() {
+                    let _ = it.former.leave(it.machine, false).await;
+                }
+                return Ok(());
+            };
             let _ = it.former.stand_alone(survivor, false).await;
             if it.role() == Some(Role::Active) { it.former.hand_over(it.machine).await } else { Ok(()) }
         };
@@ -203,6 +235,10 @@ impl Departure {
         self.report.as_ref().map(|report| report.status.machine.role)
     }
 
+    fn is_last_and_running(&self) -> bool {
+        self.survivor.is_none() && self.report.is_some()
+    }
+
     /// Whether it leaves whatever the checks find. One that is silent does if an operator has signed that it is gone,
     /// or a race has decided so.
     fn is_bound(&self, force: bool) -> bool {
@@ -221,6 +257,7 @@ impl Departure {
             "it answered a moment ago, and now does not. Run this again"
         );
         let Some(survivor) = self.survivor else {
+            self.check_no_site_needs_its_vote(deployment).await?;
             return self.check_nothing_is_only_here(deployment, all).await;
         };
         let partner = operator.map.machine_name(survivor);
@@ -248,6 +285,30 @@ impl Departure {
             ),
             Err(cause) => Err(cause.context(format!("{partner:?} must run, so `replace` it first"))),
         }
+    }
+
+    /// A site moves to new voters only while its two machines are in step. Until then it needs most of the old ones.
+    async fn check_no_site_needs_its_vote(&self, deployment: &Deployment) -> Result<()> {
+        if self.kind != Kind::Retired || self.report.is_none() {
+            return Ok(());
+        }
+        let operator = Operator::open(deployment.layout.root())?;
+        let stays = |voter: &&NodeId| deployment.map.nodes.get(voter.index()).is_some_and(|it| !it.retired);
+        let check = async |site: NodeId| {
+            let Ok(StatusReport { status, .. }) = operator.status(site).await else { return Ok(()) };
+            let voters = status.voters.map_or(Vec::new(), |it| it.in_force);
+            let is_in_step = status.machine.role == Role::Active && !status.machine.is_alone;
+            ensure!(
+                is_in_step
+                    || !voters.contains(&self.machine.node)
+                    || voters.iter().filter(stays).count() >= majority(voters.len()),
+                "{:?} needs its vote, and cannot move to other voters without both of its machines. Bring the other \
+                 back first, or run `remove-standby`",
+                deployment.name(site)
+            );
+            Ok(())
+        };
+        try_join_all(deployment.paired_nodes().into_iter().map(check)).await.map(drop)
     }
 
     /// With no voters, neither machine can win, and the first needs no vote once it has no partner.

@@ -1,15 +1,28 @@
 //! Whether a node's last machine holds a key that nobody else could hand over.
+//!
+//! It may leave once each stock in which it has unread keys is in step with a node that stays. Both ends must name
+//! the same session for that, since neither notices at once that the other has lost its disk.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
-use keybraid_core::{MachineId, NodeId, Role, Testimony};
+use keybraid_core::{Holding, MachineId, NodeId, Role};
 use keybraid_etsi::Request;
-use keybraid_node::admin_api::{StatusReport, TESTIMONY_PATH};
+use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
+use tokio::time::{Instant, sleep};
 
 use super::{Departure, Departures, Kind};
 use crate::{Deployment, Operator};
+
+/// A node that holds keys asks after a quiet peer within 8 s.
+const COMPARING: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// Marks a refusal that may pass by itself within [`COMPARING`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unsettled(String);
 
 impl Departure {
     /// For a node's last machine. One that is silent is dead, on the operator's word.
@@ -18,9 +31,9 @@ impl Departure {
         deployment: &Deployment,
         all: &Departures,
     ) -> Result<()> {
-        let Some(report) = self.report.as_ref().filter(|it| it.status.machine.role == Role::Active) else {
-            let is_checked =
-                |it: &Departure| it.machine.node == self.machine.node && it.role() == Some(Role::Active);
+        let node = self.machine.node;
+        if self.role() != Some(Role::Active) {
+            let is_checked = |it: &Departure| it.machine.node == node && it.role() == Some(Role::Active);
             // One that has been told is active no more.
             ensure!(
                 self.report.is_none() || self.has_spread || all.all.iter().any(is_checked),
@@ -29,89 +42,110 @@ impl Departure {
                 self.name()
             );
             return Ok(());
-        };
-        let node: NodeId = self.machine.node;
-        if self.kind == Kind::Retired && !self.is_signed {
-            let open = deployment.open_stays().into_iter().find(|stay| stay.node == node);
-            if let Some(name) =
-                open.map(|stay| stay.application).filter(|name| deployment.has_lived_at(name, node))
-            {
-                bail!(
-                    "{name:?} has yet to finish moving from it. Move it in one change, and retire the node in the next"
-                );
-            }
         }
-        if let Some(owed) = report.status.owed_nodes.first() {
-            let owed = self.former.map.machine_name(MachineId::first(*owed));
-            bail!("it has the only copy of keys that {owed:?} has lost. Keep it until `one-copy` clears");
-        }
-        let slaves_at =
-            |node| deployment.applications.iter().filter(move |app| deployment.has_lived_at(&app.name, node));
-        let has_other_copies = |it: &&Departure| {
-            it.survivor.is_none() && it.machine.node != node && slaves_at(it.machine.node).next().is_some()
-        };
-        if let Some(other) =
-            all.all.iter().find(has_other_copies).filter(|_| report.status.uncollected_keys > 0)
+        let mut open =
+            deployment.open_stays().into_iter().filter(|_| self.kind == Kind::Retired && !self.is_signed);
+        if let Some(stay) = open.find(|it| it.node == node && deployment.has_lived_at(&it.application, node))
         {
             bail!(
-                "it has uncollected keys, whose other copies {:?} may have. Remove one node at a time",
-                other.name()
+                "{:?} has yet to finish moving from it. Move it in one change, and retire the node in the next",
+                stay.application
             );
         }
-        // A slave's node cannot tell which of its keys were issued, so it waits only for a node that was replaced.
-        let may_share = |other: &NodeId| {
-            let was_replaced =
-                |it: MachineId| it.node == *other && deployment.inventory.machine(it).replacements > 0;
-            let is_leaving =
-                |it: &Departure| it.machine.node == *other && it.survivor.is_none() && it.report.is_some();
-            (report.status.uncollected_keys > 0
-                || slaves_at(node).next().is_some() && deployment.map.machines().any(was_replaced))
-                && *other != node
-                && !all.all.iter().any(is_leaving)
-                && slaves_at(*other).next().is_some()
+        let (operator, deadline) = (Operator::open(deployment.layout.root())?, Instant::now() + COMPARING);
+        loop {
+            match self.check_holdings(deployment, all, &operator).await {
+                Err(cause) if cause.is::<Unsettled>() && Instant::now() < deadline => sleep(ASK_EVERY).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn check_holdings(
+        &self,
+        deployment: &Deployment,
+        all: &Departures,
+        staying: &Operator,
+    ) -> Result<()> {
+        let node = self.machine.node;
+        let Holdings { stocks: Some(stocks), is_leaving, has_calls } =
+            self.former.holdings(self.machine).await?
+        else {
+            bail!("it is active no longer");
         };
-        let others = BTreeSet::from_iter(deployment.map.machines().map(|it| it.node));
-        check_keep_their_keys(deployment, others.into_iter().filter(may_share)).await?;
-        // Any key that is only here was issued here, or by a node that has retired.
-        let mut records = deployment.map.nodes.iter().zip(&deployment.inventory.nodes).enumerate();
-        if report.status.uncollected_keys == 0
-            && records
-                .all(|(place, (it, record))| !it.retired || record.left_no_keys || place == node.index())
-        {
-            return Ok(());
-        }
-        // A master's node has the last copy for a slave that has left a retired one.
-        let slaves = deployment.applications.iter().filter(|app| {
-            !app.revoked && (deployment.has_lived_at(&app.name, node) || !app.moved_from.is_empty())
-        });
-        let questions = Vec::from_iter(slaves.map(|app| (&app.name, node)));
-        let request = Request::post(TESTIMONY_PATH, serde_json::to_vec(&questions)?);
-        let said: Vec<Testimony> = self.former.call_machine(self.machine, &request).await?.json()?;
-        for ((slave, _), Testimony { sole_copies, .. }) in questions.iter().zip(said) {
+        ensure!(!is_leaving || !has_calls, Unsettled("it is still answering calls".into()));
+        let has_slaves = deployment.has_slaves(node);
+        let check = async |own: &Holding| {
+            let other = if own.source == node { own.destination } else { own.source };
+            let name = &self.former.map.nodes.get(other.index()).map_or("a new node", |it| &it.name);
+            let leaving = all.all.iter().find(|it| it.machine.node == other && it.is_last_and_running());
+            let is_retired = deployment.map.nodes.get(other.index()).is_none_or(|it| it.retired);
+            if other == node || is_retired && leaving.is_none() {
+                let is_nobodys =
+                    deployment.inventory.nodes.get(other.index()).is_some_and(|it| it.left_no_keys);
+                let count = own.issued + if is_nobodys { 0 } else { own.unclaimed };
+                ensure!(
+                    count == 0,
+                    "it has the only copy of up to {count} keys that {:?} issued. Keep it until their slaves have \
+                     read them, or they expire",
+                    self.former.map.nodes.get(own.source.index()).map_or(*name, |it| &it.name)
+                );
+                return Ok(());
+            }
+            let operator = leaving.map_or(staying, |it| &it.former);
+            let Some((theirs, is_leaving)) = operator.holdings_of(other).await else {
+                bail!(
+                    "it may have the only copy of keys that it shares with {name:?}, which is not serving. Bring that \
+                     node back first, on its new machine if it was replaced"
+                );
+            };
+            let Some(twin) = twin(own, &theirs) else {
+                bail!(Unsettled(format!(
+                    "it may have the only copy of keys that {name:?} has lost. Keep it until the two have compared \
+                     their keys, and `one-copy` clears"
+                )));
+            };
             ensure!(
-                sole_copies == 0,
-                "it has the only copy of up to {sole_copies} keys of {slave:?}. Keep it until they are collected or expire"
+                own.issued + twin.issued == 0 || leaving.is_none() && !is_leaving,
+                "it has uncollected keys whose other copies {name:?} has, which is leaving too. Remove one node at a time"
             );
-        }
-        Ok(())
+            Ok(())
+        };
+        let at_stake = stocks.iter().filter(|it| it.issued > 0 || it.unclaimed > 0 && has_slaves);
+        try_join_all(at_stake.map(check)).await.map(drop)
     }
 }
 
-/// A node learns that it has the only copy of a key only once the other node's new disk has connected.
-async fn check_keep_their_keys(deployment: &Deployment, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
-    let operator = Operator::open(deployment.layout.root())?;
-    let is_settled =
-        |it: StatusReport| it.status.machine.role == Role::Active && (it.status.ready || !it.has_new_disk);
-    let check = async |node: NodeId| {
-        let machines = operator.map.machines().filter(|it| it.node == node);
-        let reports = join_all(machines.map(|it| operator.machine_status(it))).await;
-        ensure!(
-            reports.is_empty() || reports.into_iter().flatten().any(is_settled),
-            "it may have the only copy of keys that it shares with {:?}, which is not serving. Bring that node \
-             back first, on its new machine if it was replaced",
-            deployment.map.nodes[node.index()].name
-        );
-        Ok(())
-    };
-    try_join_all(nodes.map(check)).await.map(drop)
+/// The other end's record of the same stock, if the two are in step.
+fn twin<'a>(own: &Holding, theirs: &'a [Holding]) -> Option<&'a Holding> {
+    theirs.iter().find(|it| it.in_step.is_some() && it.in_step == own.in_step)
+}
+
+impl Operator {
+    /// Whether none of the keys that `others` hold from this node can be waiting for its slave. The node's word counts
+    /// only where the two are in step, since it may have lost its disk.
+    pub(crate) async fn has_no_keys_out(&self, node: NodeId, others: &[NodeId]) -> bool {
+        let held = join_all(others.iter().map(|other| self.holdings_of(*other))).await;
+        let (Some((own, _)), Ok(report)) = (self.holdings_of(node).await, self.status(node).await) else {
+            return false;
+        };
+        let is_known = |it: &Holding| it.source != node || it.unclaimed == 0 || twin(it, &own).is_some();
+        report.status.uncollected_keys == 0
+            && !report.has_applications
+            && held.iter().all(|it| it.as_ref().is_some_and(|(stocks, _)| stocks.iter().all(is_known)))
+    }
+
+    /// Those of the node's active machine, and whether that is leaving.
+    async fn holdings_of(&self, node: NodeId) -> Option<(Vec<Holding>, bool)> {
+        let answers = join_all(self.machines_of(node).map(|machine| self.holdings(machine))).await;
+        answers.into_iter().flatten().find_map(|it| Some((it.stocks?, it.is_leaving)))
+    }
+
+    async fn holdings(&self, machine: MachineId) -> Result<Holdings> {
+        Ok(self.call_machine(machine, &Request::get(HOLDINGS_PATH)).await?.json()?)
+    }
+
+    pub(super) async fn leave(&self, machine: MachineId, leaves: bool) -> Result<()> {
+        self.call_machine(machine, &Request::post(LEAVE_PATH, serde_json::to_vec(&leaves)?)).await.map(drop)
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use keybraid_core::{AlarmKind, MachineId};
+use keybraid_core::{MachineId, NodeId};
 use keybraid_model::first_lines;
 use keybraid_node::admin_api::{CallerRecord, CertificatesReport};
 use keybraid_tls::{Identity, Role, Trust, key_id, read_pem};
@@ -64,6 +64,11 @@ impl Deployment {
             && self.applications.iter().any(|app| app.times_revoked() > signed(&app.name).unwrap_or(0))
     }
 
+    /// Whether any application that is not revoked lives at the node, or has.
+    pub(crate) fn has_slaves(&self, node: NodeId) -> bool {
+        self.applications.iter().any(|app| self.has_lived_at(&app.name, node))
+    }
+
     /// Asks each node that the edits retire whether a key of its can still be waiting. Its slaves' nodes cannot tell.
     pub async fn note_keys_left_behind(&mut self, survey: &Survey) -> Result<()> {
         let answered = BTreeSet::from_iter(survey.certificates.keys().map(|machine| machine.node));
@@ -71,14 +76,11 @@ impl Deployment {
             if !self.map.nodes.get(node.index()).is_some_and(|it| it.retired) {
                 continue;
             }
-            let Ok(report) = Operator::open(self.layout.root())?.status(node).await else { continue };
-            let status = &report.status;
-            self.inventory.nodes[node.index()].left_no_keys = status.machine.role == keybraid_core::Role::Active
-                && status.ready
-                && status.uncollected_keys == 0
-                && !report.has_applications
-                // Or it may have forgotten some.
-                && status.alarms.iter().all(|it| !matches!(it.kind, AlarmKind::OneCopy | AlarmKind::RolledBack));
+            let with_slaves =
+                Vec::from_iter(self.nodes_in_service().into_iter().filter(|it| self.has_slaves(*it)));
+            let operator = Operator::open(self.layout.root())?;
+            self.inventory.nodes[node.index()].left_no_keys =
+                operator.has_no_keys_out(node, &with_slaves).await;
         }
         Ok(())
     }

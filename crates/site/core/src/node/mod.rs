@@ -212,6 +212,11 @@ impl Node {
         }
     }
 
+    /// For an operator who is about to remove this node's last machine.
+    pub fn holdings(&self) -> Vec<crate::Holding> {
+        self.stocks.holdings(&self.env)
+    }
+
     /// For an operator who has moved `application` away from `home`.
     pub fn testimony(&self, application: &str, home: NodeId) -> Testimony {
         let me = self.env.me();

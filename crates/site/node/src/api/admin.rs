@@ -16,8 +16,9 @@ use tokio::task::spawn_blocking;
 use super::Api;
 use crate::admin_api::{
     AUDIT_EXPORT_PATH, AUDIT_PATH, AuditAnswer, CERTIFICATES_PATH, CONFIGURATION_PATH, CertificatesReport,
-    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, METRICS_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH,
-    STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw, Update,
+    EDITIONS_PATH, HAND_OVER_PATH, HEALTH_PATH, HOLDINGS_PATH, LEAVE_PATH, METRICS_PATH, READY_PATH,
+    SERVING_PATH, STAND_ALONE_PATH, STATUS_PATH, STOP_PATH, TAKE_OVER_PATH, TESTIMONY_PATH, THAW_PATH, Thaw,
+    Update,
 };
 use crate::config::{Refused, SharedFile};
 
@@ -51,7 +52,7 @@ impl Api {
                 self.read_audit(request, search).await
             }
             (&Method::POST, AUDIT_EXPORT_PATH) => {
-                // The last entries of a machine that has just stopped serving are still on their way there.
+                // The last entries of a machine that has just stopped serving may still be on their way there.
                 self.engine.wait_for_the_disk().await.ok_or_else(|| failed("the node is stopping"))?;
                 let export = move |audit: &AuditReader, query: &ExportQuery| {
                     let mut page = audit.export(query)?;
@@ -82,6 +83,14 @@ impl Api {
                 let stands = json_body(&request)?;
                 let kind = if stands { "stand-alone" } else { "stand-down" };
                 self.obey(caller, kind, || self.engine.tell(Event::StandAlone(stands))).await
+            }
+            (&Method::POST, LEAVE_PATH) => {
+                let leaves = json_body(&request)?;
+                self.obey(caller, if leaves { "leave" } else { "stay" }, || self.engine.leave(leaves)).await
+            }
+            (&Method::GET, HOLDINGS_PATH) => {
+                let held = self.engine.holdings().await.ok_or_else(|| failed("the node is stopping"))?;
+                Ok(response::json(StatusCode::OK, &held))
             }
             (&Method::POST, STOP_PATH) if config.machines.side == Side::Second => {
                 self.obey(caller, "stop", || self.engine.stop()).await

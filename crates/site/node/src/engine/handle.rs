@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::busy::BusyNodes;
 use super::editions::Doubt;
 use super::receipt::Receipt;
-use crate::admin_api::StatusReport;
+use crate::admin_api::{Holdings, StatusReport};
 use crate::config::Loaded;
 
 const ASK_DISK_EVERY: Duration = Duration::from_millis(50);
@@ -39,6 +39,8 @@ pub(super) enum Event {
     Doubt(Doubt, oneshot::Sender<bool>),
     Status(oneshot::Sender<StatusReport>),
     Testimony(Vec<(AppName, NodeId)>, oneshot::Sender<Vec<Testimony>>),
+    Leave(bool),
+    Holdings(oneshot::Sender<Holdings>),
     Reconfigure(Arc<Loaded>, oneshot::Sender<()>),
     DiskFailed(DiskFailure),
     /// Dropped when it is taken.
@@ -120,6 +122,14 @@ impl EngineHandle {
 
     pub async fn testimony(&self, stays: Vec<(AppName, NodeId)>) -> Option<Vec<Testimony>> {
         self.ask(|sender| Event::Testimony(stays, sender)).await
+    }
+
+    pub fn leave(&self, leaves: bool) {
+        self.send(Event::Leave(leaves));
+    }
+
+    pub async fn holdings(&self) -> Option<Holdings> {
+        self.ask(Event::Holdings).await
     }
 
     /// The engine hands over to any standby, finishes the calls that it has, and returns.

@@ -22,7 +22,7 @@ use anyhow::Result;
 use keybraid_core::Event as MachineEvent;
 use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{
-    Action, Alarm, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Now, Output, Role, SECOND,
+    Action, Alarm, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output, Role, SECOND,
 };
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
@@ -38,6 +38,7 @@ pub use handle::{DiskFailure, EngineHandle, KeyRequest};
 pub use receipt::Receipt;
 use stock::StockQueries;
 
+use crate::admin_api::{Holdings, LEAVING_LASTS};
 use crate::config::{Current, Loaded};
 use crate::entropy::SystemEntropy;
 use crate::peers::{PeerEvent, PeerEvents, Peers};
@@ -68,6 +69,8 @@ pub struct Engine {
     devices: Devices,
     disk: Disk,
     stop_at: Option<Micros>,
+    /// Until then it refuses calls, since an operator is about to remove it.
+    leaves_until: Micros,
     /// When each was last raised.
     alarms: BTreeMap<Alarm, Instant>,
 }
@@ -125,6 +128,7 @@ impl Engine {
                 devices,
                 disk,
                 stop_at: None,
+                leaves_until: 0,
                 alarms: BTreeMap::new(),
             },
             inlets,
@@ -198,7 +202,8 @@ impl Engine {
             Event::Machine(event) => self.machine.handle(now, event),
             Event::Call(call, caller) => {
                 // One of two passes calls on to the end, so that nobody is refused.
-                let limit = if self.stop_at.is_some() && !self.has_partner() {
+                let limit = if self.stop_at.is_some() && !self.has_partner() || now.micros < self.leaves_until
+                {
                     0
                 } else {
                     self.config.borrow().settings.server.requests_in_flight
@@ -218,6 +223,14 @@ impl Engine {
             Event::Testimony(stays, caller) => {
                 let _ = caller
                     .send(stays.iter().map(|(name, home)| self.machine.testimony(name, *home)).collect());
+            }
+            Event::Leave(leaves) => {
+                self.leaves_until = if leaves { now.micros + LEAVING_LASTS.as_micros() as Micros } else { 0 }
+            }
+            Event::Holdings(caller) => {
+                let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);
+                let (is_leaving, has_calls) = (now.micros < self.leaves_until, !self.calls.is_idle());
+                let _ = caller.send(Holdings { stocks: node.map(Node::holdings), is_leaving, has_calls });
             }
             Event::Reconfigure(config, caller) => {
                 if self.peers.reconfigure(&config) {

@@ -1,0 +1,197 @@
+//! A node's last machine leaves only while another node is seen to have each of its unread keys.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use keybraid_etsi::{Key, Request};
+use keybraid_node::admin_api::LEAVE_PATH;
+use rustix::process::Signal;
+
+use crate::harness::*;
+
+/// `alice` and `carol` are at `west`, `bob` at `east` and `dave` at `north`.
+fn sites() -> String {
+    let with_carol = SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']");
+    with_carol.replacen("relay_only = true", "apps = ['dave']", 1)
+}
+
+async fn issue(fleet: &Fleet, master: &str, slave: &str) -> Key {
+    let key = client_in(&fleet.dir, master).new_key(slave).await.unwrap();
+    Key { id: key.id, bytes: key.bytes }
+}
+
+async fn collect(fleet: &Fleet, slave: &str, key: &Key) {
+    let slave = client_in(&fleet.dir, slave);
+    assert_eq!(slave.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+    slave.close().await;
+}
+
+fn kept_trail(said: &str) -> String {
+    let path = said.lines().find_map(|line| line.strip_prefix("Audit trail: ")).expect("no trail was kept");
+    std::fs::read_to_string(path).unwrap()
+}
+
+#[tokio::test]
+async fn a_slaves_node_waits_for_a_dead_masters_node_and_for_no_other() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let key = issue(&fleet, "alice", "bob").await;
+    fleet.kill(&["west"]);
+    fleet.admin("replace east").fails(2, "shares with \"west\"");
+    fleet.revive_and_wait(&["west"]).await;
+    fleet.kill(&["north"]);
+    fleet.admin("replace west").fails(1, "node \"north\"");
+    fleet.revive(&["north"]);
+    fleet.install(&fleet.dir.clone(), "west");
+    collect(&fleet, "bob", &key).await;
+}
+
+#[tokio::test]
+async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let key = issue(&fleet, "alice", "bob").await;
+    // As with a firewall that does not know the new host: the two dial each other in vain.
+    let (host, hole) = (fleet.new_host(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let dial = |fleet: &Fleet, from: &str, to: &str, is_cut: bool| {
+        let path = fleet.dir.join("nodes").join(from).join("node.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        let mut settings = keybraid_node::config::NodeSettings::parse(&text).unwrap();
+        settings.dial =
+            is_cut.then(|| (to.into(), hole.local_addr().unwrap().to_string())).into_iter().collect();
+        std::fs::write(path, settings.to_text().unwrap()).unwrap();
+    };
+    fleet.kill(&["west"]);
+    fleet.admin(&format!("replace west --host {host}")).succeeds();
+    [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, true));
+    fleet.admin("sync").fails(1, "node \"west\"");
+    fleet.install(&fleet.dir.clone(), "west");
+    until("it serves", async || fleet.report("west").await.status.ready).await;
+    fleet.admin("replace east").fails(2, "that \"west\" has lost");
+
+    [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, false));
+    fleet.admin("sync").succeeds();
+    collect(&fleet, "bob", &key).await;
+}
+
+#[tokio::test]
+async fn a_key_that_was_sent_but_not_read_keeps_its_only_machine() {
+    let fleet = Fleet::start(&sites()).await;
+    let (key, carol) = (issue(&fleet, "alice", "carol").await, fleet.app_at("carol", "west"));
+    // With no further request on the connection, nothing shows that the reply was read.
+    let mut connection = carol.endpoint.connect().await.unwrap();
+    let mut is_sent =
+        async || connection.send(&Request::dec_keys("alice", &[key.id])).await.unwrap().status == 200;
+    until("it is sent", &mut is_sent).await;
+    until("it is noted", async || fleet.report("west").await.status.uncollected_keys == 0).await;
+    fleet.admin("replace west").fails(2, "the only copy");
+}
+
+#[tokio::test]
+async fn no_key_between_its_own_applications_is_issued_once_a_machine_has_been_checked() {
+    let fleet = Fleet::start(&sites()).await;
+    let (alice, dir) = (fleet.app_at("alice", "west"), fleet.dir.clone());
+    let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
+    // The export comes after the checks, into a file whose name is yet to come.
+    let is_checked = || {
+        let mut names = std::fs::read_dir(&fleet.dir).unwrap().flatten().map(|entry| entry.file_name());
+        names.any(|name| [".tmp", "trail-"].iter().any(|start| name.to_string_lossy().starts_with(start)))
+    };
+    while !is_checked() && !replace.is_finished() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert_ne!(alice.enc_keys_status("carol").await, Some(200));
+    replace.join().unwrap().succeeds();
+}
+
+#[tokio::test]
+async fn a_node_waits_for_one_that_another_operator_is_removing_and_both_then_serve() {
+    let fleet = Fleet::start(&sites()).await;
+    let (key, operator) = (issue(&fleet, "alice", "bob").await, fleet.operator());
+    let east = operator.map.machine_named("east").unwrap();
+    let leave =
+        async || operator.call_machine(east, &Request::post(LEAVE_PATH, b"true".to_vec())).await.unwrap();
+    leave().await;
+    let dir = fleet.dir.clone();
+    let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
+    while !replace.is_finished() {
+        leave().await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    replace.join().unwrap().fails(2, "one node at a time");
+    // The other command was killed, so its order lapses.
+    collect(&fleet, "bob", &key).await;
+}
+
+#[tokio::test]
+async fn the_kept_trail_is_not_that_of_a_new_machine_which_starts_at_once() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let key = issue(&fleet, "alice", "bob").await;
+    let mut replace = Command::new(KEYBRAID);
+    replace.args(["admin", "replace", "west", "--dir"]).arg(&fleet.dir);
+    // The command then waits for this after it has named the bundle.
+    fleet.processes[SIMULATOR].signal(Signal::STOP);
+    let mut replace = replace.stdout(Stdio::piped()).spawn().unwrap();
+    let mut said = String::new();
+    for line in BufReader::new(replace.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        if line.starts_with("Bundle: ") {
+            fleet.install(&fleet.dir.clone(), "west");
+            fleet.report("west").await;
+            fleet.processes[SIMULATOR].signal(Signal::CONT);
+        }
+        said += &(line + "\n");
+    }
+    replace.wait().unwrap();
+    assert!(kept_trail(&said).contains(&key.id.to_string()));
+}
+
+#[tokio::test]
+async fn the_trail_of_a_machine_with_a_partner_is_kept_for_its_events() {
+    let fleet = Fleet::start(&SMALL.replace("apps = [\"alice", "standby = true, apps = [\"alice")).await;
+    for machine in ["west.standby", "west"] {
+        fleet.admin(&format!("hand-over west --to {machine}")).succeeds();
+    }
+    assert!(kept_trail(&fleet.admin("remove-standby west").succeeds().stdout).contains("hand-over"));
+}
+
+#[tokio::test]
+async fn a_node_that_retired_in_silence_keeps_only_the_nodes_that_hold_its_keys() {
+    let mut fleet = Fleet::start(&sites().replace("relay_only = true", "apps = ['erin']")).await;
+    let (alice, bob) = (client_in(&fleet.dir, "alice"), client_in(&fleet.dir, "bob"));
+    // Steady demand has `west` bind keys ahead of it.
+    for _ in 0..20 {
+        bob.collect_key("alice", alice.new_key("bob").await.unwrap().id).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    alice.close().await;
+    bob.close().await;
+    until("all are finished", async || fleet.report("west").await.status.uncollected_keys == 0).await;
+    for change in ["revoke alice", "revoke carol", "revoke erin", "retire-node west"] {
+        fleet.admin(change).succeeds();
+    }
+    fleet.kill(&["south"]);
+    for change in ["retire-node south", "replace east"] {
+        fleet.admin(change).succeeds();
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let key = issue(&fleet, "alice", "bob").await;
+    for change in ["move alice --node north", "revoke carol"] {
+        fleet.admin(change).succeeds();
+    }
+    fleet.kill(&["east"]);
+    fleet.install(&fleet.dir.clone(), "west");
+    until("it serves", async || fleet.report("west").await.status.ready).await;
+    // A restart ends the alarm about its disk, as a minute would.
+    fleet.kill(&["west"]);
+    fleet.revive(&["west"]);
+    until("it serves again", async || fleet.report("west").await.status.ready).await;
+    fleet.admin("retire-node west").fails(1, "node \"east\"");
+    fleet.kill(&["west"]);
+    fleet.revive_and_wait(&["east"]).await;
+    fleet.admin("sync").succeeds();
+    fleet.admin("replace east").fails(2, "the only copy");
+    collect(&fleet, "bob", &key).await;
+}
