@@ -15,8 +15,8 @@ const CUT_S: f64 = 20.0;
 const KILL_S: f64 = 40.0;
 const DURATION_S: f64 = 60.0;
 const ROW_S: f64 = 4.0;
-/// The 60 nodes need a core to idle on. Each further one carries this much of the load, with room for a takeover.
-const LOAD_PER_CORE: f64 = 0.2;
+/// The part of the load that one core carries, two, and so on, with room for a takeover. The 60 nodes need one to idle on.
+const LOADS: [f64; 5] = [0.05, 0.1, 0.3, 0.5, 0.7];
 
 /// Run Tidewater on real processes, cut its busiest link, and kill a machine at its busiest site. It takes 90 s
 ///
@@ -50,7 +50,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn load_for(cores: usize) -> f64 {
-    (LOAD_PER_CORE * (cores - 1) as f64).clamp(LOAD_PER_CORE / 2.0, 1.0)
+    LOADS.get(cores - 1).copied().unwrap_or(1.0)
 }
 
 async fn show(scenario: Scenario, caveat: Option<&str>) -> Result<DrillReport> {
@@ -219,7 +219,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn two_cores_get_a_fifth_of_the_load_and_six_get_all() {
-        assert_eq!([1, 2, 6, 32].map(load_for), [0.1, 0.2, 1.0, 1.0]);
+    fn two_cores_get_a_tenth_of_the_load_and_six_get_all() {
+        assert_eq!([1, 2, 6, 32].map(load_for), [0.05, 0.1, 1.0, 1.0]);
     }
 }
