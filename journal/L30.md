@@ -4,8 +4,6 @@
 
 **Cause.** A fetched key was handed over before its record was durable, and such records were deleted at the start unlisted.
 
-**Fix.** It is handed over once it is durable, and listed as in doubt after a crash.
-
-**Cost.** One sync for each key that is fetched from a former home.
+**Fix.** As [L31](L31.md): the reply waits for the commit that holds its entry.
 
 **Test.** `a_crash_just_after_a_moved_slave_has_a_key_…` in `crates/lab/sim/tests/scripted/delivery/evidence.rs`.

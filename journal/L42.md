@@ -4,8 +4,6 @@
 
 **Cause.** Only the node that had been called knew, and each source knew it only for that node. See [L21](L21.md).
 
-**Fix.** The former home opens a session with the new one, after the move and after each start, and names its blind slaves. Any node that hears this from a former home stores it as its own.
+**Fix.** Every node stores the name, as in [L50](L50.md). An earlier fix had the former home tell the new one, which left a gap for as long as the former was down.
 
-**Cost.** The former home starts a stock with the new one. A source that had not heard before the move can still issue such a key until that session opens, which takes as long as the former home is down.
-
-**Test.** `a_blind_slave_is_still_spared_at_its_new_home` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.
+**Test.** `a_blind_slave_is_still_spared_at_its_new_home` and `a_blind_slave_is_spared_although_its_former_home_never_returns` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.

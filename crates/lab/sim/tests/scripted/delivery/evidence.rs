@@ -108,15 +108,17 @@ fn evidence_for_one_reply_does_not_cost_a_token_its_retry() {
 
 #[test]
 fn a_crash_just_after_a_moved_slave_has_a_key_leaves_it_in_the_trail() {
-    let mut net = Net::warm();
-    let keys = net.ask(&Pair::a_to_b()).unwrap();
-    let moved = move_slave(&mut net, R1);
-    net.world().trail(R1.into());
-    net.within(5 * SECOND, |net| net.collect(&moved, &keys).is_ok());
-    net.restart(&[R1], DiskFate::Kept);
-    net.wait(2 * SECOND);
-    let trail = net.world().trail(R1.into());
-    assert!(trail.iter().any(|entry| entry.id == keys.keys[0].0 && entry.event == AuditEvent::Delivered));
+    for home in [R1, A] {
+        let mut net = Net::warm();
+        let keys = net.ask(&Pair::a_to_b()).unwrap();
+        let moved = move_slave(&mut net, home);
+        net.world().trail(home.into());
+        net.within(5 * SECOND, |net| net.collect(&moved, &keys).is_ok());
+        net.restart(&[home], DiskFate::Kept);
+        net.wait(2 * SECOND);
+        let trail = net.world().trail(home.into());
+        assert!(trail.iter().any(|entry| entry.id == keys.keys[0].0 && entry.event == AuditEvent::Delivered));
+    }
 }
 
 #[test]
