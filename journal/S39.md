@@ -1,16 +1,12 @@
-# S39: a small store at only the far end stops its link
+# S39: a small store at only the far end stopped its link
 
-**Open.** No fix has been tried.
+**Found by** a model testing the link devices. It is another case of [S20](S20.md). The leader's device held 100,000 keys, and the follower's held 100 and dropped the oldest. The link took in little or nothing.
 
-**Found by** a model testing the link devices. It is another case of [S20](S20.md).
+**Cause.** Only the leader's store paced draws. A failed fetch takes 2.5 s, so each next block was again larger than the far store.
 
-**How it shows.** The leader's device holds 100,000 keys. The follower's holds 100, says so, and drops the oldest. The link takes in little or nothing, and half or more of the rekeys get `shortage`. No key is lost or used twice.
+**Fix.** The follower tells the leader its store's size in each session. If that is the smaller, a block holds a third of it at most, and draws come the more often.
+If the far end then lacks a block while the near one holds more than it could, that backlog is drawn and thrown away. Seeds are small enough as they are.
 
-**Cause.** Only the leader's store paces draws. The follower reads its own status, but never tells the leader. A failed fetch takes 2.5 s, so each next block is again larger than the far store.
+**Cost.** On such a link, any failed fetch loses the near device's backlog.
 
-**The fix to try.** Have the follower send its store's size with each answer to a naming, refusals of seeds included. Bound the pause and each block by the smaller store, also while the near one has a backlog,
-and size the window of spent IDs by the larger. That changes the wire format, and the simulator's devices need a size for each end.
-
-**Meanwhile.** Setting `store_keys` to the smaller store makes the link flow. But the window of spent IDs is then sized for that store too, so do it only if the larger never repeats a key.
-
-**Test.** `bugs/cases/s39_small_store_at_the_far_end_only.py`, which is expected to fail.
+**Test.** `a_small_store_at_only_the_far_end_…` in `crates/lab/sim/tests/devices/habits.rs`, and `bugs/cases/s39_small_store_at_the_far_end_only.py` for the daemon's reading of the status.

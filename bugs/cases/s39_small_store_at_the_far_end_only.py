@@ -10,7 +10,7 @@ from collections import Counter
 from bugs.rig import Answer, Devices, Faults, Key, bug, deploy, paced, pair, rekey
 
 
-@bug("S39", "open", "shortage", seconds=35)
+@bug("S39", "fixed", seconds=35)
 def stops_the_link(control: bool) -> Faults:
     class SmallFarEnd(Devices):
         capacity = 100 if control else 100_000

@@ -197,6 +197,15 @@ pub enum LinkMessage {
     /// Somewhere this application has called by an interface whose replies cannot say that a key took one path. With how
     /// often its name had been revoked by then.
     Blind(AppName, u32),
+    /// What the follower's device of this number says of its store, in each session and when that changes.
+    Store(u8, FarStore),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarStore {
+    /// These two are as in [`DeviceState`](crate::DeviceState).
+    pub store_bytes: u64,
+    pub draw_every: Option<crate::Micros>,
 }
 
 /// The keys that a link's leader would make a block of.

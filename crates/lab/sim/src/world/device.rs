@@ -44,6 +44,9 @@ pub struct DeviceHabits {
     pub has_hung_twin: bool,
     /// Each end holds only this much. The far one drops the oldest.
     pub small_store_bytes: Option<u64>,
+    /// Only the far end is small. It drops the oldest of the keys that have been drawn, or of all that were made.
+    pub far_store_bytes: Option<u64>,
+    pub far_end_holds_backlog: bool,
     /// Its IDs count from 1.
     pub counts_ids: bool,
     /// Only the follower's end reports an eavesdropper.
@@ -132,9 +135,10 @@ impl Device {
 
     fn keep_for_far_end(&mut self, id: DeviceKeyId, copy: Secret) {
         self.unfetched.insert(id.clone(), copy);
-        if let Some(most) = self.habits.small_store_bytes {
+        if let Some(most) = self.habits.small_store_bytes.or(self.habits.far_store_bytes) {
+            let backlog = if self.habits.far_end_holds_backlog { self.stored_bytes() } else { 0 };
             self.unfetched_ids.push_back(id);
-            while self.unfetched.values().map(|key| key.len() as u64).sum::<u64>() > most
+            while self.unfetched.values().map(|key| key.len() as u64).sum::<u64>() + backlog > most
                 && let Some(oldest) = self.unfetched_ids.pop_front()
             {
                 self.unfetched.remove(&oldest);
@@ -287,6 +291,12 @@ impl World {
         let eavesdropping = alarmed && !device.down && !(leads && device.habits.only_far_end_alarms);
         let state = DeviceState { number, generation, series, eavesdropping, ..DeviceState::default() };
         if !leads {
+            let far = device.habits.far_store_bytes;
+            let state = DeviceState {
+                store_bytes: far.unwrap_or(0),
+                draw_every: far.map(|_| SMALL_STORE_PERIOD),
+                ..state
+            };
             return self.give(
                 2 * LOCAL_DELAY,
                 process,

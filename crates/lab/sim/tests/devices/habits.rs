@@ -102,6 +102,24 @@ fn small_stores_at_both_ends_give_the_whole_rate_and_do_again_after_a_stall() {
 }
 
 #[test]
+fn a_small_store_at_only_the_far_end_gives_the_whole_rate_and_does_again_after_a_stall() {
+    for holds_backlog in [false, true] {
+        let mut net = Net::cold(ONE_LINK, Limits::default());
+        let habits = net.world().device_habits(0);
+        (habits.far_store_bytes, habits.far_end_holds_backlog) = (Some(BYTES_PER_S * 3 / 5), holds_backlog);
+        net.wait(10 * SECOND);
+        assert!(percent_taken(&mut net, R1) >= 90);
+        for node in [R1, A] {
+            let kill = net.kill(node, DiskFate::Kept);
+            net.wait(20 * SECOND);
+            net.end(kill);
+            net.wait(5 * SECOND);
+            assert!(percent_taken(&mut net, R1) >= 90, "{holds_backlog} {node:?}");
+        }
+    }
+}
+
+#[test]
 fn a_device_is_drawn_from_while_its_far_end_fetches_the_last_block() {
     let mut net = Net::cold(ONE_LINK, Limits::default());
     net.world().device_habits(0).far_delay = 5 * SECOND;

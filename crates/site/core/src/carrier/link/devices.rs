@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::block::{HEADER_BYTES, bytes_in};
 use super::cadence::Cadence;
 use crate::decay::Fading;
+use crate::wire::FarStore;
 use crate::{DeviceKey, DeviceState, MAX_KEYS_PER_DRAW, Micros, SECOND};
 
 /// Even a dead device answers a draw, with no keys. One that has not for this long was removed.
@@ -12,6 +13,8 @@ const REMOVED_AFTER: Micros = 120 * SECOND;
 /// A device raises `repeated-ids` once it has lost more than one part in this many to repeats, for this long.
 const REPEATS_PART: f64 = 4.0;
 const REPEATS_ALARM_S: u64 = 5;
+/// The far store must hold a block that is under way and the next, with room to spare.
+const BLOCKS_PER_FAR_STORE: u64 = 3;
 
 pub(super) struct Device {
     pub state: DeviceState,
@@ -27,6 +30,12 @@ pub(super) struct Device {
     pub gathered: Vec<DeviceKey>,
     /// When a block of its keys was last begun.
     pub last_block: Option<Micros>,
+    /// What the follower has said of its end.
+    far: FarStore,
+    /// At the follower, what it has said in this session.
+    pub told: Option<FarStore>,
+    /// The far end has dropped this end's backlog, which is thrown away as it is drawn.
+    pub is_flushing: bool,
 }
 
 impl Device {
@@ -37,6 +46,28 @@ impl Device {
     /// Whether it has as much waiting as one block should hold.
     pub fn is_backed_up(&self, max_bytes: u32) -> bool {
         self.gathered.len() >= MAX_KEYS_PER_DRAW || bytes_in(&self.gathered) >= max_bytes as usize
+    }
+
+    /// How often it must be emptied for the sake of either end's store.
+    pub fn draw_every(&self) -> Option<Micros> {
+        self.state.draw_every.into_iter().chain(self.far.draw_every).min()
+    }
+
+    /// The most that one block may hold, if the far store is the smaller.
+    pub fn block_limit(&self) -> Option<u32> {
+        let (near, far) = (self.state.store_bytes, self.far.store_bytes);
+        let limit = u32::try_from(far / BLOCKS_PER_FAR_STORE).unwrap_or(u32::MAX).max(HEADER_BYTES);
+        (far > 0 && (near == 0 || far < near)).then_some(limit)
+    }
+
+    /// The far end lacked some of a block. If its store is small, it has dropped the keys that were drawn meanwhile too,
+    /// and perhaps those that still wait at this end.
+    pub fn on_unavailable(&mut self) {
+        self.is_flushing =
+            self.block_limit().is_some() && self.state.stored_bytes > Some(self.far.store_bytes);
+        if self.draw_every().is_some() || self.is_flushing {
+            self.gathered.clear();
+        }
     }
 
     pub fn on_repeats(&mut self, now: Micros, bytes: usize) {
@@ -59,6 +90,7 @@ impl Device {
 #[derive(Default)]
 pub(super) struct Devices {
     by_number: BTreeMap<u8, Device>,
+    far_stores: BTreeMap<u8, FarStore>,
     made_bytes: u64,
 }
 
@@ -74,6 +106,9 @@ impl Devices {
             repeating_since: None,
             gathered: Vec::new(),
             last_block: None,
+            far: FarStore::default(),
+            told: None,
+            is_flushing: false,
         });
         let drawn = bytes_in(&keys) as u64;
         let made = match (device.state.stored_bytes, state.stored_bytes) {
@@ -85,8 +120,17 @@ impl Devices {
             device.made.on_block(now, u32::try_from(made).unwrap_or(u32::MAX), bytes_per_s);
         }
         (device.state, device.last_answer) = (state, now);
-        device.gathered.extend(keys);
+        device.far = self.far_stores.get(&state.number).copied().unwrap_or_default();
+        let is_stale = device.is_flushing;
+        device.is_flushing &=
+            state.has_more || device.block_limit().is_some_and(|limit| drawn > limit.into());
+        device.gathered.extend(keys.into_iter().filter(|_| !is_stale));
         self.by_number.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
+    }
+
+    pub fn on_far_store(&mut self, number: u8, store: FarStore) {
+        self.far_stores.insert(number, store);
+        self.get(number).into_iter().for_each(|device| device.far = store);
     }
 
     /// What they have made so far, drawn or not. `None` if one does not count what it holds.

@@ -250,6 +250,9 @@ impl Link {
             Message::Link(LinkMessage::Blind(name, revoked)) => {
                 env.blind.hear(&mut env.journal, (name, revoked))
             }
+            Message::Link(LinkMessage::Store(device, store)) => {
+                self.intake.devices.on_far_store(device, store)
+            }
             Message::Link(LinkMessage::AskGossip) => self.briefing.is_complete = false,
             Message::Link(LinkMessage::Recall { period_ms, usual_ms }) => {
                 self.intake.cadence.recalled_period =

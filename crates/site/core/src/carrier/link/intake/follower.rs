@@ -8,7 +8,7 @@ use crate::carrier::spent::SpentKeys;
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::wire::{BlockId, Confirmation, LinkMessage, Message, Naming, Offer, Packet, Recorded};
+use crate::wire::{BlockId, Confirmation, FarStore, LinkMessage, Message, Naming, Offer, Packet, Recorded};
 use crate::{Micros, Output, SECOND, Secret};
 
 /// How often the devices are asked how they are. A link that is tapped may go dry, and then nothing is fetched.
@@ -161,6 +161,20 @@ impl Intake {
                 channel
                     .send(Message::Link(LinkMessage::Confirm { block: id, outcome: Confirmation::Matches }));
                 Some(self.accept(env, channel, &block))
+            }
+        }
+    }
+
+    /// Only the leader can keep a small store here from overflowing.
+    pub(super) fn tell_stores(&mut self, channel: &mut Channel) {
+        if channel.leads || !channel.is_open() {
+            return;
+        }
+        for device in self.devices.all() {
+            let store =
+                FarStore { store_bytes: device.state.store_bytes, draw_every: device.state.draw_every };
+            if device.told.replace(store) != Some(store) {
+                channel.send(Message::Link(LinkMessage::Store(device.state.number, store)));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Intake, strike};
+use super::{Intake, MAX_FLUSH, strike};
 use crate::carrier::link::block::{Block, Kind, Pad, bytes_in, ids_of};
 use crate::carrier::spent::SpentKeys;
 use crate::channel::Channel;
@@ -19,6 +19,7 @@ const SEED_RETRY: Micros = SECOND;
 const MAX_SEEDS: usize = 64;
 /// How often a device that has too little key for a seed is asked again.
 const SEED_POLL: Micros = 50 * MILLISECOND;
+const SHORTEST_PAUSE: Micros = 20 * MILLISECOND;
 
 pub(super) enum Leading {
     /// The keys' spend is on its way to disk.
@@ -122,19 +123,31 @@ impl Intake {
     fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite, is_full: bool) {
         let Appetite { mut max_bytes, mut pause, mut is_punctual } = appetite;
         let (mut skip, mut has_more, mut has_room) = (Vec::new(), false, false);
+        let (mut limit, mut is_flushing) = (u32::MAX, false);
         for device in self.devices.all() {
             let is_busy = self.leading.contains_key(&device.state.number);
-            if device.has_block() && (is_full || device.is_backed_up(max_bytes)) {
+            if device.has_block()
+                && (is_full || device.block_limit().is_some() || device.is_backed_up(max_bytes))
+            {
                 skip.push(device.state.number);
                 continue;
             }
             has_room = true;
             has_more |= device.state.has_more && !(is_full && is_busy);
-            if let Some(every) = device.state.draw_every.filter(|every| !is_full && *every < pause) {
+            is_flushing |= device.is_flushing;
+            limit = limit.min(device.block_limit().unwrap_or(u32::MAX));
+            if let Some(every) = device.draw_every().filter(|every| !is_full && *every < pause) {
                 (pause, is_punctual) = (every, true);
             }
         }
         max_bytes = (u64::from(max_bytes) * pause / appetite.pause) as u32;
+        if is_flushing {
+            (max_bytes, pause, is_punctual) = (MAX_FLUSH, SHORTEST_PAUSE, true);
+        } else if max_bytes > limit {
+            // Smaller blocks come the more often.
+            pause = (pause * u64::from(limit) / u64::from(max_bytes)).max(SHORTEST_PAUSE);
+            (max_bytes, is_punctual) = (limit, true);
+        }
         let due = self.pace.last_draw.filter(|_| !has_more).map_or(0, |last| last + pause);
         // Even with no room, since there may be a device that has yet to be heard from.
         if env.now >= due {
@@ -254,10 +267,7 @@ impl Intake {
                 return Some(pad);
             }
             (Confirmation::Diverged, _) => self.on_diverged(env),
-            // A small store at the far end has dropped the keys that were drawn meanwhile, too.
-            _ => {
-                self.devices.get(number).filter(|device| device.state.draw_every.is_some())?.gathered.clear()
-            }
+            _ => self.devices.get(number)?.on_unavailable(),
         }
         None
     }

@@ -69,6 +69,7 @@ impl Intake {
 
     pub fn open_session(&mut self, now: Micros) {
         self.leading.clear();
+        self.devices.all().for_each(|device| device.told = None);
         self.following.values_mut().for_each(Following::abandon);
         self.excuse_silence(now);
         self.least_draw = HEADER_BYTES;
@@ -80,6 +81,7 @@ impl Intake {
         self.awaits_denial = channel.awaits_denial(env);
         self.name_recorded(env, channel);
         self.follow(env, channel, spent);
+        self.tell_stores(channel);
     }
 
     pub fn on_drawn(&mut self, env: &mut Env, device: DeviceState, keys: Vec<DeviceKey>) {
