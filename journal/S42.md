@@ -1,11 +1,11 @@
-# S42: a refused copy of the standby turned SIGTERM into a site that stays stopped
+# S42: a refused copy of the standby turned SIGTERM into a site that stayed stopped
 
-**Found by** a model testing the changes of role and the witnesses. **Open.**
+**Found by** a model testing the changes of role and the witnesses.
 
-**How it shows.** A copy of the standby is started, and gets no role. The first machine gets SIGTERM. The copy and the standby both become active, and the witnesses stop the real one for good. The site gives `catching_up`, even once the copy has gone.
+**How it showed.** A copy of the standby was started, and got no role. The first machine got SIGTERM. The copy and the standby both became active, and the witnesses stopped the real one for good. The site gave `catching_up`, even once the copy had gone.
 
-**Cause.** As in [L48](L48.md), a spurned copy goes on offering, so the machine that gives way can hand over to both. The lasting stop is new with [L10](L10.md)'s fix.
+**Cause.** As in [L48](L48.md), the copy went on offering, so the machine that gave way could hand over to both.
 
-**Fix to try.** That of L48. One attempt is described there.
+**Fix and cost.** Those of L48. The active machine challenges its follower, and the copy stops before it has made an offer.
 
-**Test.** `bugs/cases/s42_refused_copy_spoils_a_handover.py`, which fails by timing.
+**Test.** `copies::a_copy_of_the_standby_does_not_spoil_a_handover`.

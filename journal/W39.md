@@ -1,11 +1,13 @@
-# W39: `/readyz` gives 200 while the standby's hung disk stops every `enc_keys`
+# W39: `/readyz` gave 200 while the standby's hung disk stopped every `enc_keys`
 
-**Found by** a model testing the fix of [W7](W7.md). **Open, and not attempted.**
+**Found by** a model testing the fix of [W7](W7.md).
 
-**How it shows.** Two of three voters are down, so the active machine cannot go alone, and its commits wait for the standby. It refuses calls, and gives 200 for 5 s.
+**How it showed.** Two of three voters were down, so the active machine could not go alone, and its commits waited for the standby. It refused calls, and gave 200 for 5 s. So did a standby whose partner's disk hung.
 
-**Cause.** `Machine::status` asks only whether its own disk has hung.
+**Cause.** A machine asked only whether its own disk had hung.
 
-**Fix to try.** Ask how long the oldest commit has waited for either disk.
+**Fix.** The active machine asks how long the node's commit has waited, for either disk, and tells its follower.
 
-**Test.** `bugs/cases/w39_ready_while_partners_disk_hangs.py`
+**Cost.** A byte in each heartbeat.
+
+**Test.** `readiness::nor_is_its_partner_while_commits_wait_for_it`.

@@ -278,6 +278,15 @@ impl World {
             .any(|fault| matches!(fault.kind(), Fault::Terminate(_)) && fault.strikes(machine))
     }
 
+    /// Whether any fault could keep a process and those who would challenge it from hearing each other.
+    pub(super) fn may_hide_a_process(&self) -> bool {
+        self.faults.values().any(|fault| match fault.kind() {
+            Fault::SecondCopy { .. } | Fault::HandOver(_) | Fault::ClockJump { .. } => false,
+            Fault::Partition(_) | Fault::Noise(_) => true,
+            other => other.node().is_some(),
+        })
+    }
+
     fn struck_by(&self, fault: &Fault) -> Vec<HostId> {
         let machines = fault.node().into_iter().flat_map(|node| self.machines_of(node));
         machines.filter(|machine| fault.strikes(*machine)).map(|machine| self.host_of(machine)).collect()

@@ -58,8 +58,8 @@ struct Running {
     unsynced: Option<Batch>,
     /// Its sync would have ended, if the disk had not hung.
     is_sync_overdue: bool,
-    /// Another process has run as the same machine.
-    had_copy: bool,
+    /// It has run beside a copy of itself, and may rightly have lost to that.
+    may_lose: bool,
     /// What arrived during a pause.
     backlog: Vec<MachineEvent>,
 }
@@ -185,13 +185,13 @@ impl World {
                     wake_at,
                     unsynced: None,
                     is_sync_overdue: false,
-                    had_copy: false,
+                    may_lose: false,
                     backlog,
                 });
                 (host.runs, host.is_powerless) = (host.runs + 1, false);
                 self.agenda.add(self.now, Event::Wake(id));
                 self.note_incarnation(id);
-                self.note_copies(self.hosts[id].machine.node);
+                self.note_contest(self.hosts[id].machine.node, Some(id));
             }
             Err(error) => self.misbehaved(self.hosts[id].machine.node, error.to_string()),
         }
@@ -262,21 +262,30 @@ impl World {
         }
     }
 
-    /// Notes which processes run beside a copy of themselves.
-    pub(super) fn note_copies(&mut self, node: NodeId) {
+    /// Of two processes of one machine, the `newcomer` may lose. The other may only if, before that is decided,
+    /// it has no role or some fault could keep it from being heard.
+    pub(super) fn note_contest(&mut self, node: NodeId, newcomer: Option<HostId>) {
         let spare = self.spare_host(node);
-        if self.process(spare).is_some() {
-            for host in [spare, self.host_of(self.hosts[spare].machine)] {
-                self.hosts[host].running.iter_mut().for_each(|running| running.had_copy = true);
-            }
+        if self.process(spare).is_none() {
+            return;
+        }
+        let rivals = [spare, self.host_of(self.hosts[spare].machine)];
+        let [Some(a), Some(b)] = rivals.map(|host| self.hosts[host].running_machine().map(Machine::role))
+        else {
+            return;
+        };
+        let (is_open, is_disturbed) = (![a, b].contains(&Role::Replaced), self.may_hide_a_process());
+        for (host, role) in rivals.into_iter().zip([a, b]) {
+            let may_lose = is_open && (newcomer == Some(host) || is_disturbed || role == Role::Waiting);
+            self.hosts[host].running.iter_mut().for_each(|running| running.may_lose |= may_lose);
         }
     }
 
-    /// An operator restarts each process that has lost to a copy of itself, once that copy has gone.
+    /// An operator restarts each process that has rightly lost to a copy of itself, once that copy has gone.
     pub fn restart_replaced(&mut self) {
         for id in 0..self.hosts.len() {
             let Host { machine, paused, .. } = self.hosts[id];
-            let has_lost = |running: &Running| running.had_copy && running.machine.role() == Role::Replaced;
+            let has_lost = |running: &Running| running.may_lose && running.machine.role() == Role::Replaced;
             if !paused
                 && self.hosts[id].running.as_ref().is_some_and(has_lost)
                 && self.second_copy(machine.node).is_none()
@@ -302,6 +311,12 @@ impl World {
     pub fn delete_records(&mut self, machine: MachineId, kind: u8) {
         let host = self.host_of(machine);
         self.hosts[host].records.iter_mut().for_each(|records| records.retain(|name, _| name[0] != kind));
+    }
+
+    /// One record on the disk of a machine that is down.
+    pub fn record_mut(&mut self, machine: MachineId, key: &[u8]) -> Option<&mut Secret> {
+        let host = self.host_of(machine);
+        self.hosts[host].records.as_mut()?.get_mut(key)
     }
 
     /// Takes the copy that [`DiskFate::CopyFrom`] restores, given the present time.
@@ -400,6 +415,7 @@ impl World {
             self.note_alone(id);
         }
         self.note_incarnation(id);
+        self.note_contest(process.node, None);
         actions.drain(..).for_each(|action| self.act(process, action));
         self.actions = actions;
     }

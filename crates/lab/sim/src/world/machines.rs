@@ -90,11 +90,11 @@ impl World {
     pub(super) fn end_copy(&mut self, node: NodeId, copy_is_left: bool) {
         let spare = self.spare_host(node);
         let original = self.host_of(self.hosts[spare].machine);
-        let is_active =
-            |host: HostId| self.hosts[host].running_machine().is_some_and(|it| it.role() == Role::Active);
+        let goes_on =
+            |host: HostId| self.hosts[host].running_machine().is_some_and(|it| it.role() != Role::Replaced);
         let was_calm = self.faults.is_empty() && self.now >= self.disturbed_at + ONE_COPY_STOPS_WITHIN;
-        if was_calm && is_active(original) && is_active(spare) {
-            self.misbehaved(node, "two copies of it went on serving".into());
+        if was_calm && goes_on(original) && goes_on(spare) {
+            self.misbehaved(node, "neither of two copies of it stopped".into());
         }
         let is_whole = self.process(original).is_some() && !self.hosts[original].paused;
         if copy_is_left && is_whole && self.process(spare).is_some() {

@@ -1,6 +1,6 @@
 //! Two processes run as one node.
 
-use keybraid_core::wire::{Message, Packet, PoolMessage, WitnessMessage};
+use keybraid_core::wire::{MachineMessage, Message, Packet, PoolMessage, Seat, WitnessMessage};
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, MachineId, NodeId, Refusal, Role, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, FaultId, Partition, Request, Which};
 use rand::seq::IndexedRandom;
@@ -290,7 +290,7 @@ fn false_word_storm(seed: u64) -> u32 {
 
 #[test]
 fn a_false_take_over_issues_no_key_or_id_twice_and_uses_no_pad_twice() {
-    let both_served: u32 = (0..200).map(false_word_storm).sum();
+    let both_served: u32 = (0..260).map(false_word_storm).sum();
     assert!(both_served > 60, "{both_served}");
 }
 
@@ -309,13 +309,13 @@ fn a_machine_that_was_replaced_does_not_resume_although_its_copy_has_caught_up_i
     let first = |fault: Fault| fault.at(Which::Side(Side::First));
     net.world().add_standby(A);
     net.wait(2 * SECOND);
-    net.begin(first(copy_of(A, false)));
     net.rekey_for(SECOND, &pair);
     let (cut_off, paused) =
         (net.begin(first(Fault::Cut(A, Cut::Everyone))), net.begin(first(Fault::Pause(A))));
     net.wait(SECOND);
     let last = net.rekey(&pair).keys[0].0;
     net.end(cut_off);
+    net.begin(first(copy_of(A, false)));
     net.within(2 * SECOND, |net| net.status(A).machine.covered);
     net.begin(Fault::Kill(A, Default::default()).at(Which::Side(Side::Second)));
     net.end(paused);
@@ -352,4 +352,119 @@ fn a_process_that_slept_through_its_copy_does_not_spend_the_same_reserve() {
     net.world().restart_replaced();
     spend(&mut net);
     assert_eq!(net.link(A, R1).reserve_bytes, 0);
+}
+
+fn machine_of_a(side: Side) -> MachineId {
+    MachineId { node: A, side }
+}
+
+/// `A` has a standby and is active on this side. Only its own two disks hold the pair's keys.
+fn covered_and_active_on(side: Side) -> (Net, Pair) {
+    let mut net = Net::warm();
+    net.world().add_standby(A);
+    net.wait(3 * SECOND);
+    if side == Side::Second {
+        net.world().hand_over(A);
+        net.wait(3 * SECOND);
+    }
+    (net, Pair::new(0, A, A))
+}
+
+/// The standby is down for 2 s. The original is slow to answer it, so that the copy's offer would come first.
+#[test]
+fn a_copy_does_not_pair_with_a_restarted_standby_behind_the_back_of_the_machine_that_serves() {
+    for side in SIDES {
+        for head_start in [4 * SECOND, SECOND, 10 * MILLISECOND, 1] {
+            println!("{side:?}, {head_start} µs ahead");
+            let (mut net, pair) = covered_and_active_on(side);
+            let back_at = net.now() + 5 * SECOND;
+            let kill = Fault::Kill(A, Default::default()).at(Which::Side(side.other()));
+            net.world().plan(back_at - 2 * SECOND, 2 * SECOND, kill);
+            net.world().plan(back_at - head_start, 5 * SECOND, copy_of(A, false).at(Which::Side(side)));
+            net.world().plan(back_at, 110 * MILLISECOND, Fault::Pause(A).at(Which::Side(side)));
+            net.wait(5 * SECOND - 5 * MILLISECOND);
+            let mut keys = vec![net.ask(&pair).unwrap()];
+            let run = net.status(A).run;
+            net.wait(120 * MILLISECOND);
+            for _ in 0..20 {
+                keys.extend(net.ask(&pair));
+                net.wait(40 * MILLISECOND);
+            }
+            let refused = net.world().second_copy(A).unwrap().role();
+            net.wait(7 * SECOND);
+            keys.iter().for_each(|keys| drop(net.collect_within(SECOND, &pair, keys)));
+            assert_eq!((refused, keys.len(), net.status(A).run), (Role::Replaced, 21, run));
+            assert!(net.status(A).machine.covered);
+        }
+    }
+}
+
+/// The standby is slow to take the node, so that the copy's offer would come first.
+#[test]
+fn a_copy_of_the_standby_does_not_spoil_a_handover() {
+    for (side, fault) in
+        SIDES.into_iter().flat_map(|it| [(it, Fault::Terminate(A)), (it, Fault::HandOver(A))])
+    {
+        for head_start in
+            [3 * SECOND, 200 * MILLISECOND, 150 * MILLISECOND, 100 * MILLISECOND, MILLISECOND, 500, 0]
+        {
+            println!("{side:?}, {fault:?}, {head_start} µs ahead");
+            let (mut net, pair) = covered_and_active_on(side);
+            let keys = net.ask(&pair).unwrap();
+            let copy = net.begin(copy_of(A, false).at(Which::Standby));
+            net.wait(head_start);
+            let pause = net.begin(Fault::Pause(A).at(Which::Standby));
+            net.begin(fault.clone().at(Which::Active));
+            net.wait(60 * MILLISECOND);
+            net.end(pause);
+            net.rekey_for(2 * SECOND, &pair);
+            let refused = net.world().second_copy(A).unwrap().role();
+            net.end(copy);
+            net.rekey_for(SECOND, &pair);
+            net.collect(&pair, &keys).unwrap();
+            let heir = net.world().machine(machine_of_a(side.other())).unwrap().role();
+            assert!(refused == Role::Replaced && matches!(heir, Role::Active | Role::Standby));
+        }
+    }
+}
+
+/// Its connection to the partner stays open, and is the newest.
+#[test]
+fn a_refused_copy_does_not_keep_the_two_machines_from_agreeing() {
+    for (side, copied) in SIDES.into_iter().flat_map(|it| SIDES.map(|copied| (it, copied))) {
+        let (mut net, pair) = covered_and_active_on(side);
+        net.begin(copy_of(A, false).at(Which::Side(copied)));
+        net.wait(SECOND);
+        let apart = net.begin(Fault::Cut(A, Cut::OtherNodes));
+        let pause = net.begin(Fault::Pause(A).at(Which::Active));
+        net.wait(SECOND);
+        net.end(pause);
+        for _ in 0..3 {
+            net.wait(SECOND);
+            let mut roles = SIDES.map(|side| net.world().machine(machine_of_a(side)).unwrap().role());
+            roles.sort_by_key(|role| *role != Role::Active);
+            assert_eq!(roles, [Role::Active, Role::Standby], "{side:?}, with a copy of {copied:?}");
+            net.world().hand_over(A);
+        }
+        net.end(apart);
+        net.wait(SECOND);
+        net.rekey(&pair);
+    }
+}
+
+#[test]
+fn one_voter_cannot_stop_a_waiting_machine() {
+    let (mut net, _) = covered_and_active_on(Side::First);
+    let down = net.begin(Fault::Kill(A, Default::default()).at(Which::Side(Side::Second)));
+    let (first, restart) = (net.sent.len(), net.begin(Fault::Kill(A, Default::default()).at(Which::Active)));
+    net.end(restart);
+    net.wait(10 * MILLISECOND);
+    let session = net.sent[first..].iter().find_map(|sent| match sent.packet {
+        Packet::Machine(MachineMessage::Seat(Seat::Wanted { session })) => Some(session),
+        _ => None,
+    });
+    let taken = Packet::Machine(MachineMessage::Seat(Seat::Taken { session: session.unwrap() })).encode();
+    (0..5).for_each(|_| net.world().inject(R1, A, taken.clone()));
+    net.end(down);
+    net.within(5 * SECOND, |net| net.status(A).machine.covered);
 }

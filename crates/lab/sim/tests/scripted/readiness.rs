@@ -1,7 +1,7 @@
 //! What a machine says that it can do is what it can do.
 
 use keybraid_core::{MachineId, NodeStatus, SECOND};
-use keybraid_sim::world::{DiskFate, Fault, Partition};
+use keybraid_sim::world::{DiskFate, Fault, Partition, Which};
 
 use crate::net::*;
 
@@ -23,6 +23,36 @@ fn a_machine_whose_disk_hangs_is_neither_ready_nor_serving() {
     net.end(hang);
     net.wait(SECOND);
     assert_eq!(claims(net.status(A)), (true, false, true));
+}
+
+/// With no voters, neither machine can go on without the other's disk.
+#[test]
+fn nor_is_its_partner_while_commits_wait_for_it() {
+    for which in [Which::Standby, Which::Active] {
+        let (mut net, pair, first) = (Net::warm(), Pair::a_to_b(), MachineId::first(A));
+        net.world().reconfigure(A, |config| config.witnesses = vec![R3, R4, B]);
+        net.world().add_standby(A);
+        net.rekey_for(3 * SECOND, &pair);
+        [R3, R4].into_iter().for_each(|voter| _ = net.kill(voter, DiskFate::Kept));
+        net.wait(6 * SECOND);
+        let hang = net.begin(Fault::HungDisk(A).at(which));
+        assert!(net.ask(&pair).is_err());
+        net.wait(SECOND);
+        for _ in 0..16 {
+            assert!(net.ask(&pair).is_err());
+            for machine in [first, first.partner()] {
+                let said = claims(net.world().machine(machine).unwrap().status());
+                assert_eq!(said, (false, false, false), "{machine:?}, with {which:?} hung");
+            }
+            net.wait(SECOND / 4);
+        }
+        net.end(hang);
+        net.within(5 * SECOND, |net| net.ask(&pair).is_ok());
+        net.wait(SECOND / 10);
+        assert!(
+            [first, first.partner()].iter().all(|it| claims(net.world().machine(*it).unwrap().status()).2)
+        );
+    }
 }
 
 #[test]

@@ -287,12 +287,12 @@ fn a_standby_can_be_removed_and_another_added() {
 }
 
 #[test]
-fn a_second_copy_of_either_machine_waits_and_raises_an_alarm() {
+fn a_second_copy_of_either_machine_stops_and_raises_an_alarm() {
     for which in [Which::Active, Which::Standby] {
         let (mut net, pair) = covered();
         let copy = net.begin(Fault::SecondCopy { node: A, copy_is_left: false }.at(which));
         net.rekey_for(2 * SECOND, &pair);
-        assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Waiting);
+        assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Replaced);
         assert!(net.was_raised(AlarmKind::SecondCopy, AlarmSubject::Node(A)));
         net.end(copy);
         net.rekey_for(2 * SECOND, &pair);

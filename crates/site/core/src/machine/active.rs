@@ -4,7 +4,7 @@
 use super::api::Action;
 use super::canvass::Runs;
 use super::changeover::Changeover;
-use super::disk::DISK_LAG;
+use super::disk::{DISK_HANG, DISK_LAG};
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
@@ -37,6 +37,7 @@ const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 /// A commit that the node waits for.
 #[derive(Clone, Copy)]
 struct Commit {
+    began: Micros,
     write: u64,
     mark: Mark,
     position: Position,
@@ -111,6 +112,11 @@ impl Active {
     /// Whether replies can leave.
     pub fn is_serving(&self, parts: &Parts) -> bool {
         self.node.is_some() && (parts.canvass.is_alone() || self.follower.is_some())
+    }
+
+    /// Whether the node has long waited for a commit, at either disk.
+    pub fn has_hung(&self, now: Micros) -> bool {
+        self.commit.is_some_and(|commit| now >= commit.began + DISK_HANG)
     }
 
     /// Whether the partner has every commit that the node has acted on.
@@ -231,10 +237,8 @@ impl Active {
     }
 
     pub fn declare(&self, parts: &mut Parts, line: Option<u64>) {
-        let (is_alone, has_follower) = (parts.canvass.is_alone(), self.follower.is_some());
-        parts
-            .port
-            .tell_partner(line, &ToPartner::Active { incarnation: self.incarnation, is_alone, has_follower });
+        let is_alone = parts.canvass.is_alone();
+        parts.port.tell_partner(line, &ToPartner::Active { incarnation: self.incarnation, is_alone });
     }
 
     pub fn announcement(&self, answers: u64) -> Option<MachineMessage> {
@@ -305,9 +309,9 @@ impl Active {
             parts.reach.doubt(&mut parts.port, &parts.directory, node.take_probed());
         }
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
-        let is_covered = self.is_covered(parts);
+        let (is_covered, has_hung) = (self.is_covered(parts), self.has_hung(parts.port.time()));
         if let Some(follower) = &mut self.follower {
-            (follower.is_ready, follower.is_covered) = (is_ready, is_covered);
+            (follower.is_ready, follower.is_covered, follower.has_hung) = (is_ready, is_covered, has_hung);
             follower.has_loan = self.node.as_ref().is_some_and(Node::has_loan);
             for (destination, grade) in self.asked.drain(..) {
                 let bytes = self.node.as_ref().map_or(0, |node| node.stock_bytes(destination, grade));
@@ -511,6 +515,7 @@ impl Active {
         parts.disk.mark(&parts.port, &mut batch, self.numbering.current, parts.canvass.roll());
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
-        Commit { write: parts.disk.write(batch), mark, position: parts.disk.position, rival }
+        let (began, write) = (parts.port.time(), parts.disk.write(batch));
+        Commit { began, write, mark, position: parts.disk.position, rival }
     }
 }

@@ -13,7 +13,7 @@ use crate::wire::{Incarnation, MachineMessage, Packet};
 use crate::{Input, MILLISECOND, Micros, NodeId, SECOND, Side};
 
 /// A holder that is challenged gets this long to answer.
-const ANSWER_WITHIN: Micros = 150 * MILLISECOND;
+pub(super) const ANSWER_WITHIN: Micros = 150 * MILLISECOND;
 const ASK_SPACING: Micros = 20 * MILLISECOND;
 /// A node with two machines is not reported unreachable until its standby has had this long.
 const TAKEOVER_TIME: Micros = 150 * MILLISECOND;
@@ -79,7 +79,7 @@ impl Directory {
     }
 
     /// The holder's connection, since the newest one to its machine may be a copy's.
-    fn line_to(&self, machine: MachineId) -> Option<u64> {
+    pub fn line_to(&self, machine: MachineId) -> Option<u64> {
         let line = self.peers.get(&machine.node)?.holder?.line;
         (line.machine == machine).then_some(line.serial)
     }

@@ -15,7 +15,7 @@ use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey
 /// A commit that takes this much longer at one machine than at the other has stalled.
 pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
 /// One that takes this long has hung, whatever the other machine's does.
-const DISK_HANG: Micros = 1000 * MILLISECOND;
+pub(super) const DISK_HANG: Micros = 1000 * MILLISECOND;
 
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
@@ -90,16 +90,16 @@ impl Disk {
         port.has_partner() || self.position.incarnation != Incarnation::default()
     }
 
-    /// Whether a partner could have gone on from this disk.
-    pub fn was_paired(&self, port: &Port) -> bool {
-        self.was_paired.unwrap_or(port.has_partner())
+    /// Whether a partner could have gone on from this disk. Store format 4 has a position only if there ever was one.
+    pub fn was_paired(&self) -> bool {
+        self.was_paired != Some(false)
     }
 
     /// Call before becoming active with nothing to show that no partner has gone on from this disk. The mark is
     /// stored ahead of any copy, so it outlasts restarts and changes of role until the witnesses have been heard.
-    pub fn doubt(&mut self, port: &Port) {
+    pub fn doubt(&mut self) {
         let key = Record::OwnNote.key();
-        if self.was_paired(port)
+        if self.was_paired()
             && let Some(note) = self.records().and_then(|records| mark_as_behind(records.get(&key)?.expose()))
         {
             self.write(Batch { writes: vec![(key, Some(note))], ..Batch::default() });

@@ -13,6 +13,7 @@ use super::reach::ANSWER_WITHIN;
 use super::roll::Roll;
 use super::vote::Stance;
 use crate::encoding::encode_secret;
+use crate::env::STARVED_SLACK;
 use crate::journal::decode;
 use crate::{Batch, Denied, Grade, Micros, NodeId, Refusal, SECOND};
 
@@ -28,6 +29,7 @@ pub(super) struct Following {
     pub is_ready: bool,
     pub is_covered: bool,
     pub has_loan: bool,
+    pub has_hung: bool,
     pub stock_bytes: BTreeMap<(NodeId, Grade), u64>,
     /// The stocks for which a newer figure is on its way.
     pub asked: BTreeSet<(NodeId, Grade)>,
@@ -61,6 +63,7 @@ impl Following {
             is_ready: false,
             is_covered: false,
             has_loan: false,
+            has_hung: false,
             stock_bytes: BTreeMap::new(),
             asked: BTreeSet::new(),
             known_moves: 0,
@@ -96,7 +99,7 @@ impl Following {
         }
         let (now, beat) = (parts.port.time(), if lead.beat == 0 { IDLE_BEAT } else { lead.beat.min(SECOND) });
         (self.beat_due, self.is_ready, self.is_covered) = (now + beat, lead.is_ready, lead.is_covered);
-        self.has_loan = lead.has_loan;
+        (self.has_loan, self.has_hung) = (lead.has_loan, lead.has_hung);
         parts.port.lateness.note(now, self.transit.delay(now, lead.sent_at));
         self.owes_answer |= !lead.needs_no_answer;
         self.known_moves = lead.moves;
@@ -151,9 +154,11 @@ impl Following {
         canvass.disk = disk.position;
         // The active machine would answer some as if nobody had moved, and has served those that piled up in a pause.
         let (moves, has_just_woken) = (&port.config.moves, port.has_just_woken());
+        let is_starved = port.lateness.round_trip() >= STARVED_SLACK;
         let is_unfit = |call: &mut Call| {
+            let is_stale = has_just_woken && (matches!(call, Call::Issue(..)) || !is_starved);
             matches!(call, Call::Issue(..) | Call::Collect(..))
-                && (has_just_woken || self.known_moves < moves.count() && call.involves_any(moves))
+                && (is_stale || self.known_moves < moves.count() && call.involves_any(moves))
         };
         for call in Vec::from_iter(self.calls.extract_if(.., is_unfit)) {
             if let Call::Issue(id, _) | Call::Collect(id, _) = call {

@@ -110,7 +110,7 @@ impl Machine {
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
                 replaced.on_word(port, node, incarnation, by)
             }
-            Some(Ok(MachineMessage::Reinstated(_))) => {}
+            Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),
             Some(Ok(motion @ MachineMessage::Motion { .. })) => {

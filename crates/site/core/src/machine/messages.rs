@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::api::MachineId;
-use crate::wire::{Busy, Incarnation, Position};
+use crate::wire::{Busy, Incarnation, Position, Seat};
 use crate::{AuditEntry, CollectRequest, Denied, Grade, Input, IssueRequest, NodeId, RecordKey, RequestId};
 use crate::{KeyId, Micros, Moves, Progress, Secret, Served};
 
@@ -19,10 +19,8 @@ pub(crate) enum ToPartner {
     Active {
         incarnation: Incarnation,
         is_alone: bool,
-        has_follower: bool,
     },
-    /// The sender follows, but not the receiver.
-    Following,
+    Seat(Seat),
     Lead(Lead),
     Follow(Follow),
     /// The receiver is to ping these, and say which are `Silent`.
@@ -70,6 +68,8 @@ pub(crate) struct Lead {
     pub incarnation: u64,
     /// The node has no lease, and issues keys on borrowed serial numbers.
     pub has_loan: bool,
+    /// A commit has waited so long, for either disk, that no call can be served.
+    pub has_hung: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ mod reach;
 mod replaced;
 mod roles;
 mod roll;
+mod seat;
 #[cfg(test)]
 mod tests;
 pub mod vote;
@@ -39,6 +40,7 @@ use following::Following;
 use parts::Parts;
 use port::Port;
 use roll::Roll;
+use seat::Seeking;
 use vote::Stance;
 use waiting::{PATIENCE, Waiting};
 
@@ -96,8 +98,9 @@ impl Machine {
             unissued: Vec::new(),
         };
         let mut waiting = Waiting::new(&mut parts, false);
+        waiting.seeking = Seeking::at_start();
         let is_unpaired = !parts.port.has_partner() && waiting.poll(&mut parts);
-        let state = if is_unpaired && !parts.disk.was_paired(&parts.port) {
+        let state = if is_unpaired && !parts.disk.was_paired() {
             parts.take_stance(Stance::Alone);
             let mut active = Active::new(&mut parts, false);
             active.start_node(&mut parts)?;
@@ -131,7 +134,7 @@ impl Machine {
             }
             Event::Connected(line) if line.machine == me.partner() => {
                 if let State::Waiting(waiting) = &mut self.state {
-                    waiting.offer_now();
+                    waiting.on_connected(&self.parts.port);
                 }
             }
             Event::Disconnected(machine) if machine == me.partner() => self.end_session(),
@@ -256,8 +259,11 @@ impl Machine {
         let Parts { port, calls, canvass, disk, .. } = &self.parts;
         let mut status = self.node().map(Node::status).unwrap_or_default();
         let (has_role, is_ready, has_loan) = match &self.state {
-            State::Following(following) => (!port.has_just_woken(), following.is_ready, following.has_loan),
-            _ => (self.is_serving(), status.ready, status.has_loan),
+            State::Following(it) => (!port.has_just_woken() && !it.has_hung, it.is_ready, it.has_loan),
+            State::Active(it) => {
+                (self.is_serving() && !it.has_hung(port.time()), status.ready, status.has_loan)
+            }
+            State::Waiting(_) => (false, false, false),
         };
         let is_serving = has_role && !disk.has_hung(port.time());
         (status.ready, status.has_loan) = (is_serving && is_ready, is_serving && has_loan);

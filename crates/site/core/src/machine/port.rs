@@ -23,6 +23,8 @@ pub(super) struct Port {
     pub is_expiring: bool,
     pub is_stopping: bool,
     pub is_dismissed: bool,
+    /// Where the partner last spoke, since the newest connection may be a copy's.
+    pub partners_line: Option<u64>,
     pub now: Now,
     pub out: Vec<Action>,
     pub alarms: BTreeSet<Alarm>,
@@ -46,6 +48,7 @@ impl Port {
             is_expiring: false,
             is_stopping: false,
             is_dismissed: false,
+            partners_line: None,
             now,
             out,
             alarms,
@@ -141,7 +144,7 @@ impl Port {
     }
 
     pub fn tell_partner(&mut self, line: Option<u64>, message: &ToPartner) {
-        self.out.push(Action::ToPartner { line, bytes: encode_secret(message) });
+        self.out.push(Action::ToPartner { line: line.or(self.partners_line), bytes: encode_secret(message) });
     }
 
     pub fn set_alarm(&mut self, kind: AlarmKind, raised: bool) {

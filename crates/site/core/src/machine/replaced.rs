@@ -9,7 +9,7 @@ use super::port::Port;
 use crate::wire::{Incarnation, MachineMessage};
 use crate::{AlarmKind, MILLISECOND, Micros, NodeId, SECOND, Side, quorum};
 
-const ASK_EVERY: Micros = 250 * MILLISECOND;
+pub(super) const ASK_EVERY: Micros = 250 * MILLISECOND;
 /// Long enough for a few questions to be lost.
 const WORD_LASTS: Micros = SECOND;
 /// A peer that has dealt with a copy has compared ledgers with this process again within this long.
@@ -59,6 +59,12 @@ impl Replaced {
             self.is_replaced |= self.is_said(port, |_| true);
             self.is_copy |= self.is_said(port, |by| by == port.machines.side);
         }
+    }
+
+    /// Another process has this machine's [seat](super::seat).
+    pub fn on_refused(&mut self, voters: &[NodeId]) {
+        self.set_witnesses(voters);
+        self.is_copy = true;
     }
 
     /// Whether some peer may have given another process keys that this one has not heard of.

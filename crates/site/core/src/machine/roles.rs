@@ -1,7 +1,7 @@
 //! A machine's changes of role.
 
 use super::active::Active;
-use super::api::{Action, Machines};
+use super::api::{Action, Line, Machines};
 use super::following::Following;
 use super::messages::ToPartner;
 use super::parts::Parts;
@@ -72,7 +72,7 @@ impl Machine {
         canvass.disk = disk.position;
         canvass.on_stored(disk.names(canvass.roll()).is_some_and(|write| disk.is_durable(write)));
         match &self.state {
-            State::Waiting(waiting) if waiting.is_spurned() || replaced.is_copy => *votes = None,
+            State::Waiting(_) if replaced.is_copy => *votes = None,
             State::Waiting(_) => {}
             _ => _ = votes.get_or_insert_with(|| Votes::new(port.random())),
         }
@@ -80,7 +80,7 @@ impl Machine {
 
     fn go_alone(&mut self, is_heir: bool) {
         if !self.is_alone() {
-            self.parts.disk.doubt(&self.parts.port);
+            self.parts.disk.doubt();
         }
         self.parts.take_stance(Stance::Alone);
         self.takeovers += 1;
@@ -134,7 +134,6 @@ impl Machine {
                 self.has_stale_calls_until = parts.port.time() + STALE_CALLS_LAST;
                 let mut waiting = Waiting::new(parts, false);
                 waiting.give_way(&parts.port, hands_over);
-                waiting.led_on = active.followers_line();
                 waiting
             }
         });
@@ -149,6 +148,11 @@ impl Machine {
 
     pub(super) fn on_partner_message(&mut self, line: u64, message: ToPartner) {
         let parts = &mut self.parts;
+        if let ToPartner::Seat(seat) = message {
+            let machine = parts.port.me().partner();
+            return self.on_seat(Line { machine, serial: line }, seat);
+        }
+        parts.port.partners_line = Some(line);
         if let ToPartner::Active { incarnation, .. } = message {
             parts.learn_of(incarnation.number);
         }
@@ -177,9 +181,6 @@ impl Machine {
                 self.end_session();
                 self.on_partner_message(line, message);
             }
-            (State::Following(_), ToPartner::Waiting(_)) => {
-                parts.port.tell_partner(Some(line), &ToPartner::Following);
-            }
             (State::Waiting(waiting), ToPartner::Lead(lead)) if lead.session == waiting.session => {
                 self.state = State::Following(Following::new(parts, line, lead.session).into());
                 self.on_partner_message(line, ToPartner::Lead(lead));
@@ -188,26 +189,21 @@ impl Machine {
                 if !parts.canvass.is_alone()
                     && (candidate.gives_way || !waiting.tries_vote_first(&mut parts.port)) =>
             {
-                waiting.on_partner_heard(parts, false);
+                waiting.on_partner_heard(parts);
                 parts.learn_of(candidate.position.incarnation.number);
                 if waiting.outranks(parts, &candidate) {
                     self.takeovers += u64::from(candidate.gives_way);
                     // An empty disk, or one of another history, may have replaced one that was ahead.
                     if candidate.position.incarnation != parts.disk.position.incarnation {
-                        parts.disk.doubt(&parts.port);
+                        parts.disk.doubt();
                     }
                     let hands_over = candidate.gives_way && candidate.position == parts.disk.position;
                     self.state = State::Active(Active::new(parts, waiting.is_heir && hands_over).into());
                     self.on_partner_message(line, ToPartner::Waiting(candidate));
                 }
             }
-            (State::Waiting(waiting), ToPartner::Active { has_follower, .. })
-                if !parts.canvass.is_alone() =>
-            {
-                waiting.on_partner_heard(parts, has_follower)
-            }
-            (State::Waiting(waiting), ToPartner::Following) if !parts.canvass.is_alone() => {
-                waiting.on_partner_heard(parts, true)
+            (State::Waiting(waiting), ToPartner::Active { .. }) if !parts.canvass.is_alone() => {
+                waiting.on_partner_heard(parts)
             }
             (State::Following(_), ToPartner::Ping { nonce, machines }) => {
                 parts.reach.call_for_partner(&parts.port, nonce, machines)

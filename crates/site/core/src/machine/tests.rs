@@ -40,10 +40,14 @@ fn settle(machines: &mut [Machine; 2], ms: u64, newest: u64, event: Option<Event
 #[test]
 fn a_hand_over_works_although_the_session_began_on_an_older_connection() {
     let mut machines = [Side::First, Side::Second].map(start);
-    (0..100).for_each(|ms| settle(&mut machines, ms, 1, None));
+    for machine in &mut machines {
+        let line = Line { machine: machine.parts.port.me().partner(), serial: 1 };
+        machine.handle(Now { micros: 0, unix_ms: 0 }, Event::Connected(line));
+    }
+    (0..200).for_each(|ms| settle(&mut machines, ms, 1, None));
     assert_eq!(machines.each_ref().map(Machine::role), [Role::Active, Role::Standby]);
 
-    settle(&mut machines, 100, 2, Some(Event::HandOver));
-    (101..110).for_each(|ms| settle(&mut machines, ms, 2, None));
+    settle(&mut machines, 200, 2, Some(Event::HandOver));
+    (201..210).for_each(|ms| settle(&mut machines, ms, 2, None));
     assert_eq!(machines.each_ref().map(Machine::role), [Role::Standby, Role::Active]);
 }

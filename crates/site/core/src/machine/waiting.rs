@@ -4,7 +4,9 @@
 use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
+use super::seat::Seeking;
 use super::vote::Stance;
+use crate::wire::Seat;
 use crate::{MILLISECOND, Micros, Side};
 
 const OFFER_EVERY: Micros = 50 * MILLISECOND;
@@ -25,12 +27,9 @@ pub(super) struct Waiting {
     pub is_heir: bool,
     gives_way_until: Micros,
     next_offer: Micros,
-    /// The connection of the session that it has just led, where the follower must hear its first offer.
-    pub led_on: Option<u64>,
+    pub seeking: Seeking,
     /// When the partner was first and last heard.
     partner_heard: Option<(Micros, Micros)>,
-    /// Since when the partner has said that it is in session with another process.
-    spurned_since: Option<Micros>,
 }
 
 impl Waiting {
@@ -44,9 +43,8 @@ impl Waiting {
             is_heir: false,
             gives_way_until: 0,
             next_offer: 0,
-            led_on: None,
+            seeking: Seeking::again(parts.port.time()),
             partner_heard: None,
-            spurned_since: None,
         }
     }
 
@@ -62,22 +60,19 @@ impl Waiting {
         self.is_heir && !port.reached(self.began + VOTE_FIRST_FOR)
     }
 
-    pub fn offer_now(&mut self) {
+    pub fn on_connected(&mut self, port: &Port) {
+        self.seeking.on_partner_reached(port);
         self.next_offer = 0;
     }
 
     /// The partner is running, so there is no need for a vote. Unless nothing comes of it: it may be deaf.
-    pub fn on_partner_heard(&mut self, parts: &mut Parts, is_taken: bool) {
+    pub fn on_partner_heard(&mut self, parts: &mut Parts) {
         let now = parts.port.time();
-        let first = self.partner_heard.filter(|_| !is_taken).map_or(now, |(first, _)| first);
+        let first = self.partner_heard.map_or(now, |(first, _)| first);
         self.partner_heard = Some((first, now));
         if first == now {
             parts.take_stance(Stance::Watching);
             self.claim_at = now + parts.port.patience(PATIENCE);
-        }
-        self.spurned_since = is_taken.then(|| self.spurned_since.unwrap_or(now));
-        if self.is_spurned() {
-            parts.replaced.on_copy_seen(now);
         }
     }
 
@@ -85,10 +80,6 @@ impl Waiting {
         if self.was_in_step {
             self.claim_at = 0;
         }
-    }
-
-    pub fn is_spurned(&self) -> bool {
-        self.spurned_since.zip(self.partner_heard).is_some_and(|(since, (_, last))| last >= since + PATIENCE)
     }
 
     pub fn hears_partner(&self, now: Micros) -> bool {
@@ -100,7 +91,9 @@ impl Waiting {
         let rank =
             |candidate: &Candidate, side| (candidate.position, !candidate.gives_way, side == Side::First);
         let side = parts.port.machines.side;
-        is_fit(parts) && rank(&self.candidate(parts), side) > rank(partner, side.other())
+        is_fit(parts)
+            && !self.seeking.is_quiet()
+            && rank(&self.candidate(parts), side) > rank(partner, side.other())
     }
 
     /// Returns whether this machine is now to be active on its own.
@@ -112,10 +105,16 @@ impl Waiting {
         if parts.canvass.is_alone() || !parts.port.has_partner() {
             return true;
         }
-        if !self.tries_vote_first(&mut parts.port) && parts.port.is_due(&mut self.next_offer, OFFER_EVERY) {
-            let offer =
-                if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
-            parts.port.tell_partner(self.led_on.take(), &offer);
+        let has_just_settled = self.seeking.poll(parts, self.session);
+        if !self.tries_vote_first(&mut parts.port)
+            && (parts.port.is_due(&mut self.next_offer, OFFER_EVERY) || has_just_settled)
+        {
+            if !self.seeking.is_quiet() {
+                let offer =
+                    if is_fit(parts) { ToPartner::Waiting(self.candidate(parts)) } else { ToPartner::Unfit };
+                parts.port.tell_partner(None, &offer);
+            }
+            parts.port.tell_partner(None, &ToPartner::Seat(Seat::Wanted { session: self.session }));
         }
         if parts.disk.records().is_some() && parts.port.has_waited_until(self.claim_at) {
             parts.claim();

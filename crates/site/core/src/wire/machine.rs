@@ -64,8 +64,8 @@ pub enum MachineMessage {
     Motion { roll: u64, motion: Motion, reached: Position, disk: Position, run: Option<u64> },
     /// Answers each `Motion`. `reached` is the furthest that the voter has heard of, and `run` names its process.
     Tally { roll: u64, tally: Tally, reached: Position, run: u64 },
-    /// Takes back `Replaced` for this incarnation, since the later one's connection has closed.
-    Reinstated(Incarnation),
+    /// Between a voter and the processes of one machine.
+    Seat(Seat),
     /// Asks any machine for a `Pong`, whatever its role.
     Ping { nonce: u64, misses_partner: bool },
     /// `partner_lives` if the receiver's partner has just sent a `Ping` too.
@@ -74,6 +74,28 @@ pub enum MachineMessage {
     Missed,
     /// Slaves of the receiver's keys are queueing.
     Busy(Busy),
+}
+
+/// Tells a waiting process that another process of its machine has a role. Each step answers the one before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Seat {
+    /// The sender is waiting, and `session` names that spell of it.
+    Wanted {
+        session: u64,
+    },
+    /// To the process that the sender deals with. `asker` is the sender's connection to the waiting one.
+    Challenged {
+        session: u64,
+        asker: u64,
+    },
+    /// The sender has a role.
+    Held {
+        session: u64,
+        asker: u64,
+    },
+    Taken {
+        session: u64,
+    },
 }
 
 /// How long calls wait to be read at the sender, and the pressure that this has built up.
