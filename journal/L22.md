@@ -4,7 +4,7 @@
 
 **Cause.** A key's expiry was fixed when it was bound, and the slave's node never hears of the issue. For the same reason a shorter setting at the slave's node cut a key's life short.
 
-**Fix.** A key keeps only when it was entered. Its lifetime is the longest that has been in force since, so a fall shortens no held key's life. A restart gives it the lifetime that is then in force. The source tells the destination its setting, which that stores (`ledger/terms.rs`).
+**Fix.** A key keeps only when it was entered. Its lifetime is the longest that has been in force since, so a fall shortens no held key's life. That holds through a restart too ([L61](L61.md)). The source tells the destination its setting, which that stores (`ledger/terms.rs`).
 
 **Cost.** One small record for each stock. A slave's node can no longer keep keys for less time than the master's.
 

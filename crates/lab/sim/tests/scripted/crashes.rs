@@ -315,3 +315,31 @@ fn a_relay_that_leaves_a_reservation_unanswered_is_soon_routed_around() {
     paused.into_iter().for_each(|pause| net.end(pause));
     net.within(100 * MILLISECOND, |net| net.link(A, R1).usable && net.link(A, R2).usable);
 }
+
+#[test]
+fn a_waiting_key_keeps_its_lifetime_through_a_fall_of_the_setting_and_a_restart() {
+    for (pair, falls_while_down) in
+        [Pair::a_to_b(), Pair::new(0, A, A)].into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 900, ..Limits::default() });
+        let waiting = net.ask(&pair).unwrap();
+        let down = falls_while_down.then(|| [A, B].map(|node| net.kill(node, DiskFate::Kept)));
+        for node in [A, B] {
+            net.world().reconfigure(node, |config| config.limits.key_lifetime_s = 10);
+        }
+        down.into_iter().flatten().for_each(|fault| net.end(fault));
+        for _ in 0..2 {
+            net.wait(3 * SECOND);
+            net.restart(&[A, B], DiskFate::Kept);
+        }
+        net.wait(3 * SECOND);
+        let later = net.ask(&pair).unwrap();
+        net.wait(15 * SECOND);
+        assert_eq!(net.collect(&pair, &later).unwrap_err(), Denied::NotFound);
+        let asleep = EVERY_NODE.map(|node| net.begin(Fault::Pause(node)));
+        net.wait(800 * SECOND);
+        asleep.into_iter().for_each(|fault| net.end(fault));
+        net.wait(3 * SECOND);
+        net.collect(&pair, &waiting).expect("it was promised 900 s");
+    }
+}

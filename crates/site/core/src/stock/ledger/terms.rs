@@ -1,7 +1,7 @@
 //! What a stock's keys were promised: how long they wait, and whose they were at an upgrade. Also whether to believe them.
 //!
 //! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
-//! A restart enters it again, with the lifetime that is then in force.
+//! A restart enters it again, with the longest lifetime that any of the stock's keys had.
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
 
 use std::sync::Arc;
@@ -32,6 +32,8 @@ struct Stored {
     sources_s: u64,
     upgrade: Option<Upgrade>,
     is_from_old_disk: bool,
+    /// The longest lifetime of any key.
+    longest_s: u64,
 }
 
 #[derive(Default)]
@@ -80,6 +82,7 @@ impl Terms {
             sources_s: self.sources_s,
             upgrade: self.upgrade.clone(),
             is_from_old_disk: self.is_from_old_disk,
+            longest_s: self.longest_since(0),
         };
         if self.stored.as_ref() != Some(&stored) && !stock.is_for_guests() {
             env.journal.put(Record::Terms(stock), self.stored.insert(stored));
@@ -111,7 +114,9 @@ impl Ledger {
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
         let counts = Arc::new(env.config.revocations.of_last_holders());
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
-            if account.terms.stored.is_none() {
+            if let Some(stored) = &account.terms.stored {
+                account.terms.lifetime_s = stored.longest_s;
+            } else {
                 account.terms.upgrade =
                     Some(Upgrade { last_key: account.complete_to, counts: counts.clone() });
                 env.journal.hurry();
