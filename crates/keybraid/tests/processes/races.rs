@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Deployment, Operator, pull};
+use keybraid_core::Unsettled;
 use keybraid_tls::Identity;
 
 use crate::harness::*;
@@ -90,6 +91,21 @@ async fn what_the_losing_side_has_issued_keys_under_is_kept() {
     assert_eq!(home(&fleet.dir, "alice").as_deref(), Some("n1"));
     assert_eq!(client_in(&fleet.dir, "dave").collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
     assert!(client_in(&fleet.dir, "alice").new_key("dave").await.unwrap().id > key.id);
+}
+
+#[tokio::test]
+async fn of_two_moves_of_one_master_only_that_which_its_old_node_took_gets_a_ceiling() {
+    let (fleet, copy) = with_two_operators().await;
+    run_in(&copy, "admin --offline move alice --node n3");
+    let stays = Deployment::open(&copy).unwrap().open_stays();
+    fleet.admin("move alice --node n1").succeeds();
+    let key = client_in(&fleet.dir, "alice").new_key("bob").await.unwrap();
+
+    let findings = Operator::open(&copy).unwrap().inquire(&stays, |_| false).await.unwrap();
+    assert_eq!(Vec::from_iter(findings.iter().map(|it| it.ceiling.clone())), [Err(Unsettled::MayBeIssuing)]);
+    run_in(&copy, "admin pull");
+    until("the race is settled", async || run_in(&copy, "admin sync").code == Some(0)).await;
+    assert!(client_in(&copy, "alice").new_key("bob").await.unwrap().id > key.id);
 }
 
 #[tokio::test]

@@ -41,7 +41,7 @@ pub const TESTIMONY: Target = Target {
         let Ok(stays) = serde_json::from_slice::<Vec<(AppName, NodeId)>>(input) else { return false };
         let machine = lone_machine();
         for said in stays.iter().map(|(application, home)| machine.testimony(application, *home)) {
-            assert_eq!((said.stays_ended, said.ceiling, said.sole_copies), (0, Some(0), 0));
+            assert_eq!((said.next_homes.len(), said.ceiling, said.sole_copies), (0, Some(0), 0));
         }
         true
     },

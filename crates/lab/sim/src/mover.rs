@@ -55,12 +55,15 @@ impl Mover {
         let nodes = (0..world.topology().node_slots() as u16).map(NodeId);
         let asked: Vec<_> =
             nodes.flat_map(|node| world.machines_of(node)).filter(|id| answers(*id)).collect();
-        let stays = self.histories.get_mut(application).into_iter().flat_map(|history| &mut history.earlier);
-        for (place, stay) in stays.enumerate().filter(|(_, stay)| stay.ceiling.is_none()) {
+        let Some(history) = self.histories.get_mut(application) else { return Ok(()) };
+        let homes = Vec::from_iter(history.earlier.iter().map(|stay| stay.node).chain([history.home]));
+        for (place, stay) in history.earlier.iter_mut().enumerate().filter(|(_, stay)| stay.ceiling.is_none())
+        {
             let ask = |id: &MachineId| Some((id.node, world.machine(*id)?.testimony(application, stay.node)));
             let inquiry = Inquiry {
                 node: stay.node,
                 place,
+                next_home: homes[place + 1],
                 machines: world.machines_of(stay.node).count(),
                 witnesses: &world.config(stay.node).witnesses,
                 retired: &Default::default(),

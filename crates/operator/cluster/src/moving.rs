@@ -44,7 +44,9 @@ impl Operator {
         let mut answers = self.ask(&running, stays).await?;
         let knows_its_ceiling = |(index, stay): (usize, &OpenStay)| {
             answers.iter().any(|(node, said)| {
-                *node == stay.node && said[index].is_leased && said[index].stays_ended > stay.place
+                *node == stay.node
+                    && said[index].is_leased
+                    && said[index].knows_of_move(stay.place, stay.next_home)
             })
         };
         if !stays.iter().enumerate().all(knows_its_ceiling) {
@@ -85,6 +87,7 @@ impl Operator {
             let inquiry = Inquiry {
                 node: stay.node,
                 place: stay.place,
+                next_home: stay.next_home,
                 machines: self.machines_of(stay.node).count(),
                 witnesses: &stay.witnesses,
                 retired: &retired,

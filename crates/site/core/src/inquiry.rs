@@ -11,8 +11,8 @@ use crate::{Moves, NodeId, quorum, serials};
 /// What one machine can say of an application's stay at some node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Testimony {
-    /// How many of the application's stays it knows to have ended.
-    pub stays_ended: usize,
+    /// Where the application went after each of the stays that it knows to have ended.
+    pub next_homes: Vec<NodeId>,
     /// Above every serial number of that node's which it has a record of. `None` unless it is the active machine.
     pub ceiling: Option<u64>,
     /// Its own ceiling covers its earlier runs, since its witnesses have given it a lease.
@@ -29,10 +29,15 @@ pub struct Testimony {
 impl Testimony {
     /// What a machine that is not running its node can say.
     pub(crate) fn of_configuration(moves: &Moves, application: &str) -> Self {
-        Self {
-            stays_ended: moves.of(application).map_or(0, |history| history.earlier.len()),
-            ..Self::default()
-        }
+        let homes = moves.of(application).into_iter();
+        let homes =
+            homes.flat_map(|history| history.earlier.iter().map(|stay| stay.node).chain([history.home]));
+        Self { next_homes: homes.skip(1).collect(), ..Self::default() }
+    }
+
+    /// Two operators may each move an application to another node. Only the one that its old node names may begin.
+    pub fn knows_of_move(&self, place: usize, next_home: NodeId) -> bool {
+        self.next_homes.get(place) == Some(&next_home)
     }
 }
 
@@ -50,6 +55,7 @@ pub struct Inquiry<'a> {
     pub node: NodeId,
     /// Its place in the application's history.
     pub place: usize,
+    pub next_home: NodeId,
     /// How many machines the node has, and the witnesses of its settings.
     pub machines: usize,
     pub witnesses: &'a [NodeId],
@@ -65,8 +71,10 @@ pub struct Inquiry<'a> {
 impl Inquiry<'_> {
     /// The stay's [`ceiling`](crate::Stay::ceiling). Without the node, it rests on what a restart of the node would.
     pub fn ceiling(&self) -> Result<u64, Unsettled> {
-        let own =
-            self.heard.iter().filter(|(node, said)| *node == self.node && said.stays_ended > self.place);
+        let own = self
+            .heard
+            .iter()
+            .filter(|(node, said)| *node == self.node && said.knows_of_move(self.place, self.next_home));
         if own.clone().count() < self.machines && !self.has_stopped && !planted::has(Bug::MoveUnfenced) {
             return Err(Unsettled::MayBeIssuing);
         }

@@ -15,6 +15,7 @@ pub struct OpenStay {
     /// Its place in the application's history.
     pub place: usize,
     pub node: NodeId,
+    pub next_home: NodeId,
     /// Those that are in service.
     pub witnesses: Vec<NodeId>,
     /// The application's name has been revoked since, or the node retired.
@@ -66,10 +67,13 @@ impl Deployment {
                 let Some(&node) = self.node_ids.get(&stay.node).filter(|_| stay.ceiling.is_none()) else {
                     continue;
                 };
+                let next = application.moved_from.get(place + 1).map_or(&application.node, |next| &next.node);
+                let Some(&next_home) = self.node_ids.get(next) else { continue };
                 stays.push(OpenStay {
                     application: application.name.clone(),
                     place,
                     node,
+                    next_home,
                     witnesses: self.witnesses_of(node),
                     is_shut_out: stay.revoked || self.map.nodes[node.index()].retired,
                     home: application.node.clone(),
