@@ -68,6 +68,29 @@ fn a_network_on_one_machine_takes_no_other_host() {
     }
 }
 
+#[test]
+fn links_get_new_generations_when_a_simulator_leaves_or_a_machine_is_forced_out() {
+    let deployed = Deployed::bundle();
+    let renewed_by = |change: &str| {
+        let links = || Operator::open(&deployed.dir).unwrap().map.links;
+        let before = links();
+        run_in(&deployed.dir, &format!("admin --offline {change}")).succeeds();
+        let renewed = before.into_iter().zip(links()).filter(|(old, new)| old.generation != new.generation);
+        Vec::from_iter(renewed.map(|(link, _)| link.ends.join("-")))
+    };
+    for change in [
+        "add-node centre --link west=20 --host 127.0.0.3",
+        "add-link centre east --kbps 20",
+        "add-standby centre --host 127.0.0.5",
+        "replace centre.standby --host 127.0.0.6",
+    ] {
+        assert_eq!(renewed_by(change), [""; 0], "{change}");
+    }
+    assert_eq!(renewed_by("remove-standby centre --force"), ["west-centre", "centre-east"]);
+    assert_eq!(renewed_by("replace centre --host 127.0.0.4"), ["centre-east"]);
+    assert_eq!(renewed_by("replace centre --force"), ["west-centre", "centre-east"]);
+}
+
 /// With `centre`, and a link simulator for its link to `east`, on a machine that has died.
 async fn with_a_dead_machine() -> (Deployed, Vec<Daemon>) {
     let deployed = Deployed::bundle();

@@ -131,6 +131,22 @@ async fn no_key_is_served_from_devices_that_have_been_replaced() {
     pair.collect(&waiting).await;
 }
 
+#[tokio::test]
+async fn no_key_is_served_that_crossed_a_relay_in_hostile_hands() {
+    let mut net = Net::start(&chain(3, 20.0)).await;
+    let mut pair = net.pair();
+    until("the stock has key", async || {
+        pair.rekey().await;
+        net.status("n0").await.stocks.iter().any(|stock| stock.working_bytes >= 64)
+    })
+    .await;
+    let (waiting, _) = pair.issue().await;
+    net.kill("n1");
+    net.run("admin replace n1 --force").succeeds();
+    assert!(pair.try_issue().await.is_err());
+    pair.collect(&waiting).await;
+}
+
 #[test]
 fn a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then() {
     let (net, scratch) = (Net::prepare(&chain(2, 20.0), Default::default()), Scratch::new());

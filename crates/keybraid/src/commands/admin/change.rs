@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::{Departures, Deployment};
-use keybraid_core::Priority;
+use keybraid_core::{MachineId, Priority, Side};
 use keybraid_model::{App, Device, Link, Node};
 use keybraid_tls::replace_file;
 
@@ -291,7 +291,13 @@ fn edit(
             deployment.add_standby(deployment.node_id(&node)?, host.as_deref())
         }
         Change::SetBalancer { node, host } => deployment.set_balancer(deployment.node_id(&node)?, Some(host)),
-        Change::RemoveStandby { node } => deployment.remove_standby(deployment.node_id(&node)?),
+        Change::RemoveStandby { node } => {
+            let node = deployment.node_id(&node)?;
+            if force && deployment.has_standby(node) {
+                deployment.distrust(MachineId { node, side: Side::Second })?;
+            }
+            deployment.remove_standby(node)
+        }
         Change::RetireNode { name } => deployment.retire_node(deployment.node_id(&name)?),
         Change::RetireSimulator { host } => deployment.retire_simulator(&host),
         Change::Apply(args) => args.edit(deployment),
@@ -299,7 +305,11 @@ fn edit(
         Change::Drain { node } => deployment.set_drained(&node, true),
         Change::Undrain { node } => deployment.set_drained(&node, false),
         Change::Replace { node, host } => {
-            let remade = deployment.replace_machine(deployment.machine_id(&node)?, host)?;
+            let machine = deployment.machine_id(&node)?;
+            if force {
+                deployment.distrust(machine)?;
+            }
+            let remade = deployment.replace_machine(machine, host)?;
             let note = |folder: PathBuf| {
                 format!("Bundle of that machine's link simulator, which is revoked too: {}", folder.display())
             };

@@ -12,7 +12,7 @@ use keybraid_node::config::{DeviceSettings, MapLink, NodeSettings};
 
 use super::Deployment;
 use crate::layout::{CA, stem};
-use crate::{IdentityFiles, files};
+use crate::{IdentityFiles, Placement, files};
 
 impl Deployment {
     /// If the nodes have a link already, the new devices feed that one, and its rate grows.
@@ -118,23 +118,44 @@ impl Deployment {
             renewed.extend(was.iter().filter(has_left).filter_map(link_of));
             edited.extend(was.iter().chain(&now).filter(|_| was != now).filter_map(link_of));
         }
-        for &ends in edited.union(&renewed) {
-            let (a, b) = (ends.leader, ends.follower);
-            let names = [a, b].map(|end| self.name(end).to_owned());
-            let is_it = |link: &&mut MapLink| names.iter().all(|name| link.ends.contains(name));
-            let Some(link) = self.map.links.iter_mut().find(is_it) else { continue };
-            if renewed.contains(&ends) {
-                link.generation = new_generation();
-            }
-            let generation = link.generation;
-            for (node, peer) in [(a, &names[1]), (b, &names[0])] {
-                let is_behind =
-                    |device: &DeviceSettings| device.peer == *peer && device.generation != generation;
-                if self.read_settings(MachineId::first(node))?.devices.iter().any(is_behind) {
-                    let devices =
-                        self.settings(node)?.devices.iter_mut().filter(|device| device.peer == *peer);
-                    devices.for_each(|device| device.generation = generation);
-                }
+        edited.union(&renewed).try_for_each(|ends| self.align_generation(*ends, renewed.contains(ends)))
+    }
+
+    /// Has every node erase the pad that a machine or its link simulator has held, and the stock that crossed it.
+    pub fn distrust(&mut self, machine: MachineId) -> Result<()> {
+        let topology = self.map.topology()?;
+        let mut own =
+            topology.neighbours(machine.node).iter().map(|(peer, _)| LinkEnds::new(machine.node, *peer));
+        let host = self.host(machine).to_owned();
+        let is_hosted = self.inventory.placement != Placement::Loopback;
+        if is_hosted && self.inventory.simulators.contains_key(&host) {
+            self.renew_simulated_links(&host)?;
+        }
+        own.try_for_each(|ends| self.align_generation(ends, true))
+    }
+
+    pub(super) fn renew_simulated_links(&mut self, host: &str) -> Result<()> {
+        for LinkConfig { ends: [a, b], .. } in self.simulator(host)?.links.clone() {
+            self.align_generation(LinkEnds::new(self.node_id(&a)?, self.node_id(&b)?), true)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a link's devices its generation, which is first drawn afresh if it `is_renewed`.
+    fn align_generation(&mut self, ends: LinkEnds, is_renewed: bool) -> Result<()> {
+        let (a, b) = (ends.leader, ends.follower);
+        let names = [a, b].map(|end| self.name(end).to_owned());
+        let is_it = |link: &&mut MapLink| names.iter().all(|name| link.ends.contains(name));
+        let Some(link) = self.map.links.iter_mut().find(is_it) else { return Ok(()) };
+        if is_renewed {
+            link.generation = new_generation();
+        }
+        let generation = link.generation;
+        for (node, peer) in [(a, &names[1]), (b, &names[0])] {
+            let is_behind = |device: &DeviceSettings| device.peer == *peer && device.generation != generation;
+            if self.read_settings(MachineId::first(node))?.devices.iter().any(is_behind) {
+                let devices = self.settings(node)?.devices.iter_mut().filter(|device| device.peer == *peer);
+                devices.for_each(|device| device.generation = generation);
             }
         }
         Ok(())

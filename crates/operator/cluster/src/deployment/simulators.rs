@@ -28,6 +28,7 @@ impl Deployment {
             bail!("a network on one machine has only that link simulator");
         };
         simulator_hosts.retain(|other| other != host);
+        self.renew_simulated_links(host)?;
         let orphans = std::mem::take(&mut self.simulator(host)?.links);
         self.revoke_machine(&Holder::Simulator(host.into()))?;
         self.inventory.simulators.remove(host);

@@ -15,7 +15,7 @@ fn standby_of(node: NodeId) -> MachineId {
 }
 
 impl Deployment {
-    pub(super) fn has_standby(&self, node: NodeId) -> bool {
+    pub fn has_standby(&self, node: NodeId) -> bool {
         self.map.nodes[node.index()].standby.is_some()
     }
 
