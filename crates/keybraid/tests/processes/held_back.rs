@@ -5,7 +5,10 @@ use std::path::Path;
 use keybraid_core::Role;
 use keybraid_etsi::{Key, Request};
 use keybraid_model::Network;
+use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
+use keybraid_node::config::Editions;
 
+use crate::certificates::access::expiring;
 use crate::harness::*;
 
 /// `alice`, `carol` and `erin` are at `west`, and `bob` and `dave` at `east`.
@@ -141,6 +144,40 @@ async fn a_revocation_goes_ahead_of_a_removal_by_hand_and_outlasts_its_undoing()
     fleet.admin("sync").succeeds();
     fleet.settle().await;
     assert!(fleet.operator().applications().unwrap().unwrap().iter().all(|app| app.name != "bob"));
+}
+
+#[tokio::test]
+async fn a_machine_that_refuses_an_expired_operator_is_not_taken_for_dead() {
+    let fleet = Fleet::start(&sites(false)).await;
+    let (key, layout) = (OnlyCopy::leave(&fleet).await, fleet.operator().layout);
+    let expired =
+        expiring(&layout.authority().read().unwrap(), ["keybraid-operator", "operator"], false, -60);
+    std::fs::write(layout.operator().cert, expired.cert).unwrap();
+    std::fs::write(layout.operator().key, &*expired.key).unwrap();
+    fleet.admin("replace west").fails(2, "it is not dead");
+    fleet.admin("--offline replace west").succeeds();
+    fleet.admin("renew --operator").fails(1, "the only copy");
+    key.collect().await;
+    assert!(sync_once_west_may_leave(&fleet).await.contains("Audit trail: "));
+}
+
+#[tokio::test]
+async fn pull_keeps_a_lost_removal_of_a_standby_that_no_node_has_in_force() {
+    let mut fleet = Fleet::start(&sites(true)).await;
+    let copy = fleet.copy();
+    fleet.kill(&["west.standby"]);
+    until("it serves alone", async || fleet.report("west").await.status.machine.is_alone).await;
+    run_in(&copy, "admin --offline remove-standby west").succeeds();
+    fleet.admin("cap bob 9000").fails(1, "west.standby");
+    // As if the other command had asked the nodes before that change, and sent its own after it.
+    let (lost, operator) =
+        (Editions::read(&copy.join("edition")).unwrap().in_force.unwrap(), fleet.operator());
+    let request =
+        Request::post(CONFIGURATION_PATH, serde_json::to_vec(&Update::shared(vec![lost], [])).unwrap());
+    operator.call_machine(operator.map.machine_named("east").unwrap(), &request).await.unwrap_err();
+
+    fleet.admin("pull").succeeds();
+    assert!(fleet.operator().map.nodes[0].standby.is_none());
 }
 
 #[test]

@@ -24,6 +24,11 @@ impl Difference {
     }
 }
 
+/// An edition's history has this line, by which a merge knows of the removal when no node has that edition's files.
+pub(crate) fn removal_of_standby(node: &str) -> String {
+    format!("remove the standby of node {node:?}")
+}
+
 pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
     let mut found = Vec::new();
     if old.name != new.name {
@@ -44,7 +49,7 @@ pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
         found.extend(match (old.nodes.get(place).and_then(|was| was.standby.as_ref()), &node.standby) {
             (Some(was), Some(standby)) => of_members(&subject, was, standby),
             (None, Some(standby)) => Some(Difference::new(format!("add {subject} at {}", standby.address))),
-            (Some(_), None) => Some(Difference::removal(format!("remove {subject}"))),
+            (Some(_), None) => Some(Difference::removal(removal_of_standby(&node.name))),
             (None, None) => None,
         });
     }

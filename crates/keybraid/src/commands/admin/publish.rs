@@ -10,7 +10,7 @@ use keybraid_node::config::Edition;
 
 use super::Manner;
 use super::trails::Trails;
-use crate::commands::moves;
+use crate::commands::{moves, pull};
 
 /// How things stood before an edit, to tell what it adds.
 pub struct Publication {
@@ -63,6 +63,8 @@ impl Publication {
         announce: impl FnOnce(&Deployment) -> Result<()>,
     ) -> Result<bool> {
         let Manner { offline, force } = self.manner;
+        let own = deployment.layout().operator().cert;
+        let asked_as = std::fs::read(&own).ok();
         let (witnesses, staged, departures) = self.prepare(deployment, survey).await?;
         let ahead = match departures.are_all_among(&self.machines) {
             true => None,
@@ -88,6 +90,17 @@ impl Publication {
         failures.extend(departures.dismiss().await);
         failures.extend(announce(deployment).err());
         witnesses.iter().for_each(|line| println!("{line}"));
+        // Nodes that refused the old certificate have shown nothing, so no check has seen what they would be sent.
+        if survey.is_unanswered() && std::fs::read(&own).ok() != asked_as {
+            let again = async {
+                let survey = pull::check_is_current(deployment, offline).await?;
+                let none: fn(&Deployment) -> Result<()> = |_| Ok(());
+                Box::pin(self.publish(deployment, &survey, none)).await
+            };
+            let again = again.await.context("the operator's new certificate is saved, but could not be sent");
+            failures.iter().for_each(|failure| eprintln!("not finished: {failure:#}"));
+            return Ok(again.context(Begun)? && failures.is_empty());
+        }
         let newcomers = self.mention_bundles(deployment);
         let settled = moves::settle(deployment, offline, self.stopped.as_deref()).await;
         let is_settled = settled.map_err(|cause| failures.push(cause)).unwrap_or(false);

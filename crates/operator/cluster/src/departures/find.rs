@@ -107,7 +107,9 @@ impl Departure {
         if self.kind == Kind::Replaced && !shown.is_revoked(&deployment.map.revoked_certs) {
             return None;
         }
-        let Ok(report) = self.former.machine_status(self.machine).await else { return Some(self) };
+        let Ok(report) = self.former.machine_status(self.machine).await else {
+            return Some(Self { shown: Some(shown), ..self });
+        };
         let held = self.former.call_machine(self.machine, &Request::get(EDITIONS_PATH)).await;
         let held: Vec<Edition> = held.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
         let has_heard = held.iter().any(|edition| shown.is_revoked(&edition.revocations.certs));

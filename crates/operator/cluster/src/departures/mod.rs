@@ -45,8 +45,9 @@ struct Departure {
     former: Rc<Operator>,
     /// How many machines had been in its place before it.
     replacements: u32,
-    /// Both are `None` if it does not answer.
+    /// `None` if it does not answer.
     report: Option<StatusReport>,
+    /// A machine that shows its certificate is running, even if it refuses the operator's.
     shown: Option<Identity>,
     /// When this command began.
     has_answered: bool,
@@ -242,7 +243,7 @@ impl Departure {
     /// Whether it leaves whatever the checks find. One that is silent does if an operator has signed that it is gone,
     /// or a race has decided so.
     fn is_bound(&self, force: bool) -> bool {
-        force || self.has_spread || (self.is_signed || self.is_stray) && self.report.is_none()
+        force || self.has_spread || (self.is_signed || self.is_stray) && self.shown.is_none()
     }
 
     fn refusal(&self, cause: anyhow::Error) -> anyhow::Error {
@@ -252,10 +253,11 @@ impl Departure {
     /// Changes nothing.
     async fn check(&self, deployment: &Deployment, all: &Departures) -> Result<()> {
         let (operator, name) = (&self.former, self.name());
-        ensure!(
-            self.report.is_some() || !self.has_answered,
-            "it answered a moment ago, and now does not. Run this again"
-        );
+        if self.report.is_none() && (self.shown.is_some() || self.has_answered) {
+            let cause = operator.machine_status(self.machine).await.err();
+            let cause = cause.unwrap_or_else(|| anyhow!("it was slow, so run this again"));
+            return Err(cause.context("it is not dead, but has not answered"));
+        }
         let Some(survivor) = self.survivor else {
             self.check_no_site_needs_its_vote(deployment).await?;
             return self.check_nothing_is_only_here(deployment, all).await;

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_model::normal_name;
-use keybraid_node::config::{Application, MapLink, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
+use keybraid_node::config::{
+    Application, Edition, MapLink, MapNode, Marks, NetworkMap, NodeSettings, Revocations,
+};
 use keybraid_tls::Trust;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +18,10 @@ use super::Deployment;
 use super::apply::home_of;
 use super::holder::Holder;
 use super::moves::relocate;
+use crate::differences::removal_of_standby;
 use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
 use crate::snapshot::Snapshot;
-use crate::{Bundle, files};
+use crate::{Bundle, changes_beyond, files};
 
 /// One side of a race that another has won.
 #[derive(Serialize, Deserialize)]
@@ -141,7 +144,28 @@ impl Deployment {
         for [a, b] in Vec::from_iter(self.map.links.iter().filter(is_retired).map(|link| link.ends.clone())) {
             self.withdraw_link(self.node_id(&a)?, self.node_id(&b)?)?;
         }
+        self.merge_removed_standbys(overruled)?;
         self.merge_grants(&all, &ours.withdrawn.grants)
+    }
+
+    /// For a side that no node has in force, and whose files are therefore unknown.
+    fn merge_removed_standbys(&mut self, overruled: &BTreeSet<String>) -> Result<()> {
+        for node in self.paired_nodes() {
+            let (standby, line) = (MachineId::first(node).partner(), removal_of_standby(self.name(node)));
+            let keys = &self.inventory.machine(standby).certificates;
+            let has_removed = |lost: &Edition| {
+                let is_revoked = keys.last().is_some_and(|key| lost.revocations.certs.contains(key));
+                let changes = changes_beyond(std::slice::from_ref(lost), self.edition());
+                is_revoked
+                    && !overruled.contains(lost.id())
+                    && changes.iter().any(|it| it.what.contains(&line))
+            };
+            if self.editions.aside.iter().any(has_removed) {
+                self.unsaved.kept.push(line);
+                self.remove_standby(node)?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes from each CA the roles that the other side took from it. `known` are the withdrawals that ours has seen.
