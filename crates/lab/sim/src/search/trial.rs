@@ -169,6 +169,9 @@ impl Run {
     /// network sleeps through that, which costs no steps.
     fn outlive_keys(&mut self) {
         let Self { lab, nodes, .. } = self;
+        if !lab.safety.violations().is_empty() {
+            return;
+        }
         let (began, lifetime_s) = (lab.world.now(), lab.world.config(nodes[0]).limits.key_lifetime_s);
         let lasts = lifetime_s * SECOND + UNISSUED_LIFETIME;
         let faults = nodes.iter().copied().map(Fault::Pause).chain([Fault::DevicesDown]);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::planted::{self, Bug};
 use crate::wire::{KeptNote, RunId};
 use crate::{Micros, NodeId, SECOND};
 
@@ -77,10 +78,10 @@ impl Answers {
     /// Those of the `named` runs that held this lineage first-hand when they first answered. A majority of them would
     /// have reported any later stamp. A witness that has only its disk to go by may have been rolled back too.
     pub fn vouchers(&self, lineage: u64, named: &Runs) -> Runs {
-        let vouches = |(witness, run): &(NodeId, RunId)| {
-            let holds = |it: &KeptNote| it.first_hand && it.witness_run == *run && it.note.lineage == lineage;
-            self.first.get(witness).is_some_and(holds)
+        let vouches = |(witness, kept): &(&NodeId, &KeptNote)| {
+            let is_named = named.get(witness) == Some(&kept.witness_run) || planted::has(Bug::OneLineage);
+            is_named && kept.first_hand && kept.note.lineage == lineage
         };
-        named.iter().map(|(witness, run)| (*witness, *run)).filter(vouches).collect()
+        self.first.iter().filter(vouches).map(|(witness, kept)| (*witness, kept.witness_run)).collect()
     }
 }
