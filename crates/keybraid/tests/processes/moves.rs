@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use keybraid_cluster::Operator;
-use keybraid_etsi::Request;
+use keybraid_etsi::{Key, Reply, Request};
 use keybraid_model::Network;
 
 use crate::harness::*;
@@ -175,4 +175,35 @@ fn a_move_that_cannot_be_made_says_why() {
         net.run(&format!("admin --offline move {change}")).fails(2, explanation);
     }
     assert!(net.run("admin --offline move alice --node east").succeeds().stdout.contains("admin sync"));
+}
+
+#[tokio::test]
+async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
+    let net = Net::start(&(ring(4, 80.0) + "[[link]]\nends = ['n1', 'n3']\nkbps = 80.0\n")).await;
+    let mut pair = net.pair();
+    let is_gone = async |pair: &Pair, key: &Key| {
+        let collect = Request::dec_keys("alice", &[key.id]);
+        let is_final = |reply: &Reply| reply.status != 503;
+        let ask = async || pair.slave.send(&collect).await.ok().filter(is_final).ok_or("refused");
+        assert_eq!(eventually(ask).await.status, 400);
+    };
+    net.run("admin move bob --node n1").succeeds();
+    follow(net.dir(), &mut pair);
+    let (delivered, _) = pair.issue().await;
+    pair.collect(&delivered).await;
+    net.run("admin move alice --node n3").succeeds();
+    for node in ["n0", "n2"] {
+        net.run(&format!("admin retire-node {node}")).succeeds();
+    }
+    is_gone(&pair, &delivered).await;
+
+    follow(net.dir(), &mut pair);
+    let (revoked, _) = pair.issue().await;
+    net.run("admin revoke alice").succeeds();
+    net.run("admin enrol alice --node n1").succeeds();
+    is_gone(&pair, &revoked).await;
+
+    let (dir, id) = (net.dir().to_str().unwrap(), delivered.id.to_string());
+    let trail = keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout;
+    assert!(trail.contains(" delivered ") && !trail.contains(" lost "), "{trail}");
 }

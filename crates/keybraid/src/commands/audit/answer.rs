@@ -38,7 +38,8 @@ impl<Out: Write> Answer<Out> {
         for (number, entry) in page.entries {
             let key = Some((node.to_owned(), entry.id.untagged()));
             match entry.event {
-                AuditEvent::InDoubt if self.settled == key => continue,
+                // A node forgets a key that it has delivered, so it may take it for lost when it is asked again.
+                AuditEvent::InDoubt | AuditEvent::Lost if self.settled == key => continue,
                 // A key with no path is delivered by the node that issues it.
                 AuditEvent::Issued if entry.paths.is_empty() => {}
                 AuditEvent::Issued | AuditEvent::Delivered => self.settled = key,

@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use keybraid_core::{AppName, CollectRequest, Denied, Grade, IssueRequest, MIN_KEY_BYTES, Refusal};
+use keybraid_core::{
+    AppName, CollectRequest, Denied, Grade, IssueRequest, KeyId, MIN_KEY_BYTES, Refusal, Stay,
+};
 use keybraid_https::{Backlog, Standing, Turn};
 use keybraid_store::AuditReader;
 use keybraid_store::audit::Caller;
@@ -182,10 +184,12 @@ impl KeyService {
         let refuse_single_path = own.refuse_single_path || other.refuse_single_path || would_be_misled;
         let asker = Asker { pair, is_slave };
 
-        let peer_has_lived_at = |node| {
-            let history = config.core.moves.of(&peer);
-            node == other.node
-                || history.is_some_and(|history| history.former_homes().any(|home| home == node))
+        let peers_stays = config.core.moves.of(&peer).map_or(&[][..], |history| &history.earlier);
+        let is_from_elsewhere = |ids: &[KeyId], counts_revoked: bool| {
+            let counts = |stay: &&Stay| counts_revoked || !stay.is_revoked;
+            let is_home =
+                |node| node == other.node || peers_stays.iter().filter(counts).any(|it| it.node == node);
+            ids.iter().filter_map(|id| id.origin()).any(|(node, _)| !is_home(node))
         };
 
         let request = match ask {
@@ -221,11 +225,9 @@ impl KeyService {
                 revoked,
             }),
             // Any node can tag a key for any pair, but only the master's own have seen its certificate.
-            Ask::Collect(ids)
-                if ids.iter().filter_map(|id| id.origin()).any(|(node, _)| !peer_has_lived_at(node)) =>
-            {
-                return Err(Denied::WrongPair.into());
-            }
+            Ask::Collect(ids) if is_from_elsewhere(&ids, true) => return Err(Denied::WrongPair.into()),
+            // An earlier holder of the master's name lived there, and its keys died with it.
+            Ask::Collect(ids) if is_from_elsewhere(&ids, false) => return Err(Denied::NotFound.into()),
             Ask::Collect(ids) => KeyRequest::Collect(CollectRequest {
                 master: peer,
                 slave: caller,
