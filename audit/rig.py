@@ -35,6 +35,7 @@ class Rig:
         limits: dict[str, int] | None = None,
         priorities: dict[str, str] | None = None,
         standbys: bool = False,
+        linked: list[str] = ENDS,
     ) -> None:
         """`priorities` enrols more applications at west."""
         nodes = [
@@ -47,7 +48,7 @@ class Rig:
             for place, node in enumerate(ENDS + RELAYS)
         ]
         links = [
-            {"ends": [a, b], "kbps": kbps, "swing": 0} for a in ENDS for b in RELAYS
+            {"ends": [a, b], "kbps": kbps, "swing": 0} for a in linked for b in RELAYS
         ]
         (self.cluster.folder / "network.toml").write_text(plan.toml(nodes, links))
         await self.cluster.up()

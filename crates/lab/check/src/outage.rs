@@ -26,6 +26,10 @@ pub struct Outages {
     pub unsettled: Vec<(NodeId, Range<f64>)>,
     /// When a second copy of a node ran, at an address that applications do not know.
     pub copies: Vec<(NodeId, Range<f64>)>,
+    /// As each of those ended, one of the two disks was thrown away with whatever only it had.
+    pub discards: Vec<Crash>,
+    /// A crash of one of these is a loss only if it is of both machines' disks.
+    pub standbys: Vec<NodeId>,
     /// In order, times by which no fault has been in force for so long that every lost key must be back.
     pub calms: Vec<f64>,
 }
@@ -226,7 +230,7 @@ impl Outages {
 
     /// The crashes that may have cost `node` its copy of a key issued between these times.
     fn losses(&self, node: NodeId, from_s: f64, to_s: f64) -> impl Iterator<Item = Crash> {
-        self.crashes.iter().copied().chain(self.copies_of(node)).filter(move |crash| {
+        self.crashes.iter().chain(&self.discards).copied().filter(move |crash| {
             crash.node == node && crash.loses_from_s <= to_s && from_s <= crash.unnoticed_until_s
         })
     }

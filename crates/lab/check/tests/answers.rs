@@ -47,13 +47,22 @@ fn a_second_copy_is_no_lost_disk() {
         safety.outages.copies.push((SLAVE, 9.0..12.0));
         safety.turned_away(30.0, &AT_10_S, Denied::NotFound);
     });
-    keybraid_bugs::open_bug("T1", "the loss was excused", || {
-        assert_eq!(
-            found,
-            [Kind::NeverCollected],
-            "the loss was excused, although the slave's node lost no disk"
-        );
-    });
+    assert_eq!(found, [Kind::NeverCollected], "the loss was excused, although the slave's node lost no disk");
+}
+
+#[test]
+fn one_lost_disk_excuses_no_key_between_two_applications_of_its_node() {
+    let within_node = Exchange { ends: (MASTER, MASTER), ..AT_10_S };
+    let found =
+        after(&[crash(MASTER, 11.0, 0.0)], |safety| safety.turned_away(30.0, &within_node, Denied::NotFound));
+    assert_eq!(found, [Kind::NeverCollected]);
+}
+
+#[test]
+fn one_lost_disk_excuses_no_new_keys_for_a_retry_while_the_first_wait() {
+    let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(20.0, &AT_10_S));
+    assert_eq!(retry(&[crash(MASTER, 11.0, 0.0)]), [Kind::KeyMismatch]);
+    assert_eq!(retry(&[crash(MASTER, 11.0, 0.0), crash(SLAVE, 12.0, 0.0)]), []);
 }
 
 #[test]
@@ -85,9 +94,9 @@ fn a_raised_lifetime_excuses_only_the_keys_that_had_expired_by_then() {
 #[test]
 fn only_a_crash_excuses_new_keys_for_a_retry_or_the_same_key_twice() {
     let kept = |node| [crash(node, 10.5, f64::INFINITY)];
-    let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(11.0, &AT_10_S));
-    assert_eq!([retry(&kept(MASTER)), retry(&kept(SLAVE))], [vec![], vec![Kind::KeyMismatch]]);
     let collected = Exchange { collected_s: Some(10.2), ..AT_10_S };
+    let retry = |crashes: &[Crash]| after(crashes, |safety| safety.retry_got_new_keys(11.0, &collected));
+    assert_eq!([retry(&kept(MASTER)), retry(&kept(SLAVE))], [vec![], vec![Kind::KeyMismatch]]);
     let again =
         |node, marked| after(&kept(node), |safety| safety.handed_over_again(11.0, &collected, marked));
     assert_eq!(again(SLAVE, true), []);

@@ -1,4 +1,4 @@
-//! Slaves that do not read their replies, and slaves that never collect.
+//! Slaves that do not read their replies, slaves that never collect, and masters whose node loses its disk.
 
 use std::process::Command;
 use std::time::Duration;
@@ -110,4 +110,26 @@ async fn a_dead_slave_costs_only_its_own_pair_and_nothing_once_revoked() {
         west.uncollected_keys == 0 && west.alarms.iter().all(|alarm| alarm.kind != AlarmKind::Quota)
     })
     .await;
+}
+
+fn lose_disk(net: &mut Net, node: &str) {
+    net.kill(node);
+    std::fs::remove_dir_all(net.layout().node(node).data()).unwrap();
+    net.restart(node);
+}
+
+#[tokio::test]
+async fn a_lost_disk_loses_no_key_within_its_node_and_no_masters_token() {
+    let mut net = Net::start(NETWORK).await;
+    let (alice, mut issued) = (net.app("alice"), Vec::new());
+    for slave in ["anna", "bob"] {
+        let call = Request::enc_keys(slave, 1, 256).with_idempotency_key("once");
+        issued.push((served(&alice, &call).await.keys, call, slave));
+    }
+    lose_disk(&mut net, "west");
+    eventually(async || alice.endpoint.connect().await).await;
+    for (keys, call, slave) in issued {
+        assert_eq!(served(&alice, &call).await.keys, keys, "the retry got a new key");
+        assert_eq!(served(&net.app(slave), &Request::dec_keys("alice", &[keys[0].id])).await.keys, keys);
+    }
 }

@@ -17,7 +17,7 @@ pub enum Excuse {
     NodeSilent,
     /// A call is unanswered while its client tries one machine after the other. Each still has its own deadline.
     MachinesParted,
-    /// A retry got new keys, since the master's node has restarted.
+    /// A retry got new keys, since the master's node has restarted and the first are finished, or two disks were lost.
     RetryAfterRestart,
     /// A key was served again, as a marked repeat, since its node lost the record of its collection.
     CollectionUndone,

@@ -219,8 +219,10 @@ impl Safety {
             let label = u64::from((at_s as f32).to_bits()) << 32 | u64::from(pair);
             self.keys.add(u128::from(digest.0) << 64 | u128::from(label));
         }
-        if self.has_wire && key.ends.0 != key.ends.1 {
-            self.wire.stocks.check_issued(key, &mut self.log);
+        match key.ends.0 == key.ends.1 {
+            _ if !self.has_wire => {}
+            true => self.wire.stocks.check_shares(key, &mut self.log),
+            false => self.wire.stocks.check_issued(key, &mut self.log),
         }
     }
 }

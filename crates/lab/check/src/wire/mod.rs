@@ -90,6 +90,7 @@ impl Wire {
             (ChannelId::Stock(stock), Message::Stock(message)) => match message {
                 StockMessage::Arrived(span, _) => self.stocks.arrived(stock, span.block),
                 StockMessage::Finished(slots) => self.stocks.finished(slots),
+                StockMessage::Memos(memos) => self.stocks.note_shares(stock.destination, memos),
                 StockMessage::Bind(binding) => {
                     binding.keys.iter().for_each(|cut| report(self.stocks.bind(stock, cut)));
                 }

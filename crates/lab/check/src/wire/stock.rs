@@ -1,6 +1,8 @@
 //! Follows end-to-end key from shipments to the keys that are cut from them.
 
-use keybraid_core::wire::{BlockId, Frame, KeySpans, Span, StockId};
+use std::collections::BTreeMap;
+
+use keybraid_core::wire::{BlockId, Frame, KeySpans, Memo, Span, StockId};
 use keybraid_core::{KeyId, NodeId, Path};
 use rustc_hash::FxHashMap;
 
@@ -22,6 +24,8 @@ pub(crate) struct Stocks {
     stocks: FxHashMap<StockId, Stock>,
     /// By slot, the keys seen on the wire that no master has yet been seen to get.
     bound: FxHashMap<KeyId, CutKey>,
+    /// For each key between two applications of one node, its shares by their keepers.
+    shares: FxHashMap<KeyId, BTreeMap<NodeId, KeyId>>,
     latest_issued: Option<(KeyId, CutKey)>,
     /// A buffer for the key that is being cut.
     bytes: Vec<u8>,
@@ -172,6 +176,38 @@ impl Stocks {
         self.latest_issued = Some((key.id, bound));
     }
 
+    pub fn note_shares(&mut self, keeper: NodeId, memos: &[(KeyId, Memo)]) {
+        for (share, memo) in memos.iter().filter(|(_, memo)| memo.shares > 0) {
+            self.shares.entry(memo.id).or_default().insert(keeper, *share);
+        }
+    }
+
+    pub fn keepers(&self, id: KeyId) -> Vec<NodeId> {
+        self.shares.get(&id.untagged()).into_iter().flat_map(BTreeMap::keys).copied().collect()
+    }
+
+    /// The same for a key between two applications of one node. No other may have had all of it, unless it is marked.
+    pub fn check_shares(&mut self, key: &Issued, log: &mut Log) {
+        let mut report =
+            |kind, what| log.add(key.at_s, kind, format!("pair {} got {}, {what}", key.pair, key.id));
+        let Some(shares) = self.shares.get(&key.id.untagged()) else { return };
+        for share in shares.values() {
+            let Some(bound) = self.bound.remove(share) else {
+                return report(Kind::KeyBytesReused, "whose share was issued before, or never bound");
+            };
+            if (shares.len() == 1 || !bound.has_two_paths) && !key.single_path {
+                report(Kind::UnmarkedSinglePath, "which one other node may know, and was not marked");
+            }
+            if key.shielded && (shares.len() == 1 || !bound.stock.grade.shielded) {
+                report(Kind::ShieldBroken, "which was to be shielded and is not");
+            }
+            if (bound.digest == key.digest) != (shares.len() == 1) && key.key_bytes >= 8 {
+                report(Kind::KeyMismatch, "which is not what its shares make up");
+            }
+            self.pad.in_keys_bytes += bound.pad_bytes;
+        }
+    }
+
     pub fn finished(&mut self, slots: &[KeyId]) {
         slots.iter().for_each(|&slot| _ = self.bound.get_mut(&slot).map(|key| key.finished = true));
     }
@@ -211,7 +247,7 @@ impl Stocks {
 
     pub fn latest_key(&self) -> Option<KeyPaths> {
         let (id, key) = self.latest_issued.as_ref()?;
-        let mut paths = std::collections::BTreeMap::new();
+        let mut paths = BTreeMap::new();
         key.paths.iter().for_each(|(path, bytes)| *paths.entry(path.to_vec()).or_default() += bytes);
         Some(KeyPaths { id: *id, paths: paths.into_iter().collect() })
     }

@@ -3,7 +3,7 @@
 use keybraid_core::wire::{Shares, StockId};
 use keybraid_core::{KeyId, MachineId, NodeId, Role, Secret};
 
-use crate::world::{Which, World};
+use crate::world::{Records, Which, World};
 
 /// The places among the kinds of record of one key and of a page of 64, which are part of the stored format.
 const KEY_RECORD: u8 = 5;
@@ -15,7 +15,7 @@ type Ends = (NodeId, NodeId);
 /// What has been seen of one key that its slave has yet to get.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Watch {
-    /// Whether each end's disk had it at the last look.
+    /// Whether each end's disk had it at the last look, and its second copy's too, since either may be thrown away.
     held: [bool; 2],
     /// At some moment it was on neither, although no node had erased it.
     pub went_with_disks: bool,
@@ -26,16 +26,18 @@ pub(super) struct Watch {
 impl Watch {
     /// `struck` has just stopped or started, and may have another disk.
     pub fn look(&mut self, world: &World, ends: Ends, id: KeyId, struck: Option<NodeId>) {
+        let mut is_anywhere = false;
         for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {
-            // Peers may be comparing ledgers with a second copy, whose disk is another.
-            let is_alone = world.second_copy(node).is_none();
+            let copy_holds =
+                world.second_copys_disk(node).map(|disk| entry_on(disk, ends, id).flatten().is_some());
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
             let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
-            let holds = is_alone && disks.any(|machine| holds(world, machine, ends, id));
-            self.was_erased |= *held && !holds && is_alone && is_running && struck != Some(node);
-            *held = holds;
+            let holds = disks.any(|machine| holds(world, machine, ends, id));
+            self.was_erased |= *held && !holds && is_running && struck != Some(node);
+            *held = holds && copy_holds != Some(false);
+            is_anywhere |= holds || copy_holds == Some(true);
         }
-        self.went_with_disks |= self.held == [false; 2] && !self.was_erased;
+        self.went_with_disks |= !is_anywhere && !self.was_erased;
     }
 }
 
@@ -69,15 +71,18 @@ fn is_running(world: &World, node: NodeId) -> bool {
     world.machine(world.resolve(node, Which::Active)).is_some_and(|machine| machine.node().is_some())
 }
 
+fn entry(world: &World, machine: MachineId, ends: Ends, id: KeyId) -> Option<Option<&[u8]>> {
+    entry_on(world.machine_disk(machine), ends, id)
+}
+
 /// If the disk has an entry for the key, any bytes that are in it.
-fn entry(world: &World, machine: MachineId, (source, destination): Ends, id: KeyId) -> Option<Option<&[u8]>> {
+fn entry_on(disk: &Records, (source, destination): Ends, id: KeyId) -> Option<Option<&[u8]>> {
     type Line<'a> = (u8, &'a [u8], bool, Option<([u8; 16], Shares)>);
     let (_, grade) = id.origin().expect("a node issued it");
     let (stock, bits) = (StockId { source, destination, grade }, id.0.as_u128());
     // The serial's last six bits are the key's place in its page. The rest lie around the UUID's version.
     let page = ((bits >> 80) << 8 | (bits >> 68) & 0xff) as u64;
     let place = ((bits >> 64 & 0xf) << 2 | bits >> 60 & 3) as u8;
-    let disk = world.machine_disk(machine);
     if let Some(own) = disk.get(&encode((KEY_RECORD, stock, id.untagged()))) {
         return Some(postcard::from_bytes(own.expose()).expect("it starts with the key"));
     }

@@ -230,7 +230,9 @@ fn draw_pair(
     let priority = pick(rng, &[Priority::Critical, Priority::Normal, Priority::Normal, Priority::Bulk]);
     let grade = Grade { priority, shielded: rng.random_ratio(1, 6) };
     let refuse_single_path = rng.random_ratio(1, 8);
-    let has_two_paths = node == slave_node || (ring.contains(&node) && ring.contains(&slave_node));
+    // The shares of a key within one node need paths too.
+    let is_in_ring = ring.contains(&node) && ring.contains(&slave_node);
+    let has_two_paths = node == slave_node || is_in_ring;
     // Now and then a pair asks for more than its links make.
     let bytes_per_s = pick(rng, &[100, 300, 300, 600, 600, 5000, 20_000]);
     let usual_start = faults.start / 2;
@@ -258,7 +260,7 @@ fn draw_pair(
         node,
         request,
         other_request,
-        servable: has_two_paths || !(grade.shielded || refuse_single_path),
+        servable: is_in_ring || !(grade.shielded || refuse_single_path),
         starts_at: if rng.random_ratio(1, 4) {
             rng.random_range(usual_start..faults.end)
         } else {

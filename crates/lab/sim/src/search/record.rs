@@ -28,6 +28,8 @@ pub(super) fn planned(faults: &[Planned], standbys: &[NodeId]) -> Outages {
     Outages {
         spans: faults.iter().filter_map(outage).collect(),
         copies: faults.iter().filter_map(copy).collect(),
+        discards: faults.iter().filter_map(copy).map(discard).collect(),
+        standbys: standbys.into(),
         unsettled: faults.iter().filter_map(|planned| unsettling(planned, standbys)).collect(),
         calms,
         ..Outages::default()
@@ -70,6 +72,12 @@ fn outage(planned: &Planned) -> Option<Outage> {
 fn copy(planned: &Planned) -> Option<(NodeId, Range<f64>)> {
     let Fault::SecondCopy { node, .. } = *planned.fault.kind() else { return None };
     Some((node, seconds(planned.at)..seconds(planned.at + planned.lasts)))
+}
+
+/// The disk that is left may lack whatever was written since it was copied.
+fn discard((node, time_s): (NodeId, Range<f64>)) -> Crash {
+    let (unnoticed_until_s, restorable_s) = (time_s.end + UNNOTICED_FAILURE_S, f64::INFINITY);
+    Crash { node, at_s: time_s.start, loses_from_s: time_s.start, unnoticed_until_s, restorable_s }
 }
 
 /// When a fault may part a node's two machines, or give it two processes.

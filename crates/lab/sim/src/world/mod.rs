@@ -243,6 +243,11 @@ impl World {
         self.hosts[self.host_of(machine)].records()
     }
 
+    /// That of the [second copy](Self::second_copy), while there is one.
+    pub fn second_copys_disk(&self, node: NodeId) -> Option<&Records> {
+        self.second_copy(node).map(|_| self.hosts[self.spare_host(node)].records())
+    }
+
     pub fn topology(&self) -> &Topology {
         &self.topology
     }

@@ -385,10 +385,11 @@ fn a_copy_does_not_pair_with_a_restarted_standby_behind_the_back_of_the_machine_
             net.wait(5 * SECOND - 5 * MILLISECOND);
             let mut keys = vec![net.ask(&pair).unwrap()];
             let run = net.status(A).run;
-            net.wait(120 * MILLISECOND);
+            net.wait((back_at + 120 * MILLISECOND).saturating_sub(net.now()));
             for _ in 0..20 {
+                let next = net.now() + 40 * MILLISECOND;
                 keys.extend(net.ask(&pair));
-                net.wait(40 * MILLISECOND);
+                net.wait(next.saturating_sub(net.now()));
             }
             let refused = net.world().second_copy(A).unwrap().role();
             net.wait(7 * SECOND);

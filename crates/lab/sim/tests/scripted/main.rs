@@ -10,6 +10,7 @@ mod far_news;
 mod found;
 mod frozen;
 mod hostile;
+mod keepers;
 mod leases;
 mod lies;
 mod moves;

@@ -15,7 +15,7 @@ fn tell(net: &mut Net, mover: &Mover, nodes: &[NodeId]) {
 }
 
 /// A whole move, of which every node hears.
-fn relocate(net: &mut Net, mover: &mut Mover, application: &str, from: NodeId, to: NodeId) {
+pub fn relocate(net: &mut Net, mover: &mut Mover, application: &str, from: NodeId, to: NodeId) {
     mover.relocate(&application.into(), from, to);
     tell(net, mover, &EVERY_NODE);
     mover.settle(net.world(), application, false, |_| true).unwrap();

@@ -57,7 +57,5 @@ fn a_key_that_only_the_machine_which_stops_had_stored_can_be_collected() {
     net.end(cut);
     net.wait(10 * SECOND);
     let reply = net.collect(&pair, &keys);
-    keybraid_bugs::open_bug("L15", "the key is lost", || {
-        assert!(reply.is_ok(), "the key is lost: {reply:?}")
-    });
+    assert!(reply.is_ok(), "the key is lost: {reply:?}");
 }

@@ -13,7 +13,12 @@ fn give(net: &mut Net, witnesses: &[NodeId]) {
 
 /// `A` has the [`OLD`] witnesses, and its links have only their reserves. Returns its settings too.
 fn on_old_list() -> (Net, Config) {
-    let ring = Vec::from_iter((0..9).map(|place| (NodeId(place), NodeId((place + 1) % 9))));
+    on_old_list_with(0..9)
+}
+
+/// With only these links of the ring.
+fn on_old_list_with(links: std::ops::Range<u16>) -> (Net, Config) {
+    let ring = Vec::from_iter(links.map(|place| (NodeId(place), NodeId((place + 1) % 9))));
     let mut net = Net::warm_with(&ring, Default::default());
     give(&mut net, OLD);
     net.wait(10 * SECOND);
@@ -142,7 +147,8 @@ fn a_node_that_starts_without_its_witnesses_takes_new_ones_only_on_an_operators_
 
 #[test]
 fn ids_rise_when_a_backup_from_several_lists_ago_is_restored_with_a_wrong_clock() {
-    let ((mut net, settings), pair) = (on_old_list(), Pair::new(0, A, A));
+    // With no link it has no keeper, so only its witnesses know of its IDs.
+    let ((mut net, settings), pair) = (on_old_list_with(1..8), Pair::new(0, A, A));
     let backup = net.back_up();
     for list in [new_list(), vec![NodeId(8)]] {
         give(&mut net, &list);

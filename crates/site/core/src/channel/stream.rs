@@ -143,7 +143,14 @@ fn size_bound(message: &Message) -> usize {
             | PoolMessage::Discard(spans),
         ) => PER_ITEM * spans.len(),
         Message::Stock(StockMessage::Ledger { held, missing, .. }) => PER_ITEM * (held.len() + missing.len()),
-        Message::Stock(StockMessage::Finished(ids) | StockMessage::Collected(ids)) => PER_ITEM * ids.len(),
+        Message::Stock(
+            StockMessage::Finished(ids) | StockMessage::Collected(ids) | StockMessage::MemosStored(ids),
+        ) => PER_ITEM * ids.len(),
+        Message::Stock(StockMessage::ReadUnder(keys)) => 2 * PER_ITEM * keys.len(),
+        Message::Stock(StockMessage::Owners(keys)) => {
+            keys.iter().map(|key| 2 * PER_ITEM + key.master.len() + key.slave.len()).sum()
+        }
+        Message::Stock(StockMessage::Memos(memos)) => 3 * PER_ITEM * memos.len(),
         Message::Stock(StockMessage::Renumber(moves)) => 2 * PER_ITEM * moves.len(),
         Message::Stock(StockMessage::Bind(binding) | StockMessage::Restore(binding, _)) => {
             binding.keys.iter().map(|cut| PER_ITEM * (1 + cut.spans.len())).sum()

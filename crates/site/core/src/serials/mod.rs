@@ -83,6 +83,8 @@ pub(crate) struct Serials {
     aim: u64,
     /// A copy of this node may have issued any serial below this, so keys that are ready under one must be renumbered.
     pub rivals_ceiling: u64,
+    /// Where this run's first lease began.
+    first_leased: Option<u64>,
 }
 
 impl Serials {
@@ -127,6 +129,11 @@ impl Serials {
     /// Whether it is beyond this run's lease.
     pub fn may_be_a_rivals(&self, serial: u64) -> bool {
         self.leased.is_some_and(|ceiling| serial >= ceiling)
+    }
+
+    /// Whether an earlier run may have used it, or a copy that this one has heard of.
+    pub fn may_be_anothers(&self, serial: u64) -> bool {
+        self.first_leased.is_none_or(|first| serial < first.max(self.rivals_ceiling))
     }
 
     pub fn is_leased_to(&self, ceiling: u64) -> bool {
@@ -244,6 +251,7 @@ impl Serials {
     /// `ceiling` must need no [renewal](Self::renewal).
     pub fn on_leased(&mut self, ceiling: u64) {
         self.raise(self.aim);
+        self.first_leased.get_or_insert(self.next);
         (self.leased, self.waiting_since) = (Some(ceiling), None);
         self.borrowed.clear();
     }

@@ -23,7 +23,7 @@ impl Masters {
 
     pub fn submit(&mut self, now: Micros, id: RequestId, request: IssueRequest) {
         let deadline = now + REQUEST_DEADLINE.saturating_sub(request.waited);
-        self.arrived.push(Order { id, request, arrived: now, deadline });
+        self.arrived.push(Order { id, request, arrived: now, deadline, share_of: None });
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
@@ -53,7 +53,7 @@ impl Masters {
                     self.replies.hold(env, (order.id, order.deadline), ids, served)
                 }
                 StockEvent::Refused(id, refusal) => env.refuse(id, refusal),
-                StockEvent::OverQuota(order) => self.defer(env, order, Refusal::Overloaded),
+                StockEvent::Outdated(order) => self.defer(env, order, Refusal::Overloaded),
             }
         }
     }
@@ -64,10 +64,10 @@ impl Masters {
         if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
             return env.refuse(order.id, Refusal::CatchingUp);
         }
-        match request.call().map_or(Replay::New, |call| stocks.common.ledger.replay(env, call, request.count))
-        {
+        match stocks.replay(env, request) {
             Replay::New => {}
             Replay::Unsettled => return self.defer(env, order, Refusal::Overloaded),
+            Replay::Lost => return self.defer(env, order, Refusal::CatchingUp),
             Replay::Same(served) => return env.out.push(Output::Reply(order.id, Ok(served))),
             Replay::Gone => return env.out.push(Output::Reply(order.id, Err(Denied::NotFound))),
         }

@@ -2,37 +2,25 @@
 
 use super::blind::BlindSlaves;
 use super::forwarding::Seeker;
-use super::ledger::{Ledger, ReadyKey};
+use super::keepers::{Keepers, Taken};
+use super::ledger::{Ending, Ledger};
+use super::memos::Queues;
+use super::order::Order;
 use crate::carrier::Carrier;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::serials::{Lender, Serials};
-use crate::{IssueRequest, KeyId, Micros, Refusal, RequestId, Served};
-
-/// An `enc_keys` request that the stock layer is to fill or refuse by its deadline.
-pub(crate) struct Order {
-    pub id: RequestId,
-    pub request: IssueRequest,
-    pub arrived: Micros,
-    pub deadline: Micros,
-}
-
-impl Order {
-    pub(super) fn spare_blind_slave(&mut self, blind: &BlindSlaves) {
-        let request = &mut self.request;
-        request.refuse_single_path |=
-            !request.slave_accepts_single_path && blind.has(&request.slave, request.revoked[1]);
-    }
-}
+use crate::wire::Memo;
+use crate::{KeyId, Refusal, RequestId, Served};
 
 /// How an order ended. Each gets exactly one.
 pub(crate) enum StockEvent {
     /// With the keys' untagged IDs, in case they must be withdrawn unseen.
     Filled(Order, Vec<KeyId>, Pending<Served>),
     Refused(RequestId, Refusal),
-    /// The pair's other orders have used the room that this one had, so it must be considered again.
-    OverQuota(Order),
+    /// Things have changed while it waited, so it must be considered again.
+    Outdated(Order),
 }
 
 /// The state that all of a node's stocks have in common.
@@ -41,6 +29,8 @@ pub(crate) struct Common {
     pub serials: Serials,
     pub lender: Lender,
     pub(super) seeker: Seeker,
+    pub(super) keepers: Keepers,
+    pub(super) queues: Queues,
     /// This node's own, and those that have moved.
     pub(super) blind: BlindSlaves,
     /// There is news of them, or of moves.
@@ -51,7 +41,10 @@ pub(crate) struct Common {
 impl Common {
     /// The ID that the pair's next must come after, wherever the two have lived. `None` if a move or a
     /// revocation forbids any.
-    pub fn last_id(&self, env: &Env, request: &IssueRequest) -> Option<KeyId> {
+    pub fn last_id(&self, env: &Env, Order { request, share_of, .. }: &Order) -> Option<KeyId> {
+        if share_of.is_some() {
+            return Some(KeyId::default());
+        }
         let moves = &env.config.moves;
         if env.config.revocations.since(&request.master, &request.slave, request.revoked) {
             return None;
@@ -64,20 +57,63 @@ impl Common {
         Some(self.ledger.pairs.last_issued(request).max(KeyId::before(floor)))
     }
 
-    pub fn fill(&mut self, env: &mut Env, order: Order, keys: Vec<ReadyKey>, bound: &Pending) {
-        let ids = keys.iter().map(|key| key.id).collect();
-        let served = self.ledger.issue(env, &order.request, keys, bound);
+    /// New IDs for a pair at this node, if it can have any.
+    pub(super) fn number(&mut self, env: &Env, order: &Order) -> Option<Vec<KeyId>> {
+        let (stock, count) = (order.request.stock_at(env.me()), order.request.count);
+        let last = self.last_id(env, order).filter(|_| self.serials.has(env.me(), count))?;
+        let new = |_| KeyId::new(self.serials.take(env.me()), stock.source, stock.grade);
+        let ids = Vec::from_iter((0..count).map(new));
+        ids.iter().all(|id| *id > last && self.ledger.is_vacant(stock, *id)).then_some(ids)
+    }
+
+    /// Whether the pair's other orders have used the room that this one had, or its call has turned out to have keys.
+    pub fn is_outdated(&self, env: &Env, Order { request, share_of, .. }: &Order) -> bool {
+        let is_recalled = || !self.ledger.recalled(request.stock_at(env.me()), request).is_empty();
+        share_of.is_none() && (self.ledger.pairs.exceeds_quota(env, request) || is_recalled())
+    }
+
+    /// With bound keys of its own stock.
+    pub fn fill(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
+        let (stock, call) = (order.request.stock_at(env.me()), order.request.call());
+        if let Some(number) = order.share_of {
+            let spare = self.keepers.on_filled(env.now, number, (stock, ids));
+            return self.discard(env, spare);
+        }
+        let needs_memos = call.is_some() && env.is_alone && stock.destination != stock.source;
+        if needs_memos {
+            ids.iter().for_each(|&id| self.ledger.send_memo(stock, id, Memo { id, call, shares: 0 }));
+        }
+        match needs_memos || self.queues.has_any_of(&order.request) {
+            true => self.queues.push(order, ids.clone(), vec![(stock, ids)]),
+            false => self.issue(env, order, ids),
+        }
+    }
+
+    pub(super) fn issue(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
+        let served = self.ledger.issue(env, &order.request, &ids);
+        ids.iter().for_each(|id| self.ledger.tell_owner(env.now, order.request.stock_at(env.me()), *id));
         self.events.push(StockEvent::Filled(order, ids, served));
     }
 
-    pub fn refuse(&mut self, order: &Order, refusal: Refusal) {
-        self.abandon(order);
-        self.events.push(StockEvent::Refused(order.id, refusal));
+    pub(super) fn discard(&mut self, env: &mut Env, taken: impl IntoIterator<Item = Taken>) {
+        for (stock, ids) in taken {
+            ids.into_iter().for_each(|id| self.ledger.finish(env, stock, id, Ending::Unused));
+        }
     }
 
-    pub fn return_over_quota(&mut self, order: Order) {
+    pub fn refuse(&mut self, order: &Order, refusal: Refusal) {
+        match order.share_of {
+            Some(number) => self.keepers.on_refused(number, refusal),
+            None => {
+                self.abandon(order);
+                self.events.push(StockEvent::Refused(order.id, refusal));
+            }
+        }
+    }
+
+    pub fn put_back(&mut self, order: Order) {
         self.abandon(&order);
-        self.events.push(StockEvent::OverQuota(order));
+        self.events.push(StockEvent::Outdated(order));
     }
 
     fn abandon(&mut self, order: &Order) {

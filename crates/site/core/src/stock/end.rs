@@ -1,10 +1,11 @@
 //! One end of a stock: passes each message and timer to the part that handles it.
 
 use super::blind::BlindSlaves;
-use super::context::{Common, Context, Order};
+use super::context::{Common, Context};
 use super::landing::Landing;
-use super::ledger::{Account, Ledger};
+use super::ledger::Ledger;
 use super::ledger_sync::LedgerSync;
+use super::order::Order;
 use super::restoring;
 use super::shared::Shared;
 use super::shipping::Purpose;
@@ -187,8 +188,13 @@ impl End {
                 common.must_review_blind = true;
             }
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
-            (Collected(ids), _) => ids.into_iter().for_each(|id| common.ledger.on_collected(shared.id, id)),
+            (Collected(ids), _) => {
+                ids.into_iter().for_each(|id| common.ledger.on_sent_elsewhere(shared.id, id))
+            }
             (Recounted, _) => self.ledger_sync.on_recounted(env, &mut common.ledger, shared),
+            (Owners(keys), None) => {
+                keys.into_iter().for_each(|key| common.ledger.on_owner(env, shared.id, key))
+            }
             (Bind(keys), None) => destination::on_bind(env, common, shared, keys),
             (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
             (Borrow, None) => destination::on_borrow(common, shared),
@@ -207,7 +213,14 @@ impl End {
             }
             (Seek(claim, stays, allows_one_path), Some(_)) => {
                 let has_one_path = |env: &Env| restoring::has_one_path(env, cx.carrier, shared);
-                match forwarding::sight(env, &mut common.ledger, shared.id, &claim, stays, has_one_path) {
+                match forwarding::sight(
+                    env,
+                    (&mut common.ledger, &common.serials),
+                    shared.id,
+                    &claim,
+                    stays,
+                    has_one_path,
+                ) {
                     Some(sighting) if sighting.is_coming() => {
                         self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
                         shared.send(Sighted(claim, sighting));
@@ -218,10 +231,14 @@ impl End {
             }
             (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
             (Handed(claim), Some(_)) => forwarding::on_handed(env, &mut common.ledger, shared.id, &claim),
-            (Memos(_) | MemosStored(_) | Owners(_), _) => {}
+            (Memos(memos), _) => self.ledger_sync.on_memos(env, &mut common.ledger, shared, memos),
+            (MemosStored(ids), _) => {
+                self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
+            }
             // These are for the other end.
             (
-                Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_),
+                Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_)
+                | Owners(_),
                 Some(_),
             )
             | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Handed(_) | Blind(..) | Checked(..), None) => {}
@@ -282,6 +299,7 @@ impl End {
         self.shared.pool.is_waiting()
             || !self.shared.unsent.is_empty()
             || self.ledger_sync.restoring.owes_any()
+            || self.ledger_sync.awaits_memos()
             || self.source.as_deref().is_some_and(Source::is_waiting)
     }
 
@@ -299,7 +317,7 @@ impl End {
         let has_work = |source: &Source| {
             source.has_work(&self.shared, now) || (self.ledger_sync.is_in_step() && source.is_top_up_due(now))
         };
-        account.is_some_and(Account::has_news)
+        account.is_some_and(|account| account.has_news() || account.has_owners_due(now))
             || self.shared.channel.has_output()
             || self.shared.is_asked_for_secret(now)
             || !self.shared.shipping.is_empty()
@@ -354,6 +372,8 @@ impl End {
         while let Some(message) = cx.env.journal.release_next(&mut shared.unsent) {
             shared.send(message);
         }
+        self.ledger_sync.send_memos(cx.env, &mut cx.common.ledger, shared);
+        LedgerSync::send_owners(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);

@@ -1,9 +1,12 @@
 //! What `enc_keys` asks of the stocks.
 
-use super::ledger::{ReadyKey, StoredKey, TagKey};
-use super::{Order, Stocks};
-use crate::KeyId;
+use super::ledger::{Replay, StoredKey, TagKey};
+use super::{Order, Stocks, keepers};
 use crate::env::Env;
+use crate::{Grade, IssueRequest, KeyId, Micros, Refusal, SECOND};
+
+/// After a lost disk, a neighbour that has been silent for this long holds up no call with a token.
+const KEEPER_PATIENCE: Micros = SECOND;
 
 pub(crate) enum Quota {
     HasRoom,
@@ -40,23 +43,70 @@ impl Stocks {
         }
     }
 
-    /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.
-    pub fn order(&mut self, env: &mut Env, order: Order) {
-        let stock = order.request.stock_at(env.me());
-        if stock.destination != stock.source {
-            if let Some(call) = order.request.call() {
-                self.common.ledger.retries.begin(stock, call);
-            }
-            return self.table.activate(env, stock).order(env, &mut self.common, order);
+    /// What an earlier call with the same token got.
+    pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
+        let Some(call) = request.call() else { return Replay::New };
+        let (ledger, stock) = (&mut self.common.ledger, request.stock_at(env.me()));
+        let (replay, ids) = (ledger.replay(env, call, request.count), ledger.recalled(stock, request));
+        if !matches!(replay, Replay::New) {
+            return replay;
         }
-        let tag_key = TagKey::random(env);
-        let make = |_| {
-            let id = KeyId::new(self.common.serials.take(stock.destination), stock.source, stock.grade);
-            let stored = StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
-            ((id, stored), ReadyKey { id, single_path: false, bound_at: env.now })
-        };
-        let (stored, ready) = (0..order.request.count).map(make).unzip();
-        let bound = self.common.ledger.bind(env, stock, stored, ());
-        self.common.fill(env, order, ready, &bound);
+        if ids.is_empty() {
+            // Any other stock serves nobody before its ledgers have been compared.
+            let may_be_kept = stock.destination == stock.source && env.disk_may_be_old;
+            return if may_be_kept && self.awaits_keepers(env, stock.grade) {
+                Replay::Lost
+            } else {
+                Replay::New
+            };
+        }
+        let is_lost = |id: &&KeyId| ledger.get(stock, **id).is_none_or(|held| held.stored.key.is_none());
+        let lost = Vec::from_iter(ids.iter().filter(is_lost));
+        if ids.len() < request.count as usize {
+            Replay::Gone
+        } else if lost.is_empty() {
+            ledger.issue_again(env, request, call, ids);
+            Replay::Unsettled
+        } else {
+            lost.into_iter().for_each(|id| self.ask_for(env, stock, *id, !request.refuse_single_path));
+            Replay::Lost
+        }
+    }
+
+    /// Whether a neighbour that may be running has yet to say which shares it keeps. It is asked.
+    fn awaits_keepers(&mut self, env: &mut Env, grade: Grade) -> bool {
+        let mut awaits = false;
+        for stock in keepers::stocks(env, grade) {
+            if !self.common.ledger.is_caught_up(stock) {
+                let end = self.table.activate(env, stock);
+                end.connect(env);
+                awaits |= env.now < end.shared.channel.liveness.last_sign() + KEEPER_PATIENCE;
+            }
+        }
+        awaits
+    }
+
+    /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.
+    pub fn order(&mut self, env: &mut Env, mut order: Order) {
+        let stock = order.request.stock_at(env.me());
+        let is_within_node = stock.destination == stock.source;
+        if let Some(call) = order.request.call() {
+            self.common.ledger.retries.begin(stock, call);
+        }
+        if !is_within_node {
+            self.table.activate(env, stock).order(env, &mut self.common, order);
+        } else if env.is_alone && !env.config.topology.neighbours(env.me()).is_empty() {
+            order.spare_blind_slave(&self.common.blind);
+            self.common.keepers.gather(env, order);
+        } else if let Some(ids) = self.common.number(env, &order) {
+            let tag_key = TagKey::random(env);
+            let mut make =
+                || StoredKey::new(env.random_secret(order.request.key_bytes as usize), &tag_key, false);
+            let keys = ids.iter().map(|id| (*id, make())).collect();
+            _ = self.common.ledger.bind(env, stock, keys, ());
+            self.common.fill(env, order, ids);
+        } else {
+            self.common.refuse(&order, Refusal::CatchingUp);
+        }
     }
 }

@@ -1,16 +1,17 @@
 //! What `dec_keys` asks of the stocks: whether its slave can have each key.
 //!
-//! A key that is not here may still come, in three ways:
+//! A key that is not here may still come, in four ways:
 //!
 //! | The key                                        | Comes by                           |
 //! |------------------------------------------------|------------------------------------|
 //! | is in the ledger, but was lost with a disk     | [`restoring`](super::restoring)    |
+//! | is between two applications of this node       | its [`keepers`]                    |
 //! | was bound with another run or copy of the node | [`ledger_sync`](super::ledger_sync) |
 //! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
 
-use super::Stocks;
 use super::context::Common;
 use super::ledger::{Replay, State};
+use super::{Stocks, keepers};
 use crate::env::Env;
 use crate::journal::{Pending, Record};
 use crate::planted::{self, Bug};
@@ -125,17 +126,27 @@ impl Stocks {
             && held.stored.read_under.is_empty();
         self.common.ledger.on_asked(place, untagged);
         if !is_whole || may_be_stale {
-            let end = self.table.activate(env, place);
-            end.connect(env);
-            if !is_whole {
-                end.ledger_sync.restoring.ask_for(&mut end.shared, untagged, !request.refuse_single_path);
-            }
+            self.ask_for(env, place, untagged, !request.refuse_single_path);
             return Finding::Unsure(Refusal::CatchingUp);
         }
         if is_unconfirmed { Finding::Unconfirmed } else { Finding::Ready }
     }
 
-    /// Only its source knows of a key that is later than any entered here. If that is this node, a copy of it may.
+    /// Opens a session with whichever node has the key or its shares, and asks for any that are lost.
+    pub(super) fn ask_for(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, takes_one_path: bool) {
+        let ledger = &self.common.ledger;
+        let is_own = stock.source == stock.destination;
+        for (stock, id) in if is_own { ledger.shares_of(untagged) } else { vec![(stock, untagged)] } {
+            let end = self.table.activate(env, stock);
+            end.connect(env);
+            if ledger.get(stock, id).is_some_and(|held| held.stored.key.is_none()) {
+                end.ledger_sync.restoring.ask_for(&mut end.shared, id, takes_one_path);
+            }
+        }
+    }
+
+    /// Only its source knows of a key that is later than any entered here. If that is this node, a copy of it may, or
+    /// any neighbour that has kept a share for another run.
     fn may_be_bound_unheard(
         &mut self,
         env: &mut Env,
@@ -144,7 +155,12 @@ impl Stocks {
         since: Micros,
     ) -> bool {
         if inbound.source == env.me() {
-            return self.common.serials.may_be_a_rivals(untagged.serial()) && !env.is_unrivalled(since);
+            let (serials, serial) = (&self.common.serials, untagged.serial());
+            let mut keepers = keepers::stocks(env, inbound.grade);
+            keepers.retain(|it| {
+                serials.may_be_anothers(serial) && !self.table.activate(env, *it).is_current(env, since)
+            });
+            return serials.may_be_a_rivals(serial) && !env.is_unrivalled(since) || !keepers.is_empty();
         }
         self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
             && !env.is_retired(inbound.source)
@@ -152,8 +168,8 @@ impl Stocks {
     }
 
     fn seek_at_former_homes(&mut self, env: &mut Env, claim: KeyClaim) -> Denied {
-        let Common { ledger, seeker, .. } = &mut self.common;
-        seeker.seek(env, |env, to, ask| self.table.activate(env, to).tell(env, ask), ledger, claim)
+        let Common { ledger, seeker, serials, .. } = &mut self.common;
+        seeker.seek(env, |env, to, ask| self.table.activate(env, to).tell(env, ask), (ledger, serials), claim)
     }
 
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).

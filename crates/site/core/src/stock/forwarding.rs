@@ -9,9 +9,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::keepers;
 use super::ledger::{Ending, Issued, Ledger, StoredKey};
 use crate::env::{Env, MAX_WAITING};
 use crate::journal::Record;
+use crate::serials::Serials;
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
 use crate::{
     AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Progress, Refusal, RetryToken, SECOND,
@@ -153,7 +155,7 @@ impl Seeker {
         &mut self,
         env: &mut Env,
         mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
-        ledger: &mut Ledger,
+        (ledger, serials): (&mut Ledger, &Serials),
         claim: KeyClaim,
     ) -> Denied {
         let moves = env.config.moves.clone();
@@ -182,7 +184,7 @@ impl Seeker {
         for node in nodes {
             let holder = search.holders.entry(node).or_default();
             if node == env.me() {
-                holder.said = absence(env, ledger, history, claim.id);
+                holder.said = absence(env, ledger, serials, history, claim.id);
             } else if holder.said.is_none_or(Sighting::is_coming) {
                 let promise = self.promises.get_mut(&claim.id.untagged());
                 let to_mark = promise.filter(|_| holder.said == Some(Sighting::Narrow));
@@ -331,7 +333,7 @@ fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
 /// A holder's answer to `asker`, who knows of `stays`. `None` if it cannot say yet.
 pub(super) fn sight(
     env: &mut Env,
-    ledger: &mut Ledger,
+    (ledger, serials): (&mut Ledger, &Serials),
     asker: StockId,
     claim: &KeyClaim,
     stays: u32,
@@ -340,7 +342,7 @@ pub(super) fn sight(
     let history = residence(env, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
     let untagged = claim.id.untagged();
     let Some(stock) = copy_for(env, ledger, history, claim.id) else {
-        return absence(env, ledger, history, claim.id);
+        return absence(env, ledger, serials, history, claim.id);
     };
     let held = ledger.get(stock, untagged).filter(|held| held.stored.key.is_some())?;
     let claimed = ledger.check_claim(env, stock, claim);
@@ -399,8 +401,22 @@ fn copy_for(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Option<
 }
 
 /// Holders send one another lost keys, so each could lack one in turn. Only the source shares every stock that the key
-/// could be in, and it says nothing until it knows what the other ends hold.
-fn absence(env: &Env, ledger: &mut Ledger, history: &History, id: KeyId) -> Option<Sighting> {
+/// could be in, and it says nothing until it knows what the other ends hold, and its neighbours if the slave lived here.
+fn absence(
+    env: &Env,
+    ledger: &mut Ledger,
+    serials: &Serials,
+    history: &History,
+    id: KeyId,
+) -> Option<Sighting> {
+    let is_own = |stock: &StockId| stock.source == env.me() && stock.destination == env.me();
+    let own = former_stocks(history, id).find(is_own).filter(|_| serials.may_be_anothers(id.serial()));
+    let mut unheard = own.map_or_else(Vec::new, |own| keepers::stocks(env, own.grade));
+    unheard.retain(|stock| !ledger.is_caught_up(*stock));
+    if !unheard.is_empty() {
+        ledger.to_compare.extend(unheard);
+        return None;
+    }
     let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());
     let unsure = Vec::from_iter(former_stocks(history, id).filter(|stock| !is_sure(stock)));
     match unsure.iter().find(|stock| stock.source == env.me() && !env.is_retired(stock.destination)) {

@@ -7,8 +7,8 @@ use super::ledger::{Ending, Ledger, Listing, State};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::StockMessage;
-use crate::{KeyId, MILLISECOND, Micros};
+use crate::wire::{Memo, StockMessage};
+use crate::{KeyId, MILLISECOND, Micros, SECOND};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
 /// 2.5 s, and takes the reports as signs of life.
@@ -16,9 +16,15 @@ const REPORT_DELAY: Micros = 1400 * MILLISECOND;
 /// This many are reported without delay.
 const REPORT_BATCH: usize = 256;
 const ASK_SPACING: Micros = 30 * MILLISECOND;
+/// A call waits for a new memo, so the answer is asked for again this often.
+const NUDGE: Micros = 40 * MILLISECOND;
 const IDS_PER_REPORT: usize = 16_384;
 /// A destination that takes longer over a recount is not waited for.
 const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
+/// A node that has just started has its sessions by then.
+const CONNECTS_WITHIN: Micros = 2 * SECOND;
+/// Keeps a message within its limit, whatever the names.
+const OWNERS_PER_MESSAGE: usize = 512;
 
 #[derive(Default)]
 enum Session {
@@ -41,12 +47,17 @@ pub(super) struct LedgerSync {
     /// Keys that both nodes have lost, if the other's answer to a recount shows that its ledger was the current one.
     lost_by_both: Vec<KeyId>,
     has_recounted: bool,
+    /// Since when the destination has owed word of some memo.
+    memos_sent_at: Option<Micros>,
 }
 
 impl LedgerSync {
     pub fn open(env: &Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
         ledger.listing(shared.id).into_iter().for_each(|message| shared.send(message));
+        if shared.channel.leads {
+            ledger.tell_owners_again(shared.id);
+        }
         Self { session: Session::Comparing(Listing::default()), ..Self::default() }
     }
 
@@ -79,6 +90,49 @@ impl LedgerSync {
         if shared.channel.leads {
             serials.pass(shared.id.destination, ledger.account(shared.id).complete_to.serial());
         }
+    }
+
+    pub fn on_memos(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        shared: &mut Shared,
+        memos: Vec<(KeyId, Memo)>,
+    ) {
+        if let Session::Comparing(theirs) = &mut self.session {
+            theirs.add_memos(memos);
+        } else if !shared.channel.leads {
+            memos.iter().for_each(|(id, memo)| ledger.store_memo(env, shared.id, *id, *memo));
+            let stored = StockMessage::MemosStored(memos.into_iter().map(|(id, _)| id).collect());
+            shared.unsent.push_back(env.journal.once_durable(stored));
+        }
+    }
+
+    pub fn awaits_memos(&self) -> bool {
+        self.memos_sent_at.is_some()
+    }
+
+    pub fn send_memos(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
+        let account = ledger.account(shared.id);
+        let unsent = take(&mut account.unsent_memos).into_iter();
+        let memos = Vec::from_iter(unsent.filter_map(|id| Some((id, *account.new_memos.get(&id)?))));
+        memos.chunks(IDS_PER_REPORT).for_each(|part| shared.send(StockMessage::Memos(part.to_vec())));
+        if account.new_memos.is_empty() {
+            self.memos_sent_at = None;
+        } else if env.reached(*self.memos_sent_at.get_or_insert(env.now) + NUDGE) {
+            let next = shared.channel.probe_every(env, NUDGE);
+            env.wake_at(next);
+        }
+    }
+
+    pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
+        let owners = ledger.take_owners_due(now, shared.id);
+        owners.chunks(OWNERS_PER_MESSAGE).for_each(|part| shared.send(StockMessage::Owners(part.to_vec())));
+    }
+
+    pub fn on_memos_stored(&mut self, now: Micros, ledger: &mut Ledger, shared: &Shared, ids: Vec<KeyId>) {
+        ids.iter().for_each(|id| _ = ledger.account(shared.id).new_memos.remove(id));
+        self.memos_sent_at = Some(now);
     }
 
     /// Whether the other node has answered a question that was put no earlier than `since`. If not, it is asked.
@@ -114,7 +168,8 @@ impl LedgerSync {
     /// Call after [`report`](Self::report), which tells the destination of these keys.
     pub fn finish_lapsed(&mut self, env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) {
         while let Some(&(at, id)) = ledger.account(shared.id).lapsed.front()
-            && (!self.is_in_step() || self.is_current(env, at, shared) || env.reached(at + RECOUNT_WITHIN))
+            && (self.is_current(env, at, shared)
+                || env.reached(at.max(env.started_at + CONNECTS_WITHIN) + RECOUNT_WITHIN))
         {
             ledger.account(shared.id).lapsed.pop_front();
             ledger.finish(env, shared.id, id, Ending::Expired);

@@ -12,11 +12,15 @@ mod end;
 mod for_masters;
 mod for_slaves;
 mod forwarding;
+mod keepers;
 mod landing;
 mod ledger;
 mod ledger_sync;
+mod lone;
 mod lots;
+mod memos;
 mod one_copy;
+mod order;
 mod payload;
 mod restoring;
 mod shared;
@@ -26,12 +30,13 @@ mod table;
 
 use std::collections::BTreeSet;
 
+pub(crate) use context::StockEvent;
 use context::{Common, Context};
-pub(crate) use context::{Order, StockEvent};
 pub(crate) use for_masters::Quota;
 pub(crate) use for_slaves::Finding;
 use ledger::Ledger;
 pub(crate) use ledger::Replay;
+pub(crate) use order::Order;
 use table::Table;
 
 use crate::carrier::{Carrier, CarrierEvent};
@@ -57,7 +62,9 @@ impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
         let (table, seeker, blind, events, one_copy_since, new_homes) = Default::default();
-        let common = Common { ledger, serials, lender, seeker, blind, must_review_blind: false, events };
+        let (keepers, queues, must_review_blind) = Default::default();
+        let common =
+            Common { ledger, serials, lender, seeker, keepers, queues, blind, must_review_blind, events };
         Self { table, common, one_copy_since, new_homes }
     }
 
@@ -198,13 +205,14 @@ impl Stocks {
     /// The next run could not tell unissued keys from issued ones, or handed-over keys from the rest, and
     /// would keep them until they expire. So the unissued ones are discarded, or returned for an heir.
     pub fn stop(&mut self, env: &mut Env, has_heir: bool) -> Unissued {
+        let taken = [self.common.keepers.stop(), self.common.queues.stop()].concat();
+        self.common.discard(env, taken);
         let mut unissued = Unissued::new();
         self.table.each(|end| {
             let ids = end.stop(env, &mut self.common.ledger, has_heir);
             unissued.extend(ids.into_iter().map(|id| (end.shared.channel.peer, id)));
             false
         });
-        self.common.ledger.store_owners(Micros::MAX);
         self.common.ledger.store_changes(env);
         unissued
     }
@@ -270,6 +278,9 @@ impl Stocks {
             }
         }
         let mut cx = Context { env, carrier, common: &mut self.common };
-        self.table.run_active(|end| end.advance(&mut cx))
+        let has_run = self.table.run_active(|end| end.advance(&mut cx));
+        let has_moved_orders = self.advance_orders(env);
+        self.common.ledger.store_owners(env);
+        has_run || has_moved_orders
     }
 }

@@ -71,7 +71,8 @@ fn a_key_that_the_original_issues_after_its_copy_has_started_gets_its_whole_life
 
 #[test]
 fn a_backlog_that_expires_at_once_is_erased_in_small_steps() {
-    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 20, ..Limits::default() });
+    // With no link, its keys need no link key.
+    let mut net = Net::warm_with(&[(R1, R2)], Limits { key_lifetime_s: 20, ..Limits::default() });
     let pair = Pair::new(0, A, A).with(|request| request.count = 128);
     (0..40).for_each(|_| _ = net.ask(&pair).unwrap());
     net.wait(3 * SECOND);

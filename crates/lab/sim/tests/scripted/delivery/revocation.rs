@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
-use keybraid_sim::world::DiskFate;
+use keybraid_core::{AuditEvent, Denied, MILLISECOND, NodeId, Refusal, Revocations, Revoked, SECOND, Served};
+use keybraid_sim::world::{Delivery, DiskFate};
 
 use crate::net::*;
 
@@ -109,4 +109,49 @@ fn keys_that_wait_at_an_upgrade_live_until_the_next_revocation() {
     net.collect_within(5 * SECOND, &pair, &second);
     let heirs = revoke(&mut net, &[B], [3, 1]);
     assert_eq!(net.collect(&heirs, &third).unwrap_err(), Denied::NotFound);
+}
+
+fn expired_at(net: &mut Net, node: NodeId) -> usize {
+    net.world().trail(node.into()).iter().filter(|entry| entry.event == AuditEvent::Expired).count()
+}
+
+#[test]
+fn keys_are_erased_although_the_masters_node_has_lost_its_disk() {
+    for (pair, disk) in [
+        (Pair::a_to_b(), DiskFate::Kept),
+        (Pair::a_to_b(), DiskFate::Empty),
+        (Pair::new(0, A, A), DiskFate::Empty),
+    ] {
+        let mut net = Net::warm();
+        let keys = net.ask(&pair).unwrap();
+        net.wait(3 * SECOND);
+        net.restart(&[A], disk);
+        net.wait(3 * SECOND);
+        assert!(net.disk_holds(A, keys.keys[0].1.expose()));
+        let before = expired_at(&mut net, A) + expired_at(&mut net, B);
+        revoke(&mut net, &EVERY_NODE, [1, 0]);
+        net.within(5 * SECOND, |net| is_erased(net, &keys));
+        let entries = expired_at(&mut net, A) + expired_at(&mut net, B) - before;
+        assert_eq!(entries, usize::from(pair.request.slave_node == B));
+    }
+}
+
+#[test]
+fn a_key_that_its_slave_was_sent_is_not_recorded_as_expired_after_a_restart() {
+    // The source has heard and its destination is then down, or it has yet to hear.
+    for (has_heard, wait) in [(true, 3 * SECOND), (false, 0)] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        expired_at(&mut net, A);
+        let keys = net.ask(&pair).unwrap();
+        net.wait(3 * SECOND);
+        net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+        net.wait(wait);
+        let down = net.kill(A, DiskFate::Kept);
+        has_heard.then(|| net.kill(B, DiskFate::Kept));
+        revoke(&mut net, &[A], [1, 0]);
+        net.end(down);
+        net.wait(5 * SECOND);
+        assert!(!net.disk_holds(A, keys.keys[0].1.expose()));
+        assert_eq!(expired_at(&mut net, A), 0);
+    }
 }

@@ -6,7 +6,7 @@ use super::HeldKey;
 use super::terms::Terms;
 use crate::env::Env;
 use crate::journal::Record;
-use crate::wire::StockId;
+use crate::wire::{Memo, StockId};
 use crate::{KeyId, Micros, RetryToken};
 
 #[derive(Default)]
@@ -39,6 +39,11 @@ pub(crate) struct Account {
     pub finished: Vec<KeyId>,
     pub collected: Vec<KeyId>,
     pub read: Vec<(KeyId, RetryToken)>,
+    /// Those that the destination is not yet known to have stored, and which of them this session has yet to send.
+    pub new_memos: BTreeMap<KeyId, Memo>,
+    pub unsent_memos: Vec<KeyId>,
+    /// Issued keys, and when the destination is to hear whose they are.
+    pub(super) untold_owners: VecDeque<(Micros, KeyId)>,
 }
 
 impl Account {
@@ -51,6 +56,10 @@ impl Account {
             || !self.collected.is_empty()
             || !self.read.is_empty()
             || !self.lapsed.is_empty()
+    }
+
+    pub fn has_owners_due(&self, now: Micros) -> bool {
+        self.untold_owners.front().is_some_and(|(due, _)| *due <= now)
     }
 
     /// A setting may have changed.
@@ -81,6 +90,7 @@ impl Account {
     pub(super) fn remove(&mut self, untagged: KeyId, is_source: bool) -> Option<HeldKey> {
         let entry = self.entries.remove(&untagged)?;
         self.sending.remove(&untagged);
+        self.new_memos.remove(&untagged);
         self.issued -= usize::from(is_source && entry.may_be_issued());
         self.uncollected -= usize::from(is_source && entry.is_uncollected());
         self.missing -= usize::from(entry.stored.key.is_none());

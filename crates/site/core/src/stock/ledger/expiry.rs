@@ -5,15 +5,17 @@
 use std::collections::VecDeque;
 use std::ops::Bound::{self, Excluded, Unbounded};
 
-use super::{Ending, HeldKey, Ledger};
+use super::{Ending, HeldKey, Ledger, State};
 use crate::env::Env;
 use crate::wire::StockId;
-use crate::{KeyId, MILLISECOND, Micros};
+use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND};
 
 /// A step looks at no more keys than this, and ends no more than that.
 const SEEN_PER_STEP: usize = 4096;
 const ENDED_PER_STEP: usize = 256;
 const STEP_SPACING: Micros = 2 * MILLISECOND;
+/// A destination leaves a revoked key that still waits to its source for this long, so that one trail has its whole story.
+const SOURCES_TURN: Micros = SECOND;
 
 /// How far one account's sweep has got.
 struct Place {
@@ -28,6 +30,7 @@ struct Place {
 pub(super) struct Sweeps {
     places: VecDeque<Place>,
     next_step: Micros,
+    revoked_at: Micros,
 }
 
 impl Ledger {
@@ -40,6 +43,9 @@ impl Ledger {
     }
 
     pub fn on_reconfigured(&mut self, env: &mut Env, has_new_revocations: bool) {
+        if has_new_revocations {
+            self.sweeps.revoked_at = env.now;
+        }
         for (stock, account) in &mut self.accounts {
             account.review_terms(env, *stock);
             if has_new_revocations {
@@ -60,6 +66,7 @@ impl Ledger {
             && let Some(mut place) = self.sweeps.places.pop_front()
         {
             let (stock, mut due) = (place.stock, Vec::new());
+            let sources_turn_ends = self.sweeps.revoked_at.max(env.started_at) + SOURCES_TURN;
             let account = self.account(stock);
             let mut rest = account.entries.range((place.after, Unbounded));
             while seen < SEEN_PER_STEP
@@ -67,8 +74,12 @@ impl Ledger {
                 && let Some((&untagged, held)) = rest.next()
             {
                 (place.after, seen) = (Excluded(untagged), seen + 1);
-                let expiry = account.terms.expiry(held);
-                if env.now >= expiry || held.stored.is_revoked(env) {
+                let expiry = match held.stored.is_revoked(env) {
+                    true if is_waiting_here(env, stock, held) => sources_turn_ends,
+                    true => 0,
+                    false => account.terms.expiry(held),
+                };
+                if env.now >= expiry {
                     due.push(untagged);
                 } else {
                     account.first_expiry = account.first_expiry.min(expiry);
@@ -104,6 +115,15 @@ impl Ledger {
             account.finished.push(untagged);
             account.lapsed.push_back((env.now, untagged));
         } else {
+            if let Some(HeldKey { stored, .. }) =
+                self.get(stock, untagged).filter(|it| is_waiting_here(env, stock, it))
+                && let (Some(issued), Some(key)) = (&stored.issued, &stored.key)
+                && stored.is_revoked(env)
+                && !stored.is_share()
+            {
+                env.counters.keys_expired += 1;
+                issued.audit(env, AuditEvent::Expired, key, &stored.paths);
+            }
             self.finish(env, stock, untagged, Ending::Expired);
         }
     }
@@ -116,4 +136,11 @@ impl Ledger {
             }
         }
     }
+}
+
+/// Whether this node is its destination, and knows of no reply with it.
+fn is_waiting_here(env: &Env, stock: StockId, held: &HeldKey) -> bool {
+    stock.peer_of(env.me()) == Some(stock.source)
+        && !held.stored.is_handed_over
+        && !matches!(held.state, State::Sent(_))
 }

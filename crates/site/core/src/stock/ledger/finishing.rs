@@ -133,6 +133,11 @@ impl Ledger {
         if self.on_read_under(stock, untagged, token) {
             self.account(stock).read.extend(stock.peer_of(env.me()).map(|_| (untagged, token)));
             self.guests_read.extend(stock.is_for_guests().then_some((untagged, Some(token))));
+            if stock.source == stock.destination {
+                self.shares_of(untagged)
+                    .into_iter()
+                    .for_each(|(at, share)| self.keep_for(env, at, share, token));
+            }
         }
     }
 
@@ -159,10 +164,12 @@ impl Ledger {
         self.leave_quota(stock, untagged);
     }
 
-    /// The same, by its slave's new home, which will not say so again.
+    /// The same, by another node, which may be out of reach when the key ends.
     pub fn on_sent_elsewhere(&mut self, stock: StockId, untagged: KeyId) {
+        if self.get(stock, untagged).is_some_and(|held| !held.stored.is_handed_over) {
+            self.unstored.push((stock, untagged));
+        }
         self.on_collected(stock, untagged);
-        self.unstored.push((stock, untagged));
     }
 
     /// The guests that have been sent to their slaves since the last call.

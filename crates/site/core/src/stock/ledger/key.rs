@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::TagKey;
 use crate::env::{Env, UNISSUED_LIFETIME};
-use crate::wire::Shares;
+use crate::wire::{Memo, Shares};
 use crate::{
     AppName, AuditEntry, AuditEvent, CollectRequest, KeyId, Micros, Path, RetryToken, Revoked, Secret,
 };
@@ -15,7 +15,7 @@ pub(crate) struct StoredKey {
     pub key: Option<Secret>,
     pub tag_key: TagKey,
     pub single_path: bool,
-    /// Whose it is. The slave's node knows that only once it is handed over.
+    /// Whose it is. The slave's node learns that when it hands the key over, or [is told](super::owners).
     pub issued: Option<Issued>,
     /// A reply with it has been written to its slave.
     pub is_handed_over: bool,
@@ -27,11 +27,16 @@ pub(crate) struct StoredKey {
     pub read_under: Vec<RetryToken>,
     /// Its master would not have taken it over one path.
     pub refuses_single_path: bool,
+    pub memo: Option<Memo>,
 }
 
 impl StoredKey {
     pub fn new(key: Secret, tag_key: &TagKey, single_path: bool) -> Self {
         Self { key: Some(key), tag_key: tag_key.clone(), single_path, ..Self::default() }
+    }
+
+    pub fn is_share(&self) -> bool {
+        self.memo.is_some_and(|memo| memo.shares > 0)
     }
 
     pub fn is_revoked(&self, env: &Env) -> bool {
@@ -146,10 +151,10 @@ impl HeldKey {
 
     /// For the source. An earlier run may have issued any key that it stored.
     pub(super) fn may_be_issued(&self) -> bool {
-        self.state != State::Fresh || self.stored.issued.is_some()
+        self.state != State::Fresh || self.stored.issued.is_some() || self.stored.is_share()
     }
 
     pub(super) fn is_uncollected(&self) -> bool {
-        self.may_be_issued() && !self.stored.is_handed_over
+        self.may_be_issued() && !self.stored.is_handed_over && !self.stored.is_share()
     }
 }

@@ -8,7 +8,9 @@ mod claims;
 mod expiry;
 mod finishing;
 mod key;
+mod memos;
 mod moved;
+mod owners;
 mod pages;
 mod pairs;
 mod read;
@@ -17,11 +19,12 @@ mod retries;
 mod tag;
 mod terms;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use account::Account;
 use expiry::Sweeps;
 pub(crate) use key::{HeldKey, Issued, ReadyKey, State, StoredKey};
+use memos::Memos;
 use pages::Pages;
 use pairs::Pairs;
 use read::ReadKeys;
@@ -34,11 +37,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::wire::StockId;
-use crate::{AuditEvent, IssueRequest, KeyId, Micros, RetryToken, SECOND, Secret, Served};
-
-/// Most keys for another node are finished this soon after they are issued, and need no record of their owners. Without one a
-/// key is still dead once its pair is revoked, and is only erased later.
-const OWNER_STORED_AFTER: Micros = 2 * SECOND;
+use crate::{AuditEvent, IssueRequest, KeyId, RetryToken, Secret, Served};
 
 /// Every call looks up several names. The hasher is fixed so that a run can be repeated, and only an
 /// operator chooses names.
@@ -63,6 +62,7 @@ pub(crate) struct Ledger {
     pages: Pages,
     pub pairs: Pairs,
     pub retries: Retries,
+    memos: Memos,
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
     read: ReadKeys,
@@ -70,8 +70,7 @@ pub(crate) struct Ledger {
     pub guests_read: Vec<(KeyId, Option<RetryToken>)>,
     /// Changed since the last tick. Most are read so soon that they need no record of that.
     unstored: Vec<(StockId, KeyId)>,
-    /// Issued keys, and when their owners are to be stored.
-    new_owners: VecDeque<(Micros, StockId, KeyId)>,
+    has_new_owners: bool,
     sweeps: Sweeps,
 }
 
@@ -120,6 +119,9 @@ impl Ledger {
         stored: StoredKey,
         has_own_record: bool,
     ) {
+        if stock.source == env.me() {
+            self.memos.add(stock, untagged, &stored);
+        }
         let held = HeldKey::new(env.now, stored, State::Loaded, has_own_record);
         self.account(stock).insert(untagged, held, stock.source == env.me());
     }
@@ -181,6 +183,8 @@ impl Ledger {
         stored.is_handed_over = !stored.read_under.is_empty();
         if let Some(lost) = self.remove(env, stock, untagged) {
             stored.is_handed_over |= lost.stored.is_handed_over;
+            (stored.issued, stored.revoked) = (lost.stored.issued, lost.stored.revoked);
+            stored.memo = lost.stored.memo;
             let earlier =
                 lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
             stored.read_under.extend(Vec::from_iter(earlier));
@@ -189,27 +193,23 @@ impl Ledger {
         let held = HeldKey::new(env.now, stored, State::InDoubt, true);
         self.account(stock).insert(untagged, held, stock.source == env.me());
         self.store_alone(env, stock, untagged);
+        self.rebuild(env, stock, untagged);
     }
 
-    /// Gives keys that this run bound to a pair. The reply waits for its audit entries, and for `bound`.
-    pub fn issue(
-        &mut self,
-        env: &mut Env,
-        request: &IssueRequest,
-        keys: Vec<ReadyKey>,
-        bound: &Pending,
-    ) -> Pending<Served> {
+    /// Gives keys that this run bound to a pair. The reply waits for its audit entries.
+    pub fn issue(&mut self, env: &mut Env, request: &IssueRequest, ids: &[KeyId]) -> Pending<Served> {
         let (mut served, mut last) = (Served::default(), self.pairs.last_issued(request));
-        for key in keys {
-            assert!(key.id > last, "a pair's IDs increase");
-            last = key.id;
-            served.single_path |= key.single_path;
-            served.keys.push(self.issue_one(env, request, key.id));
+        for &id in ids {
+            assert!(id > last, "a pair's IDs increase");
+            last = id;
+            served.single_path |=
+                self.get(request.stock_at(env.me()), id).is_some_and(|it| it.stored.single_path);
+            served.keys.push(self.issue_one(env, request, id));
         }
         if planted::has(Bug::RepeatId) && last.serial().is_multiple_of(16) {
             served.keys[0].0 = KeyId::new(0, env.me(), request.grade);
         }
-        let served = env.journal.once_durable(served).and(bound);
+        let served = env.journal.once_durable(served);
         if let Some(call) = request.call() {
             self.retries.await_write(request.stock_at(env.me()), call, served.hold(()));
         }
@@ -234,12 +234,11 @@ impl Ledger {
         self.retries.remember(stock, &entry.stored);
         account.uncollected += usize::from(entry.is_uncollected());
         account.first_expiry = account.first_expiry.min(account.terms.expiry(entry));
-        let has_own_record = entry.has_own_record;
-        match retry {
-            Some(_) => self.store_alone(env, stock, untagged),
-            None if stock.destination == stock.source && !has_own_record => self.pages.touch(stock, untagged),
-            None => self.new_owners.push_back((env.now + OWNER_STORED_AFTER, stock, untagged)),
+        match retry.is_some() || entry.has_own_record {
+            true => self.store_alone(env, stock, untagged),
+            false => self.pages.touch(stock, untagged),
         }
+        self.has_new_owners = true;
         (id, key)
     }
 
@@ -260,6 +259,9 @@ impl Ledger {
                 env.counters.keys_expired += 1;
                 issued.audit(env, AuditEvent::Expired, key, &stored.paths);
             }
+        }
+        if stock.source == env.me() {
+            self.finish_memo(env, stock, untagged, stored.memo);
         }
         self.retries.finish(env.now, stored, ending);
     }
@@ -285,19 +287,14 @@ impl Ledger {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        self.store_owners(env.now);
         self.store_changes(env);
         self.retries.expire(env);
     }
 
-    /// Has the next [`store_changes`](Self::store_changes) write the owners that are due by then.
-    pub fn store_owners(&mut self, by: Micros) {
-        while let Some((_, stock, untagged)) = self.new_owners.pop_front_if(|(due, ..)| *due <= by) {
-            match self.get(stock, untagged).map(|held| held.has_own_record) {
-                Some(true) => self.unstored.push((stock, untagged)),
-                Some(false) => self.pages.touch(stock, untagged),
-                None => {}
-            }
+    /// Puts the owners of the keys that have just been issued in the commit that their replies wait for.
+    pub fn store_owners(&mut self, env: &mut Env) {
+        if std::mem::take(&mut self.has_new_owners) {
+            self.store_pages(env);
         }
     }
 

@@ -7,12 +7,12 @@
 //! | lacks the key  | holds it                     | wait for it                 |
 //! | lacks the key  | lacks it too                 | it is gone with both disks  |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Account, Ending, HeldKey, Ledger, StoredKey};
 use crate::KeyId;
 use crate::env::Env;
-use crate::wire::{StockId, StockMessage};
+use crate::wire::{Memo, StockId, StockMessage};
 
 const IDS_PER_MESSAGE: usize = 16_384;
 /// A source issues no more keys from a stock that holds this many, so that a lost disk can have them all back.
@@ -28,6 +28,7 @@ pub(crate) struct Listing {
     pub missing: BTreeSet<KeyId>,
     /// Any key up to this one that is in neither set is finished.
     pub complete_to: KeyId,
+    pub memos: BTreeMap<KeyId, Memo>,
 }
 
 impl Listing {
@@ -42,6 +43,12 @@ impl Listing {
         }
         self.missing.extend(missing.into_iter().filter(|id| ours.entries.contains_key(id)));
     }
+
+    /// They follow the keys that they are of.
+    pub fn add_memos(&mut self, memos: Vec<(KeyId, Memo)>) {
+        self.memos
+            .extend(memos.into_iter().filter(|(id, _)| self.held.contains(id) || self.missing.contains(id)));
+    }
 }
 
 impl Ledger {
@@ -53,8 +60,9 @@ impl Ledger {
     pub fn listing(&mut self, stock: StockId) -> Vec<StockMessage> {
         let mut messages = self.upgrade_messages(stock);
         let account = self.account(stock);
-        account.finished.clear();
+        account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
         account.read.clear();
+        account.unsent_memos = account.new_memos.keys().copied().collect();
         // A source that has restarted counts these against their quotas again.
         let collected = account.entries.iter().filter(|(_, held)| held.stored.is_handed_over);
         account.collected = collected.map(|(untagged, _)| *untagged).collect();
@@ -73,7 +81,10 @@ impl Ledger {
             entries.iter().flat_map(|(id, held)| held.stored.read_under.iter().map(|token| (**id, *token)));
         let read = Vec::from_iter(read);
         messages.extend(read.chunks(IDS_PER_MESSAGE).map(|part| StockMessage::ReadUnder(part.to_vec())));
-        messages.extend(entries.chunks(IDS_PER_MESSAGE).map(part).chain([last]));
+        messages.extend(entries.chunks(IDS_PER_MESSAGE).map(part));
+        let memos = Vec::from_iter(entries.iter().filter_map(|(id, held)| Some((**id, held.stored.memo?))));
+        messages.extend(memos.chunks(IDS_PER_MESSAGE).map(|part| StockMessage::Memos(part.to_vec())));
+        messages.push(last);
         messages
     }
 
@@ -107,6 +118,7 @@ impl Ledger {
                 self.restore(env, stock, untagged, StoredKey::default());
             }
         }
+        theirs.memos.into_iter().for_each(|(untagged, memo)| self.on_listed_memo(env, stock, untagged, memo));
         let account = self.account(stock);
         account.store_watermark(env, stock, theirs.complete_to);
         account.is_caught_up = true;

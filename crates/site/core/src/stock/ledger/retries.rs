@@ -6,7 +6,7 @@ use super::{Ending, Issued, Ledger, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
+use crate::{AuditEvent, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
 
 /// The master has had a key that is finished, so only a stray copy of its call can still want it.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
@@ -43,6 +43,8 @@ pub(crate) enum Replay {
     New,
     /// The first attempt is still waiting for keys, or for the disk.
     Unsettled,
+    /// Its keys, or word of them, may have been lost with a disk and be on their way back.
+    Lost,
     Same(Served),
     /// Some of the keys were collected too long ago.
     Gone,
@@ -67,7 +69,8 @@ impl Retries {
     }
 
     pub(super) fn await_write(&mut self, stock: StockId, call: Call, stored: Pending) {
-        self.reply(stock, call).stored = stored;
+        let reply = self.reply(stock, call);
+        reply.stored = stored.and(&reply.stored);
     }
 
     pub(super) fn finish(&mut self, now: Micros, stored: StoredKey, ending: Ending) {
@@ -120,6 +123,33 @@ impl Ledger {
             }
         }
         if served.keys.len() == count as usize { Replay::Same(served) } else { Replay::Gone }
+    }
+
+    /// The keys that another node's memos give for this call, if this node has no record of it. A refused attempt can
+    /// leave memos too, so these are the last.
+    pub fn recalled(&self, stock: StockId, request: &IssueRequest) -> Vec<KeyId> {
+        let mut ids = request.call().map_or_else(Vec::new, |call| self.memos.recalled(stock, call));
+        ids.split_off(ids.len().saturating_sub(request.count as usize))
+    }
+
+    /// Ties [recalled](Self::recalled) keys, which must be whole, to their call again. The trail has lost them too.
+    pub fn issue_again(&mut self, env: &mut Env, request: &IssueRequest, call: Call, ids: Vec<KeyId>) {
+        let (stock, IssueRequest { master, slave, retry, revoked, .. }) =
+            (request.stock_at(env.me()), request);
+        for untagged in ids {
+            self.memos.forget_call(stock, call, untagged);
+            let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));
+            let stored = &mut held.expect("the key was just recalled").stored;
+            let id = stored.tag_key.id_for(untagged, master, slave, *revoked);
+            let issued = Issued { id, master: master.clone(), slave: slave.clone(), retry: *retry };
+            let key = stored.key.as_ref().expect("it is whole");
+            issued.audit(env, AuditEvent::Issued, key, &stored.paths);
+            (stored.issued, stored.revoked) = (Some(issued), *revoked);
+            stored.refuses_single_path = request.refuse_single_path;
+            self.retries.remember(stock, stored);
+            self.store_alone(env, stock, untagged);
+        }
+        self.retries.await_write(stock, call, env.journal.once_durable(()));
     }
 
     /// Takes over a slave's reply that release 0.1.0 stored whole, for the rest of its retries.

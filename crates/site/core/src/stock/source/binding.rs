@@ -9,7 +9,8 @@ use super::supply::{Need, TRY_RELAY_AGAIN_AFTER};
 use crate::channel::Channel;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
-use crate::stock::context::{Context, Order};
+use crate::stock::context::Context;
+use crate::stock::order::Order;
 use crate::stock::shared::Shared;
 use crate::stock::shipping::is_settling;
 use crate::{MILLISECOND, Micros, Refusal, SECOND};
@@ -176,8 +177,8 @@ impl Source {
     /// Makes the keys that waiting requests have overtaken fit for them again.
     fn renumber_for_waiting(&mut self, cx: &mut Context, shared: &mut Shared) {
         let mut wanted_by_size: BTreeMap<u32, u32> = BTreeMap::new();
-        for (Order { request, .. }, _) in &self.waiting {
-            let last = cx.common.last_id(cx.env, request).unwrap_or_default();
+        for (order @ Order { request, .. }, _) in &self.waiting {
+            let last = cx.common.last_id(cx.env, order).unwrap_or_default();
             if self.ready.is_overtaken(request.key_bytes, last) {
                 let wanted = wanted_by_size.entry(request.key_bytes).or_default();
                 *wanted = (*wanted + request.count).min(BATCH);

@@ -16,15 +16,15 @@ use shares::{Rank, Shares};
 use supply::Supply;
 
 use super::blind::BlindSlaves;
-use super::context::{Common, Context, Order};
+use super::context::{Common, Context};
 use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};
+use super::order::Order;
 use super::shared::Shared;
 use super::shipping::is_settling;
 use super::shipping::{Purpose, Shipment};
 use crate::channel::Channel;
 use crate::env::{Env, MAX_WAITING, STARVED_SLACK, UNISSUED_LIFETIME};
-use crate::journal::Pending;
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
@@ -260,14 +260,14 @@ impl Source {
                 self.waiting.push_back((order, rank));
                 continue;
             }
-            if common.ledger.pairs.exceeds_quota(env, request) {
+            if common.is_outdated(env, &order) {
                 self.leave_unserved(now, request);
-                common.return_over_quota(order);
+                common.put_back(order);
                 continue;
             }
             // After a move, every key that can be bound under a loan may be too old.
             let is_passable = |last: &KeyId| !common.serials.is_above_loan(request.slave_node, last.serial());
-            let Some(last) = common.last_id(env, request).filter(is_passable) else {
+            let Some(last) = common.last_id(env, &order).filter(is_passable) else {
                 self.refuse(env, common, (order, rank), Refusal::CatchingUp);
                 continue;
             };
@@ -284,7 +284,7 @@ impl Source {
             }
             self.supply.demand.served(now, request.count, request.key_bytes);
             self.shares.leave_served(now, request, rank);
-            common.fill(env, order, keys, &Pending::default());
+            common.fill(env, order, keys.iter().map(|key| key.id).collect());
         }
     }
 

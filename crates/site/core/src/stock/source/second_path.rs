@@ -1,7 +1,7 @@
 //! Decides when a stock has gone without a second path for long enough to make do with one.
 
 use crate::env::{Env, REQUEST_DEADLINE};
-use crate::stock::context::Order;
+use crate::stock::order::Order;
 use crate::{MILLISECOND, Micros, SECOND};
 
 /// A second path is often missing for just a moment, as while a node's links come back up.

@@ -1,0 +1,183 @@
+//! What a lone machine has acknowledged outlives its disk: keys between its own applications, and its masters' tokens.
+
+use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{Crash, DiskFate, Fault};
+
+use crate::moves::relocate;
+use crate::net::*;
+
+const KEEPERS: [NodeId; 2] = [R1, R2];
+
+fn within_a() -> Pair {
+    Pair::new(0, A, A)
+}
+
+fn with_token(pair: Pair) -> Pair {
+    pair.with(|request| (request.retry, request.count) = (Some([7; 16]), 3))
+}
+
+/// An empty disk, one from long before the keys, and one that is too recent for the witnesses to notice.
+fn after_each_lost_disk(pair: &Pair, check: impl Fn(&mut Net, &Served)) {
+    for age in [None, Some(10 * SECOND), Some(0)] {
+        let mut net = Net::warm();
+        net.rekey_for(SECOND, &pair.clone().with(|request| request.retry = None));
+        let disk = age.map_or(DiskFate::Empty, |_| net.back_up());
+        net.wait(age.unwrap_or(0));
+        let keys = net.ask(pair).unwrap();
+        net.restart(&[A], disk);
+        check(&mut net, &keys);
+    }
+}
+
+/// The first answer that is no refusal.
+fn retry(net: &mut Net, pair: &Pair) -> Served {
+    let mut reply = Err(Denied::NotFound);
+    net.within(5 * SECOND, |net| {
+        reply = net.ask(pair);
+        refusal(&reply).is_none()
+    });
+    reply.unwrap()
+}
+
+#[test]
+fn a_key_between_two_applications_of_one_node_survives_its_disk() {
+    for shielded in [false, true] {
+        let pair = within_a().with(|request| request.grade.shielded = shielded);
+        after_each_lost_disk(&pair, |net, keys| {
+            assert!(net.collect_within(5 * SECOND, &pair, keys).possible_repeat);
+            net.wait(SECOND);
+            assert_eq!(net.collect(&pair, keys).unwrap_err(), Denied::NotFound);
+        });
+    }
+}
+
+#[test]
+fn no_other_disk_has_the_key_and_its_shares_go_with_it() {
+    let (mut net, pair) = (Net::warm(), within_a());
+    let keys = net.ask(&pair).unwrap();
+    let key = keys.keys[0].1.expose();
+    assert!(!keys.single_path && EVERY_NODE[1..].iter().all(|node| !net.disk_holds(*node, key)));
+    net.collect(&pair, &keys).unwrap();
+    net.wait(5 * SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(5 * SECOND);
+    assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn the_disks_of_the_node_and_its_keepers_may_be_lost_in_turn() {
+    let (mut net, pair) = (Net::warm(), with_token(within_a()));
+    let keys = net.ask(&pair).unwrap();
+    for node in [R1, R2, A, R2, A] {
+        net.restart(&[node], DiskFate::Empty);
+        net.wait(10 * SECOND);
+    }
+    assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+    net.collect(&pair, &keys).unwrap();
+}
+
+#[test]
+fn a_key_is_not_called_unknown_while_a_keeper_is_down() {
+    for keeper in KEEPERS {
+        let (mut net, pair) = (Net::warm(), within_a());
+        let keys = net.ask(&pair).unwrap();
+        let down = net.kill(keeper, DiskFate::Kept);
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        net.rekey(&pair);
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        net.end(down);
+        net.collect_within(5 * SECOND, &pair, &keys);
+    }
+}
+
+#[test]
+fn a_key_that_was_read_under_a_token_is_closed_to_others_after_a_lost_disk() {
+    let (mut net, pair) = (Net::warm(), with_token(within_a()));
+    let keys = net.rekey(&pair);
+    net.wait(SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    net.collect_within(5 * SECOND, &pair, &keys);
+    assert_eq!(net.collect(&within_a(), &keys).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn a_slave_that_has_moved_gets_the_key_after_its_old_home_has_lost_its_disk() {
+    for home in [R1, B] {
+        let (mut net, pair, mut mover) = (Net::warm(), within_a(), Mover::default());
+        let keys = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut mover, &pair.request.slave, A, home);
+        net.restart(&[A], DiskFate::Empty);
+        let moved = Pair::new(0, A, home);
+        net.within(5 * SECOND, |net| {
+            net.collect(&moved, &keys).inspect_err(|it| assert_ne!(*it, Denied::NotFound)).is_ok()
+        });
+    }
+}
+
+#[test]
+fn a_keeper_that_loses_power_at_any_point_of_a_call_costs_no_rekey() {
+    for after in (0..12).map(|step| step * MILLISECOND / 2) {
+        let (mut net, pair) = (Net::warm(), within_a());
+        net.rekey_for(SECOND, &pair);
+        let call = net.begin_asking(&pair);
+        net.wait(after);
+        net.begin(Fault::Kill(R1, Crash { silent: true, ..Crash::default() }));
+        let keys = net.finish_asking(&pair, call).unwrap().expect("another neighbour keeps the share");
+        net.collect(&pair, &keys).unwrap();
+        (0..5).for_each(|_| _ = net.rekey(&pair));
+    }
+}
+
+#[test]
+fn with_one_neighbour_the_key_is_marked_or_refused() {
+    let mut net = Net::warm_with(&[(A, R1), (R1, R2), (R2, R3), (R3, R1)], Limits::default());
+    let refusing = Pair::new(1, A, A).with(|request| request.refuse_single_path = true);
+    let shielded = Pair::new(2, A, A).with(|request| request.grade.shielded = true);
+    for pair in [refusing, shielded] {
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Shortage));
+    }
+    let keys = net.ask(&within_a()).unwrap();
+    assert!(keys.single_path);
+    net.restart(&[A], DiskFate::Empty);
+    assert!(net.collect_within(5 * SECOND, &within_a(), &keys).single_path);
+}
+
+#[test]
+fn a_node_with_no_link_or_with_a_standby_in_step_needs_no_keeper() {
+    let mut unlinked = Net::warm_with(&[(R1, R2), (R2, R3), (R3, R1)], Limits::default());
+    let mut covered = Net::warm();
+    covered.world().add_standby(A);
+    covered.wait(5 * SECOND);
+    for net in [&mut unlinked, &mut covered] {
+        let sent = net.sent.len();
+        net.rekey_for(SECOND, &within_a().with(|request| request.grade.shielded = true));
+        assert_eq!(net.pad_used_since(sent), 0);
+    }
+}
+
+#[test]
+fn a_masters_retry_gets_the_same_keys_after_its_node_has_lost_its_disk() {
+    for pair in [Pair::a_to_b(), within_a()].map(with_token) {
+        after_each_lost_disk(&pair, |net, keys| {
+            assert_eq!(retry(net, &pair).keys, keys.keys);
+            net.restart(&[A], DiskFate::Kept);
+            assert_eq!(retry(net, &pair).keys, keys.keys);
+            net.collect_within(SECOND, &pair, keys);
+        });
+    }
+}
+
+#[test]
+fn a_pairs_later_call_waits_behind_one_whose_token_is_being_stored() {
+    let (mut net, plain) = (Net::warm(), Pair::a_to_b());
+    net.rekey_for(2 * SECOND, &plain);
+    net.begin(Fault::SlowDisk { node: B, sync_time: 30 * MILLISECOND });
+    let tokened = plain.clone().with(|request| request.retry = Some([7; 16]));
+    let calls = [&tokened, &plain].map(|pair| (pair, net.begin_asking(pair)));
+    let [first, second] = calls.map(|(pair, call)| net.finish_asking(pair, call).unwrap().unwrap());
+    assert!(first.keys[0].0 < second.keys[0].0);
+    net.collect(&tokened, &first).unwrap();
+    net.collect(&plain, &second).unwrap();
+}

@@ -1,0 +1,70 @@
+//! Tells a destination whose its waiting keys are, so that a revocation erases them even if the source has forgotten.
+
+use super::{Issued, Ledger};
+use crate::env::Env;
+use crate::wire::{KeyClaim, StockId};
+use crate::{KeyId, Micros, SECOND};
+
+/// By then the source has heard that most keys are finished.
+const TOLD_AFTER: Micros = 2 * SECOND;
+/// A session that ends may take what was told last with it, so the next one tells this many again.
+const TOLD_AGAIN: usize = 2048;
+/// Bounds what a lying peer can cost.
+const MAX_NAME_BYTES: usize = 1024;
+
+impl Ledger {
+    /// The key has just been issued.
+    pub fn tell_owner(&mut self, now: Micros, stock: StockId, untagged: KeyId) {
+        let is_own = stock.source == stock.destination;
+        for (stock, id) in if is_own { self.shares_of(untagged) } else { vec![(stock, untagged)] } {
+            self.account(stock).untold_owners.push_back((now + TOLD_AFTER, id));
+        }
+    }
+
+    /// A session opens.
+    pub fn tell_owners_again(&mut self, stock: StockId) {
+        let account = self.account(stock);
+        let newest = account.entries.iter().rev().filter(|(_, held)| !held.stored.is_handed_over);
+        let known = newest.filter(|(_, held)| held.stored.issued.is_some() || held.stored.is_share());
+        known.take(TOLD_AGAIN).for_each(|(id, _)| account.untold_owners.push_front((0, *id)));
+    }
+
+    pub fn take_owners_due(&mut self, now: Micros, stock: StockId) -> Vec<KeyClaim> {
+        let mut claims = Vec::new();
+        while let Some((_, untagged)) = self.account(stock).untold_owners.pop_front_if(|(due, _)| *due <= now)
+        {
+            claims.extend(self.owner(stock, untagged));
+        }
+        claims
+    }
+
+    /// A share is its key's owner's.
+    fn owner(&self, stock: StockId, untagged: KeyId) -> Option<KeyClaim> {
+        let own = &self.get(stock, untagged)?.stored;
+        let whole = own.memo.filter(|memo| memo.shares > 0).map(|memo| memo.id);
+        let key = match whole {
+            Some(id) => &self.get(StockId { destination: stock.source, ..stock }, id)?.stored,
+            None => own,
+        };
+        let Issued { id, master, slave, .. } = key.issued.clone()?;
+        let (id, revoked) = (if whole.is_some() { untagged } else { id }, key.revoked);
+        Some(KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false })
+    }
+
+    /// At the destination.
+    pub fn on_owner(&mut self, env: &Env, stock: StockId, claim: KeyClaim) {
+        let KeyClaim { id, master, slave, revoked, .. } = claim;
+        let account = self.accounts.entry(stock).or_default();
+        let held = account.entries.get_mut(&id.untagged()).filter(|held| held.stored.issued.is_none());
+        let Some(held) = held.filter(|_| master.len().max(slave.len()) <= MAX_NAME_BYTES) else { return };
+        (held.stored.issued, held.stored.revoked) =
+            (Some(Issued { id, master, slave, retry: None }), revoked);
+        if held.stored.is_revoked(env) {
+            account.first_expiry = 0;
+        }
+        match held.has_own_record {
+            true => self.unstored.push((stock, id.untagged())),
+            false => self.pages.touch(stock, id.untagged()),
+        }
+    }
+}

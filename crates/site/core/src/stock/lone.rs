@@ -1,0 +1,100 @@
+//! Takes a lone machine's orders through their two waits: for [shares](super::keepers), and for [memos](super::memos).
+
+use super::Stocks;
+use super::keepers::{Step, Taken};
+use super::ledger::StoredKey;
+use super::memos::{Outcome, Waiting};
+use super::order::Order;
+use crate::env::Env;
+use crate::wire::{Memo, StockId};
+use crate::{KeyId, Refusal};
+
+impl Stocks {
+    /// Returns whether any order has moved on.
+    pub(super) fn advance_orders(&mut self, env: &mut Env) -> bool {
+        let steps = self.common.keepers.advance(env);
+        let has_stepped = !steps.is_empty();
+        for step in steps {
+            match step {
+                Step::Ask(share) => self.order(env, share),
+                Step::Gathered(order, shares) => self.send_memos(env, order, shares),
+                Step::Refused(order, refusal, shares) => {
+                    self.common.discard(env, shares);
+                    self.common.refuse(&order, refusal);
+                }
+            }
+        }
+        let settled = self.common.queues.take_settled(env, &self.common.ledger);
+        let has_settled = !settled.is_empty();
+        for (waiting, outcome) in settled {
+            match outcome {
+                Outcome::Stored if let Some(keys) = self.keys_for(env, &waiting) => {
+                    self.issue_stored(env, waiting, keys);
+                    continue;
+                }
+                Outcome::Straggler(keeper) => self.common.keepers.shun(env.now, keeper),
+                Outcome::Stored | Outcome::Overdue => {}
+            }
+            self.common.discard(env, waiting.taken);
+            self.common.put_back(waiting.order);
+        }
+        has_stepped || has_settled
+    }
+
+    fn send_memos(&mut self, env: &mut Env, order: Order, shares: Vec<Taken>) {
+        let Some(ids) = self.common.number(env, &order) else {
+            self.common.discard(env, shares);
+            return self.common.refuse(&order, Refusal::CatchingUp);
+        };
+        for (stock, share, memo) in memos(&order, &ids, &shares) {
+            self.common.ledger.send_memo(stock, share, memo);
+            self.table.activate(env, stock);
+        }
+        self.common.queues.push(order, ids, shares);
+    }
+
+    /// Its keys, if they are all still there and it can still have them.
+    fn keys_for(
+        &self,
+        env: &Env,
+        Waiting { order, ids, taken, .. }: &Waiting,
+    ) -> Option<Vec<(KeyId, StoredKey)>> {
+        let (ledger, own) = (&self.common.ledger, order.request.stock_at(env.me()));
+        self.common
+            .last_id(env, order)
+            .filter(|last| ids[0] > *last && !self.common.is_outdated(env, order))?;
+        if are_shares(order, taken) && !ids.iter().all(|id| ledger.is_vacant(own, *id)) {
+            return None;
+        }
+        let parts = |place: usize| Vec::from_iter(taken.iter().map(|(stock, keys)| (*stock, keys[place])));
+        ids.iter().enumerate().map(|(place, id)| Some((*id, ledger.join(&parts(place))?))).collect()
+    }
+
+    fn issue_stored(&mut self, env: &mut Env, waiting: Waiting, keys: Vec<(KeyId, StoredKey)>) {
+        let Waiting { order, ids, taken, .. } = waiting;
+        if are_shares(&order, &taken) {
+            _ = self.common.ledger.bind(env, order.request.stock_at(env.me()), keys, ());
+        }
+        for (stock, untagged, memo) in memos(&order, &ids, &taken) {
+            match memo {
+                Memo { shares: 0, call: None, .. } => {}
+                Memo { shares: 0, .. } => self.common.ledger.keep_memo(stock, untagged, memo),
+                _ => self.common.ledger.store_memo(env, stock, untagged, memo),
+            }
+        }
+        self.common.issue(env, order, ids);
+    }
+}
+
+fn are_shares(order: &Order, taken: &[Taken]) -> bool {
+    taken.iter().all(|(stock, _)| stock.destination != order.request.slave_node)
+}
+
+/// One for each key that is taken.
+fn memos(order: &Order, ids: &[KeyId], taken: &[Taken]) -> Vec<(StockId, KeyId, Memo)> {
+    let (call, shares) = (order.request.call(), if are_shares(order, taken) { taken.len() as u8 } else { 0 });
+    let of_stock = |(stock, keys): &Taken| {
+        Vec::from_iter(keys.iter().zip(ids).map(|(key, &id)| (*stock, *key, Memo { id, call, shares })))
+    };
+    taken.iter().flat_map(of_stock).collect()
+}

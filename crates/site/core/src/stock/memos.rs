@@ -1,0 +1,83 @@
+//! Keeps a lone machine's orders back until other nodes have stored their [memos](crate::wire::Memo).
+//!
+//! Keys are issued only after that, so whatever this disk says of them, another does too. A pair's IDs increase, so its
+//! later orders wait behind.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::keepers::Taken;
+use super::ledger::Ledger;
+use super::order::Order;
+use crate::env::Env;
+use crate::{AppName, IssueRequest, KeyId, MILLISECOND, Micros, NodeId};
+
+/// A keeper that takes this much longer than the other has probably failed.
+const STRAGGLES_AFTER: Micros = 50 * MILLISECOND;
+
+pub(super) struct Waiting {
+    pub order: Order,
+    /// The untagged IDs that its master is to get.
+    pub ids: Vec<KeyId>,
+    /// Those keys themselves, or their shares.
+    pub taken: Vec<Taken>,
+    pub first_stored_at: Option<Micros>,
+}
+
+pub(super) enum Outcome {
+    Stored,
+    Straggler(NodeId),
+    Overdue,
+}
+
+#[derive(Default)]
+pub(super) struct Queues(BTreeMap<(AppName, AppName), VecDeque<Waiting>>);
+
+impl Queues {
+    pub fn has_any_of(&self, request: &IssueRequest) -> bool {
+        !self.0.is_empty() && self.0.contains_key(&pair(request))
+    }
+
+    pub fn push(&mut self, order: Order, ids: Vec<KeyId>, taken: Vec<Taken>) {
+        let queue = self.0.entry(pair(&order.request)).or_default();
+        queue.push_back(Waiting { order, ids, taken, first_stored_at: None });
+    }
+
+    /// Each pair's stored orders come in their order.
+    pub fn take_settled(&mut self, env: &mut Env, ledger: &Ledger) -> Vec<(Waiting, Outcome)> {
+        let mut settled = Vec::new();
+        self.0.retain(|_, queue| {
+            for mut waiting in std::mem::take(queue) {
+                match waiting.outcome(env, ledger, queue.is_empty()) {
+                    Some(outcome) => settled.push((waiting, outcome)),
+                    None => queue.push_back(waiting),
+                }
+            }
+            !queue.is_empty()
+        });
+        settled
+    }
+
+    /// Ends the run. Returns the keys that it had taken.
+    pub fn stop(&mut self) -> Vec<Taken> {
+        std::mem::take(&mut self.0).into_values().flatten().flat_map(|it| it.taken).collect()
+    }
+}
+
+impl Waiting {
+    fn outcome(&mut self, env: &mut Env, ledger: &Ledger, is_first: bool) -> Option<Outcome> {
+        let lacking = self.taken.iter().filter(|(stock, ids)| ledger.awaits_memos(*stock, ids));
+        match Vec::from_iter(lacking.map(|(stock, _)| stock.destination))[..] {
+            _ if env.reached(self.order.deadline) => Some(Outcome::Overdue),
+            [] => is_first.then_some(Outcome::Stored),
+            [keeper] if self.taken.len() > 1 => {
+                let since = *self.first_stored_at.get_or_insert(env.now);
+                env.reached(since + STRAGGLES_AFTER).then_some(Outcome::Straggler(keeper))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn pair(request: &IssueRequest) -> (AppName, AppName) {
+    (request.master.clone(), request.slave.clone())
+}
