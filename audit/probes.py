@@ -178,12 +178,13 @@ async def priorities(rig: Rig, sabotaged: bool) -> Broken:
 
 
 async def overload(rig: Rig, sabotaged: bool) -> Broken:
-    """900 of the largest calls at once, for a slave at the same node. They use no link."""
+    """900 of the largest calls at once, for a slave at the same node. It has no link, so they need no key."""
     classes, each = ["critical", "normal", "bulk"], 300
     given = classes[::-1] if sabotaged else classes
     await rig.start(
         limits={"quota_keys": 128 * each},
         priorities=dict(zip(classes, given, strict=True)),
+        linked=["east"],
     )
     waiting = [await rig.key("alice", "carol") for _ in range(20)]
     for app in classes * each + ["carol"] * len(waiting):
