@@ -110,6 +110,10 @@ impl Machine {
             Some(Ok(MachineMessage::Replaced { incarnation, by })) => {
                 replaced.on_word(port, node, incarnation, by)
             }
+            Some(Ok(MachineMessage::Unpaired(incarnation))) if port.is_paired(node) => {
+                port.answer(from, MachineMessage::Replaced { incarnation, by: from.machine.side.other() })
+            }
+            Some(Ok(MachineMessage::Unpaired(_))) => {}
             Some(Ok(MachineMessage::Seat(seat))) => self.on_seat(from, seat),
             Some(Ok(MachineMessage::Busy(busy))) => port.out.push(Action::Busy(node, busy)),
             Some(Ok(MachineMessage::Vacated(incarnation))) => directory.on_vacated(from, incarnation),

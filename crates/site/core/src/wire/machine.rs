@@ -74,6 +74,9 @@ pub enum MachineMessage {
     Missed,
     /// Slaves of the receiver's keys are queueing.
     Busy(Busy),
+    /// The sender has begun this incarnation with no vote, since its map gives it no partner. A receiver whose own map
+    /// does answers `Replaced`.
+    Unpaired(Incarnation),
 }
 
 /// Tells a waiting process that another process of its machine has a role. Each step answers the one before.
