@@ -5,7 +5,8 @@
 **Cause.** `requests_in_flight` counted slaves too, and a reply that was still being written blocked its retry. A starved machine refused every call at its deadline, although it had hardly run since the call came.
 
 **Fix.** Slaves are exempt from `requests_in_flight`. A reply that is under way counts as unconfirmed, so its retry is served, and marked unless it has the same token.
-A starved machine refuses only masters at the deadline. A slave's call waits until the machine has run for 192 ms without a stall.
+A starved machine refuses only masters at the deadline. A slave's call waits until the machine has run for 192 ms without a stall, and a starved standby passes on those that it finds on waking.
+A slave that keeps guessing at IDs is held back with `rate_limit`.
 
 **What is left.** Callers give up after a second, so at 900 ms it is refused with `catching_up` all the same. Its key stays.
 

@@ -46,7 +46,7 @@ impl Slaves {
     fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, call: Call) {
         let Call { id, ref request, arrived } = call;
         if self.guesses.are_too_many(env.now, request) {
-            return env.refuse(id, Refusal::Overloaded);
+            return env.refuse(id, Refusal::RateLimit);
         }
         // The slave has moved on while its call waited, and the key may well be at its new home.
         if env.config.moves.of(&request.slave).is_some_and(|history| history.home != env.me()) {
@@ -60,7 +60,7 @@ impl Slaves {
         for key in &request.ids {
             match stocks.find(env, request, arrived, *key) {
                 Finding::Unconfirmed if env.now < arrived + EVIDENCE_WAIT => {
-                    unsure = unsure.or(Some(Refusal::Overloaded))
+                    unsure = unsure.or(Some(Refusal::CatchingUp))
                 }
                 Finding::Ready | Finding::Unconfirmed => {}
                 Finding::Unsure(refusal) => unsure = Some(refusal),
