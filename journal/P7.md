@@ -21,6 +21,19 @@
 
 The last was left out, since a link that has just come back may look empty for a moment. It was not tried under faults.
 
-**Still open.** Bulk must leave a band of up to 21 s, so it is refused on young links and after a rush. Floors also refuse a little before a true shortage. Its draw on a large reserve is mended with [T1](T1.md).
+Bulk on young links is mended by [credit](P16.md), and its draw on a large reserve with [T1](T1.md).
 
-**Test.** `second_lanes_do_not_starve_the_pairs_that_need_their_links` in `scenarios/slow_links.rs`.
+**Still open.** Bulk must leave a band of up to 21 s, so it is refused after a rush until the links have filled. Floors also refuse a little before a true shortage.
+
+**What was tried.** After a rush a link gave up bulk's band, and built it again from its surplus and a part of what bulk took. On the triangle, whose rush ends at 100 s:
+
+| Bulk's band | Bulk is refused until | Cost |
+|---|---|---|
+| As it is | 146 s | |
+| Half of the surplus, and a quarter of what bulk takes | 139 to 151 s | |
+| A quarter, and a tenth | 115 s, and 235 s in place of 387 on the halves | Normal pairs are refused 5% to 36% more |
+| None | 101 s | They are refused before bulk for 24 s |
+
+The band is what keeps the classes in order as the next rush begins, so none was kept. Credit at overdrawn links ended the early refusals, but took from bulk's fair share.
+
+**Test.** `second_lanes_do_not_starve_the_pairs_that_need_their_links` in `scenarios/slow_links.rs`, and `bulk_is_served_on_young_links` in `scenarios/classes.rs`.

@@ -19,11 +19,6 @@ def refusals(name: str, ample_from_s: int = 0) -> Faults:
 
 
 @bug("P7", "open", "bulk was refused", seconds=5, cores=1)
-def bulk_on_young_links() -> Faults:
-    yield from refusals("bulk-on-young-links")
-
-
-@bug("P7", "open", "bulk was refused", seconds=5, cores=1)
 def bulk_after_a_rush() -> Faults:
     yield from refusals("bulk-after-rush", ample_from_s=110)
 

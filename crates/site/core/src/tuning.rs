@@ -41,6 +41,16 @@ tuning! {
     detour = 0.03 in 0.0..=10.0;
     /// And this much more for each second of key that all its links hold above the floor.
     detour_per_s = 0.15 in 0.0..=10.0;
+    /// Or this fraction more in all, for a stock that has credit.
+    credit_detour = 2.0 in 0.0..=10.0;
+    /// It has while such detours and its refusals have lately cost less than this many seconds of its demand.
+    credit_s = 6.0 in 0.0..=60.0;
+    /// No credit is given around or over a link that is widened beyond this.
+    credit_widening = 1.3 in 1.0..=60.0;
+    /// Nor one that trickles, and of whose rate the critical and the normal class take this much.
+    credit_taken = 0.85 in 0.0..=3.0;
+    /// Over a path that holds less than this, a stock that has just started takes only what its requests lack.
+    young_s = 3.0 in 0.0..=60.0;
     /// The floor of a stock that gets nothing.
     bottom_s = 0.12 in 0.0..=5.0;
     /// Half of what is added for a stock that gets the whole of a typical link.

@@ -6,6 +6,9 @@ use keybraid_model::{Network, Scenario, Traffic};
 use keybraid_sim::generate::{Recipe, Shape};
 use keybraid_sim::scenario::{Settings, simulate};
 
+const TRIANGLE: &str = "node = [{ name = 'a' }, { name = 'b' }, { name = 'c' }]
+    link = [{ ends = ['a', 'b'], kbps = 20 }, { ends = ['b', 'c'], kbps = 20 }, { ends = ['c', 'a'], kbps = 20 }]";
+
 fn run(scenario: &Scenario) -> Report {
     let report = simulate(scenario, Settings::default(), |_| {}).unwrap().report;
     assert!(report.violations.is_empty(), "{report}");
@@ -99,12 +102,20 @@ fn bulk_gets_the_inflow_that_others_leave_and_not_the_reserves() {
 /// Reserves are full, and hold 22 times the batch.
 #[test]
 fn bulk_may_draw_a_part_of_a_large_reserve() {
-    const NETWORK: &str = "node = [{ name = 'a' }, { name = 'b' }, { name = 'c' }]
-        link = [{ ends = ['a', 'b'], kbps = 20 }, { ends = ['b', 'c'], kbps = 20 }, { ends = ['c', 'a'], kbps = 20 }]";
     const BATCH: &str = "head_start_s = 2700\nduration_s = 300
         traffic = [{ from = 'a', to = 'b', pairs = 600, rekey_hz = 0.0025, key_bits = 8192, aligned = true, priority = 'bulk' }]";
-    let network = Network::parse(NETWORK, "network.toml").unwrap();
+    let network = Network::parse(TRIANGLE, "network.toml").unwrap();
     let scenario = Scenario::parse_on(network, BATCH).unwrap();
     let report = run(&scenario);
     assert_eq!(report.rekeys.served, 600, "{report}");
+}
+
+/// 25.6 kbit/s are asked of 40, but the direct link alone is too low for bulk's floor.
+#[test]
+fn bulk_is_served_on_young_links() {
+    const TRAFFIC: &str = "head_start_s = 5\nduration_s = 60
+        traffic = [{ from = 'a', to = 'b', pairs = 60 }, { from = 'a', to = 'b', pairs = 40, priority = 'bulk' }]";
+    let network = Network::parse(TRIANGLE, "network.toml").unwrap();
+    let report = run(&Scenario::parse_on(network, TRAFFIC).unwrap());
+    assert_eq!(report.rekeys.refused, 0, "{report}");
 }

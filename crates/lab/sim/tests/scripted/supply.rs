@@ -1,6 +1,7 @@
 //! Paths, shortage, priorities and the size of stocks.
 
 mod hitches;
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 

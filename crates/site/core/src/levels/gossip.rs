@@ -111,7 +111,11 @@ impl Gossip {
     pub fn observe(&mut self, me: NodeId, reading: Reading, now: Micros, unix_ms: u64) -> Option<News> {
         let (leads, usable) = (me == self.ends.leader, reading.level.is_some());
         let level = reading.level.unwrap_or(0);
-        let has_filled = self.has_filled(level);
+        let has_resumed = self.has_resumed(reading.burst, reading.terms);
+        if has_resumed && leads {
+            self.filling_until = now + FILLING_TIME;
+        }
+        let has_filled = self.has_filled(level) || has_resumed;
         // An empty link's first key is worth telling at once: nothing can use it until then.
         let has_moved = (has_filled && now > self.reported_at) || self.is_outdated(level, reading, now);
 
@@ -156,7 +160,11 @@ impl Gossip {
         }
         let (mut goes_far, mut has_filled) = (is_new_epoch, false);
         if report.reporter == self.ends.leader {
-            has_filled = self.has_filled(report.level.unwrap_or(0));
+            let has_resumed = self.has_resumed(report.burst, report.terms);
+            if has_resumed {
+                self.filling_until = now + FILLING_TIME;
+            }
+            has_filled = self.has_filled(report.level.unwrap_or(0)) || has_resumed;
             (self.level, self.reported_at) = (report.level.unwrap_or(0), now);
             (self.burst, self.terms) = (report.burst, report.terms);
             goes_far |= self.has_halved_or_doubled(link);
@@ -197,6 +205,11 @@ impl Gossip {
             .filter(|report| report.version > 0)
     }
 
+    /// Whether it had run dry and expected no key, and has had some.
+    fn has_resumed(&self, burst: Burst, terms: Terms) -> bool {
+        terms.is_recovering && self.burst.bridge == 0 && burst.bridge > 0
+    }
+
     fn has_filled(&self, level: u32) -> bool {
         u64::from(level) > FILLED_GROWTH * u64::from(self.level)
     }
@@ -210,6 +223,7 @@ impl Gossip {
         let mut pairs = views(level, terms).into_iter().zip(views(self.level, self.terms));
         let has_moved = pairs.any(|(new, old)| new.abs_diff(old) > old / LEVEL_STEP)
             || (bridge == 0) != (self.burst.bridge == 0)
+            || terms.is_recovering != self.terms.is_recovering
             || bridge.abs_diff(self.burst.bridge) > level / BRIDGE_STEP;
         now >= self.reported_at + if has_moved { REPORT_SPACING } else { REPORT_AT_LEAST }
     }

@@ -14,6 +14,8 @@ const TOP: f32 = 1.2;
 const BULK_DRAW: f32 = 0.2;
 /// Critical stocks must get by even if the next burst falls short by this fraction.
 const SHORT_BURST: f32 = 0.25;
+/// A link that trickles expects more key within this many seconds.
+const DUE_S: f32 = 2.0;
 
 impl Quote<'_> {
     /// The bytes that a source must expect a shipment with this claim to leave on the link.
@@ -56,9 +58,22 @@ impl Quote<'_> {
         let is_over_ration = size * self.widening() > tuning.first_ration;
         let over_s = if is_over_ration { tuning.most_band_s * (self.widening() - 1.0) } else { 0.0 };
         let band = (tuning.band_s * size * (1.0 + size) + over_s).min(tuning.most_band_s) * self.second();
-        // Key that is waiting in the device counts, so a burst's trough is no shortage.
-        let band = (band - self.in_device()).max(tuning.firm_share * band);
+        // Key that is waiting in the device counts, so a burst's trough is no shortage. Nor is the end of an outage.
+        let coming = if self.is_refilling() { band } else { self.in_device() };
+        let band = (band - coming).max(tuning.firm_share * band);
         (tuning.bottom_s + for_others) * self.second() + band
+    }
+
+    /// Whether it is recovering, and more key is due in a moment.
+    pub(super) fn is_refilling(&self) -> bool {
+        self.terms.is_recovering && (1.0..=DUE_S * self.second()).contains(&(self.burst.bridge as f32))
+    }
+
+    /// Whether it lacks key for more than a dry spell: it rations, or it trickles and carries about all of its rate.
+    pub(super) fn is_overdrawn(&self, tuning: &Tuning) -> bool {
+        let taken = self.terms.taken.map(f32::from).iter().sum::<f32>() / 255.0;
+        self.widening() > tuning.credit_widening
+            || taken >= tuning.credit_taken && self.burst.bytes as f32 <= DUE_S * self.second()
     }
 
     /// What others leave is noisy, so it takes a wide band to share it fairly. A large reserve affords a wider one.

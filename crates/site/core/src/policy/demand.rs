@@ -48,6 +48,8 @@ pub(crate) struct Demand {
     last_served: Option<Request>,
     just_served: Fading<3>,
     just_refused: Fading<3>,
+    /// The bytes that were refused, and what detours on credit cost beyond the cheapest paths.
+    debt: Fading<300>,
     pub(super) short_until: Micros,
     pub(super) needs_two_paths_until: Micros,
     /// When the current spell of requests began.
@@ -132,6 +134,17 @@ impl Demand {
     pub fn refused(&mut self, now: Micros, bytes: u32) {
         self.short_until = now + SHORT_FOR;
         self.just_refused.add(now, bytes);
+        self.debt.add(now, bytes);
+    }
+
+    pub fn on_detour(&mut self, now: Micros, extra_bytes: u32) {
+        self.debt.add(now, extra_bytes);
+    }
+
+    /// A link's dry spell is worth going around at some cost. A lasting shortage is not, since it would spread.
+    pub(super) fn has_credit(&self, tuning: &Tuning, now: Micros) -> bool {
+        let rate = self.per_second(now).max(self.last_bytes());
+        self.debt.total(now) < f64::from(tuning.credit_s) * rate
     }
 
     pub fn refused_percent(&self, now: Micros) -> u8 {
@@ -191,7 +204,7 @@ impl Demand {
         self.last.map_or(0.0, |last| f64::from(last.count * last.key_bytes))
     }
 
-    pub(super) fn is_established(&self) -> bool {
+    pub fn is_established(&self) -> bool {
         self.spell_length() >= MEMORY_SECONDS * SECOND
     }
 

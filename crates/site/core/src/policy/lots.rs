@@ -31,6 +31,8 @@ pub(crate) struct Size {
     pub trusts_old_news: bool,
     /// It is for a pair that refuses keys which took one path.
     pub needs_two_paths: bool,
+    /// Its stock may take a dear detour.
+    pub has_credit: bool,
 }
 
 impl Demand {
@@ -41,6 +43,7 @@ impl Demand {
         let least = if short > 0 { short } else { 2 * keys }.min(LARGEST_MINIMUM.max(lot.most));
         let size = |least, most| Size {
             trusts_old_news: now < self.short_until,
+            has_credit: self.has_credit(tuning, now),
             ..self.size(tuning, now, least, most)
         };
         let worthwhile = size(least.max(lot.least), short.clamp(lot.most, MAX_LOT).max(least));

@@ -6,6 +6,7 @@ mod lots;
 mod paths;
 pub(crate) mod pools;
 mod price;
+mod recovery;
 mod router;
 mod sizes;
 mod strain;

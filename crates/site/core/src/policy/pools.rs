@@ -43,6 +43,14 @@ pub(crate) fn surplus(link: &LinkSpec, limits: &Limits) -> Range<u64> {
     limit - ((limits.tuning.surplus_s * link.bytes_per_s as f32) as u64).min(limit / 6)..limit
 }
 
+impl Appetite {
+    /// For a link whose every byte is awaited.
+    pub fn hurried(self, link: &LinkSpec) -> Self {
+        let least = u64::from(WORTHWHILE_DRAW / 8) * SECOND / u64::from(link.bytes_per_s.max(1));
+        Self { pause: self.pause.min(least.max(MIN_DRAW_PAUSE)), is_punctual: true, ..self }
+    }
+}
+
 /// A thin pool is topped up often, and one that is full only enough to turn it over. The working pool takes
 /// `in_hand` bytes beyond the reserve, and what is `saved` makes it no less thin.
 pub(crate) fn appetite(link: &LinkSpec, limits: &Limits, level: u32, saved: u32, in_hand: u64) -> Appetite {

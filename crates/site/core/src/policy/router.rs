@@ -8,10 +8,12 @@ use crate::env::Env;
 use crate::levels::{Levels, Quote};
 use crate::planted::{self, Bug};
 use crate::wire::Claim;
-use crate::{Limits, MIN_KEY_BYTES, Micros, NodeId, Path, Priority, Refusal, SECOND, Tuning};
+use crate::{Limits, MILLISECOND, MIN_KEY_BYTES, Micros, NodeId, Path, Priority, Refusal, SECOND, Tuning};
 
 /// An older level may since have risen, so it is no reason to refuse without trying.
 const TRUSTED_FOR: Micros = SECOND;
+/// The same for a link that is refilling.
+const REFILLS_WITHIN: Micros = 50 * MILLISECOND;
 /// Far above any price, so that a drained or stalled relay is the last resort.
 const SHUNNED: f64 = 1.0;
 /// Worse still is a link that was too low when it was last heard of.
@@ -49,6 +51,8 @@ pub(crate) struct Route {
     pub second: Option<Path>,
     /// There is no second path only because its links keep their key for other pairs.
     pub is_second_withheld: bool,
+    /// It costs this fraction more than the cheapest paths, which it went around on credit.
+    pub detour: f32,
     /// The query's claim, marked if the route is doubtful.
     pub claim: Claim,
     pub second_claim: Claim,
@@ -111,7 +115,7 @@ impl<'a> Router<'a> {
     }
 
     fn route(&self) -> Result<Route, Refusal> {
-        let ((first, shield), mut claim) = (self.full_lanes()?, self.query.claim);
+        let (((first, shield), detour), mut claim) = (self.full_lanes()?, self.query.claim);
         let spread = self.spread_paths(&first);
         let is_spread = spread.is_some();
         let (first, second) = match shield {
@@ -123,7 +127,8 @@ impl<'a> Router<'a> {
         if let Claim::Share { is_doubtful, .. } = &mut claim {
             *is_doubtful = full_lanes().any(|path| self.spare(path) < bytes);
             // Making room for a second path can move the first onto links that would only decline it.
-            if *is_doubtful && self.query.size.trusts_old_news {
+            let is_refilling = || full_lanes().flat_map(|path| self.quotes(path)).any(|it| it.is_refilling());
+            if *is_doubtful && self.query.size.trusts_old_news && !is_refilling() {
                 return Err(Refusal::Shortage);
             }
         }
@@ -141,6 +146,7 @@ impl<'a> Router<'a> {
             is_second_withheld: second.is_none() && self.is_second_withheld(&first),
             first: first.into(),
             second: second.map(Path::from),
+            detour,
             claim,
             second_claim: if self.query.shielded { claim } else { self.query.second_claim() },
             bytes,
@@ -163,27 +169,39 @@ impl<'a> Router<'a> {
     }
 
     /// The paths that carry the whole shipment: one, or two if it is shielded. They are the cheapest if the
-    /// claim is good for them, or else a detour that is worth its price.
-    fn full_lanes(&self) -> Result<Paths, Refusal> {
+    /// claim is good for them, or else a detour that is worth its price. Also returns [`Route::detour`].
+    fn full_lanes(&self) -> Result<(Paths, f32), Refusal> {
         let admitted = |hop| self.cost_if_admitted(hop, self.query.claim, self.least());
         let is_admitted = |path: &Vec<_>| self.hops(path).all(|hop| admitted(hop).is_some());
         let price = |lanes: &Paths| each(lanes).map(|path| self.price(path)).sum::<f64>();
-        let best_price = match self.cheapest_lanes(|hop| self.cost_unless_exhausted(hop)) {
-            Some(lanes) if each(&lanes).all(is_admitted) => return Ok(lanes),
+        let best = match self.cheapest_lanes(|hop| self.cost_unless_exhausted(hop)) {
+            Some(lanes) if each(&lanes).all(is_admitted) => return Ok((lanes, 0.0)),
             // Only a waiting request is worth the extra key that a detour burns.
             _ if self.query.awaited.is_none() => return Err(Refusal::Shortage),
-            lanes => lanes.as_ref().map_or(f64::INFINITY, price),
+            lanes => lanes,
         };
+        let best_price = best.as_ref().map_or(f64::INFINITY, price);
+        let extra = |lanes: &Paths| (price(lanes) / best_price - 1.0) as f32;
         // Were detours free, every refused stock would drain the links around it, and then those around them.
         let is_worthwhile = |lanes: &Paths| {
             let held =
                 each(lanes).map(|path| self.seconds_held(path, self.query.claim)).fold(f32::MAX, f32::min);
-            let extra = self.tuning.detour + self.tuning.detour_per_s * held;
-            !self.yields() || price(lanes) <= best_price * f64::from(1.0 + extra)
+            !self.yields() || extra(lanes) <= self.tuning.detour + self.tuning.detour_per_s * held
         };
-        match self.cheapest_lanes(admitted).filter(is_worthwhile) {
-            Some(lanes) => Ok(lanes),
-            None if best_price.is_finite() || self.is_connected() => Err(Refusal::Shortage),
+        let is_on_credit = |lanes: &Paths| {
+            let mut quotes = best.iter().chain([lanes]).flat_map(each).flat_map(|path| self.quotes(path));
+            self.query.size.has_credit
+                && extra(lanes) <= self.tuning.credit_detour
+                && quotes.all(|quote| !quote.is_overdrawn(self.tuning))
+        };
+        match self.cheapest_lanes(admitted) {
+            Some(lanes) if is_worthwhile(&lanes) => return Ok((lanes, 0.0)),
+            Some(lanes) if is_on_credit(&lanes) => return Ok((lanes.clone(), extra(&lanes))),
+            _ => {}
+        }
+        match self.cheapest_lanes(|hop| self.cost_if_refilled(hop)).filter(is_worthwhile) {
+            Some(lanes) => Ok((lanes, 0.0)),
+            None if best.is_some() || self.is_connected() => Err(Refusal::Shortage),
             None => Err(Refusal::PeerUnreachable),
         }
     }
@@ -279,6 +297,13 @@ impl Router<'_> {
             true => Some(self.cost(hop, quote)),
             false => is_worth_asking.then(|| self.cost(hop, quote) + PROBABLY_TOO_LOW),
         }
+    }
+
+    /// The same, if links that are filling after an outage have had more key since they were last heard of.
+    fn cost_if_refilled(&self, hop: Hop) -> Option<f64> {
+        let is_due = |quote: &Quote| quote.is_refilling() && quote.age >= REFILLS_WITHIN;
+        let if_admitted = || self.cost_if_admitted(hop, self.query.claim, self.least());
+        self.quote(hop).filter(is_due).map(|quote| self.cost(hop, quote)).or_else(if_admitted)
     }
 
     fn admits(&self, quote: Quote, claim: Claim, bytes: u32) -> bool {

@@ -1,6 +1,7 @@
 //! What a link's leader remembers of it, and announces as the link's terms.
 
 use super::pools;
+use super::recovery::Recovery;
 use crate::decay::Fading;
 use crate::levels::Quote;
 use crate::wire::{Booking, Claim, Terms};
@@ -33,6 +34,7 @@ pub(crate) struct Strain {
     /// The mean of that percentage over a minute.
     usual_percent: f32,
     saved: f32,
+    recovery: Recovery,
     /// The largest share of its rate that the critical class has taken since about the last burst.
     critical: f32,
     /// The mean logarithm of the spare seconds, and the time that it covers.
@@ -49,6 +51,7 @@ pub(crate) struct Strain {
 impl Strain {
     pub fn on_carried(&mut self, now: Micros, priority: Priority, bytes: usize) {
         self.outflow.add(now, bytes as u32);
+        self.recovery.outflow.add(now, bytes as u32);
         match priority {
             Priority::Critical => self.carried[0].add(now, bytes as u32),
             Priority::Normal => self.carried[1].add(now, bytes as u32),
@@ -58,6 +61,7 @@ impl Strain {
 
     pub fn on_intake(&mut self, now: Micros, bytes: u32) {
         self.inflow.add(now, bytes);
+        self.recovery.inflow.add(now, bytes);
     }
 
     pub fn on_booking(&mut self, now: Micros, booking: &Booking) {
@@ -106,7 +110,9 @@ impl Strain {
         self.trough_s += (open_s - self.trough_s) * (seconds / tuning.trough_s).min(1.0);
         let is_slow = rate < tuning.dry_s * link.second();
         let is_filling = is_slow && self.outflow.total(now) < FILLING * self.inflow.total(now);
-        self.widen(tuning, seconds, open_s, link.burst.bridge > 0, is_filling);
+        let expects_key = link.burst.bridge > 0;
+        let is_recovering = self.recovery.review(now, passed, open / link.second(), expects_key);
+        self.widen(tuning, seconds, open_s, expects_key, is_filling || is_recovering);
         self.save(tuning, link, now, seconds);
         let [critical, normal] = self.carried.map(|bytes| bytes.per_second(now) as f32 / rate);
         // Critical stocks move to links that have just had a burst, and will be back before this one's next.
@@ -116,9 +122,9 @@ impl Strain {
             usual_ms: (1000.0 * (self.usual - tuning.ration_power * self.usual_widening).exp()) as u32,
             widening_percent: (100.0 * self.widening.exp_m1()) as u16,
             taken: [self.critical, normal].map(|share| (255.0 * share) as u8),
+            is_recovering,
             kept: kept_from_bulk(limits, link),
             saved: self.saved as u32,
-            is_recovering: false,
         };
     }
 

@@ -1,7 +1,7 @@
 //! Ships again the bound keys that the other node has lost with its disk, or seeks for a slave that has moved.
 //!
 //! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they give
-//! way: the newest go as normal traffic, and the rest only on link key that bulk could have.
+//! way: the newest go as normal traffic unless they are known to be read, and the rest only on link key that bulk could have.
 //!
 //! A key that took two paths goes again over two. It takes one only for a slave that is waiting, if its pair allows that.
 //! One that is too large for what the links hold goes in parts.
@@ -210,6 +210,12 @@ impl Restoring {
     /// Returns their bytes, or `None` if there are no keys or no route.
     fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
         let mut keys = self.candidates(&cx.common.ledger, shared, claim == Claim::Essential);
+        if matches!(claim, Claim::Share { priority: Priority::Normal, .. }) {
+            let ledger = &cx.common.ledger;
+            keys.retain(|key| {
+                ledger.get(key.stock, key.id).is_some_and(|it| it.stored.read_under.is_empty())
+            });
+        }
         let route_for = |key: &Candidate| {
             // Each part needs a byte for each lane.
             let least =

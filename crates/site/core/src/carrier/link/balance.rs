@@ -34,7 +34,15 @@ impl Link {
 
     pub(super) fn appetite(&self, env: &Env) -> Appetite {
         let targets = u64::from(self.target(env.now)) + u64::from(self.peer_beat.target);
-        pools::appetite(&self.spec, &env.config.limits, self.level(env), self.strain.terms.saved, targets)
+        let usual = pools::appetite(
+            &self.spec,
+            &env.config.limits,
+            self.level(env),
+            self.strain.terms.saved,
+            targets,
+        );
+        let is_in_use = self.sent_bytes + self.received_bytes > 0;
+        if is_in_use && self.strain.terms.is_recovering { usual.hurried(&self.spec) } else { usual }
     }
 
     /// Shares the working pool between the directions, and at the leader keeps it near its target.

@@ -183,7 +183,17 @@ impl Supply {
             // Shielded keys shipped one by one would waste a third of what is scarce, and keep it so.
             None => (worthwhile, bare.filter(|_| self.declines == 0 && !shared.id.grade.shielded)),
         };
+        // Stocks that all start at once would hoard the little that young links hold.
+        let (is_young, young_s) =
+            (second.is_some() && !self.demand.is_established(), cx.env.config.limits.tuning.young_s);
         let route = (self.route(cx, shared, first, Some(need)))
+            .and_then(|route| {
+                if is_young && (route.seconds_held as f32) < young_s {
+                    Err(Refusal::Shortage)
+                } else {
+                    Ok(route)
+                }
+            })
             .or_else(|refusal| self.route(cx, shared, second.ok_or(refusal)?, Some(need)));
         route.inspect_err(|_| self.second_path.on_no_route(cx.env.now))
     }
@@ -251,6 +261,7 @@ impl Supply {
             (self.secret_born, self.shipped_under_secret) = (now, 0);
         }
         self.shipped_under_secret += u64::from(bytes);
+        self.demand.on_detour(now, (route.detour * bytes as f32) as u32);
         let key = cx.env.random_secret(bytes as usize);
         let is_first = keys_waiting > 0 && !shared.channel.is_open();
         let refused_percent = self.demand.refused_percent(now);
