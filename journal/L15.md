@@ -14,14 +14,15 @@
 
 **What failed.** Asking with a follower too. A rekey could then wait out the destination's takeover and the source's in turn, and seed 1825 of the fault search missed one by 4 ms. A follower's confirmation already rules out a rival, unless it is itself a copy.
 
+**Lost keys.** A key that only the copy which stops had stored was always one between two applications of that node. Its [keepers](L33.md) now have it.
+
 **What is left.**
 
-- Keys that only the copy which stops had stored are lost, as with an old disk. Only a second stored copy could save them.
 - Both copies can deliver one key, and the original's reply is not marked as a repeat. That would take the same question in each `dec_keys`, which must work while the master's node is down.
 - Order can still break if the destination or the follower has a copy too, or if both copies run on loans and serve one pair in different grades.
-- The search keeps its `second-copy` excuse for the first two.
+- The search keeps its `second-copy` excuse for the first.
 
 **Cost.** A round trip in each `enc_keys` at a lone machine. In `drill steady --head-start 8 --duration 15` on eight cores, with the dev profile, the medians of three runs went from 2.89 to 3.23 cores for the nodes, and from 1.74 to 1.87 ms of wait. No run missed a rekey.
 A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
 
-**Test.** `scripted/rivals.rs`, where the lost key is expected to fail.
+**Test.** `scripted/rivals.rs`, where the unmarked repeat is expected to fail.

@@ -10,7 +10,7 @@
 | The audit allows closed connections and 401s in a move | Both are violations |
 | Recovery counts from the last restored key (`1e05df4`) | The seeds in `tests/search.rs` must recover in 30 s without that. `search` itself still allows it. |
 | Each bottleneck brings its own tenth, so an overload may shed down to 84% of the fair total, from 89% (`e8b584b`) | Open |
-| A second copy counts as a lost disk | Open ([T1](T1.md)) |
+| A second copy counts as a lost disk | Fixed ([T1](T1.md)) |
 | A copy of a disk may have been behind (`9e2e0e1`), and a new home's restart may strand a collected key (`1c9c188`) | Open |
 | The load generator dials less when a site is busy (`4a1f06e`) | Open |
 

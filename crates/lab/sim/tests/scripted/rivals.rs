@@ -11,17 +11,29 @@ fn ask_at(net: &mut Net, side: Side, pair: &Pair) -> Option<Served> {
     net.finish_asking(pair, call)?.ok()
 }
 
-/// The first machine is alone, and is then cut off. An operator says that it has stopped. Returns the second's key, and the cut.
-fn false_take_over(pair: &Pair, wait: Micros) -> (Net, Served, FaultId) {
+/// `A`'s second machine is down, by this fault.
+fn alone() -> (Net, FaultId) {
     let mut net = Net::warm();
     net.world().add_standby(A);
     net.wait(5 * SECOND);
     let power_cut = Fault::Kill(A, Crash { silent: true, ..Crash::default() });
     let down = net.begin(power_cut.at(Which::Side(Side::Second)));
-    net.rekey_for(5 * SECOND, pair);
+    (net, down)
+}
+
+/// The first machine is cut off, by the fault that is returned. An operator says that it has stopped.
+fn take_over_falsely(net: &mut Net, down: FaultId) -> FaultId {
     let cut = net.begin(Fault::Cut(A, Cut::Everyone).at(Which::Side(Side::First)));
     net.end(down);
     net.world().take_over(MachineId { node: A, side: Side::Second });
+    cut
+}
+
+/// Returns the second machine's key too.
+fn false_take_over(pair: &Pair, wait: Micros) -> (Net, Served, FaultId) {
+    let (mut net, down) = alone();
+    net.rekey_for(5 * SECOND, pair);
+    let cut = take_over_falsely(&mut net, down);
     net.wait(wait);
     let keys = ask_at(&mut net, Side::Second, pair).expect("the second machine serves");
     (net, keys, cut)
@@ -58,4 +70,35 @@ fn a_key_that_only_the_machine_which_stops_had_stored_can_be_collected() {
     net.wait(10 * SECOND);
     let reply = net.collect(&pair, &keys);
     assert!(reply.is_ok(), "the key is lost: {reply:?}");
+}
+
+fn collect_at(net: &mut Net, side: Side, pair: &Pair, keys: &Served) -> Option<Served> {
+    let call =
+        net.world().call_machine(MachineId { node: A, side }, pair.collection(keys), Delivery::Unconfirmed);
+    net.finish_collecting(pair, keys, call)?.ok()
+}
+
+/// The first machine is still cut off when it is asked, or is all that is left.
+#[test]
+fn a_key_that_both_machines_deliver_is_marked_as_a_repeat() {
+    keybraid_bugs::open_bug("L15", "the repeat is not marked", deliver_at_both);
+}
+
+fn deliver_at_both() {
+    for (pair, is_back) in
+        [Pair::new(0, B, A), Pair::new(0, A, A)].iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut net, down) = alone();
+        net.rekey_for(5 * SECOND, pair);
+        let keys = net.ask(pair).unwrap();
+        let cut = take_over_falsely(&mut net, down);
+        net.within(5 * SECOND, |net| collect_at(net, Side::Second, pair, &keys).is_some());
+        if is_back {
+            net.begin(Fault::Kill(A, Crash::default()).at(Which::Side(Side::Second)));
+            net.end(cut);
+            net.wait(10 * SECOND);
+        }
+        let again = collect_at(&mut net, Side::First, pair, &keys).expect("the key is not finished");
+        assert!(again.possible_repeat, "the repeat is not marked");
+    }
 }
