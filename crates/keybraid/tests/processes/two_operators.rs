@@ -151,7 +151,8 @@ async fn race_apart(fleet: &mut Fleet, dirs: &[PathBuf; 2], words: &str) -> Opti
     code
 }
 
-async fn run(seed: u64) {
+/// `last_machines` are those of nodes with no standby, which are replaced too while they run.
+async fn run(seed: u64, last_machines: &[&str]) {
     let (mut fleet, mut rng) = (Fleet::start(NETWORK).await, ChaCha8Rng::seed_from_u64(seed));
     let (dirs, map) = ([fleet.dir.clone(), fleet.copy()], fleet.operator().map);
     let urls = map.machines().filter_map(|machine| map.nodes[machine.node.index()].url_of(machine.side));
@@ -169,9 +170,14 @@ async fn run(seed: u64) {
                 let is_killed = rng.random_ratio(1, 3);
                 let limit =
                     if is_killed { Duration::from_millis(rng.random_range(0..400)) } else { 3 * PATIENCE };
-                (draw(&mut rng, &mut fleet), limit)
+                match last_machines.choose(&mut rng).filter(|_| rng.random_ratio(1, 3)) {
+                    Some(machine) => (format!("replace {machine}"), limit),
+                    None => (draw(&mut rng, &mut fleet), limit),
+                }
             });
-            let codes = match rng.random_ratio(1, 5) {
+            // One that is cut off would be taken for dead.
+            let needs_all = last_machines.iter().any(|machine| second.0 == format!("replace {machine}"));
+            let codes = match rng.random_ratio(1, 5) && !needs_all {
                 true => (None, race_apart(&mut fleet, &dirs, &second.0).await),
                 false => {
                     tokio::join!(admin(&dirs[0], &first.0, first.1), admin(&dirs[1], &second.0, second.1))
@@ -208,6 +214,14 @@ async fn run(seed: u64) {
 async fn random_changes_from_two_copies_lose_no_key_lower_no_id_and_undo_no_revocation() {
     for seed in std::env::var("KEYBRAID_SEEDS").unwrap_or("1,2".into()).split(',') {
         println!("seed {seed}");
-        run(seed.parse().unwrap()).await;
+        run(seed.parse().unwrap(), &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn nor_do_they_when_they_replace_the_only_machines_of_nodes() {
+    for seed in std::env::var("KEYBRAID_SEEDS").unwrap_or("1".into()).split(',') {
+        println!("seed {seed}");
+        run(seed.parse().unwrap(), &["c", "d", "e"]).await;
     }
 }
