@@ -78,7 +78,7 @@ impl EngineHandle {
 
     pub async fn call(&self, call: KeyRequest) -> Answer {
         let answer = self.ask(|sender| Event::Call(call, sender)).await;
-        answer.unwrap_or(Err(Denied::Refused(Refusal::Overloaded)))
+        answer.unwrap_or(Err(Denied::Refused(Refusal::CatchingUp)))
     }
 
     /// Also warns the core that a request for this stock is likely. `None` if this machine has no role.
@@ -139,5 +139,17 @@ impl EngineHandle {
 
     pub async fn reconfigure(&self, config: Arc<Loaded>) {
         self.ask(|sender| Event::Reconfigure(config, sender)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_outlives_the_engine_is_sent_to_the_other_machine() {
+        let engine = EngineHandle { events: mpsc::unbounded_channel().0, busy_nodes: Arc::default() };
+        let answer = engine.call(KeyRequest::Collect(CollectRequest::default())).await;
+        assert_eq!(answer.err(), Some(Denied::Refused(Refusal::CatchingUp)));
     }
 }
