@@ -6,7 +6,7 @@
 
 **Cause.** `review_trust` waits 5 s for a silent witness, and the node's own cut used them up. If the restarted one is among the first two to answer, the third is not waited for.
 
-**Fix.** The 5 s count again from when a quorum is present, if the witnesses that are not known to have restarted are a quorum. No stamp is confirmed meanwhile, so no reserve is spent on weaker evidence.
+**Fix.** The 5 s count again from when a quorum is present, if the witnesses that are not known to have restarted are a quorum. No stamp is confirmed meanwhile, so no reserve is spent on weaker evidence. [P21](P21.md) has since replaced this rule.
 
 **Cost.** If the silent witness is really gone, the node begins its new lineage up to 5 s later.
 

@@ -117,3 +117,73 @@ fn a_node_that_was_cut_off_waits_for_the_witnesses_that_did_not_restart() {
     assert!(before > 0);
     assert_eq!(net.link(A, R1).reserve_bytes, before);
 }
+
+/// Only the reserves are left. Returns how much `A` has with `R1`.
+fn with_three_witnesses() -> (Net, u64) {
+    let mut net = Net::warm();
+    net.world().reconfigure(A, |config| config.witnesses = vec![R3, R4, B]);
+    net.wait(5 * SECOND);
+    net.begin(Fault::DevicesDown);
+    net.wait(3 * SECOND);
+    let reserve = net.link(A, R1).reserve_bytes;
+    assert!(reserve > 0);
+    (net, reserve)
+}
+
+/// `B` is slow to be reached, as if its dial had backed off.
+#[test]
+fn a_cut_of_any_length_leaves_a_witness_its_time_to_answer() {
+    for cut_for in (8..24).map(|halves| halves * SECOND / 2) {
+        let (mut net, before) = with_three_witnesses();
+        let cut = net.begin(Fault::Partition(Partition::of(vec![A])));
+        net.restart(&[R3], DiskFate::Kept);
+        net.wait(cut_for);
+        let late = net.begin(Fault::Pause(B));
+        net.end(cut);
+        net.wait(2 * SECOND);
+        net.end(late);
+        net.wait(10 * SECOND);
+        assert_eq!(net.link(A, R1).reserve_bytes, before, "after a cut of {cut_for} µs");
+    }
+}
+
+#[test]
+fn a_witness_that_died_long_ago_is_not_waited_for_again_when_a_quorum_returns() {
+    let (mut net, pair) = (with_three_witnesses().0, Pair::new(0, A, A));
+    net.kill(B, DiskFate::Kept);
+    for _ in 0..14 {
+        net.wait(SECOND / 2);
+        net.rekey(&pair);
+    }
+    let down = net.kill(R3, DiskFate::Kept);
+    for _ in 0..14 {
+        assert!(net.ask(&pair).is_err());
+        net.wait(SECOND / 2);
+    }
+    net.end(down);
+    net.wait(SECOND);
+    net.rekey(&pair);
+}
+
+/// No other traffic passes between `A` and these, and each has witnesses that answer sooner.
+#[test]
+fn witnesses_that_each_restart_once_the_last_is_ready_cost_no_reserve() {
+    let at_km = |node| [if node == A.index() { 2000.0 } else { 0.0 }, 0.0];
+    let mut net = Net::cold_at(THREE_PATHS, Default::default(), at_km);
+    for node in EVERY_NODE {
+        let list = if node == A { vec![R4, B, R2] } else { vec![if node == R1 { R3 } else { R1 }] };
+        net.world().reconfigure(node, |config| config.witnesses = list);
+    }
+    net.wait(20 * SECOND);
+    net.begin(Fault::DevicesDown);
+    net.wait(3 * SECOND);
+    let before = net.link(A, R1).reserve_bytes;
+    for witness in [R4, B, R2] {
+        let down = net.kill(witness, DiskFate::Kept);
+        net.end(down);
+        net.within(SECOND, |net| net.status(witness).ready);
+    }
+    net.wait(10 * SECOND);
+    assert!(before > 0);
+    assert_eq!(net.link(A, R1).reserve_bytes, before);
+}

@@ -17,14 +17,24 @@ pub(super) struct Answers {
     pub latest: BTreeMap<NodeId, KeptNote>,
     /// The term of the roster that each holds.
     pub terms: BTreeMap<NodeId, u64>,
-    /// For each that owes an answer, when it was first and last sent something.
-    pub awaited: BTreeMap<NodeId, (Micros, Micros)>,
+    pub awaited: BTreeMap<NodeId, Debt>,
     /// The runs that would know of any rival's grant in this lineage. No other is given a note as first-hand.
     pub trusted: Runs,
 }
 
+/// An answer that a witness owes.
+pub(super) struct Debt {
+    /// When it was first and last sent something.
+    first: Micros,
+    last: Micros,
+    /// When a quorum was first seen to have answered without it. Until then, the node itself may have been cut off.
+    missed_at: Option<Micros>,
+}
+
+/// A witness that is merely the slowest has answered by then.
+const MISSED_AFTER: Micros = SECOND / 2;
 /// A witness that has owed an answer for this long is no longer waited for.
-pub(super) const PATIENCE: Micros = 5 * SECOND;
+const PATIENCE: Micros = 5 * SECOND;
 /// Whatever is sent to a paused witness piles up, so after this long it is sent less.
 const LONG_SILENCE: Micros = 10 * SECOND;
 const LONG_SILENT_RESEND: Micros = 4 * SECOND;
@@ -32,7 +42,8 @@ const LONG_SILENT_RESEND: Micros = 4 * SECOND;
 impl Answers {
     /// Whether to send the witness something now. One that `is_needed` for a quorum is never spared.
     pub fn take_turn(&mut self, now: Micros, witness: NodeId, is_needed: bool) -> bool {
-        let (first, last) = self.awaited.entry(witness).or_insert((now, now));
+        let Debt { first, last, .. } =
+            self.awaited.entry(witness).or_insert(Debt { first: now, last: now, missed_at: None });
         let is_due = is_needed || now < *first + LONG_SILENCE || now >= *last + LONG_SILENT_RESEND;
         if is_due {
             *last = now;
@@ -45,7 +56,19 @@ impl Answers {
     }
 
     pub fn is_silent(&self, now: Micros, witness: NodeId) -> bool {
-        self.awaited.get(&witness).is_some_and(|(first, _)| now >= first + PATIENCE)
+        self.awaited.get(&witness).is_some_and(|debt| now >= debt.first + PATIENCE)
+    }
+
+    /// Call while a quorum owes no answer.
+    pub fn miss_the_rest(&mut self, now: Micros) {
+        for debt in self.awaited.values_mut().filter(|debt| now >= debt.first + MISSED_AFTER) {
+            debt.missed_at.get_or_insert(now);
+        }
+    }
+
+    /// It has stayed silent since the node was last shown to reach the others.
+    pub fn is_lost(&self, now: Micros, witness: NodeId) -> bool {
+        self.awaited.get(&witness).and_then(|debt| debt.missed_at).is_some_and(|at| now >= at + PATIENCE)
     }
 
     /// It has answered, and has not fallen silent since.

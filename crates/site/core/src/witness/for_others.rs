@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::NodeId;
 use crate::env::Env;
 use crate::journal::{self, Pending, Record};
 use crate::wire::{KeptNote, Note, Packet, Roster, RunId, WitnessMessage};
+use crate::{Micros, NodeId, SECOND};
+
+/// A node that has not come back to a restarted witness by then is down, or no longer needs it.
+const REJOINS_WITHIN: Micros = 3 * SECOND;
 
 /// With the run that held the note first-hand, if one did.
 type Stored = (Note, Option<Roster>, Option<RunId>);
@@ -13,6 +16,8 @@ type Stored = (Note, Option<Roster>, Option<RunId>);
 pub(crate) struct NotesForOthers {
     /// An heir keeps its predecessor's, since no disk stands between them.
     run: RunId,
+    started: Micros,
+    has_greeted: bool,
     notes: BTreeMap<NodeId, (KeptNote, Option<Roster>)>,
     /// The runs that held the loaded notes first-hand.
     holders: BTreeMap<NodeId, RunId>,
@@ -20,8 +25,9 @@ pub(crate) struct NotesForOthers {
 }
 
 impl NotesForOthers {
-    pub fn new(run: RunId) -> Self {
-        Self { run, notes: BTreeMap::new(), holders: BTreeMap::new(), replies: VecDeque::new() }
+    pub fn new(run: RunId, started: Micros) -> Self {
+        let (notes, holders, replies) = Default::default();
+        Self { run, started, has_greeted: false, notes, holders, replies }
     }
 
     /// Returns `None` if the record is damaged.
@@ -87,7 +93,27 @@ impl NotesForOthers {
         self.replies.push_back(env.journal.once_durable((node, reply)));
     }
 
+    /// Whether the nodes that it serves count on this run yet. Until then, another witness's restart could cost them
+    /// their reserves.
+    pub fn has_rejoined(&self, env: &Env) -> bool {
+        env.now >= self.started + REJOINS_WITHIN || self.yet_to_rejoin(env.me()).next().is_none()
+    }
+
+    fn yet_to_rejoin(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
+        let is_wanted =
+            move |roster: &Option<Roster>| roster.as_ref().is_some_and(|it| it.list.contains(&me));
+        let notes =
+            self.notes.iter().filter(move |(_, (kept, roster))| !kept.first_hand && is_wanted(roster));
+        notes.map(|(node, _)| *node)
+    }
+
     pub fn advance(&mut self, env: &mut Env) {
+        // An answer to no run opens a connection, on which the node sends its note again.
+        if !std::mem::replace(&mut self.has_greeted, true) {
+            for node in Vec::from_iter(self.yet_to_rejoin(env.me())) {
+                self.answer(env, node, RunId::default());
+            }
+        }
         while let Some((node, reply)) = env.journal.release_next(&mut self.replies) {
             env.send(node, &Packet::Witness(reply));
         }

@@ -17,7 +17,7 @@ mod roster;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use answers::{Answers, PATIENCE, Runs};
+use answers::{Answers, Runs};
 pub(crate) use for_others::NotesForOthers;
 
 use crate::encoding::encode_secret;
@@ -85,8 +85,6 @@ pub(crate) struct Witnesses {
     /// Enough witnesses have told of earlier runs for this one to take a lease and move the stamp on.
     has_begun: bool,
     answers: Answers,
-    /// When no quorum was last present. The node itself may have been cut off, so silence until then says nothing.
-    isolated_at: Option<Micros>,
     roll_call: Option<roll_call::RollCall>,
     /// The witnesses' runs that had answered before the stamp was made.
     candidates: Runs,
@@ -122,7 +120,6 @@ impl Witnesses {
             is_confirmed: false,
             has_begun: false,
             answers: Answers::default(),
-            isolated_at: None,
             roll_call: None,
             candidates: Runs::new(),
             named: Runs::new(),
@@ -291,15 +288,13 @@ impl Witnesses {
 
     /// Starts afresh once so many witnesses have restarted together that the rest cannot confirm a stamp.
     fn review_trust(&mut self, env: &mut Env) -> Option<Ruling> {
-        let is_present = |witness| self.answers.is_present(env.now, witness);
-        let can_confirm = |witness| is_present(witness) && self.answers.is_trusted(witness);
-        if !self.is_quorum(is_present) {
-            self.isolated_at = Some(env.now);
-            return None;
+        if self.is_quorum(|it| self.answers.has_answered(it) && !self.answers.awaited.contains_key(&it)) {
+            self.answers.miss_the_rest(env.now);
         }
-        let awaits_the_rest = self.isolated_at.is_some_and(|at| env.now < at + PATIENCE)
-            && self.is_quorum(|witness| self.answers.is_trusted(witness));
-        (!awaits_the_rest && !self.is_quorum(can_confirm)).then(|| {
+        let is_present = |witness| self.answers.is_present(env.now, witness);
+        let may_confirm =
+            |witness| self.answers.is_trusted(witness) && !self.answers.is_lost(env.now, witness);
+        (self.is_quorum(is_present) && !self.is_quorum(may_confirm)).then(|| {
             (self.judges, self.is_ceiling_lost) = (None, true);
             self.begin_lineage(env);
             if planted::has(Bug::TrustMemory) { Ruling::Vouched } else { Ruling::Unwitnessed }
