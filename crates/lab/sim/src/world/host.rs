@@ -31,6 +31,8 @@ pub(super) struct Host {
     /// It last stopped without closing its connections.
     pub is_powerless: bool,
     pub config: Config,
+    /// Its map is from before any standby was added.
+    pub has_old_map: bool,
     /// `None` if nothing will ever read them.
     records: Option<Records>,
     /// The audit entries on its disk, once a test has asked for them.
@@ -86,6 +88,7 @@ impl Host {
             machine,
             is_spare,
             is_powerless: false,
+            has_old_map: false,
             config,
             records: Some(Records::default()),
             trail: None,

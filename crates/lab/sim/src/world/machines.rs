@@ -62,6 +62,13 @@ impl World {
         self.rearrange();
     }
 
+    /// Gives a machine the map from before any standby was added, or today's again.
+    pub fn set_old_map(&mut self, machine: MachineId, is_old: bool) {
+        let host = self.host_of(machine);
+        self.hosts[host].has_old_map = is_old;
+        self.command(machine, MachineEvent::Rearrange(self.arrangement(host)));
+    }
+
     /// An operator says that this node will never vote again.
     pub fn declare_gone(&mut self, node: NodeId) {
         Arc::make_mut(&mut self.gone).insert(node);
@@ -125,7 +132,8 @@ impl World {
     }
 
     pub(super) fn arrangement(&self, host: HostId) -> Machines {
-        Machines { side: self.hosts[host].machine.side, paired: self.paired.clone(), gone: self.gone.clone() }
+        let paired = if self.hosts[host].has_old_map { Arc::default() } else { self.paired.clone() };
+        Machines { side: self.hosts[host].machine.side, paired, gone: self.gone.clone() }
     }
 
     fn rearrange(&mut self) {

@@ -218,6 +218,48 @@ fn a_machine_with_an_old_or_empty_disk_does_not_win_and_overwrite_its_partners_l
     }
 }
 
+/// It believes that it needs no vote. Its partner may be down, and it may hear of that one before any witness answers.
+#[test]
+fn a_machine_with_a_map_from_before_its_standby_does_not_overwrite_that_one() {
+    let cases = (0..3).flat_map(|disk| (0..4).map(move |fault| (disk, fault)));
+    for ((disk, fault), stale_for) in cases.flat_map(|it| [(it, 30 * MILLISECOND), (it, 30 * SECOND)]) {
+        println!("disk {disk}, fault {fault}, for {stale_for} µs");
+        let (mut net, pair, first) = (Net::warm(), Pair::new(0, A, A), MachineId::first(A));
+        let disk = [net.back_up(), DiskFate::Kept, DiskFate::Empty][disk];
+        net.world().add_standby(A);
+        net.wait(5 * SECOND);
+        let down = net.begin(power_cut(A, disk).at(FIRST));
+        net.wait(SECOND);
+        let keys = net.ask(&pair).unwrap();
+        let mut faults = vec![net.begin(Fault::Cut(A, Cut::Partner))];
+        faults.extend((fault % 2 == 1).then(|| net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE))));
+        faults.extend((fault >= 2).then(|| net.begin(Fault::Cut(A, Cut::OtherNodes).at(FIRST))));
+        net.world().set_old_map(first, true);
+        net.end(down);
+        net.wait(stale_for);
+        let call = net.world().call_machine(first, Request::Issue(pair.request.clone()), Delivery::Whole);
+        assert!(net.finish_asking(&pair, call).unwrap().is_err(), "it serves with no vote");
+        net.world().set_old_map(first, false);
+        net.wait(SECOND);
+        faults.into_iter().for_each(|fault| net.end(fault));
+        net.within(5 * SECOND, |net| net.status(A).machine.covered);
+        net.collect(&pair, &keys).expect("the standby's disk is kept");
+    }
+}
+
+#[test]
+fn a_machine_that_hears_first_that_its_standby_has_left_serves_once_its_witnesses_have_too() {
+    let (mut net, pair) = covered(NEW);
+    let down = net.kill(A, DiskFate::Kept);
+    net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    net.world().set_old_map(MachineId::first(A), true);
+    net.end(down);
+    net.wait(3 * SECOND);
+    net.world().remove_standby(A);
+    net.wait(2 * SECOND);
+    net.rekey(&pair);
+}
+
 /// A lone machine's copy from the last second passes for its own disk, but only until its partner could take over.
 #[test]
 fn a_lone_machines_latest_copy_does_not_win_once_the_site_has_cover() {

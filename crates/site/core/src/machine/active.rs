@@ -16,7 +16,7 @@ use super::vote::Stance;
 use super::waiting::PATIENCE;
 use crate::journal::decode;
 use crate::planted::{self, Bug};
-use crate::wire::{Incarnation, MachineMessage, Position};
+use crate::wire::{Incarnation, MachineMessage, Packet, Position};
 use crate::{
     Batch, DamagedRecord, Denied, Grade, Input, MILLISECOND, Micros, Node, NodeId, Output, Refusal,
     RequestId, SECOND,
@@ -309,6 +309,7 @@ impl Active {
             parts.reach.doubt(&mut parts.port, &parts.directory, node.take_probed());
         }
         let is_ready = self.node.as_ref().is_some_and(Node::is_ready);
+        parts.replaced.may_have_partner &= !is_ready;
         let (is_covered, has_hung) = (self.is_covered(parts), self.has_hung(parts.port.time()));
         if let Some(follower) = &mut self.follower {
             (follower.is_ready, follower.is_covered, follower.has_hung) = (is_ready, is_covered, has_hung);
@@ -495,7 +496,12 @@ impl Active {
 
     fn perform(&mut self, parts: &mut Parts, output: Output) {
         match output {
-            Output::Send { to, bytes } => self.fence.send(parts, self.follower.as_mut(), to, bytes),
+            Output::Send { to, bytes } => {
+                if Packet::vouches(&bytes) {
+                    parts.replaced.ask_about_partner(&mut parts.port, &parts.directory, to);
+                }
+                self.fence.send(parts, self.follower.as_mut(), to, bytes)
+            }
             Output::Commit(batch) => self.commit = Some(self.write(parts, batch)),
             Output::Reply(id, Err(Denied::NotFound)) if parts.replaced.is_in_doubt(parts.port.time()) => {
                 self.perform(parts, Output::Reply(id, Err(Denied::Refused(Refusal::CatchingUp))))
@@ -512,7 +518,12 @@ impl Active {
         let rival = self.rival(parts);
         self.numbering.outbid(parts, rival.filter(|_| parts.canvass.is_alone()));
         self.tell_follower(parts);
-        parts.disk.mark(&parts.port, &mut batch, self.numbering.current, parts.canvass.roll());
+        let mut incarnation = self.numbering.current;
+        // Until it has a lease it acts on nothing, and must not come to outrank a partner that it knows nothing of.
+        if parts.replaced.may_have_partner {
+            incarnation.number = parts.disk.position.incarnation.number;
+        }
+        parts.disk.mark(&parts.port, &mut batch, incarnation, parts.canvass.roll());
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
         let (began, write) = (parts.port.time(), parts.disk.write(batch));

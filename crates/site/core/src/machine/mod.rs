@@ -97,6 +97,7 @@ impl Machine {
             latest,
             unissued: Vec::new(),
         };
+        parts.replaced.may_have_partner = !parts.port.has_partner();
         let mut waiting = Waiting::new(&mut parts, false);
         waiting.seeking = Seeking::at_start();
         let is_unpaired = !parts.port.has_partner() && waiting.poll(&mut parts);

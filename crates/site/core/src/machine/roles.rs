@@ -94,10 +94,14 @@ impl Machine {
     }
 
     pub(super) fn rearrange(&mut self, machines: Machines) {
-        let Parts { port, directory, canvass, .. } = &mut self.parts;
+        let Parts { port, directory, canvass, replaced, .. } = &mut self.parts;
         assert_eq!(machines.side, port.machines.side, "a machine keeps its side");
         let had_partner = port.has_partner();
         port.machines = machines;
+        // The partner may be no new one, and have gone on without this machine.
+        if port.has_partner() && std::mem::take(&mut replaced.may_have_partner) {
+            return self.step_down();
+        }
         // The second machine may not have heard, and must not win against one that now needs no vote.
         if had_partner && !port.has_partner() && !port.is_shut_out() && !canvass.is_alone() {
             canvass.close(port, directory, canvass.roll().clone());

@@ -98,7 +98,7 @@ impl Waiting {
 
     /// Returns whether this machine is now to be active on its own.
     pub fn poll(&mut self, parts: &mut Parts) -> bool {
-        if parts.is_out() {
+        if parts.is_out() || parts.replaced.has_unknown_partner(&parts.port) {
             parts.take_stance(Stance::Watching);
             return false;
         }
