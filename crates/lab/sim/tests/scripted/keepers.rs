@@ -181,3 +181,15 @@ fn a_pairs_later_call_waits_behind_one_whose_token_is_being_stored() {
     net.collect(&tokened, &first).unwrap();
     net.collect(&plain, &second).unwrap();
 }
+
+#[test]
+fn status_comes_to_count_keys_for_a_pair_at_one_node() {
+    for links in [THREE_PATHS, &[(A, R1), (R1, R2)], &[(R1, R2)]] {
+        let (mut net, pair) = (Net::warm_with(links, Limits::default()), within_a());
+        net.within(5 * SECOND, |net| {
+            net.world().ask_status(A, &pair.request);
+            net.world().node(A).unwrap().stock_bytes(A, pair.request.grade) >= 32
+        });
+        net.rekey(&pair);
+    }
+}

@@ -108,7 +108,7 @@ impl Node {
             Input::Expect { node, grade } if node != env.me() => {
                 stocks.expect(env, StockId { source: env.me(), destination: node, grade });
             }
-            Input::Expect { .. } => {}
+            Input::Expect { grade, .. } => stocks.expect_within_node(env, grade),
             Input::Thaw { run, discard } if run == self.witnesses.run => {
                 self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })
             }
@@ -189,7 +189,10 @@ impl Node {
 
     /// Bytes of key in stock for a destination, for ETSI `status`.
     pub fn stock_bytes(&self, destination: NodeId, grade: Grade) -> u64 {
-        self.stocks.bytes(StockId { source: self.env.me(), destination, grade })
+        match destination == self.env.me() {
+            true => self.stocks.bytes_within_node(&self.env, grade),
+            false => self.stocks.bytes(StockId { source: self.env.me(), destination, grade }),
+        }
     }
 
     /// What an operator sees.

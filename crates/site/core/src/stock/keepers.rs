@@ -58,13 +58,19 @@ pub(super) fn stocks(env: &Env, grade: Grade) -> Vec<StockId> {
 }
 
 impl Keepers {
-    pub fn gather(&mut self, env: &Env, order: Order) {
-        let (topology, mut unasked) = (&env.config.topology, stocks(env, order.request.grade));
-        unasked.sort_by_key(|&StockId { source, destination, .. }| {
+    /// The best is last.
+    pub fn ranked(&self, env: &Env, grade: Grade) -> Vec<StockId> {
+        let (topology, mut stocks) = (&env.config.topology, stocks(env, grade));
+        stocks.sort_by_key(|&StockId { source, destination, .. }| {
             let is_shunned = self.shunned.get(&destination).is_some_and(|until| env.now < *until);
             let rate = topology.link_index(source, destination).map(|it| topology.links()[it].bytes_per_s);
             (!is_shunned, !topology.is_drained(destination), rate, Reverse(destination))
         });
+        stocks
+    }
+
+    pub fn gather(&mut self, env: &Env, order: Order) {
+        let unasked = self.ranked(env, order.request.grade);
         let (unanswered, asked_at, shares, last_came_at, refusal) = Default::default();
         let gathering = Gathering { order, unasked, unanswered, asked_at, shares, last_came_at, refusal };
         self.orders.insert(self.next_number, gathering);

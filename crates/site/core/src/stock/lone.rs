@@ -1,15 +1,36 @@
 //! Takes a lone machine's orders through their two waits: for [shares](super::keepers), and for [memos](super::memos).
 
 use super::Stocks;
-use super::keepers::{Step, Taken};
+use super::keepers::{SHARES, Step, Taken};
 use super::ledger::StoredKey;
 use super::memos::{Outcome, Waiting};
 use super::order::Order;
 use crate::env::Env;
+use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{Memo, StockId};
-use crate::{KeyId, Refusal};
+use crate::{Grade, KeyId, Refusal};
 
 impl Stocks {
+    /// A request for a pair at this node is likely to follow.
+    pub fn expect_within_node(&mut self, env: &mut Env, grade: Grade) {
+        if env.is_alone {
+            let best = self.common.keepers.ranked(env, grade).into_iter().rev().take(SHARES);
+            best.for_each(|stock| self.expect(env, stock));
+        }
+    }
+
+    /// The key that is ready for such pairs. Without keepers only the quota limits it.
+    pub fn bytes_within_node(&self, env: &Env, grade: Grade) -> u64 {
+        let keepers = self.common.keepers.ranked(env, grade);
+        if !env.is_alone || keepers.is_empty() {
+            return u64::from(env.config.limits.quota_keys) * u64::from(DEFAULT_KEY_BYTES);
+        }
+        let mut held =
+            Vec::from_iter(keepers.into_iter().map(|stock| self.bytes(stock)).filter(|it| *it > 0));
+        held.sort_unstable();
+        held.into_iter().rev().take(SHARES).min().unwrap_or(0)
+    }
+
     /// Returns whether any order has moved on.
     pub(super) fn advance_orders(&mut self, env: &mut Env) -> bool {
         let steps = self.common.keepers.advance(env);
