@@ -44,6 +44,15 @@ async fn sync_once_west_may_leave(fleet: &Fleet) -> String {
     eventually(async || sync().await.ok_or("it is held back")).await.stdout
 }
 
+/// As if the copy's command had asked the nodes before the last change, and sent its own after it.
+async fn send_too_late(fleet: &Fleet, copy: &Path) {
+    let (lost, operator) =
+        (Editions::read(&copy.join("edition")).unwrap().in_force.unwrap(), fleet.operator());
+    let request =
+        Request::post(CONFIGURATION_PATH, serde_json::to_vec(&Update::shared(vec![lost], [])).unwrap());
+    operator.call_machine(operator.map.machine_named("east").unwrap(), &request).await.unwrap_err();
+}
+
 fn edit_map(dir: &Path, edit: impl FnOnce(&mut keybraid_node::config::NetworkMap)) {
     let mut map = keybraid_cluster::Operator::open(dir).unwrap().map;
     edit(&mut map);
@@ -169,15 +178,27 @@ async fn pull_keeps_a_lost_removal_of_a_standby_that_no_node_has_in_force() {
     until("it serves alone", async || fleet.report("west").await.status.machine.is_alone).await;
     run_in(&copy, "admin --offline remove-standby west").succeeds();
     fleet.admin("cap bob 9000").fails(1, "west.standby");
-    // As if the other command had asked the nodes before that change, and sent its own after it.
-    let (lost, operator) =
-        (Editions::read(&copy.join("edition")).unwrap().in_force.unwrap(), fleet.operator());
-    let request =
-        Request::post(CONFIGURATION_PATH, serde_json::to_vec(&Update::shared(vec![lost], [])).unwrap());
-    operator.call_machine(operator.map.machine_named("east").unwrap(), &request).await.unwrap_err();
-
+    send_too_late(&fleet, &copy).await;
     fleet.admin("pull").succeeds();
     assert!(fleet.operator().map.nodes[0].standby.is_none());
+}
+
+#[tokio::test]
+async fn a_replaced_machine_stays_out_although_the_winner_of_a_race_renewed_it() {
+    let mut fleet = Fleet::start(&sites(false)).await;
+    let (copy, key) = (fleet.copy(), OnlyCopy::leave(&fleet).await);
+    let at_old = fleet.app_at("alice", "west");
+    run_in(&copy, "admin --offline replace west").succeeds();
+    fleet.admin("renew --node west").succeeds();
+    send_too_late(&fleet, &copy).await;
+    fleet.admin("pull").fails(1, "the only copy");
+    key.collect().await;
+    assert!(sync_once_west_may_leave(&fleet).await.contains("Audit trail: "));
+    assert_ne!(at_old.enc_keys_status("carol").await, Some(200));
+
+    run_in(&copy, "admin pull").fails(1, "node \"west\"");
+    fleet.install(&copy, "west");
+    client_in(&copy, "alice").new_key("bob").await.unwrap();
 }
 
 #[test]

@@ -195,3 +195,20 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() 
     fleet.admin("replace east").fails(2, "the only copy");
     collect(&fleet, "bob", &key).await;
 }
+
+#[tokio::test]
+async fn a_slaves_node_is_not_retired_in_one_change_with_a_dead_masters_node() {
+    let mut fleet =
+        Fleet::start(&sites().replace("link = [", "link = [{ ends = ['north', 'south'], kbps = 30.0 },"))
+            .await;
+    let key = issue(&fleet, "alice", "bob").await;
+    for name in ["alice", "carol", "bob"] {
+        fleet.admin(&format!("move {name} --node north")).succeeds();
+    }
+    let (file, network) = (fleet.folder("edited.toml"), fleet.admin("export").succeeds().stdout);
+    let kept = network.lines().filter(|line| !line.contains("\"west\"") && !line.contains("\"east\""));
+    std::fs::write(&file, Vec::from_iter(kept).join("\n")).unwrap();
+    fleet.kill(&["west"]);
+    fleet.admin(&format!("apply --yes {}", file.display())).fails(2, "the only copy");
+    collect(&fleet, "bob", &key).await;
+}

@@ -29,6 +29,11 @@ pub(crate) fn removal_of_standby(node: &str) -> String {
     format!("remove the standby of node {node:?}")
 }
 
+/// Likewise.
+pub(crate) fn replacement_of(machine: &str) -> String {
+    format!("replace machine {machine:?}")
+}
+
 pub(crate) fn of_maps(old: &NetworkMap, new: &NetworkMap) -> Vec<Difference> {
     let mut found = Vec::new();
     if old.name != new.name {

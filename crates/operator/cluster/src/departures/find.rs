@@ -94,7 +94,11 @@ fn kind(deployment: &Deployment, then: &Snapshot, machine: MachineId) -> Option<
         Some(node) if node.url_of(machine.side).is_none() => Some(Kind::Unpaired),
         Some(_) => {
             let now = deployment.inventory.machine(machine);
-            (is_revoked && (now.replacements != record.replacements || now.host != record.host))
+            // A race can shut a machine out, and leave its successor unknown here.
+            let is_shut_out = |map: &NetworkMap| now.keys().all(|key| map.revoked_certs.contains(key));
+            let has_no_successor = is_shut_out(&deployment.map) && !is_shut_out(&then.map);
+            (is_revoked
+                && (now.replacements != record.replacements || now.host != record.host || has_no_successor))
                 .then_some(Kind::Replaced)
         }
     }

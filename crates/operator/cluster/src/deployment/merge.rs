@@ -8,9 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use keybraid_core::{MachineId, NodeId, Side};
 use keybraid_model::normal_name;
-use keybraid_node::config::{
-    Application, Edition, MapLink, MapNode, Marks, NetworkMap, NodeSettings, Revocations,
-};
+use keybraid_node::config::{Application, MapLink, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
 use keybraid_tls::Trust;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +16,7 @@ use super::Deployment;
 use super::apply::home_of;
 use super::holder::Holder;
 use super::moves::relocate;
-use crate::differences::removal_of_standby;
+use crate::differences::{removal_of_standby, replacement_of};
 use crate::inventory::{LOCALHOST, MachineRecord, NodeRecord};
 use crate::snapshot::Snapshot;
 use crate::{Bundle, changes_beyond, files};
@@ -144,25 +142,32 @@ impl Deployment {
         for [a, b] in Vec::from_iter(self.map.links.iter().filter(is_retired).map(|link| link.ends.clone())) {
             self.withdraw_link(self.node_id(&a)?, self.node_id(&b)?)?;
         }
-        self.merge_removed_standbys(overruled)?;
+        self.merge_removals(overruled)?;
         self.merge_grants(&all, &ours.withdrawn.grants)
     }
 
-    /// For a side that no node has in force, and whose files are therefore unknown.
-    fn merge_removed_standbys(&mut self, overruled: &BTreeSet<String>) -> Result<()> {
-        for node in self.paired_nodes() {
-            let (standby, line) = (MachineId::first(node).partner(), removal_of_standby(self.name(node)));
-            let keys = &self.inventory.machine(standby).certificates;
-            let has_removed = |lost: &Edition| {
-                let is_revoked = keys.last().is_some_and(|key| lost.revocations.certs.contains(key));
-                let changes = changes_beyond(std::slice::from_ref(lost), self.edition());
-                is_revoked
-                    && !overruled.contains(lost.id())
-                    && changes.iter().any(|it| it.what.contains(&line))
-            };
-            if self.editions.aside.iter().any(has_removed) {
-                self.unsaved.kept.push(line);
-                self.remove_standby(node)?;
+    /// For a side that no node has in force, and whose files are therefore unknown. It has revoked only the keys that it
+    /// knew a machine by.
+    fn merge_removals(&mut self, overruled: &BTreeSet<String>) -> Result<()> {
+        for lost in self.editions.aside.clone().into_iter().filter(|it| !overruled.contains(it.id())) {
+            let changes = changes_beyond(std::slice::from_ref(&lost), self.edition());
+            let lists = |line: &String| changes.iter().any(|change| change.what.contains(line));
+            for machine in Vec::from_iter(self.map.machines()) {
+                let keys = Vec::from_iter(self.inventory.machine(machine).keys().cloned());
+                let removal = removal_of_standby(self.name(machine.node));
+                let replacement = replacement_of(&self.map.machine_name(machine));
+                // A successor's record has its predecessor's last key too.
+                let is_news =
+                    |key: &String| self.edition().is_none_or(|won| !won.revocations.certs.contains(key));
+                let is_hit = keys.iter().any(|key| lost.revocations.certs.contains(key) && is_news(key));
+                if !is_hit {
+                    continue;
+                } else if machine.side == Side::Second && lists(&removal) {
+                    self.unsaved.kept.push(removal);
+                    self.remove_standby(machine.node)?;
+                } else if lists(&replacement) && !self.unsaved.kept.contains(&replacement) {
+                    self.map.revoked_certs.extend(keys);
+                }
             }
         }
         Ok(())
@@ -266,7 +271,7 @@ impl Deployment {
             self.unsaved.files.push((identity.cert, cert.clone().into()));
             self.unsaved.renewed_in_place.extend(new.map(|new| (machine, new)));
         }
-        self.unsaved.kept.push(format!("replace machine {:?}", self.map.machine_name(machine)));
+        self.unsaved.kept.push(replacement_of(&self.map.machine_name(machine)));
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use keybraid_core::NodeId;
+use keybraid_core::{MachineId, NodeId};
 use keybraid_model::first_lines;
 use keybraid_node::config::{
     ASIDE_FILE, DirectoryIndex, EDITION_FILE, Edition, Revocations, SharedFile, directory_text,
@@ -199,6 +199,13 @@ impl Deployment {
         let mut what: Vec<String> = Vec::new();
         if self.layout.is_provisioned() {
             what.extend(self.editions.aside.iter().map(|raced| format!("merge the revocations of {raced}")));
+            let is_replaced = |it: &&MachineId| {
+                self.unsaved.shut_out.iter().any(|old| old.folder == self.bundle(**it).folder)
+            };
+            let replaced = self.unsaved.new_disks.iter().filter(is_replaced);
+            what.extend(
+                replaced.map(|machine| differences::replacement_of(&self.map.machine_name(*machine))),
+            );
             what.extend(differences?.into_iter().map(|difference| difference.text));
             what.extend(self.rewritten(shared, records)?.iter().map(|path| format!("write {path}")));
         }
