@@ -24,7 +24,8 @@ const MAX_AWAITED: usize = MAX_STOCK_KEYS + (1 << 20);
 /// The other node's unfinished keys.
 #[derive(Default)]
 pub(crate) struct Listing {
-    pub held: BTreeSet<KeyId>,
+    /// In order, unless that node lies.
+    pub held: Vec<KeyId>,
     pub missing: BTreeSet<KeyId>,
     /// Any key up to this one that is in neither set is finished.
     pub complete_to: KeyId,
@@ -35,10 +36,10 @@ impl Listing {
     /// Takes one part. Of the keys that the other node has lost, only those held here matter.
     pub fn add(&mut self, ours: &Account, held: Vec<KeyId>, missing: Vec<KeyId>) {
         for id in held {
-            if ours.entries.contains_key(&id)
-                || self.held.len() + ours.missing < ours.entries.len() + MAX_AWAITED
+            if self.held.len() + ours.missing < ours.entries.len() + MAX_AWAITED
+                || self.held.last() < Some(&id) && ours.entries.contains_key(&id)
             {
-                self.held.insert(id);
+                self.held.push(id);
             }
         }
         self.missing.extend(missing.into_iter().filter(|id| ours.entries.contains_key(id)));
@@ -46,8 +47,11 @@ impl Listing {
 
     /// They follow the keys that they are of.
     pub fn add_memos(&mut self, memos: Vec<(KeyId, Memo)>) {
-        self.memos
-            .extend(memos.into_iter().filter(|(id, _)| self.held.contains(id) || self.missing.contains(id)));
+        self.memos.extend(
+            memos
+                .into_iter()
+                .filter(|(id, _)| self.held.binary_search(id).is_ok() || self.missing.contains(id)),
+        );
     }
 }
 
@@ -93,14 +97,19 @@ impl Ledger {
         &mut self,
         env: &mut Env,
         stock: StockId,
-        theirs: Listing,
+        mut theirs: Listing,
     ) -> (BTreeSet<KeyId>, Vec<KeyId>) {
         let account = self.account(stock);
         let ours_complete_to = account.complete_to;
         let (mut owed, mut lost, mut finished) = (BTreeSet::new(), Vec::new(), Vec::new());
-        for (&untagged, entry) in
-            account.entries.iter().filter(|(untagged, _)| !theirs.held.contains(untagged))
-        {
+        // Both nodes answer no call meanwhile, so the two lists are walked once, side by side.
+        theirs.held.sort_unstable();
+        let mut listed = theirs.held.iter().peekable();
+        for (&untagged, entry) in &account.entries {
+            while listed.next_if(|id| **id < untagged).is_some() {}
+            if listed.peek() == Some(&&untagged) {
+                continue;
+            }
             match untagged > theirs.complete_to || theirs.missing.contains(&untagged) {
                 true if entry.stored.key.is_some() => _ = owed.insert(untagged),
                 true => lost.push(untagged),
