@@ -5,7 +5,6 @@ mod common;
 use std::ops::Range;
 
 use common::{checker, refused, scenario, served, uncollected};
-use keybraid_bugs::open_bug;
 use keybraid_check::report::{FairShare, Margin, ShortageReport};
 use keybraid_check::{Rekey, Report};
 use keybraid_core::{LinkEnds, NodeId, Refusal};
@@ -179,7 +178,8 @@ fn an_overload_of_two_bottlenecks_may_not_shed_more_than_a_tenth_of_the_fair_tot
     };
     assert_eq!(missed(50), 0);
     assert!(missed(35) > 0);
-    open_bug("T4", "passes", || assert!(missed(40) > 0, "a router that serves 130 of the 150 passes"));
+    assert!(missed(40) > 0, "a router that serves 130 of the 150 passes");
+    assert_eq!(missed(45), 0, "it may lose a tenth");
 }
 
 #[test]

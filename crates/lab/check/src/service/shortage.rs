@@ -38,8 +38,26 @@ pub(super) struct Shortage {
     /// When demand was furthest ahead, and by what cost.
     pub to: usize,
     deficit: f64,
-    /// The cost of the demand between `from` and `to` that could be met.
+    /// The cost of the demand between `from` and `to` that could be met, and is in no other shortage.
     servable: f64,
+}
+
+impl Shortage {
+    /// The part of its traffic that `earlier` shortages do not hold at the same time. Traffic that crosses two
+    /// bottlenecks has its [`SLACK`] only once.
+    fn own_part(&self, fair_bits: &[f64], earlier: &[(Self, bool)]) -> f64 {
+        let overlap = |other: &Self| {
+            self.to.min(other.to).saturating_sub(self.from.max(other.from)) as f64
+                / (self.to - self.from) as f64
+        };
+        let own = |(at, bits): (usize, &f64)| {
+            let holding = earlier.iter().filter(|(other, _)| other.prices.demands[at] > 0.0);
+            bits * (1.0 - holding.map(|(other, _)| overlap(other)).fold(0.0, f64::max))
+        };
+        let own_bits: Vec<_> = fair_bits.iter().enumerate().map(own).collect();
+        let whole = self.prices.cost(fair_bits);
+        if whole > 0.0 { self.prices.cost(&own_bits) / whole } else { 1.0 }
+    }
 }
 
 pub(super) struct Judge<'a> {
@@ -159,14 +177,15 @@ impl<'a> Judge<'a> {
                 break;
             }
             let Some((_, by, prices)) = self.tightest(&takeover, steps.end, &kept, 1.0) else { break };
-            let mut start = steps.start;
-            while let Some(shortage) = self.next_shortage(&takeover, &prices, start..steps.end) {
+            let fair = fair.get_or_insert_with(|| self.fair_fractions(&takeover, by));
+            let (mut start, fair_bits) = (steps.start, times(fair, &takeover.demand(by)));
+            while let Some(mut shortage) = self.next_shortage(&takeover, &prices, start..steps.end) {
                 start = shortage.to;
+                shortage.servable *= shortage.own_part(&fair_bits, &found);
                 let is_needed =
                     self.justify(&shortage, &takeover, Finding::Shed(self.class, steps.start as u32));
                 found.push((shortage, is_needed));
             }
-            let fair = fair.get_or_insert_with(|| self.fair_fractions(&takeover, by));
             let needy: Vec<_> = (0..kept.len()).filter(|&at| prices.demands[at] > 0.0).collect();
             let mut rest = prices;
             for &at in needy.iter().filter(|&&at| fair[at] < 1.0 - GAP) {

@@ -122,7 +122,6 @@ impl ReachedSet {
 
 pub(super) struct Coverage {
     pub reached: ReachedSet,
-    pub last_restore: Micros,
     /// When each node started. `None` while it is down.
     started_at: Vec<Option<Micros>>,
     last_disk_loss: Option<(Micros, NodeId)>,
@@ -130,12 +129,7 @@ pub(super) struct Coverage {
 
 impl Coverage {
     pub fn new(nodes: usize) -> Self {
-        Self {
-            reached: ReachedSet::default(),
-            last_restore: 0,
-            started_at: vec![None; nodes],
-            last_disk_loss: None,
-        }
+        Self { reached: ReachedSet::default(), started_at: vec![None; nodes], last_disk_loss: None }
     }
 
     pub fn add(&mut self, case: Reached) {
@@ -217,18 +211,18 @@ impl Coverage {
         }
     }
 
-    pub fn packet(&mut self, now: Micros, packet: &Packet) {
+    pub fn packet(&mut self, packet: &Packet) {
         match packet {
             Packet::SeedRefused { .. } => self.add(Reached::SeedRefused),
             Packet::Sealed(Envelope { channel, body: Body::Stream(segment), .. }) => {
                 self.add_if(segment.probe, Reached::StreamProbed);
-                segment.messages.iter().for_each(|message| self.message(now, *channel, message));
+                segment.messages.iter().for_each(|message| self.message(*channel, message));
             }
             _ => {}
         }
     }
 
-    fn message(&mut self, now: Micros, channel: ChannelId, message: &Message) {
+    fn message(&mut self, channel: ChannelId, message: &Message) {
         match message {
             Message::Pool(PoolMessage::Grant(_)) => self.add(match channel {
                 ChannelId::Link(_) => Reached::LinkReserveGranted,
@@ -250,7 +244,6 @@ impl Coverage {
             }
             Message::Stock(StockMessage::Restore(..)) => {
                 self.add(Reached::KeyRestored);
-                self.last_restore = now;
             }
             _ => {}
         }

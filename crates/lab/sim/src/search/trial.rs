@@ -18,9 +18,6 @@ use crate::world::{Fault, Notice, Trace};
 
 /// Once the faults have ended, links must be back in use and keys flowing within this long.
 const RECOVERY_LIMIT: Micros = 30 * SECOND;
-/// Lost keys are sent again ahead of new ones, and on a slow link a backlog of them takes a while.
-/// The applications' limit counts from the last one, for up to this long.
-const RESTORING_LIMIT: Micros = 300 * SECOND;
 const CHECK_EVERY: Micros = 500 * MILLISECOND;
 /// Far more than a healthy node sends between two checks.
 const STORM_PACKETS_PER_NODE: usize = 20_000;
@@ -135,17 +132,14 @@ impl Run {
             if until < from {
                 continue;
             }
-            let restored_at = self.coverage.last_restore.clamp(from, from + RESTORING_LIMIT);
-            let put_off = match may_put_off && until >= restored_at + RECOVERY_LIMIT {
+            let is_overdue = until >= from + RECOVERY_LIMIT;
+            let put_off = match may_put_off && is_overdue {
                 true => self.clients.held_by_quota(&self.lab),
                 false => BTreeMap::new(),
             };
-            let (missing, since) = match self.unfit_node() {
-                Some(node) => (Some(node), from),
-                None => (self.clients.unmet_need(&put_off, &self.lab), restored_at),
-            };
+            let missing = self.unfit_node().or_else(|| self.clients.unmet_need(&put_off, &self.lab));
             let Some(missing) = missing else { return put_off.into_values().max() };
-            if until >= since + RECOVERY_LIMIT {
+            if is_overdue {
                 self.lab.fail(ViolationKind::Hang, format!("long after the last fault, {missing}"));
             }
         }
@@ -207,7 +201,7 @@ impl Run {
             match lab.run_until(until.min(clients.next_at())) {
                 Some((_, Some(packet))) => {
                     most_packets -= 1;
-                    coverage.packet(lab.world.now(), &packet);
+                    coverage.packet(&packet);
                 }
                 Some((Notice::Answered(call, answer), _)) => clients.answered(call, answer, lab, coverage),
                 Some((Notice::ReplyLost(call, reply), _)) => clients.replied(call, &reply, lab),
