@@ -10,14 +10,14 @@
 
 | Refused | `7c3bf81` | Before | After |
 |---|---|---|---|
-| Hub | 566 | 1,124 | 303 |
-| Grid | 559 | 2,002 | 466 |
-| Cities | 345 | 1,005 | 207 |
+| Hub | 566 | 1,124 | 290 |
+| Grid | 559 | 2,002 | 462 |
+| Cities | 345 | 1,005 | 218 |
 
 **What failed.** Credit of 20 s with no other condition left 4 refusals on the grid, but an overload at 0.85 refused 45,053 in place of 25,019, and its worst pair fell from 75% of its share to 45%.
 Stopping only at links that ration still took bulk's worst share in a rush from 64% to 48%.
 
-**Cost.** An overload on links that burst refuses 3% more, since those set no ration. Shares are unchanged.
+**Cost.** An overload on links that burst refuses 4% more, since those set no ration. Shares are unchanged.
 
 **What is left.** Young links that burst still refuse under 0.1% here, and more on a dozen nodes, where there are few ways around. [Routing](../docs/routing.md#limits) asks for a longer head start.
 

@@ -7,7 +7,7 @@
 | Dry links were healed | Floors follow the level, so an emptied link refused until it had refilled. It also drew every 400 ms, and its news waited for 500. | A **recovering** link sets no ration, keeps next to no band, draws every 100 ms and is asked however low it last was | Until 1.0 s, and until its first key at 0.2 to 0.3 s |
 | An empty disk | The newest 16 kB of keys that the slave had read under a token were sent again as normal traffic with a rate of 0, below every live floor | Keys that are known to be read go only as bulk | Until 3.4 s, and none or until 0.7 s |
 | Every node was down for 2 s | Stored key is rightly frozen, so this is a start on empty links. Each stock took a lot of five keys, and none would go around a link that was dry for a moment. | A young stock takes only what is asked over a thin path, and detours are [on credit](P16.md) | 144 missed, and none |
-| Every node was down for 0.2 s | The same, with no backlog in the devices | The same | 475 missed, and about 200 |
+| Every node was down for 0.2 s | The same, with no backlog in the devices | The same | 475 missed, and 200 to 330 |
 
 The restarts are of Tidewater in the simulator, at 4 s of 16 after a head start of 10. What is left after an empty disk is the last 1.4 s of keys, which may not have been collected and must go first.
 
