@@ -8,6 +8,10 @@
 
 **Fix.** A large call waits in the line of [A13](A13.md) for its size, with a weight of 1, 4 or 16 by class, and is then shed by its own wait. A slave's goes ahead after 100 ms.
 
-**Still open.** In one burst of three, 4 to 8 of 300 critical rekeys are late on a quiet machine. That is not traced.
+**Still open.** In one burst of three, 4 to 8 of 300 critical rekeys are late on a quiet machine. On a busy one, 3 to 97 were, in five bursts of six.
+The late ones of a burst all end at one instant, so they wait for one thing, and not in turn. A burst lets in up to 113 of the 600 calls, which is 14 MB to commit, and every reply waits for a commit.
+In a profile the disk's two threads took nearly as much of the node's one core as the engine did. The line is paced by the engine alone. That machine was too busy to prove this the cause.
+
+**Fix to try.** Bound the bytes of bulk calls that are unanswered, to about 1 MB, so that no commit is large. It was not built.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `bugs/cases/p4_large_calls_ignore_priority.py` for the rest.
