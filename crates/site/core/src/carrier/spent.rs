@@ -20,6 +20,9 @@ const GENERATION_IDS: usize = 1 << 14;
 const MAX_FULL_GENERATIONS: usize = 64;
 /// Small blocks share a record, which is written again until it holds this many IDs.
 const PAGE_IDS: usize = 32;
+/// Release 0.1.0 kept only the first IDs of a block. No block of its had this many more.
+const OLD_KEPT_IDS: usize = 64;
+const OLD_UNKEPT_IDS: usize = 3 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Page {
@@ -55,6 +58,13 @@ struct OldBlock {
     folded_uuids: BTreeSet<u64>,
 }
 
+impl OldBlock {
+    fn has(&self, id: &str) -> bool {
+        let folded = |(high, low): (u64, u64)| high.rotate_left(32) ^ low;
+        Uuid::try_parse(id).is_ok_and(|uuid| self.folded_uuids.contains(&folded(uuid.as_u64_pair())))
+    }
+}
+
 /// A device, by the names that it had when it served some keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Origin {
@@ -79,6 +89,8 @@ pub(crate) struct SpentKeys {
     windows: BTreeMap<Origin, Window>,
     /// By the link's peer and their slot.
     old_blocks: BTreeMap<(NodeId, u8), OldBlock>,
+    /// How many of a device's next keys may be the rest of an old block that it has begun to repeat.
+    suspect: BTreeMap<Origin, usize>,
 }
 
 impl SpentKeys {
@@ -104,15 +116,24 @@ impl SpentKeys {
         Some(())
     }
 
-    /// The places of the IDs that have been taken before, or that come a second time.
+    /// The places of the IDs that have been taken before, or may have been, or that come a second time.
     pub fn repeats<'a>(
         &mut self,
         origin: Origin,
         ids: impl IntoIterator<Item = &'a DeviceKeyId>,
     ) -> Vec<u32> {
         let mut seen = BTreeSet::new();
-        let mut is_fresh = |id| self.if_fresh(origin, id).is_some_and(|id| seen.insert(id));
+        let mut is_fresh =
+            |id| !self.is_suspect(origin, id) && self.if_fresh(origin, id).is_some_and(|id| seen.insert(id));
         ids.into_iter().zip(0..).filter(|(id, _)| !is_fresh(id)).map(|(_, place)| place).collect()
+    }
+
+    /// Takes each of a device's keys in turn.
+    fn is_suspect(&mut self, origin: Origin, id: &str) -> bool {
+        if self.old_blocks.values().any(|block| block.folded_uuids.len() == OLD_KEPT_IDS && block.has(id)) {
+            self.suspect.insert(origin, 1 + OLD_UNKEPT_IDS);
+        }
+        self.suspect.get_mut(&origin).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
     }
 
     /// Writes these keys down as spent, unless one of them already is. `store_bytes` is 0 if it is not known.
@@ -162,11 +183,7 @@ impl SpentKeys {
         let windows = self.windows.iter_mut().filter(|(earlier, _)| origin.may_be(**earlier));
         let is_taken =
             windows.flat_map(|(_, all)| all.generations.values_mut()).any(|one| one.has(fingerprint));
-        let is_old = |block: &OldBlock| {
-            let folded = |(high, low): (u64, u64)| high.rotate_left(32) ^ low;
-            Uuid::try_parse(id).is_ok_and(|uuid| block.folded_uuids.contains(&folded(uuid.as_u64_pair())))
-        };
-        (!is_taken && !self.old_blocks.values().any(is_old)).then_some(fingerprint)
+        (!is_taken && !self.old_blocks.values().any(|block| block.has(id))).then_some(fingerprint)
     }
 }
 

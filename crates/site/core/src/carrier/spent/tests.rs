@@ -190,3 +190,19 @@ fn what_the_first_release_recorded_counts_for_a_whole_window() {
     end.takes_in_blocks(50_000..50_000 + GENERATION_IDS, 512);
     assert!(!end.disk.contains_key(&vec![4, 1, 5]));
 }
+
+#[test]
+fn the_keys_that_follow_a_repeat_of_a_block_that_the_first_release_cut_short_are_left_out() {
+    let mut end = End::new(100);
+    for (slot, ids) in [(0, 0..64), (1, 5000..5063)] {
+        let folded = Vec::from_iter(ids.map(|id: u64| 0xabc << 32 ^ id));
+        end.disk.insert(vec![4, 1, slot], Secret::copy_of(&postcard::to_allocvec(&(0u64, folded)).unwrap()));
+    }
+    end.restart();
+    let mut repeats = |ids: Range<usize>| {
+        end.spent.repeats(end.origin, &Vec::from_iter(ids.map(|id| name(id).into()))).len()
+    };
+    assert_eq!(repeats(5000..5100), 63, "a short block was kept whole");
+    assert_eq!([0..10, 10..100, 100..2048].map(&mut repeats), [10, 90, 1948]);
+    assert_eq!([2048..4000, 4000..4100].map(repeats), [1088, 0]);
+}
