@@ -49,6 +49,8 @@ pub struct DeviceHabits {
     pub far_end_holds_backlog: bool,
     /// Its IDs count from 1.
     pub counts_ids: bool,
+    /// Its status refreshes the count only this often.
+    pub recounts_every: Micros,
     /// Only the follower's end reports an eavesdropper.
     pub only_far_end_alarms: bool,
     /// As the nodes' settings give them.
@@ -62,6 +64,8 @@ pub(super) struct Device {
     /// What it may serve again.
     served: VecDeque<Served>,
     keys_served: u128,
+    /// What its status counts, and until when.
+    count: (u64, Micros),
     /// Those of `unfetched`, oldest first, while the store is small.
     unfetched_ids: VecDeque<DeviceKeyId>,
     link: LinkEnds,
@@ -103,6 +107,7 @@ impl Device {
             sizes: scenario.devices,
             served: VecDeque::new(),
             keys_served: 0,
+            count: (0, 0),
             unfetched_ids: VecDeque::new(),
             link: link.link_ends(),
             source: scenario.link_yield(index),
@@ -313,6 +318,10 @@ impl World {
             return;
         }
         let device = &mut self.devices[index];
+        let held = device.stored_bytes();
+        if self.now >= device.count.1 {
+            device.count = (held, self.now + device.habits.recounts_every);
+        }
         let (mut keys, mut wanted) = (device.repeat(&mut self.rng), u64::from(max_bytes));
         while keys.len() < MAX_KEYS_PER_DRAW
             && let Some((taken, diverged)) = device.take_key(keys.len(), wanted)
@@ -337,7 +346,7 @@ impl World {
         }
         let state = DeviceState {
             store_bytes: device.capacity(),
-            stored_bytes: Some(device.stored_bytes()),
+            stored_bytes: Some(device.count.0.saturating_sub(held - device.stored_bytes())),
             draw_every: device.habits.small_store_bytes.map(|_| SMALL_STORE_PERIOD),
             has_more: keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 && !device.store.is_empty(),
             ..state

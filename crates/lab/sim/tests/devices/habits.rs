@@ -171,3 +171,28 @@ fn what_a_device_makes_is_told_from_the_backlog_that_a_rush_draws_on() {
     let made = percent(after.made_bytes.unwrap() - before.made_bytes.unwrap());
     assert!((90..=115).contains(&made), "{made}");
 }
+
+#[test]
+fn a_count_that_is_seldom_refreshed_hides_no_cut_and_raises_no_alarm_in_a_rush() {
+    let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
+    net.world().device_habits(0).recounts_every = 10 * SECOND;
+    net.wait(400 * SECOND);
+    let (before, pair) = (net.link(A, R1), Pair::new(0, A, R1).with(|it| it.count = 16));
+    for _ in 0..400 {
+        net.rekey(&pair);
+        net.wait(100 * MILLISECOND);
+    }
+    net.wait(20 * SECOND);
+    let made = net.link(A, R1).made_bytes.unwrap() - before.made_bytes.unwrap();
+    assert!((80..=125).contains(&(100 * made / (60 * BYTES_PER_S))), "{made}");
+    assert!(!net.was_raised(AlarmKind::NoKey, about_link(A, R1)));
+
+    let cut = net.break_link(A, R1, LinkFault::Cut);
+    net.within(35 * SECOND, |net| is_dry(net));
+    for _ in 0..150 {
+        net.wait(200 * MILLISECOND);
+        assert!(is_dry(&net), "key from the backlog does not clear it");
+    }
+    net.end(cut);
+    net.within(15 * SECOND, |net| !is_dry(net));
+}

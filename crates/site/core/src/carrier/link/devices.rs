@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::block::{HEADER_BYTES, bytes_in};
 use super::cadence::Cadence;
+use super::tally::Tally;
 use crate::decay::Fading;
 use crate::wire::FarStore;
 use crate::{DeviceKey, DeviceState, MAX_KEYS_PER_DRAW, Micros, SECOND};
@@ -23,6 +24,7 @@ pub(super) struct Device {
     confirmed: Cadence,
     /// When it makes key. A backlog in its store goes on being drawn long after the fibre is cut.
     made: Cadence,
+    tally: Tally,
     repeated_bytes: Fading<REPEATS_ALARM_S>,
     pad_bytes: Fading<REPEATS_ALARM_S>,
     repeating_since: Option<Micros>,
@@ -92,6 +94,8 @@ pub(super) struct Devices {
     by_number: BTreeMap<u8, Device>,
     far_stores: BTreeMap<u8, FarStore>,
     made_bytes: u64,
+    /// It can fall, and a total that is reported must not.
+    most_made_bytes: u64,
 }
 
 impl Devices {
@@ -101,6 +105,7 @@ impl Devices {
             last_answer: now,
             confirmed: Cadence::new(now),
             made: Cadence::new(now),
+            tally: Tally::default(),
             repeated_bytes: Fading::default(),
             pad_bytes: Fading::default(),
             repeating_since: None,
@@ -112,10 +117,11 @@ impl Devices {
         });
         let drawn = bytes_in(&keys) as u64;
         let made = match (device.state.stored_bytes, state.stored_bytes) {
-            (Some(before), Some(after)) => after.saturating_add(drawn).saturating_sub(before),
-            _ => drawn,
+            (Some(before), Some(after)) => device.tally.on_drawn(before, after, drawn),
+            _ => drawn as i64,
         };
-        self.made_bytes = self.made_bytes.saturating_add(made);
+        self.made_bytes = self.made_bytes.saturating_add_signed(made);
+        self.most_made_bytes = self.most_made_bytes.max(self.made_bytes);
         if made > 0 {
             device.made.on_block(now, u32::try_from(made).unwrap_or(u32::MAX), bytes_per_s);
         }
@@ -135,7 +141,10 @@ impl Devices {
 
     /// What they have made so far, drawn or not. `None` if one does not count what it holds.
     pub fn made_bytes(&self) -> Option<u64> {
-        self.by_number.values().all(|device| device.state.stored_bytes.is_some()).then_some(self.made_bytes)
+        self.by_number
+            .values()
+            .all(|device| device.state.stored_bytes.is_some())
+            .then_some(self.most_made_bytes)
     }
 
     pub fn get(&mut self, number: u8) -> Option<&mut Device> {

@@ -12,6 +12,7 @@ mod devices;
 mod health;
 mod intake;
 mod outbound;
+mod tally;
 
 use std::sync::Arc;
 
