@@ -8,6 +8,11 @@
 
 **Fix.** Both use one test. A hand edit's CAs are compared with those in the last signed edition, whether the file was overwritten or another was named.
 
-**Cost.** None. A CA's file outside the bundle is in no edition, so overwriting that one is not seen.
+A file outside the bundle is in no edition, so `admin` refuses an edit that names one.
+
+**What lost.** A node could compare its device's CAs with those that it last saw. But only a signed map makes other nodes erase the stock that crossed the link, and a standby that was down
+between two overlapping steps would take a renewal for a swap.
+
+**Cost.** A device's revocation list is renewed through the operator's directory. An outside file that an earlier release signed for stays unseen until it is copied in: refusing that would hold up revocations.
 
 **Test.** `topology::a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then`.

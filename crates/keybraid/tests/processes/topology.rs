@@ -206,11 +206,14 @@ fn a_link_gets_a_new_generation_whenever_a_device_leaves_it_and_only_then() {
 
     let text = std::fs::read_to_string(&settings).unwrap();
     let named = "ca = \"vendor.pem\"";
-    for (line, has_left) in [("", true), ("ca = 'ca.pem'", false), (named, true), ("ca = '/no/ca.pem'", true)]
-    {
+    for (line, has_left) in [("", true), ("ca = 'ca.pem'", false), (named, true)] {
         std::fs::write(&settings, text.replace(named, line)).unwrap();
         net.run("admin --offline sync").succeeds();
         assert_eq!(has_changed(), has_left, "with {line:?}");
+    }
+    for unrecorded in [settings.with_file_name("vendor.pem"), "../n0/ca.pem".into(), "absent.pem".into()] {
+        std::fs::write(&settings, text.replace(named, &format!("ca = {unrecorded:?}"))).unwrap();
+        net.run("admin --offline sync").fails(2, "must be a file within its bundle");
     }
 }
 

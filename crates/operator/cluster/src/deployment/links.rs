@@ -100,6 +100,7 @@ impl Deployment {
             let Ok(now) = self.read_settings(MachineId::first(node)) else { continue };
             let (was, now, own_ca) = (NodeSettings::parse(saved)?.devices, now.devices, now.ca);
             keep_series(&was, &now)?;
+            keep_cas_on_record(&path, &was, &now)?;
             let link_of =
                 |device: &DeviceSettings| Some(LinkEnds::new(node, self.node_id(&device.peer).ok()?));
             let shares_a_ca = |old: &DeviceSettings, new: &DeviceSettings| {
@@ -108,8 +109,8 @@ impl Deployment {
                 let old = saved.cloned().or_else(|| files::read_certificates(&old).ok())?;
                 keeps_a_ca(&old, &files::read_certificates(&new).ok()?).ok()
             };
-            // A CA outside the bundle is not on record, and may be only on the node's machine. The network's own
-            // changes by overlapping steps.
+            // An earlier release may have signed for a CA that is not on record. The network's own changes by
+            // overlapping steps.
             let stays = |old: &DeviceSettings, new: &DeviceSettings| {
                 let is_named = old.ca.is_some() || new.ca.is_some();
                 is_same_device(old, new) && (!is_named || shares_a_ca(old, new).unwrap_or(old.ca == new.ca))
@@ -215,6 +216,20 @@ pub(super) fn keep_series(was: &[DeviceSettings], now: &[DeviceSettings]) -> Res
             "the device at {} must keep its id_series {series:?}, or keys that it repeats would be used twice. \
              If it is another device, or has started afresh, retire its link and then add it again",
             old.url
+        );
+    }
+    Ok(())
+}
+
+/// Only a file within the bundle is in an edition, so that a change of its CAs is seen.
+fn keep_cas_on_record(settings: &Path, was: &[DeviceSettings], now: &[DeviceSettings]) -> Result<()> {
+    for new in now.iter().filter(|new| !was.iter().any(|old| is_same_device(old, new) && old.ca == new.ca)) {
+        ensure!(
+            new.ca.as_ref().is_none_or(|ca| files::descends(ca) && settings.with_file_name(ca).exists()),
+            "{}: the `ca` of the device at {} must be a file within its bundle, or the key of a device that \
+             is replaced could stay in use. Copy it there, and give its relative path",
+            settings.display(),
+            new.url
         );
     }
     Ok(())
