@@ -250,3 +250,17 @@ async fn nobody_is_expected_to_use_a_certificate_that_an_outside_ca_has_yet_to_s
     net.run("admin --offline revoke bob").succeeds();
     assert!(!net.run("admin --offline enrol bob --node east").succeeds().stdout.contains("Certificate:"));
 }
+
+#[test]
+fn a_holder_that_is_revoked_or_retired_leaves_no_request_for_the_ca() {
+    let (net, bank) = (Net::prepare(SMALL, Default::default()), Bank::new());
+    let admin = |words: &str| bank.run(net.dir(), &format!("admin --offline {words}")).succeeds();
+    for change in ["add-auditor eve", "add-ca --ca-cert @chain.pem", "renew", "revoke alice"] {
+        admin(change);
+    }
+    admin("--force retire-node north");
+    admin(&format!("revoke-cert {}", net.layout().of_auditor("eve").auditor().cert.display()));
+    let installed = admin(&signed(&bank, net.dir())).stdout;
+    assert!(installed.contains("\"bob\"") && installed.contains("\"west\""), "{installed}");
+    assert!(["requests", "pending"].iter().all(|folder| files_under(&net.dir().join(folder)).is_empty()));
+}

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use keybraid_core::{MachineId, NodeId};
 use keybraid_tls::{Identity, KeyKind, Role, SigningRequest, Trust, key_id, next_key_path, read_pem};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
@@ -38,6 +39,24 @@ impl Deployment {
             (Holder::Simulator(host), _) => self.layout.request("links", host),
             (_, subject) => self.layout.request(&subject.role.to_string(), &subject.name),
         }
+    }
+
+    /// Drops the requests of those who are revoked or retired, whose certificates would be refused.
+    pub(super) fn withdraw_requests(&mut self) {
+        if self.signing_requests().is_none() {
+            return;
+        }
+        let revoked = (0..self.applications.len()).filter(|place| self.applications[*place].revoked);
+        let retired = self.map.nodes.iter().zip(0..).filter(|(node, _)| node.retired);
+        let (marks, none) = (&self.map.withdrawn.auditors, Default::default());
+        let dismissed = marks.beyond(&none).filter(|name| !self.inventory.auditors.contains(*name));
+        let holders = revoked
+            .map(Holder::Application)
+            .chain(retired.map(|(_, id)| Holder::Node(MachineId::first(NodeId(id)))))
+            .chain(dismissed.cloned().map(Holder::Auditor));
+        let requests = holders.map(|holder| self.request_files(&holder)).filter(|it| it.cert.exists());
+        let files = Vec::from_iter(requests.flat_map(|it| [it.cert, it.key]));
+        self.unsaved.removals.extend(files);
     }
 
     /// The holders keep their present keys until [`install_certificates`](Self::install_certificates).

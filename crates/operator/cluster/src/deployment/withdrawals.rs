@@ -52,6 +52,7 @@ impl Deployment {
             }
             self.note_revocations(&revoked);
         }
+        self.withdraw_requests();
         Ok(())
     }
 }
