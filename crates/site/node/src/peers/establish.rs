@@ -29,6 +29,8 @@ use crate::logging::{Throttle, explain};
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(1);
 /// A firewall forgets a connection that is held open in silence, and then drops its next message.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
+/// A caller that awaits an answer has nothing unacknowledged, so only a probe shows that the other end has given up.
+const PROBE_IN_EXCHANGE: Duration = Duration::from_secs(1);
 /// Dialling afresh is quicker than the kernel's second try, which comes after a second.
 const CONNECT_LIMIT: Duration = Duration::from_millis(800);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
@@ -174,6 +176,11 @@ async fn handshake_out(
     protocol: Option<&[u8]>,
 ) -> Result<Established> {
     tune(&socket)?;
+    if protocol.is_some() {
+        let probes =
+            socket2::TcpKeepalive::new().with_time(PROBE_IN_EXCHANGE).with_interval(PROBE_IN_EXCHANGE);
+        socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+    }
     let mut tls = peer_client(&config.credentials, &config.trust, &config.machine_name(peer))?;
     Arc::make_mut(&mut tls).alpn_protocols.extend(protocol.map(Vec::from));
     let connector = TlsConnector::from(tls);
