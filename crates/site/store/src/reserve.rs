@@ -1,7 +1,7 @@
 //! Keeps some of the disk for a start that finds it full, since even deleting needs room.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
@@ -17,18 +17,33 @@ pub const FREE_AT_START: u64 = RESERVE_BYTES / 4;
 pub struct Reserve {
     dir: PathBuf,
     is_held: bool,
+    /// The most that the folder can hold, if the start met a limit that the file system does not report.
+    quota_bytes: Option<u64>,
 }
 
 impl Reserve {
-    /// Gives the space back if the disk is nearly full.
+    /// Gives the space back if the disk is nearly full. A quota shows only to a write, so it tries one.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
-        let path = dir.join(RESERVE);
+        let (path, mut reserve) =
+            (dir.join(RESERVE), Self { dir: dir.into(), is_held: false, quota_bytes: None });
         let size = fs::metadata(&path).map_or(0, |file| file.len());
-        let is_held = size == RESERVE_BYTES && free_bytes(dir)? >= RESERVE_BYTES;
-        if !is_held && size > 0 {
+        if free_bytes(dir)?.saturating_add(size) >= 2 * RESERVE_BYTES {
+            let fill = |mut file: File| {
+                file.write_all(&vec![0; (2 * RESERVE_BYTES).saturating_sub(size) as usize])?;
+                file.set_len(RESERVE_BYTES)
+            };
+            match File::options().append(true).create(true).open(&path).and_then(fill) {
+                Ok(()) => return Ok(Self { is_held: true, ..reserve }),
+                Err(full) if matches!(full.kind(), ErrorKind::QuotaExceeded | ErrorKind::StorageFull) => {
+                    reserve.quota_bytes = Some(used_bytes(dir)?)
+                }
+                Err(error) => return Err(StoreError::io("write", &path)(error)),
+            }
+        }
+        if path.exists() {
             fs::remove_file(&path).map_err(StoreError::io("remove", &path))?;
         }
-        Ok(Self { dir: dir.into(), is_held })
+        Ok(reserve)
     }
 
     pub fn is_held(&self) -> bool {
@@ -38,7 +53,10 @@ impl Reserve {
     /// Takes the space if the disk can spare it, and returns how many bytes the database may grow by.
     pub fn room(&mut self, keep_free: u64) -> Result<u64, StoreError> {
         if !self.is_held {
-            let (path, free) = (self.dir.join(RESERVE), free_bytes(&self.dir)?);
+            let (path, mut free) = (self.dir.join(RESERVE), free_bytes(&self.dir)?);
+            if let Some(quota) = self.quota_bytes {
+                free = free.min(quota.saturating_sub(used_bytes(&self.dir)?));
+            }
             if free < 2 * RESERVE_BYTES {
                 return Ok(free.saturating_sub(keep_free));
             }
@@ -48,6 +66,11 @@ impl Reserve {
         }
         Ok(u64::MAX)
     }
+}
+
+fn used_bytes(dir: &Path) -> Result<u64, StoreError> {
+    let files = fs::read_dir(dir).map_err(StoreError::io("measure", dir))?;
+    Ok(files.flatten().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum())
 }
 
 /// A file system that reports no size, such as a tmpfs with no limit, is full only when a write says so.
