@@ -114,3 +114,38 @@ async fn a_health_probe_is_no_refused_caller() {
     let found = refusals().await;
     assert!(found.iter().all(|line| line.contains("corrupt message")), "{found:?}");
 }
+
+#[tokio::test]
+async fn each_machine_lists_a_refused_pair_until_either_has_served_it() {
+    let mut net = Net::start(&SMALL.replacen("apps =", "standby = true, apps =", 1)).await;
+    for name in ["amy", "ann"] {
+        net.run(&format!("admin enrol {name} --node west")).succeeds();
+    }
+    let operator = net.cluster.operator().unwrap();
+    let active = crate::standbys::covered(&operator, "west").await;
+    let (machines, entry) = ([active, active.partner()], &net.cluster.publish().unwrap().nodes["west"]);
+    let callers = ["amy", "alice", "ann"].map(|name| {
+        [&entry.url, &entry.standby.as_ref().unwrap().url].map(|url| {
+            let own = net.layout().application(name).read().unwrap().credentials().unwrap();
+            App::calling(url, net.layout(), own)
+        })
+    });
+    net.kill("east");
+    for caller in callers.as_flattened() {
+        until("it is refused", async || caller.enc_keys_status("bob").await == Some(503)).await;
+    }
+    net.restart("east");
+    for caller in [&callers[1][0], &callers[2][1]] {
+        eventually(async || caller.enc_keys("bob").await).await;
+    }
+    for machine in machines {
+        let listed = eventually(async || {
+            let groups = operator.machine_status(machine).await?.refused.groups;
+            let masters =
+                Vec::from_iter(groups.into_iter().flat_map(|it| it.named).map(|[master, _]| master));
+            anyhow::ensure!(masters.iter().all(|name| &**name == "amy"), "{masters:?} are listed");
+            Ok(masters)
+        });
+        assert_eq!(listed.await.len(), 1, "the pair that neither has served is still going without");
+    }
+}

@@ -37,7 +37,7 @@ pub fn check(settings_path: &Path) -> Result<()> {
     let settings_path = absolute(settings_path)?;
     let config = Loaded::read(&settings_path)?;
     config.check_whole()?;
-    config.check_devices().with_context(|| settings_path.display().to_string())?;
+    config.check_devices_after_retirements().with_context(|| settings_path.display().to_string())?;
     storage_key(&settings_path, &config)?;
     config.check_follows(&config)
 }
@@ -128,7 +128,13 @@ async fn serve(
     tokio::spawn(connect_ahead(inlets.config.clone(), inlets.role.clone(), inlets.peer_events.clone()));
     let (callers, catch_up_callers) = tokio::sync::mpsc::channel(WAITING_CALLERS);
     let (readers, trail_readers) = tokio::sync::mpsc::channel(1);
-    let refill = Refill::new(inlets.config.clone(), inlets.engine.clone(), audit.clone(), data);
+    let refill = Refill::new(
+        inlets.config.clone(),
+        inlets.engine.clone(),
+        audit.clone(),
+        inlets.refused.clone(),
+        data,
+    );
     refill.clone().start(inlets.role, trail_readers);
     tokio::spawn(accept_peers(
         peer_listener,
@@ -139,7 +145,7 @@ async fn serve(
         audit.clone(),
     ));
     let api = Api::new(
-        inlets.engine.clone(),
+        (inlets.engine.clone(), inlets.refused),
         inlets.config.clone(),
         audit,
         settings_path,

@@ -24,6 +24,7 @@ mod number;
 mod peers;
 mod reconfigure;
 mod refill;
+mod refused;
 pub mod skip;
 
 pub use daemon::{check, run};

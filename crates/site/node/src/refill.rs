@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use keybraid_core::{AuditEntry, MachineId, Role};
@@ -21,6 +21,7 @@ use crate::engine::EngineHandle;
 use crate::framing::TRAIL_PROTOCOL;
 use crate::logging::explain;
 use crate::peers::{Stream, dial_for, receive, send, within};
+use crate::refused::Refused;
 
 /// Holds the time until which the trail is whole. It is in the data folder, so that it is as old as the
 /// trail is. If it lags or is lost, more is compared.
@@ -45,13 +46,27 @@ pub struct Refill {
     config: Current,
     engine: EngineHandle,
     audit: AuditReader,
+    refused: Arc<Refused>,
     path: PathBuf,
     is_copying: Arc<AtomicBool>,
 }
 
 impl Refill {
-    pub fn new(config: Current, engine: EngineHandle, audit: AuditReader, data: &Path) -> Self {
-        Self { config, engine, audit, path: data.join(WHOLE_FILE), is_copying: Arc::new(true.into()) }
+    pub fn new(
+        config: Current,
+        engine: EngineHandle,
+        audit: AuditReader,
+        refused: Arc<Refused>,
+        data: &Path,
+    ) -> Self {
+        Self {
+            config,
+            engine,
+            audit,
+            refused,
+            path: data.join(WHOLE_FILE),
+            is_copying: Arc::new(true.into()),
+        }
     }
 
     /// Whether the partner may have entries that this machine has yet to copy.
@@ -139,6 +154,9 @@ impl Refill {
             let ((keys, after), audit): (Page, _) =
                 (within(PAGE_LIMIT, receive(&mut stream, MAX_PAGE_BYTES)).await?, self.audit.clone());
             if !keys.is_empty() {
+                let now_ms = unix_ms();
+                let age = |key: &AuditEntry| Duration::from_millis(now_ms.saturating_sub(key.unix_ms));
+                self.refused.note_trail(Instant::now(), &keys, age);
                 sleep(SETTLE).await;
                 added += spawn_blocking(move || audit.merge(keys)).await??;
             }

@@ -74,3 +74,15 @@ async fn a_running_node_refuses_them_and_serves_on() {
     }
     net.pair().rekey().await;
 }
+
+/// A node that catches up from its neighbours gets the map, but not its own settings.
+#[test]
+fn a_check_passes_the_device_of_a_link_that_was_retired() {
+    for change in ["retire-link west north", "retire-node north"] {
+        let net = Net::prepare(SMALL, Default::default());
+        let earlier = net.cluster.settings("west").unwrap();
+        net.run(&format!("admin --offline --force {change}")).succeeds();
+        check(&net, edited(&earlier, |_| ())).succeeds();
+        check(&net, edited(&earlier, |it| add_device(it, "east"))).fails(2, "to which this node has no link");
+    }
+}

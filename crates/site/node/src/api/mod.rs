@@ -24,6 +24,7 @@ use crate::expiry::DueCallers;
 use crate::key_service::KeyService;
 use crate::reconfigure::Reconfigurer;
 use crate::refill::Refill;
+use crate::refused::Refused;
 
 /// What a status says of the data folder.
 pub struct Disk {
@@ -45,7 +46,7 @@ pub struct Api {
 
 impl Api {
     pub fn new(
-        engine: EngineHandle,
+        (engine, refused): (EngineHandle, Arc<Refused>),
         config: Current,
         audit: AuditReader,
         settings_path: PathBuf,
@@ -73,7 +74,7 @@ impl Api {
         });
         let pacer = engine.clone();
         server.pace_by(move || pacer.taken());
-        let keys = KeyService::new(engine.clone(), config.clone(), audit.clone());
+        let keys = KeyService::new(engine.clone(), config.clone(), audit.clone(), refused);
         let reconfigurer =
             Reconfigurer::new(settings_path, config.clone(), engine.clone(), server.clone(), trail);
         let due_callers = Arc::<DueCallers>::default();

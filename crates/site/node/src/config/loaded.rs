@@ -344,12 +344,26 @@ impl Loaded {
     /// Checks that the devices and the links match. They need not when a map has come from another node
     /// ahead of the operator's settings, so such a map is still put in force, and the node still starts.
     pub(crate) fn check_devices(&self) -> Result<()> {
+        self.check_devices_but(|_| false)
+    }
+
+    /// The same, but passes a device whose link an operator has retired. It lies unused until the settings come.
+    pub(crate) fn check_devices_after_retirements(&self) -> Result<()> {
+        self.check_devices_but(|DeviceSettings { peer, generation, .. }| {
+            let ends = [self.name(self.core.id).to_owned(), peer.clone()];
+            self.revoked.nodes.contains(peer)
+                || self.revoked.has_retired(&MapLink { ends, kbps: 0.0, generation: *generation })
+        })
+    }
+
+    fn check_devices_but(&self, may_lack_link: impl Fn(&DeviceSettings) -> bool) -> Result<()> {
         let linked = BTreeSet::from_iter(self.core.topology.neighbours(self.core.id).iter().map(|it| it.0));
         let fed = BTreeSet::from_iter(self.devices.keys().map(|(peer, _)| *peer));
         if let Some(&peer) = linked.difference(&fed).next() {
             anyhow::bail!("the link to {:?} has no `[[device]]`", self.name(peer));
         }
-        if let Some(&peer) = fed.difference(&linked).next() {
+        let mut stray = self.devices.iter().filter(|((peer, _), _)| !linked.contains(peer));
+        if let Some((&(peer, _), _)) = stray.find(|(_, device)| !may_lack_link(&device.settings)) {
             anyhow::bail!(
                 "a `[[device]]` has the `peer` {:?}, to which this node has no link",
                 self.name(peer)

@@ -42,6 +42,7 @@ use crate::admin_api::{Holdings, LEAVING_LASTS};
 use crate::config::{Current, Loaded};
 use crate::entropy::SystemEntropy;
 use crate::peers::{PeerEvent, PeerEvents, Peers};
+use crate::refused::Refused;
 
 /// The most that a turn takes from each queue. A peer that sends faster is held back by TCP.
 const TURN_EVENTS: usize = 512;
@@ -63,6 +64,7 @@ pub struct Engine {
     events: mpsc::UnboundedReceiver<Event>,
     peer_events: mpsc::Receiver<PeerEvent>,
     calls: Calls,
+    refused: Arc<Refused>,
     stock_queries: StockQueries,
     inquiries: Inquiries,
     peers: Peers,
@@ -81,6 +83,7 @@ pub struct Inlets {
     pub peer_events: PeerEvents,
     pub config: Current,
     pub role: watch::Receiver<Role>,
+    pub refused: Arc<Refused>,
     /// Machines that have been found to hold a later edition.
     pub ahead: mpsc::Receiver<MachineId>,
 }
@@ -106,6 +109,7 @@ impl Engine {
         let inlets = Inlets {
             ahead,
             role: role.subscribe(),
+            refused: Arc::default(),
             engine: handle.clone(),
             peer_events: peer_sender,
             config: current,
@@ -122,6 +126,7 @@ impl Engine {
                 events,
                 peer_events,
                 calls,
+                refused: inlets.refused.clone(),
                 stock_queries: StockQueries::default(),
                 inquiries: Inquiries::new(found_ahead),
                 peers,
@@ -288,7 +293,10 @@ impl Engine {
     fn perform(&mut self, now: Micros, output: Output) {
         match output {
             Output::Send { .. } => unreachable!("a machine addresses its own messages"),
-            Output::Commit(batch) => self.disk.submit(Job::Commit(batch)),
+            Output::Commit(batch) => {
+                self.refused.note_trail(std::time::Instant::now(), &batch.audit, |_| Duration::ZERO);
+                self.disk.submit(Job::Commit(batch));
+            }
             Output::Draw { peer, max_bytes, skip } => self.devices.draw(peer, max_bytes, &skip),
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),

@@ -3,7 +3,6 @@
 
 mod call;
 mod finality;
-mod refused;
 mod shedding;
 mod shut_out;
 
@@ -25,9 +24,9 @@ use crate::admin_api::RefusedPairs;
 use crate::config::{Current, Loaded};
 pub use crate::engine::Receipt;
 use crate::engine::{EngineHandle, KeyRequest};
+use crate::refused::{Asker, Cause, Refused};
 pub use call::{Answer, Ask, Call, Rejection, Supply};
 use finality::Needs;
-use refused::{Asker, Cause, Refused};
 use shut_out::ShutOutCallers;
 
 /// A smaller size is far more often one given in bytes than one that is meant.
@@ -39,19 +38,19 @@ pub struct KeyService {
     engine: EngineHandle,
     config: Current,
     audit: AuditReader,
-    refused: Refused,
+    refused: Arc<Refused>,
     shut_out: ShutOutCallers,
     shed: AtomicU64,
     noted_blind: Mutex<HashSet<(AppName, u32)>>,
 }
 
 impl KeyService {
-    pub fn new(engine: EngineHandle, config: Current, audit: AuditReader) -> Self {
+    pub fn new(engine: EngineHandle, config: Current, audit: AuditReader, refused: Arc<Refused>) -> Self {
         Self {
             engine,
             config,
             audit,
-            refused: Refused::default(),
+            refused,
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
             noted_blind: Mutex::default(),
@@ -262,7 +261,7 @@ impl KeyService {
         };
         if let Err(Denied::Refused(reason)) = answer {
             let cause = Cause { priority: ends[0].priority, nodes: ends.map(|end| end.node), reason };
-            self.refused.note_refusal(Instant::now(), asker, cause, has_partner);
+            self.refused.note_refusal(Instant::now(), asker, cause);
         } else {
             self.refused.note_service(&asker);
         }

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use keybraid_core::{AppName, NodeId, Priority, Refusal};
+use keybraid_core::{AppName, AuditEntry, AuditEvent, NodeId, Priority, Refusal};
 
 use crate::admin_api::{RefusedGroup, RefusedPairs};
 
@@ -13,6 +13,8 @@ use crate::admin_api::{RefusedGroup, RefusedPairs};
 const AFTER_SERVICE: Duration = Duration::from_secs(15);
 /// A pair that has not asked for this long has stopped asking.
 const WITHOUT_SERVICE: Duration = Duration::from_secs(600);
+/// A client may be served by one machine while the other still holds the call that it will refuse.
+const CALL_LASTS: Duration = Duration::from_millis(250);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// More are not remembered until some of these have gone.
 const MAX_PAIRS: usize = 10_000;
@@ -21,14 +23,14 @@ const MAX_NAMED: usize = 4;
 
 /// One application's side of a pair. A master's success says nothing of what its slave gets.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) struct Asker {
+pub struct Asker {
     /// The master and the slave.
     pub pair: [AppName; 2],
     pub is_slave: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Cause {
+pub struct Cause {
     pub priority: Priority,
     /// The master's and the slave's.
     pub nodes: [NodeId; 2],
@@ -39,12 +41,16 @@ struct Entry {
     cause: Cause,
     refused_at: Instant,
     is_served: bool,
-    /// It is listed this long after that refusal. Until [`WITHOUT_SERVICE`], it is only remembered.
-    listed_for: Duration,
+}
+
+impl Entry {
+    fn is_listed(&self, now: Instant) -> bool {
+        now < self.refused_at + if self.is_served { AFTER_SERVICE } else { WITHOUT_SERVICE }
+    }
 }
 
 #[derive(Default)]
-pub(super) struct Refused {
+pub struct Refused {
     state: Mutex<State>,
     /// Keeps a node that refuses nobody off the lock.
     has_entries: AtomicBool,
@@ -57,30 +63,42 @@ struct State {
 }
 
 impl Refused {
-    /// A machine that has a partner never hears that the partner served the pair. It assumes so, unless the pair
-    /// comes back about as often as it has done.
-    pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause, has_partner: bool) {
+    pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause) {
         self.edit(now, |entries| {
             let unserved = entries.get(&asker).filter(|entry| !entry.is_served);
             // Refused calls count against a cap, so retries would hide what they were first refused for.
             let cause =
                 unserved.filter(|_| cause.reason == Refusal::RateLimit).map_or(cause, |entry| entry.cause);
-            let gap =
-                unserved.map_or(Duration::ZERO, |entry| now.saturating_duration_since(entry.refused_at));
-            // A client's quick retries say nothing of how often it rekeys.
-            let usual = unserved.map_or(AFTER_SERVICE, |entry| entry.listed_for).max(2 * gap);
-            let listed_for = if has_partner { usual } else { WITHOUT_SERVICE };
             if entries.len() < MAX_PAIRS || entries.contains_key(&asker) {
-                entries.insert(asker, Entry { cause, refused_at: now, is_served: false, listed_for });
+                entries.insert(asker, Entry { cause, refused_at: now, is_served: false });
             }
         });
     }
 
     pub fn note_service(&self, asker: &Asker) {
         if self.has_entries.load(Ordering::Relaxed) {
-            let serve = |entry: &mut Entry| (entry.is_served, entry.listed_for) = (true, AFTER_SERVICE);
-            self.edit(Instant::now(), |entries| entries.get_mut(asker).map(serve));
+            self.edit(Instant::now(), |entries| entries.get_mut(asker).map(|entry| entry.is_served = true));
         }
+    }
+
+    /// Both of a node's machines store an entry for each key that either hands out, so the trail shows whom the
+    /// partner has served. `age` says how long ago an entry was made.
+    pub fn note_trail(&self, now: Instant, trail: &[AuditEntry], age: impl Fn(&AuditEntry) -> Duration) {
+        if trail.is_empty() || !self.has_entries.load(Ordering::Relaxed) {
+            return;
+        }
+        self.edit(now, |entries| {
+            for key in
+                trail.iter().filter(|key| matches!(key.event, AuditEvent::Issued | AuditEvent::Delivered))
+            {
+                let (pair, is_slave) =
+                    ([key.master.clone(), key.slave.clone()], key.event == AuditEvent::Delivered);
+                if let Some(entry) = entries.get_mut(&Asker { pair, is_slave }) {
+                    entry.is_served |=
+                        age(key) <= now.saturating_duration_since(entry.refused_at) + CALL_LASTS;
+                }
+            }
+        });
     }
 
     /// Forgets the pairs that this `node` can no longer serve, by where each name now has its `home`.
@@ -91,9 +109,7 @@ impl Refused {
                 home(&pair[usize::from(*is_slave)]) == Some(node)
                     && pair.iter().all(|name| home(name).is_some())
             });
-            for (asker, entry) in
-                entries.iter().filter(|(_, entry)| now < entry.refused_at + entry.listed_for)
-            {
+            for (asker, entry) in entries.iter().filter(|(_, entry)| entry.is_listed(now)) {
                 let Cause { priority, nodes, reason } = entry.cause;
                 let group = groups.entry(entry.cause).or_insert_with(|| RefusedGroup {
                     priority,
@@ -119,8 +135,7 @@ impl Refused {
     fn edit<T>(&self, now: Instant, edit: impl FnOnce(&mut HashMap<Asker, Entry>) -> T) -> T {
         let State { entries, swept_at } = &mut *self.state.lock().expect("no holder panics");
         if swept_at.is_none_or(|at| now >= at + SWEEP_INTERVAL) {
-            let lasts = |entry: &Entry| if entry.is_served { AFTER_SERVICE } else { WITHOUT_SERVICE };
-            entries.retain(|_, entry| now < entry.refused_at + lasts(entry));
+            entries.retain(|_, entry| entry.is_listed(now));
             *swept_at = Some(now);
         }
         let outcome = edit(entries);
@@ -139,6 +154,11 @@ mod tests {
         Asker { pair: [name.into(), "bob".into()], is_slave: false }
     }
 
+    fn key(master: &str, event: AuditEvent) -> AuditEntry {
+        let (id, master, slave) = (Default::default(), master.into(), "bob".into());
+        AuditEntry { unix_ms: 0, event, id, master, slave, key_bits: 256, paths: vec![], path_bits: vec![] }
+    }
+
     fn shortage(priority: Priority, to: u16) -> Cause {
         Cause { priority, nodes: [NodeId(0), NodeId(to)], reason: Refusal::Shortage }
     }
@@ -147,9 +167,11 @@ mod tests {
     fn a_pair_is_listed_until_it_is_served_is_revoked_or_stops_asking() {
         let (refused, start) = (Refused::default(), Instant::now());
         for name in ["served", "revoked", "waiting"] {
-            refused.note_refusal(start, master(name), shortage(Priority::Normal, 1), false);
+            refused.note_refusal(start, master(name), shortage(Priority::Normal, 1));
         }
-        refused.note_refusal(start, master("switched"), shortage(Priority::Normal, 1), true);
+        refused.note_refusal(start, master("switched"), shortage(Priority::Normal, 1));
+        let trail = [key("switched", AuditEvent::Issued), key("waiting", AuditEvent::Delivered)];
+        refused.note_trail(start, &trail, |_| Duration::ZERO);
         refused.note_service(&master("served"));
         refused.note_service(&Asker { is_slave: true, ..master("waiting") });
         let listed = |seconds| {
@@ -169,12 +191,7 @@ mod tests {
     fn a_pair_is_forgotten_once_the_side_that_was_refused_has_moved_away() {
         let listed = |is_slave, moved: &str| {
             let (refused, now) = (Refused::default(), Instant::now());
-            refused.note_refusal(
-                now,
-                Asker { is_slave, ..master("alice") },
-                shortage(Priority::Normal, 0),
-                false,
-            );
+            refused.note_refusal(now, Asker { is_slave, ..master("alice") }, shortage(Priority::Normal, 0));
             refused.report(now, HERE, |name| Some(NodeId((name == moved).into()))).pairs
         };
         assert_eq!([listed(false, "alice"), listed(true, "bob")], [0, 0]);
@@ -182,20 +199,25 @@ mod tests {
     }
 
     #[test]
-    fn a_pair_that_seldom_asks_stays_listed_at_a_machine_with_a_partner() {
-        let (refused, start) = (Refused::default(), Instant::now());
-        let at = |seconds| start + Duration::from_secs(seconds);
-        for seconds in [0, 1, 30, 31] {
-            refused.note_refusal(at(seconds), master("slow"), shortage(Priority::Normal, 1), true);
-        }
-        assert_eq!([59, 95].map(|seconds| refused.report(at(seconds), HERE, |_| Some(HERE)).pairs), [1, 0]);
+    fn only_a_key_from_since_the_refusal_shows_that_the_partner_has_served_a_pair() {
+        let listed = |event, age_s| {
+            let (refused, start) = (Refused::default(), Instant::now());
+            let at = |seconds| start + Duration::from_secs(seconds);
+            for seconds in [0, 45] {
+                refused.note_refusal(at(seconds), master("alice"), shortage(Priority::Normal, 1));
+            }
+            refused.note_trail(at(50), &[key("alice", event)], |_| Duration::from_secs(age_s));
+            refused.report(at(61), HERE, |_| Some(HERE)).pairs
+        };
+        assert_eq!([4, 6].map(|age_s| listed(AuditEvent::Issued, age_s)), [0, 1]);
+        assert_eq!(listed(AuditEvent::Expired, 0), 1);
     }
 
     #[test]
     fn retries_that_meet_a_cap_do_not_hide_a_shortage() {
         let (refused, now, short) = (Refused::default(), Instant::now(), shortage(Priority::Normal, 1));
         let reason_after = |cause| {
-            refused.note_refusal(now, master("capped"), cause, false);
+            refused.note_refusal(now, master("capped"), cause);
             refused.report(now, HERE, |_| Some(HERE)).groups[0].reason
         };
         let capped = Cause { reason: Refusal::RateLimit, ..short };
@@ -207,14 +229,9 @@ mod tests {
     #[test]
     fn the_report_is_bounded_and_puts_critical_pairs_first() {
         let (refused, now) = (Refused::default(), Instant::now());
-        refused.note_refusal(now, master("ledger"), shortage(Priority::Critical, 999), false);
+        refused.note_refusal(now, master("ledger"), shortage(Priority::Critical, 999));
         for n in 0..2 * MAX_PAIRS {
-            refused.note_refusal(
-                now,
-                master(&n.to_string()),
-                shortage(Priority::Bulk, n as u16 % 500),
-                false,
-            );
+            refused.note_refusal(now, master(&n.to_string()), shortage(Priority::Bulk, n as u16 % 500));
         }
         let report = refused.report(now, HERE, |_| Some(HERE));
         assert_eq!((report.pairs, report.groups.len()), (MAX_PAIRS, MAX_GROUPS));
