@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use keybraid_cluster::{Deployment, Operator, pull};
 use keybraid_core::Unsettled;
+use keybraid_node::config::MapLink;
 use keybraid_tls::Identity;
 
 use crate::harness::*;
@@ -106,6 +107,26 @@ async fn of_two_moves_of_one_master_only_that_which_its_old_node_took_gets_a_cei
     run_in(&copy, "admin pull");
     until("the race is settled", async || run_in(&copy, "admin sync").code == Some(0)).await;
     assert!(client_in(&copy, "alice").new_key("bob").await.unwrap().id > key.id);
+}
+
+#[tokio::test]
+async fn a_forced_removal_that_loses_a_race_costs_its_links_their_pad_and_no_more() {
+    let (mut fleet, copy) = with_two_operators().await;
+    let before = fleet.operator().map.links;
+    fleet.kill(&["n4"]);
+    for change in ["replace n4 --force", "retire-link n3 n4"] {
+        run_in(&copy, &format!("admin --offline {change}")).succeeds();
+    }
+    fleet.admin("cap bob 100000");
+    run_in(&copy, "admin pull");
+
+    let after = Operator::open(&copy).unwrap().map.links;
+    let fate = |old: &MapLink| match after.iter().find(|new| new.ends == old.ends) {
+        Some(new) if new.generation == old.generation => None,
+        Some(_) => Some(format!("{} renewed", old.ends.join("-"))),
+        None => Some(format!("{} retired", old.ends.join("-"))),
+    };
+    assert_eq!(Vec::from_iter(before.iter().filter_map(fate)), ["n3-n4 retired", "n4-n0 renewed"]);
 }
 
 #[tokio::test]

@@ -132,14 +132,22 @@ impl Deployment {
         if is_hosted && self.inventory.simulators.contains_key(&host) {
             self.renew_simulated_links(&host)?;
         }
-        own.try_for_each(|ends| self.align_generation(ends, true))
+        own.try_for_each(|ends| self.discard_pad(ends))
     }
 
     pub(super) fn renew_simulated_links(&mut self, host: &str) -> Result<()> {
         for LinkConfig { ends: [a, b], .. } in self.simulator(host)?.links.clone() {
-            self.align_generation(LinkEnds::new(self.node_id(&a)?, self.node_id(&b)?), true)?;
+            self.discard_pad(LinkEnds::new(self.node_id(&a)?, self.node_id(&b)?))?;
         }
         Ok(())
+    }
+
+    /// Unlike a change of devices, this leaves the link in place if it loses a race.
+    pub(super) fn discard_pad(&mut self, ends: LinkEnds) -> Result<()> {
+        let names = [ends.leader, ends.follower].map(|end| self.name(end).to_owned());
+        let link = self.map.links.iter().filter(|link| names.iter().all(|name| link.ends.contains(name)));
+        self.map.withdrawn.pads.extend(link.map(MapLink::identity));
+        self.align_generation(ends, true)
     }
 
     /// Gives a link's devices its generation, which is first drawn afresh if it `is_renewed`.

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use keybraid_core::{MachineId, NodeId, Side};
+use keybraid_core::{LinkEnds, MachineId, NodeId, Side};
 use keybraid_model::normal_name;
-use keybraid_node::config::{Application, MapLink, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
+use keybraid_node::config::{Application, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
 use keybraid_tls::Trust;
 use serde::{Deserialize, Serialize};
 
@@ -138,9 +138,16 @@ impl Deployment {
             }
         }
         all.withdrawn.auditors.beyond(&ours.withdrawn.auditors).for_each(|name| self.dismiss_auditor(name));
-        let is_retired = |link: &&MapLink| all.has_retired(link) && !ours.has_retired(link);
-        for [a, b] in Vec::from_iter(self.map.links.iter().filter(is_retired).map(|link| link.ends.clone())) {
-            self.withdraw_link(self.node_id(&a)?, self.node_id(&b)?)?;
+        // Either side may have given the link a new generation first.
+        let retired = all.withdrawn.links.difference(&ours.withdrawn.links);
+        let retired = BTreeSet::from_iter(retired.map(|(ends, _)| ends));
+        for link in self.map.links.clone() {
+            let (a, b) = (self.node_id(&link.ends[0])?, self.node_id(&link.ends[1])?);
+            if retired.contains(&link.identity().0) {
+                self.withdraw_link(a, b)?;
+            } else if all.has_retired(&link) {
+                self.discard_pad(LinkEnds::new(a, b))?;
+            }
         }
         self.merge_removals(overruled)?;
         self.merge_grants(&all, &ours.withdrawn.grants)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use keybraid_node::config::{MapLink, Marks, Revocations, SharedFile, grant_name};
+use keybraid_node::config::{MapLink, Marks, Revocations, SharedFile, Withdrawn, grant_name};
 use keybraid_tls::{Grants, Trust};
 
 use super::Deployment;
@@ -32,8 +32,9 @@ impl Deployment {
         // The retirement of a node covers its links.
         let gone = saved.links.iter().filter(|link| link.ends.iter().all(|end| self.node_id(end).is_ok()));
         let gone = Vec::from_iter(gone.map(MapLink::identity).filter(|link| !links.contains(link)));
-        self.map.withdrawn.links.extend(gone);
-        if let Some(([a, b], _)) = links.intersection(&self.map.withdrawn.links).next() {
+        let Withdrawn { links: retired, pads, .. } = &mut self.map.withdrawn;
+        retired.extend(gone.into_iter().filter(|link| !pads.contains(link)));
+        if let Some(([a, b], _)) = links.intersection(retired).chain(links.intersection(pads)).next() {
             bail!(
                 "the link between {a:?} and {b:?} was retired, and only `add-link` or `apply` can join them again"
             );

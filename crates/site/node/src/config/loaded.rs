@@ -228,7 +228,7 @@ impl Loaded {
             let ends = [link.ends.leader, link.ends.follower].map(|end| self.name(end).to_owned());
             self.revoked.has_retired(&MapLink { ends, kbps: 0.0, generation: link.generation })
         };
-        if self.revoked.withdrawn.links != self.listed.withdrawn.links && old.links().iter().any(is_retired) {
+        if self.revoked.withdrawn != self.listed.withdrawn && old.links().iter().any(is_retired) {
             let drained =
                 self.nodes.iter().zip(0..).filter(|(node, _)| node.drained).map(|(_, id)| NodeId(id));
             let links = old.links().iter().filter(|link| !is_retired(link)).cloned();

@@ -40,11 +40,12 @@ impl Revocations {
         self.nodes.extend(other.nodes.iter().cloned());
         let unmarked = |name| (name, self.unmarked(name).max(other.unmarked(name)));
         let unmarked = Vec::from_iter(other.applications.keys().map(|name| unmarked(name.as_str())));
-        let Withdrawn { applications, auditors, grants, links } = &other.withdrawn;
+        let Withdrawn { applications, auditors, grants, links, pads } = &other.withdrawn;
         self.withdrawn.applications.add(applications);
         self.withdrawn.auditors.add(auditors);
         self.withdrawn.grants.add(grants);
         self.withdrawn.links.extend(links.iter().cloned());
+        self.withdrawn.pads.extend(pads.iter().cloned());
         for (name, times) in unmarked {
             self.applications
                 .insert(name.into(), times.saturating_add(self.withdrawn.applications.count(name)));
@@ -59,7 +60,7 @@ impl Revocations {
     }
 
     pub fn has_retired(&self, link: &MapLink) -> bool {
-        self.withdrawn.links.contains(&link.identity())
+        [&self.withdrawn.links, &self.withdrawn.pads].iter().any(|ended| ended.contains(&link.identity()))
     }
 
     /// What is left of a trust that was given in knowledge of the marks `known`.
@@ -81,6 +82,7 @@ impl Revocations {
             .chain(self.nodes.difference(&other.nodes).map(|name| format!("node {name:?}")))
             .chain(own.auditors.beyond(&theirs.auditors).map(|name| format!("auditor {name:?}")))
             .chain(own.links.difference(&theirs.links).map(|([a, b], _)| format!("link {a:?} to {b:?}")))
+            .chain(own.pads.difference(&theirs.pads).map(|([a, b], _)| format!("the pad of {a:?} to {b:?}")))
             .chain(own.grants.beyond(&theirs.grants).map(|grant| format!("the CA's role {grant}")))
             .chain(self.certs.difference(&other.certs).map(|cert| format!("certificate {cert}")))
     }

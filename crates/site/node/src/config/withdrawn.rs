@@ -23,6 +23,9 @@ pub struct Withdrawn {
     /// By [`MapLink::identity`](super::MapLink::identity).
     #[serde(skip_serializing_if = "is_default")]
     pub links: BTreeSet<([String; 2], u32)>,
+    /// The same, for links that go on under a new generation.
+    #[serde(skip_serializing_if = "is_default")]
+    pub pads: BTreeSet<([String; 2], u32)>,
 }
 
 /// A number is drawn each time that something is withdrawn. What is given again holds only where it was given in
