@@ -6,6 +6,9 @@
 
 **Fix.** A holder that has one path says so, and takes it only once the new home allows that. The new home first gives any other holder 100 ms, and after allowing it marks whichever copy arrives. A holder whose copy is marked already says that too.
 
-**Cost.** A key that must take one path comes a round trip later, or 100 ms later while another holder is silent or slow. Holders do not pass the mark to each other. So if the new home restarts and fetches the key again, it is unmarked if the marked holder's answer does not come first.
+That left the mark in one holder and in the new home's memory. Now the new home stores it before it allows one path, and passes it to every holder as in [W36](W36.md). A holder stores its own mark, and the `resent` entry, before any byte leaves.
 
-**Test.** `a_key_that_either_holder_sends_over_one_path_is_marked` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.
+**Cost.** A key that must take one path comes a round trip and two syncs later, or 100 ms later while another holder is silent or slow.
+The mark is missed only if the marked holder is silent, the other has been down ever since, and the home that stored it has lost its disk or been left. Waiting for every holder would stop each move from a dead node in a ring.
+
+**Tests.** `a_key_that_either_holder_sends_over_one_path_is_marked` in `crates/lab/sim/tests/scripted/delivery/moved.rs`, and `a_key_stays_marked_…` in `visits.rs` beside it.

@@ -4,7 +4,7 @@
 
 **Cause.** A reply did not wait for its entry, which joined the next lazy commit.
 
-**Fix.** Every reply with keys waits for the commit that holds its entries, and calls that come during one sync share the next. While a sync has stalled no key is taken, and after a second calls are refused at once.
+**Fix.** Every reply with keys waits for the commit that holds its entries, and calls that come during one sync share the next. A key that is sent again waits for its entry too. While a sync has stalled no key is taken, and after a second calls are refused at once.
 The listing of keys in doubt is gone, and so is the sending of entries to a standby ahead of their commit. Old `in-doubt` entries are still read.
 A folder that an earlier release left in a crash gets a named gap at the upgrade, since nothing lists its keys any more.
 

@@ -4,8 +4,9 @@
 
 **Cause.** A new run dropped its guests, so evidence found no key and the holders were not told. See [W4](W4.md).
 
-**Fix.** A guest that was sent keeps its record, without the key, for a key's lifetime. Later runs pass evidence for it to the holders.
+**Fix.** The home that fetched a key stores its **visit**: whether it took one path, was sent, was read under a token or is finished. Later runs add evidence to that.
+It repeats the visit to each holder until that has stored it too. A first fix tried for only 10 s, with no answer, so holders that were down missed it.
 
-**Cost.** This is a fix in part. The holders do not acknowledge the news, and it is tried for only 10 s. If all of them miss it, or the new home stops within 0.2 s of the evidence, the key can come again as a marked repeat.
+**Cost.** A record for each such key, and a sync at each holder. A crash within 0.2 s of the evidence still loses that, as for any key.
 
-**Test.** `evidence_counts_after_the_new_home_has_handed_over` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.
+**Tests.** `evidence_counts_after_the_new_home_has_handed_over` in `crates/lab/sim/tests/scripted/delivery/moved.rs`, and `holders_that_were_down_hear_…` in `visits.rs` beside it.

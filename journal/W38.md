@@ -4,8 +4,8 @@
 
 **Cause.** The new home reported nothing until the key was read, and the source noted only in memory that it had been sought.
 
-**Fix.** The new home tells the holders once it has written the reply (`Handed`), and they store that. A former home repeats it to a source that restarts.
+**Fix.** The new home tells the holders once it has written the reply, until they have stored that, as in [W36](W36.md). A former home repeats it to a source that restarts.
 
-**Cost.** One more message and record for each such key. If every holder misses the message, the key is still recorded as expired.
+**Cost.** A source that cannot hear the new home until the key's lifetime is over still records it as expired. It must erase the key then, and cannot know.
 
-**Test.** `a_key_that_was_sent_at_a_new_home_is_not_recorded_as_expired` in `crates/lab/sim/tests/scripted/delivery/moved.rs`.
+**Tests.** `a_key_that_was_sent_at_a_new_home_is_not_recorded_as_expired` in `crates/lab/sim/tests/scripted/delivery/moved.rs`, and `holders_that_were_down_do_not_record_…` in `visits.rs` beside it.

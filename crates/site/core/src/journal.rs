@@ -39,7 +39,7 @@ pub(crate) enum Record {
     Page(StockId, u64),
     Terms(StockId),
     Debts,
-    BlindSlaves,
+    Visit(KeyId),
     Generations,
     /// They are numbered from 0, with no gap.
     Blind(u32),

@@ -417,8 +417,8 @@ pub enum StockMessage {
     Seek(KeyClaim, u32, bool),
     /// Answers a `Seek`. A node that cannot say yet keeps silent.
     Sighted(KeyClaim, Sighting),
-    /// The slave has read this key at its new home, under the claim's token if it has one.
-    Taken(KeyClaim),
+    /// What has become of a key that was sought for its slave, by a node that knows of this many earlier stays.
+    Visited(KeyClaim, u32, Visit),
     /// The source's `key_lifetime_s`, as a session opens and when it changes.
     Lifetime(u64),
     /// Each key has been read under that token, so only a call with it can have the key again.
@@ -428,21 +428,18 @@ pub enum StockMessage {
     Upgraded(KeyId, Vec<(AppName, u32)>),
     /// Asks for a lost key ahead of the rest, and says whether a slave that waits for it would take it over one path.
     Wanted(KeyId, bool),
-    /// This slave has called by an interface whose replies cannot say that a key took one path. With how often its name
-    /// had been revoked by then.
-    Blind(AppName, u32),
+    /// Answers `Visited` once that is durable.
+    Noted(KeyId, Visit),
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
     Check(u64),
     Checked(u64, u64),
-    /// The slave has been sent this key at its new home.
-    Handed(KeyClaim),
+    /// Whose these waiting keys or shares are, so that a revocation erases them whatever becomes of the source's disk.
+    Owners(Vec<KeyClaim>),
     /// Before the last part of a `Ledger`, the memos that the sender holds. Later, new ones for the destination to store.
     Memos(Vec<(KeyId, Memo)>),
     /// The new memos of these keys are durable.
     MemosStored(Vec<KeyId>),
-    /// Whose these waiting keys or shares are, so that a revocation erases them whatever becomes of the source's disk.
-    Owners(Vec<KeyClaim>),
 }
 
 /// What a source did with a bound key, which it must know again if it loses its disk.
@@ -454,6 +451,16 @@ pub struct Memo {
     pub call: Option<(RetryToken, Revoked)>,
     /// 0 if the master got this key. Otherwise it got the XOR of this many, for a slave at its own node.
     pub shares: u8,
+}
+
+/// What has become of a key at a home that fetched it for a slave that had moved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visit {
+    /// Some copy has taken one path, or has been allowed to.
+    pub single_path: bool,
+    pub is_sent: bool,
+    pub read_under: Vec<RetryToken>,
+    pub is_finished: bool,
 }
 
 /// An ID as a slave has named it, with its tag.

@@ -13,6 +13,7 @@ mod repeats;
 mod resending;
 mod revocation;
 mod sizes;
+mod visits;
 
 use keybraid_core::{CollectRequest, Denied, Limits, MILLISECOND, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Request};

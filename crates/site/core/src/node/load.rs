@@ -29,7 +29,7 @@ impl Node {
             | Record::Page(..)
             | Record::Watermark(_)
             | Record::Terms(_)
-            | Record::BlindSlaves
+            | Record::Visit(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
             Record::Blind(_) => env.blind.load(value)?,
             Record::Debts => self.masters.load_debts(env.now, value)?,

@@ -1,6 +1,5 @@
 //! What a stock can reach beyond its own state.
 
-use super::blind::BlindSlaves;
 use super::forwarding::Seeker;
 use super::keepers::{Keepers, Taken};
 use super::ledger::{Ending, Ledger};
@@ -31,10 +30,6 @@ pub(crate) struct Common {
     pub(super) seeker: Seeker,
     pub(super) keepers: Keepers,
     pub(super) queues: Queues,
-    /// This node's own, and those that have moved.
-    pub(super) blind: BlindSlaves,
-    /// There is news of them, or of moves.
-    pub(super) must_review_blind: bool,
     pub events: Vec<StockEvent>,
 }
 

@@ -1,6 +1,5 @@
 //! One end of a stock: passes each message and timer to the part that handles it.
 
-use super::blind::BlindSlaves;
 use super::context::{Common, Context};
 use super::landing::Landing;
 use super::ledger::Ledger;
@@ -10,6 +9,7 @@ use super::restoring;
 use super::shared::Shared;
 use super::shipping::Purpose;
 use super::source::Source;
+use super::visits;
 use super::{destination, forwarding};
 use crate::carrier::Carrier;
 use crate::channel::Received;
@@ -134,7 +134,6 @@ impl End {
                 self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
                 (self.shared.unsent, self.shared.known_moves) = Default::default();
                 self.shared.pool.open_session(&mut self.shared.channel);
-                cx.common.blind.tell(&mut self.shared);
                 self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
             }
             Received::Messages(_, messages) => {
@@ -183,10 +182,6 @@ impl End {
             }
             (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
             (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
-            (Blind(slave, revoked), Some(source)) => {
-                source.on_blind(&slave, revoked);
-                common.must_review_blind = true;
-            }
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.on_sent_elsewhere(shared.id, id))
@@ -199,7 +194,7 @@ impl End {
             (Renumber(moves), None) => destination::on_renumber(env, common, shared, moves),
             (Borrow, None) => destination::on_borrow(common, shared),
             (KnownMoves(count), None) => shared.known_moves = count,
-            (Sighted(claim, seen), None) => common.seeker.on_sighting(env.now, shared.id.source, claim, seen),
+            (Sighted(claim, seen), None) => common.seeker.on_sighting(env, shared.id.source, claim, seen),
             (Check(asked_at), None) => {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
             }
@@ -229,19 +224,21 @@ impl End {
                     None => {}
                 }
             }
-            (Taken(claim), Some(_)) => forwarding::on_taken(env, &mut common.ledger, shared.id, &claim),
-            (Handed(claim), Some(_)) => forwarding::on_handed(env, &mut common.ledger, shared.id, &claim),
+            (Visited(claim, stays, visit), Some(_)) => {
+                visits::on_visited(env, &mut common.ledger, shared, (claim, stays, visit))
+            }
+            (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (Memos(memos), _) => self.ledger_sync.on_memos(env, &mut common.ledger, shared, memos),
             (MemosStored(ids), _) => {
                 self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
             }
             // These are for the other end.
             (
-                Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Lifetime(_) | Check(_)
-                | Owners(_),
+                Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
+                | Check(_) | Owners(_),
                 Some(_),
             )
-            | (Bound(_) | Lent(..) | Seek(..) | Taken(_) | Handed(_) | Blind(..) | Checked(..), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Visited(..) | Checked(..), None) => {}
         }
     }
 
@@ -283,11 +280,6 @@ impl End {
     /// Returns whether this is the source, which alone knows the paths.
     pub fn discard_by_path(&mut self, cx: &mut Context, is_doomed: &impl Fn(&[NodeId]) -> bool) -> bool {
         self.source.as_mut().map(|source| source.discard_by_path(cx, &mut self.shared, is_doomed)).is_some()
-    }
-
-    /// Those that the destination has named.
-    pub fn blind_slaves(&self) -> Option<&BlindSlaves> {
-        self.source.as_deref().map(|source| &source.blind)
     }
 
     pub fn frozen_bytes(&self) -> u64 {

@@ -3,6 +3,7 @@
 use super::ledger::{Replay, StoredKey, TagKey};
 use super::{Order, Stocks, keepers};
 use crate::env::Env;
+use crate::wire::StockId;
 use crate::{Grade, IssueRequest, KeyId, Micros, Refusal, SECOND};
 
 /// After a lost disk, a neighbour that has been silent for this long holds up no call with a token.
@@ -24,22 +25,30 @@ impl Stocks {
         if ledger.is_full(stock) {
             return Quota::Full;
         }
-        if ledger.pairs.exceeds_quota(env, &order.request) {
-            ledger.count_replies_under_way(env, stock);
-        }
+        ledger.pairs.follow_slave(&order.request);
         if !ledger.pairs.exceeds_quota(env, &order.request) {
-            Quota::HasRoom
-        } else if stock.destination != stock.source
-            && let end = self.table.activate(env, stock)
-            && !end.is_current(env, order.arrived)
-        {
-            match end.ledger_sync.is_answer_due(env.now, order.arrived) {
-                true => Quota::Recounting,
-                false => Quota::Unanswered,
+            return Quota::HasRoom;
+        }
+        let grades = ledger.pairs.grades(&order.request);
+        let stocks = grades.iter().map(|&grade| StockId { grade, ..stock });
+        stocks.clone().for_each(|stock| ledger.count_replies_under_way(env, stock));
+        if !ledger.pairs.exceeds_quota(env, &order.request) {
+            return Quota::HasRoom;
+        }
+        let mut awaited = None;
+        for stock in stocks.filter(|stock| stock.destination != stock.source) {
+            let end = self.table.activate(env, stock);
+            if !end.is_current(env, order.arrived) {
+                awaited = awaited.max(Some(end.ledger_sync.is_answer_due(env.now, order.arrived)));
             }
-        } else {
-            ledger.pairs.on_refused(env, &order.request);
-            Quota::Full
+        }
+        match awaited {
+            Some(true) => Quota::Recounting,
+            Some(false) => Quota::Unanswered,
+            None => {
+                ledger.pairs.on_refused(env, &order.request);
+                Quota::Full
+            }
         }
     }
 
@@ -87,7 +96,7 @@ impl Stocks {
     }
 
     /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.
-    pub fn order(&mut self, env: &mut Env, mut order: Order) {
+    pub fn order(&mut self, env: &mut Env, order: Order) {
         let stock = order.request.stock_at(env.me());
         let is_within_node = stock.destination == stock.source;
         if let Some(call) = order.request.call() {
@@ -96,7 +105,6 @@ impl Stocks {
         if !is_within_node {
             self.table.activate(env, stock).order(env, &mut self.common, order);
         } else if env.is_alone && !env.config.topology.neighbours(env.me()).is_empty() {
-            order.spare_blind_slave(&self.common.blind);
             self.common.keepers.gather(env, order);
         } else if let Some(ids) = self.common.number(env, &order) {
             let tag_key = TagKey::random(env);

@@ -13,10 +13,10 @@ use super::context::Common;
 use super::ledger::{Replay, State};
 use super::{Stocks, keepers};
 use crate::env::Env;
-use crate::journal::{Pending, Record};
+use crate::journal::Pending;
 use crate::planted::{self, Bug};
-use crate::wire::{KeyClaim, StockId, StockMessage};
-use crate::{AppName, CollectRequest, Denied, Grade, KeyId, Micros, Progress, Refusal, Served};
+use crate::wire::{KeyClaim, StockId};
+use crate::{CollectRequest, Denied, KeyId, Micros, Progress, Refusal, Served};
 
 /// Whether a slave can have a key.
 pub(crate) enum Finding {
@@ -29,49 +29,6 @@ pub(crate) enum Finding {
 }
 
 impl Stocks {
-    pub fn on_blind_slave(&mut self, env: &mut Env, slave: &AppName, revoked: u32) {
-        if self.common.blind.add(slave, revoked) {
-            env.journal.put(Record::BlindSlaves, &self.common.blind);
-            self.table.each(|end| {
-                let is_destination = !end.shared.channel.leads;
-                if is_destination {
-                    end.shared.send(StockMessage::Blind(slave.clone(), revoked));
-                }
-                is_destination
-            });
-        }
-    }
-
-    /// Takes up what former homes have said of blind slaves, and finds the new homes that this node must tell.
-    pub(super) fn review_blind(&mut self, env: &mut Env) {
-        let mut heard = Vec::new();
-        for end in self.table.iter() {
-            for (slave, revoked, history) in end.blind_slaves().into_iter().flat_map(|blind| blind.moved(env))
-            {
-                let is_from_a_home = history.former_homes().any(|home| home == end.shared.channel.peer);
-                heard.extend(is_from_a_home.then(|| (slave.clone(), revoked)));
-            }
-        }
-        heard.into_iter().for_each(|(slave, revoked)| self.on_blind_slave(env, &slave, revoked));
-        let left = self.common.blind.moved(env).map(|(.., history)| history);
-        let left = left.filter(|history| history.former_homes().any(|home| home == env.me()));
-        self.new_homes = left.map(|history| history.home).filter(|home| *home != env.me()).collect();
-        self.call_new_homes(env);
-    }
-
-    /// A destination names its blind slaves as a session opens.
-    pub(super) fn call_new_homes(&mut self, env: &mut Env) {
-        self.new_homes.retain(|&source| {
-            let stock = StockId { source, destination: env.me(), grade: Grade::default() };
-            if env.is_retired(source) {
-                return false;
-            }
-            let end = self.table.activate(env, stock);
-            end.connect(env);
-            !end.shared.channel.is_open()
-        });
-    }
-
     /// If the answer depends on another node, this asks it.
     pub fn find(&mut self, env: &mut Env, request: &CollectRequest, asked_at: Micros, id: KeyId) -> Finding {
         let Some(inbound) = StockId::holding(id, env.me()) else { return Finding::Denied(Denied::NotFound) };
@@ -181,7 +138,7 @@ impl Stocks {
 
     /// How far a reply has got, whichever run made it.
     pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
-        self.common.seeker.on_replied(env, ids, progress);
+        self.common.seeker.on_replied(env, &self.common.ledger, ids, progress);
         self.common.ledger.on_replied(env, ids, progress);
     }
 

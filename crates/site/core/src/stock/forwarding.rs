@@ -5,18 +5,18 @@
 //! ships it. They keep their copies until it is finished, so the new home's is only a **guest**.
 //!
 //! Any holder's copy may be the first to arrive. So none takes one path until the new home allows it, and from then on the
-//! new home marks whichever arrives.
+//! new home marks whichever arrives. Its [`visits`](super::visits) keep that, and whether the slave has had the key.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::keepers;
 use super::ledger::{Ending, Issued, Ledger, StoredKey};
+use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
-use crate::journal::Record;
 use crate::serials::Serials;
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
 use crate::{
-    AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Progress, Refusal, RetryToken, SECOND,
+    AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Progress, Refusal, SECOND,
 };
 
 const ASK_EVERY: Micros = 200 * MILLISECOND;
@@ -24,7 +24,7 @@ const ASK_EVERY: Micros = 200 * MILLISECOND;
 const HEAD_START: Micros = 100 * MILLISECOND;
 /// A node that lacked a key may have been sent it again since.
 const ANSWERS_LAST: Micros = 2 * SECOND;
-/// How long a key is awaited, and how long it is remembered once it is finished.
+/// How long a key is awaited.
 const PROMISE_LASTS: Micros = 10 * SECOND;
 
 /// One node that may hold the key.
@@ -48,89 +48,45 @@ struct Search {
     is_reported: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Coming,
-    Arrived,
-    Finished,
-}
-
-/// A guest that an earlier run sent to its slave. Its record stays, without the key, since evidence of reading may yet come.
-struct Departed {
-    claim: KeyClaim,
-    read_under: Vec<RetryToken>,
-    since: Micros,
-}
-
 /// A holder has checked this claim. A guest comes without its tag key, which would let this node claim others.
 struct Promise {
     claim: KeyClaim,
-    stage: Stage,
     since: Micros,
-    /// Some holder's copy has taken one path, or has been allowed to.
-    single_path: bool,
-}
-
-/// How far a guest's reply has got. Some holder has had no session in which to be told.
-struct News {
-    claim: KeyClaim,
-    progress: Progress,
-    since: Micros,
+    /// Once it has, with how many earlier stays its slave had then.
+    arrived: Option<usize>,
 }
 
 /// The new home's side.
 #[derive(Default)]
 pub(super) struct Seeker {
-    searches: BTreeMap<KeyClaim, Search>,
+    /// By slave, so that one cannot take another's room.
+    searches: BTreeMap<AppName, BTreeMap<KeyClaim, Search>>,
     /// By untagged ID.
     promises: BTreeMap<KeyId, Promise>,
-    departed: BTreeMap<KeyId, Departed>,
-    untold: Vec<News>,
+    pub visits: Visits,
 }
 
 impl Seeker {
-    /// For a guest that the last run left on the disk. Its holders still have it, if it is unfinished.
-    pub fn load(&mut self, env: &mut Env, guests: StockId, untagged: KeyId, stored: &StoredKey) {
-        let record = Record::Key(guests, untagged);
-        let Some(Issued { id, master, slave, .. }) = stored.issued.clone() else {
-            return env.journal.delete(record);
+    /// The ledger takes the evidence for the guests that it has.
+    pub fn on_replied(&mut self, env: &mut Env, ledger: &Ledger, ids: &[KeyId], progress: Progress) {
+        for untagged in ids.iter().map(|id| id.untagged()).filter(|id| !is_guest(ledger, *id)) {
+            self.visits.on_late_reply(env, untagged, progress);
+        }
+    }
+
+    /// Drops the guests whose slaves have moved on, since nobody would say if they were finished elsewhere.
+    pub fn follow_moves(&mut self, env: &mut Env, ledger: &mut Ledger) {
+        self.take_news(env, ledger);
+        let moves = env.config.moves.clone();
+        let has_left = |_: &KeyId, Promise { claim, arrived, .. }: &mut Promise| {
+            moves.of(&claim.slave).is_none_or(|history| {
+                history.home != env.me() || arrived.is_some_and(|stays| stays != history.earlier.len())
+            })
         };
-        let StoredKey { issued, revoked, read_under, .. } = stored;
-        let (issued, revoked, read_under) = (issued.clone(), *revoked, read_under.clone());
-        let trace = StoredKey { issued, revoked, read_under, ..StoredKey::default() };
-        if stored.key.is_some() {
-            env.journal.put(record, &trace);
-        }
-        let claim = KeyClaim { id, master, slave, revoked, retry: None, refuse_single_path: false };
-        self.departed.insert(untagged, Departed { claim, read_under: trace.read_under, since: env.now });
-    }
-
-    /// Takes the evidence for guests that an earlier run sent.
-    pub fn on_replied(&mut self, env: &mut Env, ids: &[KeyId], progress: Progress) {
-        for untagged in ids.iter().map(|id| id.untagged()) {
-            let Some(Departed { claim, read_under, .. }) = self.departed.get_mut(&untagged) else { continue };
-            let (claim, since) = (claim.clone(), env.now);
-            match progress {
-                Progress::Written => {}
-                Progress::ReadUnder(token) if !read_under.contains(&token) => read_under.push(token),
-                Progress::Read if read_under.is_empty() => {
-                    self.departed.remove(&untagged);
-                    erase(env, untagged);
-                    let promise =
-                        Promise { claim: claim.clone(), stage: Stage::Finished, since, single_path: false };
-                    self.promises.insert(untagged, promise);
-                }
-                _ => continue,
+        for (untagged, _) in Vec::from_iter(self.promises.extract_if(.., has_left)) {
+            if let Some(guests) = StockId::of_guest(untagged) {
+                ledger.finish(env, guests, untagged, Ending::Expired);
             }
-            self.untold.push(News { claim, progress, since });
-        }
-    }
-
-    /// Runs about once a second.
-    pub fn expire(&mut self, env: &mut Env) {
-        let (now, lifetime) = (env.now, env.config.limits.key_lifetime_s.saturating_mul(SECOND));
-        for (untagged, _) in self.departed.extract_if(.., |_, guest| now - guest.since >= lifetime) {
-            erase(env, untagged);
         }
     }
 
@@ -162,18 +118,21 @@ impl Seeker {
         let (Some(history), Some((source, grade))) = (moves.of(&claim.slave), claim.id.origin()) else {
             return Denied::NotFound;
         };
-        self.take_news(env.now, ledger);
-        match self.promises.get(&claim.id.untagged()).map(|promise| promise.stage) {
-            Some(Stage::Finished) => return Denied::NotFound,
-            // It has expired here, and its holders may keep it for longer.
-            Some(Stage::Arrived) => _ = self.promises.remove(&claim.id.untagged()),
-            Some(Stage::Coming) | None => {}
+        self.take_news(env, ledger);
+        let untagged = claim.id.untagged();
+        if self.visits.get(untagged).is_some_and(|visit| visit.is_finished) {
+            return Denied::NotFound;
         }
-        if self.searches.len() >= MAX_WAITING && !self.searches.contains_key(&claim) {
+        // It has expired here, and its holders may keep it for longer.
+        if self.promises.get(&untagged).is_some_and(|promise| promise.arrived.is_some()) {
+            self.promises.remove(&untagged);
+        }
+        let searches = self.searches.entry(claim.slave.clone()).or_default();
+        if searches.len() >= MAX_WAITING && !searches.contains_key(&claim) {
             return Denied::Refused(Refusal::CatchingUp);
         }
         let new = || Search { started: env.now, holders: BTreeMap::new(), is_reported: false };
-        let search = self.searches.entry(claim.clone()).or_insert_with(new);
+        let search = searches.entry(claim.clone()).or_insert_with(new);
         let (mut is_coming, mut is_unanswered) = (false, false);
         // One path is the last resort, so a holder that may have two gets a head start.
         let is_narrow = |holder: &Holder| matches!(holder.said, Some(Sighting::Narrow | Sighting::Lacking));
@@ -186,19 +145,17 @@ impl Seeker {
             if node == env.me() {
                 holder.said = absence(env, ledger, serials, history, claim.id);
             } else if holder.said.is_none_or(Sighting::is_coming) {
-                let promise = self.promises.get_mut(&claim.id.untagged());
-                let to_mark = promise.filter(|_| holder.said == Some(Sighting::Narrow));
-                let allows_one_path = to_mark.is_some();
-                let is_due = env.now >= holder.next_ask
-                    || allows_one_path
-                        && !holder.is_allowed
-                        && (is_last_resort || env.now + ASK_EVERY >= holder.next_ask + HEAD_START);
+                let may_narrow = is_last_resort
+                    || env.now + ASK_EVERY >= holder.next_ask + HEAD_START
+                    || self.visits.get(untagged).is_some_and(|visit| visit.single_path);
+                let allows_one_path =
+                    holder.said == Some(Sighting::Narrow) && may_narrow && self.visits.mark(env, &claim);
+                let is_due = env.now >= holder.next_ask || allows_one_path && !holder.is_allowed;
                 let stock = StockId { source: node, destination: env.me(), grade };
                 let message =
                     StockMessage::Seek(claim.clone(), history.earlier.len() as u32, allows_one_path);
                 if is_due && tell(env, stock, message) {
                     (holder.next_ask, holder.is_allowed) = (env.now + ASK_EVERY, allows_one_path);
-                    to_mark.into_iter().for_each(|promise| promise.single_path = true);
                 }
             }
             match holder.said {
@@ -220,8 +177,9 @@ impl Seeker {
         Denied::NotFound
     }
 
-    pub fn on_sighting(&mut self, now: Micros, from: NodeId, claim: KeyClaim, sighting: Sighting) {
-        let Some(Search { holders, .. }) = self.searches.get_mut(&claim) else { return };
+    pub fn on_sighting(&mut self, env: &mut Env, from: NodeId, claim: KeyClaim, sighting: Sighting) {
+        let search = self.searches.get_mut(&claim.slave).and_then(|searches| searches.get_mut(&claim));
+        let Some(Search { holders, .. }) = search else { return };
         let Some(holder) = holders.get_mut(&from) else { return };
         holder.said = Some(sighting);
         let untagged = claim.id.untagged();
@@ -231,103 +189,69 @@ impl Seeker {
                 self.call_off(untagged);
             }
         } else if sighting.is_coming() {
-            let promise = Promise { claim, stage: Stage::Coming, since: now, single_path: false };
-            let promise = self.promises.entry(untagged).or_insert(promise);
-            promise.single_path |= sighting == Sighting::Marked;
-            // A holder that was allowed one path may still take it, so the promise must not lapse meanwhile.
-            if promise.single_path && promise.stage == Stage::Coming {
-                promise.since = now;
+            if sighting == Sighting::Marked {
+                self.visits.mark(env, &claim);
             }
+            self.promises.entry(untagged).or_insert(Promise { claim, since: env.now, arrived: None });
         }
     }
 
     /// The key is finished, or has come another way. A guest that came now would wait on the disk to expire.
     pub fn call_off(&mut self, untagged: KeyId) {
-        if self.promises.get(&untagged).is_some_and(|promise| promise.stage == Stage::Coming) {
+        if self.promises.get(&untagged).is_some_and(|promise| promise.arrived.is_none()) {
             self.promises.remove(&untagged);
         }
     }
 
     /// Takes in a key that `from` has shipped, if it was promised.
     pub fn admit(&mut self, env: &mut Env, ledger: &mut Ledger, from: NodeId, id: KeyId, mut key: StoredKey) {
-        let Some(promise) = self.promises.get_mut(&id).filter(|promise| promise.stage == Stage::Coming)
-        else {
+        let Some(Promise { claim, arrived: arrived @ None, .. }) = self.promises.get_mut(&id) else { return };
+        let (Some(history), Some(guests)) = (env.config.moves.of(&claim.slave), StockId::of_guest(id)) else {
             return;
         };
-        let (Some(history), Some(guests)) =
-            (env.config.moves.of(&promise.claim.slave), StockId::of_guest(id))
-        else {
-            return;
-        };
-        if holders(env, history, guests.source).contains(&from) && ledger.locate(env.me(), id).is_none() {
-            promise.stage = Stage::Arrived;
-            self.searches.remove(&promise.claim);
-            key.single_path |= promise.single_path;
-            let earlier = self.departed.remove(&id).into_iter().flat_map(|guest| guest.read_under);
-            key.read_under.extend(Vec::from_iter(earlier.filter(|token| !key.read_under.contains(token))));
+        let visit = self.visits.get(id).cloned().unwrap_or_default();
+        if holders(env, history, guests.source).contains(&from)
+            && ledger.locate(env.me(), id).is_none()
+            && !visit.is_finished
+        {
+            *arrived = Some(history.earlier.len());
+            self.searches.get_mut(&claim.slave).into_iter().for_each(|searches| _ = searches.remove(claim));
+            key.single_path |= visit.single_path;
+            key.read_under.retain(|token| !visit.read_under.contains(token));
+            key.read_under.extend(visit.read_under);
+            self.visits.update(env, claim, |visit| visit.single_path = key.single_path);
             ledger.restore(env, guests, id, key);
         }
     }
 
-    /// Tells the holders of each guest that has been sent or read.
-    pub fn tick(
-        &mut self,
-        env: &mut Env,
-        mut tell: impl FnMut(&mut Env, StockId, StockMessage) -> bool,
-        ledger: &mut Ledger,
-    ) {
-        let (now, moves) = (env.now, env.config.moves.clone());
-        self.searches.retain(|_, search| now < search.started + ANSWERS_LAST);
-        for id in ledger.take_guests_sent() {
-            let claim = self.promises.get(&id).map(|promise| promise.claim.clone());
-            self.untold.extend(claim.map(|claim| News { claim, progress: Progress::Written, since: now }));
-        }
-        self.take_news(now, ledger);
-        self.untold.retain(|News { claim, progress, since }| {
-            let Some(guests) = StockId::of_guest(claim.id) else { return false };
-            let all = moves.of(&claim.slave).map(|history| holders(env, history, guests.source));
-            let (me, mut is_told) = (env.me(), true);
-            for node in all.into_iter().flatten().filter(|node| *node != me) {
-                let message = match *progress {
-                    Progress::Read => StockMessage::Taken(KeyClaim { retry: None, ..claim.clone() }),
-                    Progress::ReadUnder(token) => {
-                        StockMessage::Taken(KeyClaim { retry: Some(token), ..claim.clone() })
-                    }
-                    _ => StockMessage::Handed(claim.clone()),
-                };
-                is_told &= tell(env, StockId { source: node, destination: me, grade: guests.grade }, message);
-            }
-            !is_told && now < *since + PROMISE_LASTS
+    pub fn tick(&mut self, env: &mut Env, ledger: &mut Ledger) {
+        self.take_news(env, ledger);
+        self.searches.retain(|_, searches| {
+            searches.retain(|_, search| env.now < search.started + ANSWERS_LAST);
+            !searches.is_empty()
         });
-        self.promises.retain(|&id, promise| match promise.stage {
-            Stage::Arrived => StockId::of_guest(id).is_some_and(|guests| ledger.get(guests, id).is_some()),
-            Stage::Coming | Stage::Finished => now < promise.since + PROMISE_LASTS,
+        self.promises.retain(|&id, promise| match promise.arrived {
+            Some(_) => is_guest(ledger, id),
+            None => env.now < promise.since + PROMISE_LASTS,
         });
     }
 
-    fn take_news(&mut self, now: Micros, ledger: &mut Ledger) {
-        for (id, token) in ledger.guests_read.drain(..) {
-            let progress = token.map_or(Progress::Read, Progress::ReadUnder);
-            let Some(promise) = self.promises.get_mut(&id) else { continue };
-            self.untold.push(News { claim: promise.claim.clone(), progress, since: now });
-            promise.since = now;
-            if progress == Progress::Read {
-                promise.stage = Stage::Finished;
-            }
+    /// Notes each guest that has been sent or read.
+    pub fn take_news(&mut self, env: &mut Env, ledger: &mut Ledger) {
+        let sent = ledger.take_guests_sent().into_iter().map(|id| (id, None));
+        for (id, read) in sent.chain(ledger.guests_read.drain(..).map(|(id, token)| (id, Some(token)))) {
+            let Some(promise) = self.promises.get(&id) else { continue };
+            self.visits.update(env, &promise.claim, |visit| {
+                visit.is_sent = true;
+                visit.is_finished |= read == Some(None);
+                visit.read_under.extend(read.flatten().filter(|token| !visit.read_under.contains(token)));
+            });
         }
     }
 }
 
-fn erase(env: &mut Env, untagged: KeyId) {
-    StockId::of_guest(untagged)
-        .into_iter()
-        .for_each(|guests| env.journal.delete(Record::Key(guests, untagged)));
-}
-
-/// The nodes that may have a copy of a key from `source`, outside the stock that this one shares with it.
-fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
-    let homes = history.former_homes().filter(|home| *home != env.me());
-    homes.chain([source]).filter(|node| !env.is_retired(*node)).collect()
+fn is_guest(ledger: &Ledger, untagged: KeyId) -> bool {
+    StockId::of_guest(untagged).is_some_and(|guests| ledger.get(guests, untagged).is_some())
 }
 
 /// A holder's answer to `asker`, who knows of `stays`. `None` if it cannot say yet.
@@ -362,28 +286,6 @@ pub(super) fn sight(
             false => Sighting::Coming,
         })
     }
-}
-
-/// The slave has read the key at its new home.
-pub(super) fn on_taken(env: &mut Env, ledger: &mut Ledger, asker: StockId, claim: &KeyClaim) {
-    if let Some(stock) = claimed_copy(env, ledger, asker, claim) {
-        match claim.retry {
-            Some(token) => ledger.keep_for(env, stock, claim.id.untagged(), token),
-            None => ledger.finish(env, stock, claim.id.untagged(), Ending::Collected),
-        }
-    }
-}
-
-/// The slave has been sent the key at its new home.
-pub(super) fn on_handed(env: &Env, ledger: &mut Ledger, asker: StockId, claim: &KeyClaim) {
-    if let Some(stock) = claimed_copy(env, ledger, asker, claim) {
-        ledger.on_sent_elsewhere(stock, claim.id.untagged());
-    }
-}
-
-fn claimed_copy(env: &Env, ledger: &Ledger, asker: StockId, claim: &KeyClaim) -> Option<StockId> {
-    let stock = residence(env, asker, claim).and_then(|history| copy_for(env, ledger, history, claim.id));
-    stock.filter(|stock| ledger.check_claim(env, *stock, claim).is_ok())
 }
 
 /// An ID is no secret, so only the operator's word that the slave lives at the asker entitles that to the

@@ -192,6 +192,10 @@ impl LedgerSync {
         self.lost_by_both.drain(..).for_each(|id| ledger.finish(env, shared.id, id, Ending::Reported));
     }
 
+    pub fn report_by(&mut self, at: Micros) {
+        self.report_at = Some(at);
+    }
+
     pub fn report(&mut self, now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
         let account = ledger.account(shared.id);
         if !account.has_news() {

@@ -5,7 +5,6 @@
 //! [`ledger_sync`]. Applications' calls come in by [`for_masters`] and [`for_slaves`]. This file finds
 //! the stock that each other input is for.
 
-mod blind;
 mod context;
 mod destination;
 mod end;
@@ -27,8 +26,7 @@ mod shared;
 mod shipping;
 mod source;
 mod table;
-
-use std::collections::BTreeSet;
+mod visits;
 
 pub(crate) use context::StockEvent;
 use context::{Common, Context};
@@ -54,28 +52,24 @@ pub(crate) struct Stocks {
     table: Table,
     pub common: Common,
     one_copy_since: one_copy::OneCopySince,
-    /// Blind slaves have left for these, with which there has been no session since.
-    new_homes: BTreeSet<NodeId>,
 }
 
 impl Stocks {
     pub fn new(now: Micros) -> Self {
         let (ledger, serials, lender) = (Ledger::default(), Serials::new(now), Lender::default());
-        let (table, seeker, blind, events, one_copy_since, new_homes) = Default::default();
-        let (keepers, queues, must_review_blind) = Default::default();
-        let common =
-            Common { ledger, serials, lender, seeker, keepers, queues, blind, must_review_blind, events };
-        Self { table, common, one_copy_since, new_homes }
+        let (table, seeker, events, one_copy_since) = Default::default();
+        let (keepers, queues) = Default::default();
+        let common = Common { ledger, serials, lender, seeker, keepers, queues, events };
+        Self { table, common, one_copy_since }
     }
 
     /// Returns `None` if the record is damaged.
     pub fn load(&mut self, env: &mut Env, record: Record, value: &[u8]) -> Option<()> {
         let ledger = &mut self.common.ledger;
         match record {
-            Record::Key(stock, id) if stock.is_for_guests() => {
-                self.common.seeker.load(env, stock, id, &journal::decode(value)?)
-            }
-            Record::BlindSlaves => self.common.blind = journal::decode(value)?,
+            // Its holders still have it, if it is unfinished.
+            Record::Key(stock, _) if stock.is_for_guests() => env.journal.delete(record),
+            Record::Visit(_) => self.common.seeker.visits.load(env, value)?,
             Record::Terms(stock) => ledger.load_terms(stock, value)?,
             Record::Watermark(stock) => ledger.account(stock).load_watermark(journal::decode(value)?),
             Record::Key(stock, _) | Record::Page(stock, _) => {
@@ -116,6 +110,14 @@ impl Stocks {
 
     pub fn on_reconfigured(&mut self, env: &mut Env, before: &Config) {
         self.follow_moves(env, &before.moves);
+        if env.config.moves.count() != before.moves.count() {
+            // A new home is about to ask the sources for keys, of which some may have been read here.
+            self.table.each(|end| {
+                end.ledger_sync.report_by(env.now);
+                true
+            });
+        }
+        self.common.seeker.follow_moves(env, &mut self.common.ledger);
         self.common.ledger.on_reconfigured(env, env.config.revocations != before.revocations);
         if env.config.limits.key_lifetime_s != before.limits.key_lifetime_s {
             self.table.each(|end| end.shared.tell_lifetime(env));
@@ -124,7 +126,6 @@ impl Stocks {
 
     /// The node has started, or its configuration has changed from `before`.
     fn follow_moves(&mut self, env: &Env, before: &Moves) {
-        self.common.must_review_blind = true;
         self.common.serials.aim_at(env.config.moves.highest_floor(env.me()));
         if env.config.moves.has_returns(env.me(), before) {
             self.common.ledger.on_return();
@@ -213,6 +214,7 @@ impl Stocks {
             unissued.extend(ids.into_iter().map(|id| (end.shared.channel.peer, id)));
             false
         });
+        self.common.seeker.take_news(env, &mut self.common.ledger);
         self.common.ledger.store_changes(env);
         unissued
     }
@@ -255,23 +257,23 @@ impl Stocks {
         std::mem::take(&mut ledger.to_compare)
             .into_iter()
             .for_each(|stock| self.table.activate(env, stock).connect(env));
-        seeker.tick(env, |env, to, news| self.table.activate(env, to).tell(env, news), ledger);
+        seeker.tick(env, ledger);
+        for stock in seeker.visits.owed_stocks(env) {
+            let end = self.table.activate(env, stock);
+            seeker.visits.tell(env, &mut end.shared);
+        }
         self.table.each(|end| end.tick(env, &self.common.ledger));
         self.review_copies(env);
-        self.call_new_homes(env);
     }
 
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
-        self.common.seeker.expire(env);
+        self.common.seeker.visits.expire(env);
         self.table.retain(|end| end.expire(env, &mut self.common.ledger));
     }
 
     /// Runs every stock that has had news. Returns whether there were any.
     pub fn advance(&mut self, env: &mut Env, carrier: &mut Carrier) -> bool {
-        if std::mem::take(&mut self.common.must_review_blind) {
-            self.review_blind(env);
-        }
         for stock in self.common.ledger.sweep(env) {
             if stock.peer_of(env.me()).is_some() {
                 self.table.activate(env, stock);

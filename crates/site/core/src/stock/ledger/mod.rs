@@ -254,7 +254,7 @@ impl Ledger {
         }
         if let Some(issued) = &stored.issued {
             self.read.remove(issued);
-            let was_uncollected = self.pairs.remove(issued, ending);
+            let was_uncollected = self.pairs.remove(issued, ending) && !stored.is_handed_over;
             if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
                 env.counters.keys_expired += 1;
                 issued.audit(env, AuditEvent::Expired, key, &stored.paths);

@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{ByName, Ending, Issued};
 use crate::env::{Env, UNISSUED_LIFETIME};
 use crate::{
-    AlarmKind, AlarmSubject, AppName, FullQuota, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros, NodeId,
+    AlarmKind, AlarmSubject, AppName, FullQuota, Grade, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, Micros,
+    NodeId,
 };
 
 /// Once a master's pairs together hold this many quotas, passed and unread keys included, each is left room for only a
@@ -28,6 +29,8 @@ struct Pair {
     awaited: BTreeSet<KeyId>,
     passed: BTreeSet<KeyId>,
     unread: BTreeSet<KeyId>,
+    /// Of all that this run has issued to it.
+    grades: BTreeSet<Grade>,
     /// Where the last of the awaited keys went.
     slave_node: Option<NodeId>,
     /// The slave's node, and the number of keys that were refused, until there is room for them.
@@ -102,9 +105,24 @@ impl Pairs {
         }
     }
 
+    /// If the slave has moved, its former home may never say which keys it had handed over.
+    pub fn follow_slave(&mut self, request: &IssueRequest) {
+        let pair = self.0.get_mut(&request.master).and_then(|master| master.by_slave.get_mut(&request.slave));
+        if let Some(pair) = pair.filter(|pair| pair.slave_node != Some(request.slave_node)) {
+            pair.passed.append(&mut pair.awaited);
+        }
+    }
+
+    /// The grades that the pair's keys may be of.
+    pub fn grades(&self, request: &IssueRequest) -> BTreeSet<Grade> {
+        let pair = self.0.get(&request.master).and_then(|master| master.by_slave.get(&request.slave));
+        pair.into_iter().flat_map(|pair| &pair.grades).copied().chain([request.grade]).collect()
+    }
+
     pub(super) fn add(&mut self, now: Micros, issued: &Issued, slave_node: NodeId) {
         let pair = self.count(now, issued);
         pair.awaited.insert(issued.id);
+        pair.grades.extend(issued.id.origin().map(|(_, grade)| grade));
         pair.slave_node = Some(slave_node);
     }
 
@@ -126,16 +144,18 @@ impl Pairs {
         }
     }
 
-    /// Returns whether the key was uncollected.
+    /// Returns whether the key was counted.
     pub(super) fn remove(&mut self, issued: &Issued, ending: Ending) -> bool {
         let Some(master) = self.0.get_mut(&issued.master) else { return false };
         let Some(pair) = master.by_slave.get_mut(&issued.slave) else { return false };
-        let was_uncollected = pair.awaited.remove(&issued.id) || pair.passed.remove(&issued.id);
-        master.keys -= u32::from(was_uncollected || pair.unread.remove(&issued.id));
+        let was_counted = [&mut pair.awaited, &mut pair.passed, &mut pair.unread]
+            .iter_mut()
+            .any(|ids| ids.remove(&issued.id));
+        master.keys -= u32::from(was_counted);
         if ending != Ending::Expired {
             pair.passed.extend(pair.awaited.extract_if(..issued.id, |_| true));
         }
-        was_uncollected
+        was_counted
     }
 
     pub(super) fn expire(&mut self, env: &mut Env) {

@@ -15,7 +15,6 @@ use ready::ReadyKeys;
 use shares::{Rank, Shares};
 use supply::Supply;
 
-use super::blind::BlindSlaves;
 use super::context::{Common, Context};
 use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};
@@ -29,8 +28,8 @@ use crate::policy::DEFAULT_KEY_BYTES;
 use crate::serials::Loan;
 use crate::wire::{StockId, StockMessage};
 use crate::{
-    AlarmKind, AlarmSubject, AppName, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId,
-    Refusal, SECOND, StockStatus,
+    AlarmKind, AlarmSubject, IssueRequest, KeyId, MAX_KEYS_PER_REQUEST, MILLISECOND, Micros, NodeId, Refusal,
+    SECOND, StockStatus,
 };
 
 /// How often an overdue answer is asked for again.
@@ -54,8 +53,6 @@ pub(super) struct Source {
     picky_until: Micros,
     /// Since when waiting requests have had key that lacks only a second lane.
     one_path_since: Option<Micros>,
-    /// Those at the destination.
-    pub blind: BlindSlaves,
     bind_paused_until: Option<Micros>,
     /// One of the two has just lost its secrets, or says so, and a slave may be waiting there.
     is_rescuing: bool,
@@ -74,7 +71,6 @@ impl Source {
             waiting: VecDeque::new(),
             picky_until: 0,
             one_path_since: None,
-            blind: BlindSlaves::default(),
             bind_paused_until: None,
             is_rescuing: false,
             alarms: BTreeMap::new(),
@@ -124,10 +120,8 @@ impl Source {
         );
     }
 
-    pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, mut order: Order) {
+    pub fn order(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared, order: Order) {
         let now = env.now;
-        order.spare_blind_slave(&self.blind);
-        order.spare_blind_slave(&common.blind);
         if shared.channel.liveness.is_suspect(now) {
             shared.channel.liveness.suspect(now);
             return common.refuse(&order, Refusal::PeerUnreachable);
@@ -172,12 +166,6 @@ impl Source {
         self.ready.discard_by_path(cx.env, &mut cx.common.ledger, is_doomed);
         // Nothing records which path the stock's secret took.
         self.supply.is_secret_exposed = true;
-    }
-
-    pub fn on_blind(&mut self, slave: &AppName, revoked: u32) {
-        if self.blind.add(slave, revoked) {
-            self.waiting.iter_mut().for_each(|(order, _)| order.spare_blind_slave(&self.blind));
-        }
     }
 
     pub fn on_declined(&mut self, is_down: bool) {

@@ -1,0 +1,191 @@
+//! What has become of each [guest](super::forwarding): its **visit**.
+//!
+//! The home that fetched a key stores that, and repeats it until every holder has stored it too. So it outlasts the
+//! guest, a restart of any of them, and the slave's next move.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ledger::{Ending, Ledger};
+use super::shared::Shared;
+use crate::env::Env;
+use crate::journal::{self, Pending, Record};
+use crate::wire::{KeyClaim, StockId, StockMessage, Visit};
+use crate::{History, KeyId, Micros, NodeId, Progress, SECOND};
+
+const PROBE_EVERY: Micros = SECOND / 2;
+const RETELL_EVERY: Micros = 2 * SECOND;
+/// A holder may have shipped a key just before it heard that it is finished.
+const FINISHED_KEPT: Micros = 10 * SECOND;
+
+struct Entry {
+    claim: KeyClaim,
+    visit: Visit,
+    changed_at: Micros,
+    stored: Pending,
+}
+
+/// The visits that one holder is not known to have stored.
+#[derive(Default)]
+struct Owed {
+    all: BTreeSet<KeyId>,
+    unsent: BTreeSet<KeyId>,
+    retell_at: Micros,
+}
+
+#[derive(Default)]
+pub(super) struct Visits {
+    /// By untagged ID.
+    entries: BTreeMap<KeyId, Entry>,
+    owed: BTreeMap<StockId, Owed>,
+}
+
+impl Visits {
+    /// Returns `None` if the record is damaged.
+    pub fn load(&mut self, env: &Env, value: &[u8]) -> Option<()> {
+        let (claim, visit): (KeyClaim, Visit) = journal::decode(value)?;
+        self.owe(env, &claim);
+        let entry = Entry { claim, visit, changed_at: env.now, stored: Pending::default() };
+        self.entries.insert(entry.claim.id.untagged(), entry);
+        Some(())
+    }
+
+    pub fn get(&self, untagged: KeyId) -> Option<&Visit> {
+        self.entries.get(&untagged).map(|entry| &entry.visit)
+    }
+
+    /// A holder must have checked the claim.
+    pub fn update(&mut self, env: &mut Env, claim: &KeyClaim, change: impl FnOnce(&mut Visit)) {
+        let untagged = claim.id.untagged();
+        let mut visit = self.get(untagged).cloned().unwrap_or_default();
+        change(&mut visit);
+        if self.get(untagged) == Some(&visit) {
+            return;
+        }
+        if visit != Visit::default() {
+            self.owe(env, claim);
+        }
+        env.journal.put(Record::Visit(untagged), &(claim, &visit));
+        let stored = env.journal.once_durable(());
+        self.entries.insert(untagged, Entry { claim: claim.clone(), visit, changed_at: env.now, stored });
+    }
+
+    /// Some copy of the key has taken one path, or is about to. Returns whether that is durable.
+    pub fn mark(&mut self, env: &mut Env, claim: &KeyClaim) -> bool {
+        self.update(env, claim, |visit| visit.single_path = true);
+        env.journal.is_done(&self.entries[&claim.id.untagged()].stored)
+    }
+
+    /// Evidence can come when the guest has gone, with an earlier run or since its slave has moved on.
+    pub fn on_late_reply(&mut self, env: &mut Env, untagged: KeyId, progress: Progress) {
+        let Some(claim) = self.entries.get(&untagged).map(|entry| entry.claim.clone()) else { return };
+        self.update(env, &claim, |visit| {
+            visit.is_sent |= !matches!(progress, Progress::Unsent | Progress::Unknown);
+            match progress {
+                Progress::ReadUnder(token) if !visit.read_under.contains(&token) => {
+                    visit.read_under.push(token)
+                }
+                Progress::Read if visit.read_under.is_empty() => visit.is_finished = true,
+                _ => {}
+            }
+        });
+    }
+
+    /// The stocks in whose sessions there is something to [`tell`](Self::tell).
+    pub fn owed_stocks(&mut self, env: &Env) -> Vec<StockId> {
+        self.owed.retain(|stock, owed| !owed.all.is_empty() && !env.is_retired(stock.source));
+        self.owed.keys().copied().collect()
+    }
+
+    pub fn tell(&mut self, env: &mut Env, shared: &mut Shared) {
+        let Some(owed) = self.owed.get_mut(&shared.id) else { return };
+        let is_answering = env.now < shared.channel.liveness.heard + RETELL_EVERY;
+        if !shared.channel.is_open() || !is_answering {
+            shared.channel.probe_every(env, PROBE_EVERY);
+        }
+        if !shared.channel.is_open() {
+            return;
+        }
+        if is_answering && env.now >= owed.retell_at {
+            owed.unsent.clone_from(&owed.all);
+            owed.retell_at = env.now + RETELL_EVERY;
+        }
+        for entry in std::mem::take(&mut owed.unsent).iter().filter_map(|id| self.entries.get(id)) {
+            let stays = env.config.moves.of(&entry.claim.slave).map_or(0, |it| it.earlier.len() as u32);
+            shared.send(StockMessage::Visited(entry.claim.clone(), stays, entry.visit.clone()));
+        }
+    }
+
+    pub fn on_noted(&mut self, stock: StockId, untagged: KeyId, visit: &Visit) {
+        if self.get(untagged) == Some(visit) {
+            self.owed.get_mut(&stock).into_iter().for_each(|owed| _ = owed.all.remove(&untagged));
+        }
+    }
+
+    /// Runs about once a second.
+    pub fn expire(&mut self, env: &mut Env) {
+        let (now, lifetime) = (env.now, env.config.limits.key_lifetime_s.saturating_mul(SECOND));
+        let is_over = |untagged: &KeyId, entry: &mut Entry| {
+            let is_told = || self.owed.values().all(|owed| !owed.all.contains(untagged));
+            let age = now - entry.changed_at;
+            age >= lifetime.max(FINISHED_KEPT) || entry.visit.is_finished && age >= FINISHED_KEPT && is_told()
+        };
+        for (untagged, _) in Vec::from_iter(self.entries.extract_if(.., is_over)) {
+            env.journal.delete(Record::Visit(untagged));
+            self.owed.values_mut().for_each(|owed| _ = owed.all.remove(&untagged));
+        }
+    }
+
+    fn owe(&mut self, env: &Env, claim: &KeyClaim) {
+        let (Some(history), Some((source, grade))) = (env.config.moves.of(&claim.slave), claim.id.origin())
+        else {
+            return;
+        };
+        for node in holders(env, history, source).into_iter().filter(|node| *node != env.me()) {
+            let owed = self.owed.entry(StockId { source: node, destination: env.me(), grade }).or_default();
+            owed.all.insert(claim.id.untagged());
+            owed.unsent.insert(claim.id.untagged());
+        }
+    }
+}
+
+/// The nodes that may have a copy of a key from `source`, outside the stock that this one shares with it.
+pub(super) fn holders(env: &Env, history: &History, source: NodeId) -> BTreeSet<NodeId> {
+    let homes = history.former_homes().filter(|home| *home != env.me());
+    homes.chain([source]).filter(|node| !env.is_retired(*node)).collect()
+}
+
+/// At a holder. The sender knows of `stays`, and is believed if the slave has ever lived there.
+pub(super) fn on_visited(
+    env: &mut Env,
+    ledger: &mut Ledger,
+    shared: &mut Shared,
+    (claim, stays, visit): (KeyClaim, u32, Visit),
+) {
+    let (moves, me, untagged) = (env.config.moves.clone(), env.me(), claim.id.untagged());
+    let Some(history) = moves.of(&claim.slave).filter(|history| history.earlier.len() >= stays as usize)
+    else {
+        return;
+    };
+    let has_lived_at = |node| history.home == node || history.former_homes().any(|home| home == node);
+    let copy = ledger.locate_own(me, untagged).filter(|stock| has_lived_at(stock.destination));
+    if let Some(stock) = copy.filter(|_| has_lived_at(shared.id.destination)) {
+        // It was lost with a disk, and the claim can be checked once it is back.
+        if ledger.get(stock, untagged).is_some_and(|held| held.stored.key.is_none()) {
+            return;
+        }
+        if ledger.check_claim(env, stock, &claim).is_ok() {
+            if visit.single_path {
+                ledger.mark_single_path(env, stock, untagged);
+            }
+            if visit.is_sent {
+                ledger.on_sent_elsewhere(stock, untagged);
+            }
+            visit.read_under.iter().for_each(|token| ledger.keep_for(env, stock, untagged, *token));
+            if visit.is_finished {
+                ledger.finish(env, stock, untagged, Ending::Collected);
+            }
+            ledger.store_changes(env);
+        }
+    }
+    shared.unsent.push_back(env.journal.once_durable(StockMessage::Noted(untagged, visit)));
+}
