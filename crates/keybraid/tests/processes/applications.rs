@@ -52,8 +52,12 @@ async fn a_key_is_collected_only_if_the_masters_own_node_issued_it() {
     let (issued, _) = Pair::enrolled(net.dir(), "carol", "alice").issue().await;
     net.run("admin revoke carol").succeeds();
     net.run("admin enrol carol --node west").succeeds();
-    let collect = Request::dec_keys("carol", &[issued.id]);
-    assert_eq!(net.app("alice").send(&collect).await.unwrap().status, 401);
+    net.run("admin enrol dave --node west").succeeds();
+    // An earlier carol lived at east, so her keys are gone. No dave ever did.
+    for (master, status) in [("carol", 400), ("dave", 401)] {
+        let collect = Request::dec_keys(master, &[issued.id]);
+        assert_eq!(net.app("alice").send(&collect).await.unwrap().status, status);
+    }
 }
 
 #[tokio::test]

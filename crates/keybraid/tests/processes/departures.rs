@@ -58,11 +58,8 @@ async fn a_nodes_only_machine_is_replaced_once_it_has_no_only_copy_and_is_told()
     let (at_old, key) =
         (fleet.app_at("alice", "west"), client_in(&fleet.dir, "alice").new_key("carol").await.unwrap());
     fleet.admin("replace west").fails(2, "the only copy");
-    fleet
-        .app_at("carol", "west")
-        .dec_keys("alice", &keybraid_etsi::Key { id: key.id, bytes: key.bytes })
-        .await
-        .unwrap();
+    let (carol, key) = (fleet.app_at("carol", "west"), keybraid_etsi::Key { id: key.id, bytes: key.bytes });
+    eventually(async || carol.dec_keys("alice", &key).await).await;
     until("the key is finished", async || fleet.admin("replace west").code == Some(0)).await;
     is_shut_out(&at_old).await;
 }
