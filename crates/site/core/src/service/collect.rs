@@ -27,7 +27,6 @@ pub(crate) struct Slaves {
 impl Slaves {
     pub fn submit(&mut self, env: &mut Env, stocks: &mut Stocks, id: RequestId, mut request: CollectRequest) {
         if request.is_blind {
-            stocks.on_blind_slave(env, &request.slave, request.revoked[1]);
             env.blind.add(&mut env.journal, (request.slave.clone(), request.revoked[1]));
         }
         request.refuse_single_path |=

@@ -3,6 +3,8 @@
 //! Keys that a slave has been sent can be many, and it has most likely read them. Unless it asks again, they give
 //! way: the newest go as normal traffic unless they are known to be read, and the rest only on link key that bulk could have.
 //!
+//! A moved slave's keys still have both their copies, so past a trickle they take only what their own class may.
+//!
 //! A key that took two paths goes again over two. It takes one only for a slave that is waiting, if its pair allows that.
 //! One that is too large for what the links hold goes in parts.
 
@@ -19,7 +21,7 @@ use crate::env::Env;
 use crate::policy::{self, Query, Route, Size, THIN_LANE};
 use crate::wire::{Binding, Claim, KeySpans, Message, PoolMessage, Span, StockId, StockMessage};
 use crate::{
-    AuditEntry, AuditEvent, KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, Priority, RetryToken, Secret,
+    AuditEntry, AuditEvent, KeyId, MILLISECOND, MIN_KEY_BYTES, Micros, Priority, RetryToken, SECOND, Secret,
 };
 
 const RETRY_AFTER: Micros = 200 * MILLISECOND;
@@ -33,6 +35,18 @@ const NEWEST_BYTES: u32 = 16 << 10;
 const LOOK_AHEAD: usize = 1024;
 /// Busy links never hold much at once, so a shipment asks them for no more of a key than this.
 const LEAST_PART_BYTES: u32 = 32;
+/// So many bytes of moved slaves' keys may go at any price, and then one for each such time.
+const GUEST_BURST_BYTES: Micros = 2048;
+const MICROS_PER_GUEST_BYTE: Micros = 30 * MILLISECOND;
+
+/// Which of the owed keys a shipment is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    /// Those that no slave has been sent, or that one waits for.
+    Urgent,
+    Guests,
+    HandedOver(Priority),
+}
 
 /// An owed key that could go now.
 #[derive(Clone, Copy)]
@@ -59,6 +73,8 @@ pub(super) struct Restoring {
     /// When more of [`NEWEST_BYTES`] may go, and how much has.
     next_turn: Micros,
     newest_bytes: u32,
+    /// When the guests that have gone at any price are made up for.
+    guests_paid_at: Micros,
 }
 
 impl Restoring {
@@ -105,6 +121,7 @@ impl Restoring {
     }
 
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
+        shared.shipping.launch_ready(cx.env, cx.carrier, &mut shared.channel);
         let finished = self.parts.extract_if(.., |id, _| copy(&cx.common.ledger, shared, *id).is_none());
         for (_, spans) in Vec::from_iter(finished) {
             shared.channel.send(Message::Pool(PoolMessage::Discard(spans)));
@@ -121,20 +138,19 @@ impl Restoring {
         {
             return;
         }
-        let share = |priority| Claim::Share { priority, bytes_per_s: 0, is_doubtful: false };
-        let ship = |this: &mut Self, cx: &mut Context, shared: &mut Shared, claim| -> u32 {
-            from_fn(|| has_room(shared).then(|| this.ship_some(cx, shared, claim))?).sum()
+        let ship = |this: &mut Self, cx: &mut Context, shared: &mut Shared, turn| -> u32 {
+            from_fn(|| has_room(shared).then(|| this.ship_some(cx, shared, turn))?).sum()
         };
         // Urgent keys go first. But most of a long backlog were never issued, so the newest of the rest take turns with it.
-        let mut urgent_bytes = if self.next_try == 0 { ship(self, cx, shared, Claim::Essential) } else { 0 };
+        let mut urgent_bytes = if self.next_try == 0 { ship(self, cx, shared, Turn::Urgent) } else { 0 };
         if urgent_bytes == 0 && now >= self.next_turn && self.newest_bytes < NEWEST_BYTES {
-            let bytes = ship(self, cx, shared, share(Priority::Normal));
+            let bytes = ship(self, cx, shared, Turn::HandedOver(Priority::Normal));
             self.newest_bytes += bytes;
             self.next_turn = if bytes > 0 { now + RETRY_AFTER } else { now };
         }
-        urgent_bytes += ship(self, cx, shared, Claim::Essential);
+        urgent_bytes += ship(self, cx, shared, Turn::Urgent) + ship(self, cx, shared, Turn::Guests);
         if shared.shipping.live().next().is_none() {
-            self.ship_some(cx, shared, share(Priority::Bulk));
+            self.ship_some(cx, shared, Turn::HandedOver(Priority::Bulk));
         }
         // Links that are just coming back take only small shipments, or none, so the pace goes by bytes.
         let pace = Micros::from(urgent_bytes.max(400)) * MICROS_PER_BYTE;
@@ -206,11 +222,16 @@ impl Restoring {
         }
     }
 
-    /// Ships some of the owed keys that are not on their way: urgent ones if the claim is essential, or else the rest.
-    /// Returns their bytes, or `None` if there are no keys or no route.
-    fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, claim: Claim) -> Option<u32> {
-        let mut keys = self.candidates(&cx.common.ledger, shared, claim == Claim::Essential);
-        if matches!(claim, Claim::Share { priority: Priority::Normal, .. }) {
+    /// Ships some of the owed keys that are not on their way. Returns their bytes, or `None` if there are no keys or no route.
+    fn ship_some(&mut self, cx: &mut Context, shared: &mut Shared, turn: Turn) -> Option<u32> {
+        let (priority, bytes_per_s) = (shared.id.grade.priority, (SECOND / MICROS_PER_BYTE) as u32);
+        let claim = match turn {
+            Turn::Urgent => Claim::Essential,
+            Turn::Guests => Claim::Share { priority, bytes_per_s, is_doubtful: false },
+            Turn::HandedOver(priority) => Claim::Share { priority, bytes_per_s: 0, is_doubtful: false },
+        };
+        let mut keys = self.candidates(cx.env.now, &cx.common.ledger, shared, turn);
+        if turn == Turn::HandedOver(Priority::Normal) {
             let ledger = &cx.common.ledger;
             keys.retain(|key| {
                 ledger.get(key.stock, key.id).is_some_and(|it| it.stored.read_under.is_empty())
@@ -243,6 +264,10 @@ impl Restoring {
         if route.second.is_none() {
             keys.iter().for_each(|key| ledger.mark_single_path(cx.env, key.stock, key.id));
         }
+        for key in keys.iter().filter(|key| turn == Turn::Urgent && key.stock != shared.id) {
+            self.guests_paid_at =
+                self.guests_paid_at.max(cx.env.now) + Micros::from(key.bytes) * MICROS_PER_GUEST_BYTE;
+        }
         note_paths(cx.env, &contents, &route);
         let bytes = contents.key.len() as u32;
         shared.ship(cx.env, cx.carrier, route, contents);
@@ -250,18 +275,31 @@ impl Restoring {
     }
 
     /// The keys that slaves wait for come first, and then the newest.
-    fn candidates(&mut self, ledger: &Ledger, shared: &Shared, is_urgent: bool) -> Vec<Candidate> {
+    fn candidates(&mut self, now: Micros, ledger: &Ledger, shared: &Shared, turn: Turn) -> Vec<Candidate> {
         let mut on_their_way = BTreeSet::new();
         for shipment in shared.shipping.live() {
             if let Purpose::Restore(keys) = &shipment.contents.purpose {
                 on_their_way.extend(keys.iter().map(|key| key.id));
             }
         }
-        let wanted = self.wanted.keys().filter(|_| is_urgent);
+        let is_urgent = !matches!(turn, Turn::HandedOver(_));
+        let hurries_guests = shared.id.grade.priority == Priority::Critical
+            || self.guests_paid_at < now + GUEST_BURST_BYTES * MICROS_PER_GUEST_BYTE;
+        let is_hurried = |id: KeyId| hurries_guests || ledger.get(shared.id, id).is_some();
+        let mut wanted = self.wanted.iter().filter(|(id, _)| {
+            is_urgent && is_hurried(**id) == (turn == Turn::Urgent) && !on_their_way.contains(id)
+        });
         let rest = if is_urgent { &self.uncollected } else { &self.handed_over };
-        let next = wanted.chain(rest.iter().rev()).filter(|id| !on_their_way.contains(id));
+        let rest = rest.iter().rev().filter(|id| turn != Turn::Guests && !on_their_way.contains(id));
+        let mut next =
+            Vec::from_iter(wanted.by_ref().map(|(id, _)| id).chain(rest).take(LOOK_AHEAD).copied());
+        // All of those may be waiting for a second path.
+        let hardy = wanted.filter(|(id, wish)| {
+            copy(ledger, shared, **id).is_some_and(|(_, key)| takes_one_path(key, **wish))
+        });
+        next.extend(hardy.map(|(id, _)| *id).take(LOOK_AHEAD));
         let mut candidates = Vec::new();
-        for id in Vec::from_iter(next.take(LOOK_AHEAD).copied()) {
+        for id in next {
             let wish = self.wanted.get(&id).copied();
             match copy(ledger, shared, id) {
                 Some((_, stored)) if is_urgent && stored.is_handed_over && wish.is_none() => {
@@ -272,13 +310,18 @@ impl Restoring {
                     id,
                     offset: self.arrived_bytes(id),
                     bytes: key.len() as u32 - self.arrived_bytes(id),
-                    takes_one_path: stored.single_path || wish == Some(true) && !stored.refuses_single_path,
+                    takes_one_path: takes_one_path(stored, wish == Some(true)),
                 }),
                 _ => _ = self.settle(id),
             }
         }
         candidates
     }
+}
+
+/// `is_wished` says whether a slave that waits for it would take it so.
+fn takes_one_path(key: &StoredKey, is_wished: bool) -> bool {
+    key.single_path || is_wished && !key.refuses_single_path
 }
 
 /// Whether a key that a slave waits for could go now, but only over one path.
@@ -332,7 +375,6 @@ fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
             path_bits,
         });
     }
-    env.journal.hurry();
 }
 
 fn load<'a>(keys: impl Iterator<Item = (KeyId, u32, &'a [u8])>) -> Contents {

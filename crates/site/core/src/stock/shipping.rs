@@ -5,6 +5,7 @@ use super::payload::{self, Payload};
 use crate::carrier::Carrier;
 use crate::channel::Channel;
 use crate::env::Env;
+use crate::journal::Pending;
 use crate::planted::{self, Bug};
 use crate::policy::Route;
 use crate::wire::{BlockId, Booking, Claim, Manifest, Receipt, RunId, Span, StockId, Ticket};
@@ -85,6 +86,8 @@ pub(super) struct Shipment {
     receipt: Receipt,
     lanes: Vec<Lane>,
     started: Micros,
+    /// Keys that go again have their audit entries and marks stored first.
+    recorded: Pending,
     launched: bool,
     stalled: bool,
 }
@@ -110,7 +113,21 @@ impl Shipment {
         let second_bytes = if shielded { total } else { contents.second_bytes };
         lanes.extend(second_path.map(|path| lane(path, second_bytes, route.second_claim)));
         let (block, started) = (env.random(), env.now);
-        Self { block, contents, manifest, receipt: None, lanes, started, launched: false, stalled: false }
+        let recorded = match contents.purpose {
+            Purpose::Restore(_) => env.journal.once_durable(()),
+            Purpose::Working | Purpose::Reserve => Pending::default(),
+        };
+        Self {
+            block,
+            contents,
+            manifest,
+            receipt: None,
+            lanes,
+            started,
+            recorded,
+            launched: false,
+            stalled: false,
+        }
     }
 
     /// Where in its block the key lies.
@@ -269,11 +286,17 @@ impl Shipping {
                     .book(env, Booking { ticket, path, bytes, claim, levels, refused_percent, generations });
             }
         }
-        if shipment.lanes.iter().all(|lane| lane.booked) {
-            self.last_paths = shipment.launch(env, carrier, channel);
-        }
         env.counters.shipments += 1;
         self.shipments.push(shipment);
+        self.launch_ready(env, carrier, channel);
+    }
+
+    pub fn launch_ready(&mut self, env: &mut Env, carrier: &mut Carrier, channel: &mut Channel) {
+        for shipment in self.shipments.iter_mut().filter(|shipment| !shipment.launched) {
+            if shipment.lanes.iter().all(|lane| lane.booked) && env.journal.is_done(&shipment.recorded) {
+                self.last_paths = shipment.launch(env, carrier, channel);
+            }
+        }
     }
 
     pub fn on_booked(
@@ -290,9 +313,7 @@ impl Shipping {
         if let Some(lane) = shipment.lanes.get_mut(usize::from(ticket.lane)).filter(|lane| !lane.booked) {
             (lane.booked, lane.silent) = (true, None);
             carrier.on_booked(&lane.path, levels, env.now);
-            if shipment.lanes.iter().all(|lane| lane.booked) {
-                self.last_paths = shipment.launch(env, carrier, channel);
-            }
+            self.launch_ready(env, carrier, channel);
         }
     }
 
