@@ -97,8 +97,12 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K15](K15.md): a moved slave's key took one path, and was not marked.
 - [K16](K16.md): a status that understated the store shrank the window of spent IDs.
 - [K17](K17.md): a device whose CAs were changed by hand kept its pad.
+- [K18](K18.md): a SKIP master's key went whole through one relay after its slave moved.
 - [K19](K19.md): a device whose series was renamed lost its past.
 - [K20](K20.md): a device kept its pad when its `ca` line was removed or added.
+- [K21](K21.md): keys that a relay in hostile hands had seen were issued after its revocation.
+- [K22](K22.md): a retired link simulator's pad stayed in use.
+- [K23](K23.md): after an upgrade from 0.1.0, a device's repeats became pad.
 
 ### Saved data is lost
 
@@ -134,7 +138,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L30](L30.md): a moved slave's deliveries left no trace in a crash.
 - [L31](L31.md): a crash of all a node's machines lost half a second of audit entries.
 - [L32](L32.md): `up --dir` overwrote a user's own CA and keys.
-- [L33](L33.md) (**open**): one empty disk loses a key between two applications of one node.
+- [L33](L33.md): one empty disk lost a key between two applications of one node.
 - [L34](L34.md): `add-ca` deleted the only copy of the CA's key.
 - [L35](L35.md): a slave that pipelines loses its keys when replies are dropped.
 - [L36](L36.md): one large key blocked the restoring of all others.
@@ -144,12 +148,24 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L40](L40.md): one flipped bit in a reply loses the key.
 - [L41](L41.md): behind HAProxy, a slave that times out can lose its key.
 - [L42](L42.md): a move forgot that a slave uses SKIP.
-- [L43](L43.md) (**open**): a running node left while the other copy of its keys was gone.
+- [L43](L43.md): a running node left while the other copy of its keys was gone.
 - [L44](L44.md): `retire-node` checked nothing if the machine that answered was not active.
 - [L45](L45.md): the kept trail of a replaced machine lacked its last keys.
 - [L46](L46.md): a backup with an unsigned retirement could not be restored.
 - [L47](L47.md): after a race, `pull` carried out an unsent removal with no check.
-- [L48](L48.md) (**open**): a restarted standby paired with a refused copy and overwrote the lone machine.
+- [L48](L48.md): a restarted standby paired with a refused copy and overwrote the lone machine.
+- [L49](L49.md): a machine with files from before `add-standby` overwrote its standby.
+- [L50](L50.md): a node forgot, or never noted, that a slave uses SKIP.
+- [L51](L51.md): a rolling `replace` that waited for `/readyz` lost acknowledged keys.
+- [L52](L52.md): `replace` took away the only copy of a key whose reply the slave never read.
+- [L53](L53.md): `replace` overwrote the old machine's kept trail with the new machine's.
+- [L54](L54.md): a delivery at the master's node vanished in a crash, and was not listed as in doubt.
+- [L55](L55.md): a machine with a partner left with all of its trail's events.
+- [L58](L58.md): a node that had lost its disk retired as having left no keys.
+- [L60](L60.md): the kept trail lacked a machine's last keys if its syncs took a few milliseconds.
+- [L61](L61.md): a fall of `key_lifetime_s` and a restart shortened a waiting key's life.
+- [L62](L62.md): with an expired operator certificate, a running machine left with no check.
+- [L63](L63.md): one `apply` retired a dead node and the running one that had the only copy of its keys.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -185,8 +201,11 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
 - [A31](A31.md) (**open**): a move wipes out a master's debt under its cap.
 - [A33](A33.md): a saved removal that could not go ahead held up `revoke`.
+- [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten.
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit.
+- [A39](A39.md): the upgrade left a revoked auditor's earlier certificate working.
+- [A40](A40.md): a `replace` that lost a race to `renew` left the old machine in service.
 
 ### Something stops or hangs
 
@@ -227,13 +246,19 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S36](S36.md): one SKIP call stopped the keys of a name's next holder.
 - [S37](S37.md): a file system that reports no size was taken for a full one.
 - [S38](S38.md): keys that a retired node had never issued kept its slaves' nodes from leaving.
-- [S39](S39.md) (**open**): a small store at only the far end stops its link.
+- [S39](S39.md): a small store at only the far end stopped its link.
 - [S40](S40.md): a hand-over failed after the two machines' dials had crossed.
 - [S41](S41.md): `pull` kept a lost `replace` but spoilt its bundle.
-- [S42](S42.md) (**open**): a refused copy of the standby turned SIGTERM into a site that stays stopped.
+- [S42](S42.md): a refused copy of the standby turned SIGTERM into a site that stayed stopped.
 - [S43](S43.md): a stopping machine with a slow disk hung calls.
 - [S45](S45.md): after a device's client certificate was renewed, no other copy of the directory could reach a standby.
 - [S46](S46.md): a shared Rust client stopped its own pair with `quota`.
+- [S47](S47.md): `pull` did not keep a `remove-standby` that had lost a race.
+- [S48](S48.md): voters could be retired from under a lone machine.
+- [S49](S49.md): a short cut left a site without cover for a minute.
+- [S50](S50.md): a forced removal that lost a race retired its node's links.
+- [S52](S52.md): a revoked application's signing request failed a whole batch.
+- [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start.
 
 ### Wrong answers
 
@@ -241,7 +266,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W2](W2.md): in a move both nodes gave 401.
 - [W3](W3.md): a machine with no role gave final answers.
 - [W4](W4.md): a key that was read came back.
-- [W5](W5.md) (**open**): after a lost disk, a master's retry gets new keys.
+- [W5](W5.md): after a lost disk, a master's retry got new keys.
 - [W6](W6.md): `audit query` believed a damaged block.
 - [W7](W7.md): `/readyz` was wrong both ways.
 - [W8](W8.md): the follower's device reported an eavesdropper unheard.
@@ -275,9 +300,16 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W36](W36.md): a moved slave's read key came back after a hand-over.
 - [W37](W37.md): `status` stayed at 0 beside keys of another size.
 - [W38](W38.md): a moved slave's collected key was recorded as expired.
-- [W39](W39.md) (**open**): `/readyz` gives 200 while the standby's hung disk stops every `enc_keys`.
+- [W39](W39.md): `/readyz` gave 200 while the standby's hung disk stopped every `enc_keys`.
+- [W42](W42.md): after its source restarted, a collected key was recorded as expired.
 - [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
 - [W45](W45.md): after a move, the old node listed a served pair as going without.
+- [W46](W46.md): two wrong answers about keys that are gone.
+- [W47](W47.md): a standby listed a served pair as going without.
+- [W48](W48.md): `status` stayed at 0 for a pair at one node.
+- [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back.
+- [W52](W52.md): a count that was seldom refreshed hid a cut link.
+- [W53](W53.md): `node --check` refused a node that had missed a retirement.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -296,19 +328,23 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P13](P13.md): a machine that had handed over went on emptying a small device.
 - [P14](P14.md): a hung link simulator held up every change.
 - [P15](P15.md): a slow link refused everything until it held 2.5 kB.
-- [P16](P16.md) (**open**): young links that burst refuse more than they did.
+- [P16](P16.md): young links that burst refused more than they did.
 - [P17](P17.md): `demo` fails on two cores.
 - [P18](P18.md): a moved slave's `dec_keys` was refused as `overloaded`.
 - [P19](P19.md): a batch that was refused for lack of a second path starved other pairs.
 - [P20](P20.md): one witness's restart during a cut made a node discard its reserves.
+- [P21](P21.md): a node waited again for a witness that had died long before.
 - [P23](P23.md): one greedy pair had another site's two-path pair refused.
+- [P24](P24.md): a stopping machine said `overloaded`, so its callers stayed.
+- [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves.
+- [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves.
 
 ### Checks that cannot see a bug
 
-- [T1](T1.md) (**open**): the judge excused too much.
+- [T1](T1.md): the judge excused too much.
 - [T2](T2.md): the fault search stopped drawing faults after they failed.
 - [T3](T3.md): `check` passed damaged histories, and `load` passed on an earlier run's keys.
-- [T4](T4.md) (**open**): excuses were widened after failing runs.
+- [T4](T4.md): excuses were widened after failing runs.
 - [T5](T5.md): some tests passed by trying again.
 
 ### Limits of earlier releases
