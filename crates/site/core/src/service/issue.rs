@@ -53,7 +53,11 @@ impl Masters {
                     self.replies.hold(env, (order.id, order.deadline), ids, served)
                 }
                 StockEvent::Refused(id, refusal) => env.refuse(id, refusal),
-                StockEvent::Outdated(order) => self.defer(env, order, Refusal::Overloaded),
+                StockEvent::Outdated(mut order) => {
+                    // It has been counted against its cap already.
+                    order.request.max_bits_per_s = None;
+                    self.defer(env, order, Refusal::Overloaded)
+                }
             }
         }
     }

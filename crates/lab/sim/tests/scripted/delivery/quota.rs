@@ -194,3 +194,25 @@ fn a_reply_that_is_still_under_way_counts_as_collected_and_does_not_block_its_re
         assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
     }
 }
+
+#[test]
+fn an_order_that_waits_for_a_recount_is_charged_once_against_its_cap() {
+    for (has_standby, collect_after) in (0..16).map(|nth| (nth % 2 == 0, nth / 2 * MILLISECOND)) {
+        let mut net = with_quota(2);
+        if has_standby {
+            net.world().add_standby(A);
+            net.wait(3 * SECOND);
+        }
+        let pair = Pair::a_to_b().with(|request| request.max_bits_per_s = 600.try_into().ok());
+        let earlier = net.ask(&pair).unwrap();
+        // Both wait for keys of a new size. The first takes the pair's last room, until the earlier key is collected.
+        let pair_now = pair.clone().with(|request| request.key_bytes = 33);
+        let calls = [(); 2].map(|()| net.begin_asking(&pair_now));
+        net.wait(collect_after);
+        net.collect(&pair, &earlier).unwrap();
+        for call in calls {
+            let refused = refusal(&net.finish_asking(&pair_now, call).unwrap());
+            assert_ne!(refused, Some(Refusal::RateLimit), "{has_standby} {collect_after}");
+        }
+    }
+}
