@@ -8,4 +8,4 @@
 
 **Fix.** A node also forgets a pair once the side that it refused lives elsewhere.
 
-**Test.** `a_pair_is_forgotten_once_the_side_that_was_refused_has_moved_away` in `crates/site/node/src/key_service/refused.rs`.
+**Test.** `a_pair_is_forgotten_once_the_side_that_was_refused_has_moved_away` in `crates/site/node/src/refused.rs`.
