@@ -64,6 +64,9 @@ impl Machine {
     pub(super) fn on_seat(&mut self, from: Line, seat: Seat) {
         let Parts { port, directory, canvass, replaced, .. } = &mut self.parts;
         let is_partners = from.machine == port.me().partner();
+        if is_partners && let State::Waiting(waiting) = &mut self.state {
+            waiting.seeking.on_partner_reached(port);
+        }
         let holder = match &self.state {
             _ if !is_partners => directory.line_to(from.machine),
             State::Active(active) => active.followers_line(),
