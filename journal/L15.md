@@ -26,3 +26,16 @@
 A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
 
 **Test.** `scripted/rivals.rs`, where the unmarked repeat is expected to fail.
+
+## The unmarked repeat: an attempt
+
+**No fix is free.** Cut the original off, and let the slave ask it for a key. It sees the same whether or not a copy has delivered that key. So it must mark, or hold back, every key until it has heard from some party that any copy must have reached.
+A restarted node delivers on the word of its source or of any one witness, so only all of those together are such a party. An exact fix therefore marks every key while one of six nodes is down, or stops a restarted node's slaves until it has a quorum.
+
+[L15.patch](L15.patch), against `fa87813f`, takes the cheaper way. A lone machine asks the key's source, or its witnesses for a pair of its own. It marks the key if no answer comes in 100 ms, or if the key is from an earlier session.
+That misses only a copy which reaches a witness and not the source. All four cases of the test pass with it. It is left out because two of 401 scripted tests failed:
+
+- With a tenth of the packets lost, a rekey that had waited at its source then waited here, and took over 200 ms. A shorter wait would mark every key on a long or busy path, and a receiver that refuses marked first keys could then never start.
+- A flood that waits for each reply was slowed too much to flood, since each `dec_keys` takes at least 2 ms more.
+
+The next try should ask beside the reply's commit, and repeat the question every few round trips. The search, the process tests and the drill were not run with it.
