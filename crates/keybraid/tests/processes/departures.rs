@@ -19,6 +19,12 @@ async fn is_shut_out(app: &App) {
     assert_ne!(app.enc_keys_status("carol").await, Some(200));
 }
 
+/// Collects one of alice's keys with no token, so that it is not kept for a retry.
+async fn finish(slave: &App, key: keybraid_client::Key) {
+    let key = keybraid_etsi::Key { id: key.id, bytes: key.bytes };
+    assert_eq!(eventually(async || slave.dec_keys("alice", &key).await).await.keys, [key]);
+}
+
 /// Issues a key that no other node has, and returns the check that it can still be collected.
 async fn leave_a_key(fleet: &Fleet) -> impl AsyncFnOnce(&Fleet) + use<> {
     let key = client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
@@ -170,9 +176,7 @@ async fn a_running_node_is_retired_only_after_its_applications_and_keys_have_lef
     apply(&retired).fails(2, "has yet to finish moving");
     apply(&moved).succeeds();
     apply(&retired).fails(2, "the only copy");
-    let carol = client_in(&fleet.dir, "carol");
-    assert_eq!(carol.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
-    carol.close().await;
+    finish(&fleet.app_at("carol", "north"), key.clone()).await;
 
     let said = eventually(async || Some(apply(&retired)).filter(|it| it.code == Some(0)).ok_or("refused"))
         .await
@@ -281,17 +285,16 @@ async fn replace_west_while_it_issues(fleet: &Fleet) {
 async fn only_keys_that_a_retired_node_had_issued_keep_their_slaves_node() {
     for is_collected in [true, false] {
         let fleet = Fleet::start(&diamond(false).replace("relay_only = true", "relay_only = false")).await;
-        let (alice, bob) = (client_in(&fleet.dir, "alice"), client_in(&fleet.dir, "bob"));
+        let (alice, bob) = (client_in(&fleet.dir, "alice"), fleet.app_at("bob", "east"));
         // Steady demand has `west` bind keys ahead of it.
         for _ in 0..20 {
-            bob.collect_key("alice", alice.new_key("bob").await.unwrap().id).await.unwrap();
+            finish(&bob, alice.new_key("bob").await.unwrap()).await;
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
         let key = alice.new_key("bob").await.unwrap();
         alice.close().await;
         if is_collected {
-            bob.collect_key("alice", key.id).await.unwrap();
-            bob.close().await;
+            finish(&bob, key).await;
             until("it is finished", async || fleet.report("west").await.status.uncollected_keys == 0).await;
         }
         for change in ["move alice --node north", "move carol --node north", "retire-node west"] {

@@ -8,7 +8,8 @@ use keybraid_model::Network;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_node::config::Editions;
 
-use crate::certificates::access::expiring;
+use crate::certificates::access::{expiring, is_alice};
+use crate::certificates::bank::Bank;
 use crate::harness::*;
 
 /// `alice`, `carol` and `erin` are at `west`, and `bob` and `dave` at `east`.
@@ -113,7 +114,9 @@ async fn revocations_go_ahead_of_a_removal_that_is_held_back() {
         [("bob", "east"), ("dave", "east"), ("erin", "west")].map(|(name, at)| fleet.app_at(name, at));
     fleet.admin("--offline replace west").succeeds();
     fleet.admin("cap bob 9000").fails(2, "the only copy");
-    fleet.admin("revoke bob").fails(1, "the only copy");
+    let revoked = fleet.admin("revoke bob");
+    assert!(revoked.stdout.contains("in force on 5 processes"), "{revoked:?}");
+    revoked.fails(1, "the only copy");
     assert!(!is_let_in(&bob).await && is_let_in(&dave).await && is_let_in(&erin).await);
     // One at the machine that leaves, by its certificate, and one that was saved behind the removal.
     let cert = fleet.operator().layout.application("erin").cert;
@@ -199,6 +202,42 @@ async fn a_replaced_machine_stays_out_although_the_winner_of_a_race_renewed_it()
     run_in(&copy, "admin pull").fails(1, "node \"west\"");
     fleet.install(&copy, "west");
     client_in(&copy, "alice").new_key("bob").await.unwrap();
+}
+
+#[tokio::test]
+async fn nothing_but_a_revocation_gets_past_a_removal_that_is_held_back() {
+    let fleet = Fleet::start(&sites(false)).await;
+    let (key, file) = (OnlyCopy::leave(&fleet).await, fleet.folder("edited.toml"));
+    let mut network = Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap();
+    network
+        .links
+        .retain(|link| link.ends.iter().all(|end| end.0 != 3) || link.ends.iter().any(|end| end.0 == 1));
+    std::fs::write(&file, network.to_toml()).unwrap();
+    fleet.admin("--offline replace west").succeeds();
+    for change in [&format!("apply --yes {}", file.display()), "--force cap bob 9000"] {
+        fleet.admin(change).fails(2, "the only copy");
+    }
+    fleet.admin("pull --force").fails(1, "the only copy");
+    assert_eq!(fleet.report("east").await.status.links.len(), 2);
+    fleet.admin("retire-link south east").fails(1, "the only copy");
+    until("that link has gone", async || fleet.report("east").await.status.links.len() == 1).await;
+    key.collect().await;
+}
+
+#[tokio::test]
+async fn whoever_signs_a_revocation_that_went_ahead_ends_the_key_that_was_in_use() {
+    let (fleet, bank) = (Fleet::start(&sites(false)).await, Bank::new());
+    let leaked = bank.caller("leaked", "issuing", "/CN=alice", "");
+    bank.run(&fleet.dir, "admin trust-ca @chain.pem").succeeds();
+    let copy = fleet.copy();
+    client_in(&fleet.dir, "erin").new_key("carol").await.unwrap();
+    assert!(is_alice(&fleet.dir, leaked).await);
+    fleet.admin("--offline replace west").succeeds();
+    fleet.admin("revoke alice").fails(1, "the only copy");
+    for change in ["pull", "enrol alice --node west"] {
+        run_in(&copy, &format!("admin {change}")).succeeds();
+    }
+    bank.run(&copy, "admin install-cert @leaked.pem --yes --force").fails(2, "when it was revoked");
 }
 
 #[test]

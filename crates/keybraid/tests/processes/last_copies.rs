@@ -1,10 +1,11 @@
-//! A node's last machine leaves only while another node is seen to have each of its unread keys.
+//! A node's last machine leaves only while another node is seen to have each of its unfinished keys.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use keybraid_etsi::{Key, Request};
+use keybraid_core::Refusal;
+use keybraid_etsi::{ClientError, Key, Request};
 use keybraid_node::admin_api::LEAVE_PATH;
 use rustix::process::Signal;
 
@@ -87,6 +88,15 @@ async fn a_key_that_was_sent_but_not_read_keeps_its_only_machine() {
 }
 
 #[tokio::test]
+async fn a_key_that_was_read_under_a_token_keeps_its_last_machine() {
+    let fleet = Fleet::start(&sites()).await;
+    // The client's calls have tokens, and a retry under one would still get its key.
+    collect(&fleet, "bob", &issue(&fleet, "alice", "bob").await).await;
+    fleet.admin("replace east").succeeds();
+    fleet.admin("replace west").fails(2, "shares with \"east\"");
+}
+
+#[tokio::test]
 async fn no_key_between_its_own_applications_is_issued_once_a_machine_has_been_checked() {
     let fleet = Fleet::start(&sites()).await;
     let (alice, dir) = (fleet.app_at("alice", "west"), fleet.dir.clone());
@@ -111,6 +121,10 @@ async fn a_node_waits_for_one_that_another_operator_is_removing_and_both_then_se
     let leave =
         async || operator.call_machine(east, &Request::post(LEAVE_PATH, b"true".to_vec())).await.unwrap();
     leave().await;
+    let Err(ClientError::Api(refusal)) = fleet.app_at("bob", "east").dec_keys("alice", &key).await else {
+        panic!("it was not refused");
+    };
+    assert_eq!(refusal.reason, Some(Refusal::CatchingUp));
     let dir = fleet.dir.clone();
     let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
     while !replace.is_finished() {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::maybe_done;
 use futures_util::{StreamExt, stream};
 use keybraid_core::MachineId;
-use keybraid_etsi::{ClientError, Request, StatusCode};
+use keybraid_etsi::{ApiError, ClientError, Request, StatusCode};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, Revision, STATUS_PATH, StatusReport, Update};
 use keybraid_node::config::{Edition, Editions, NetworkMap, NodeSettings, SharedFile, sha256_hex};
 use keybraid_tls::{Identity, Role};
@@ -95,7 +95,7 @@ impl Operator {
             return Ok(());
         };
         match cause.downcast_ref() {
-            Some(ClientError::Api(refusal)) if refusal.status == StatusCode::CONFLICT => Ok(()),
+            Some(ApiError { status: StatusCode::CONFLICT, .. }) => Ok(()),
             _ => Err(cause),
         }
     }

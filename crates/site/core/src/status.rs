@@ -129,7 +129,7 @@ pub struct StockStatus {
     pub paths: Vec<(Path, u32)>,
 }
 
-/// The keys that a node holds of one stock, and that their slaves are not known to have read.
+/// The unfinished keys that a node holds of one stock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub source: NodeId,

@@ -195,6 +195,14 @@ pub async fn make(mut change: Change, dir: &Path, manner: Manner) -> Result<bool
         is_unsent = false;
     }
     let mut publication = Publication::begin(&deployment, manner);
+    publication.is_about_removals = matches!(
+        change,
+        Change::Sync
+            | Change::Apply(_)
+            | Change::Replace { .. }
+            | Change::RemoveStandby { .. }
+            | Change::RetireNode { .. }
+    );
     let (mut applied, mut enrolled, mut signed) = (None, None, None);
     match &change {
         Change::Apply(args) => applied = args.lasting_file(),

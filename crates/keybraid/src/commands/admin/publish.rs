@@ -19,6 +19,8 @@ pub struct Publication {
     /// Even a new machine is to be sent the change.
     pub reaches_newcomers: bool,
     simulators: BTreeSet<PathBuf>,
+    /// Whether `--force` is the operator's word on removals. In other commands it means something else.
+    pub is_about_removals: bool,
     /// An application whose old node has stopped, on the operator's word.
     pub stopped: Option<String>,
 }
@@ -26,7 +28,14 @@ pub struct Publication {
 impl Publication {
     pub fn begin(deployment: &Deployment, manner: Manner) -> Self {
         let (machines, simulators) = (deployment.machines(), deployment.simulator_folders());
-        Self { manner, machines, reaches_newcomers: false, simulators, stopped: None }
+        Self {
+            manner,
+            machines,
+            reaches_newcomers: false,
+            is_about_removals: false,
+            simulators,
+            stopped: None,
+        }
     }
 
     /// Fails if [`publish`](Self::publish) would refuse the edit as things stand. It changes nothing.
@@ -62,7 +71,7 @@ impl Publication {
         survey: &Survey,
         announce: impl FnOnce(&Deployment) -> Result<()>,
     ) -> Result<bool> {
-        let Manner { offline, force } = self.manner;
+        let (offline, force) = (self.manner.offline, self.manner.force && self.is_about_removals);
         let own = deployment.layout().operator().cert;
         let asked_as = std::fs::read(&own).ok();
         let (witnesses, staged, departures) = self.prepare(deployment, survey).await?;

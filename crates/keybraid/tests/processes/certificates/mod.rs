@@ -1,7 +1,7 @@
 //! An operator renews and revokes certificates, and changes the CA, while the network runs.
 
 pub mod access;
-mod bank;
+pub mod bank;
 mod in_use;
 mod outside;
 mod revocations;

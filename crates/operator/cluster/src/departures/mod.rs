@@ -247,7 +247,10 @@ impl Departure {
     }
 
     fn refusal(&self, cause: anyhow::Error) -> anyhow::Error {
-        anyhow!("{:?} cannot leave yet: {cause:#}. To remove it whatever is lost, add --force", self.name())
+        anyhow!(
+            "{:?} cannot leave yet: {cause:#}. To remove it whatever is lost, add --force to its removal or to `sync`",
+            self.name()
+        )
     }
 
     /// Changes nothing.

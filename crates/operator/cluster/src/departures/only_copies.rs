@@ -1,6 +1,6 @@
 //! Whether a node's last machine holds a key that nobody else could hand over.
 //!
-//! It may leave once each stock in which it has unread keys is in step with a node that stays. Both ends must name
+//! It may leave once each stock in which it has unfinished keys is in step with a node that stays. Both ends must name
 //! the same session for that, since neither notices at once that the other has lost its disk.
 
 use std::time::Duration;
@@ -86,8 +86,8 @@ impl Departure {
                 let count = own.issued + if is_nobodys { 0 } else { own.unclaimed };
                 ensure!(
                     count == 0,
-                    "it has the only copy of up to {count} keys that {:?} issued. Keep it until their slaves have \
-                     read them, or they expire",
+                    "it has the only copy of up to {count} keys that {:?} issued. Keep it until they are finished \
+                     or expire",
                     self.former.map.nodes.get(own.source.index()).map_or(*name, |it| &it.name)
                 );
                 return Ok(());
@@ -107,7 +107,7 @@ impl Departure {
             };
             ensure!(
                 own.issued + twin.issued == 0 || leaving.is_none() && !is_leaving,
-                "it has uncollected keys whose other copies {name:?} has, which is leaving too. Remove one node at a time"
+                "it has unfinished keys whose other copies {name:?} has, which is leaving too. Remove one node at a time"
             );
             Ok(())
         };

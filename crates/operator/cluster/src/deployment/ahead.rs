@@ -40,8 +40,9 @@ impl Deployment {
         };
         let mut revoked = Revocations::of(&self.map, &self.applications);
         revoked.certs.retain(|name| is_from_a_crl(name) || !is_needed(name));
-        (revoked.nodes, revoked.withdrawn.grants) = Default::default();
-        revoked.withdrawn.links.retain(|(ends, _)| self.map.links.iter().all(|it| it.identity().0 != *ends));
+        (revoked.nodes, revoked.withdrawn.grants, revoked.withdrawn.pads) = Default::default();
+        let is_rejoined = |ends: &[String; 2]| self.map.links.iter().any(|it| it.identity().0 == *ends);
+        revoked.withdrawn.links.retain(|(ends, _)| self.has_withdrawn_link(ends) && !is_rejoined(ends));
         let what = revoked.missing_from(enforced).take(LINES_SIGNED);
         let what = Vec::from_iter(what.map(|it| format!("revoke {it}, ahead of a removal")));
         if what.is_empty() {

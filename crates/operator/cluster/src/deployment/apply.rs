@@ -213,6 +213,12 @@ impl Deployment {
         self.retire_link(a, b)
     }
 
+    /// By `retire-link`, and so for its own sake. A file may only be putting another in its place.
+    pub(super) fn has_withdrawn_link(&self, ends: &[String; 2]) -> bool {
+        let [Ok(a), Ok(b)] = ends.each_ref().map(|end| self.node_id(end)) else { return false };
+        self.inventory.set_by_command.contains(&self.retirement_of(a, b))
+    }
+
     fn retirement_of(&self, a: NodeId, b: NodeId) -> String {
         let (a, b) = (self.name(a), self.name(b));
         format!("{RETIREMENT} {:?} to {:?}", a.min(b), a.max(b))

@@ -41,13 +41,16 @@ impl Deployment {
         }
 
         // What was revoked before the first edition cannot be told from another directory's record of it.
-        if self.edition().is_some() {
+        if let Some(last) = self.edition().cloned() {
             let mut before = Revocations::default();
             self.editions.all().for_each(|edition| before.add(&edition.revocations));
             let (marks, mut revoked) = (&mut self.map.withdrawn.applications, BTreeMap::new());
             for app in self.applications.iter().filter(|app| app.times_revoked() > 0) {
                 if app.times_revoked() > before.unmarked(&app.name).saturating_add(marks.count(&app.name)) {
                     marks.draw(&app.name);
+                }
+                // One from an edition that was set aside may have come with no note.
+                if Some(&app.times_revoked()) > last.revocations.applications.get(&app.name) {
                     revoked.insert(app.name.clone(), app.times_revoked());
                 }
             }

@@ -31,7 +31,7 @@ impl Stocks {
             in_step.iter_mut().for_each(|runs| runs.sort());
             Holding { source, destination, grade, issued, unclaimed, in_step }
         };
-        self.common.ledger.unread(env.me()).map(holding).collect()
+        self.common.ledger.unfinished(env.me()).map(holding).collect()
     }
 
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {

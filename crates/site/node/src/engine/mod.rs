@@ -22,7 +22,8 @@ use anyhow::Result;
 use keybraid_core::Event as MachineEvent;
 use keybraid_core::wire::{Incarnation, Packet};
 use keybraid_core::{
-    Action, Alarm, AlarmKind, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output, Role, SECOND,
+    Action, Alarm, AlarmKind, Denied, Input, MILLISECOND, Machine, MachineId, Micros, Node, Now, Output,
+    Refusal, Role, SECOND,
 };
 use keybraid_store::{Records, Store};
 use tokio::sync::{mpsc, watch};
@@ -205,10 +206,12 @@ impl Engine {
         match event {
             Event::Input(input) => self.give(now, input),
             Event::Machine(event) => self.machine.handle(now, event),
+            Event::Call(_, caller) if now.micros < self.leaves_until => {
+                drop(caller.send(Err(Denied::Refused(Refusal::CatchingUp))))
+            }
             Event::Call(call, caller) => {
                 // One of two passes calls on to the end, so that nobody is refused.
-                let limit = if self.stop_at.is_some() && !self.has_partner() || now.micros < self.leaves_until
-                {
+                let limit = if self.stop_at.is_some() && !self.has_partner() {
                     0
                 } else {
                     self.config.borrow().settings.server.requests_in_flight

@@ -111,14 +111,14 @@ impl Pair {
 }
 
 impl Ledger {
-    /// For each stock, how many keys have no evidence of being read: as [`Holding`](crate::Holding) counts them.
-    pub fn unread(&self, me: NodeId) -> impl Iterator<Item = (StockId, u64, u64)> {
+    /// For each stock, how many keys are unfinished, as [`Holding`](crate::Holding) counts them.
+    pub fn unfinished(&self, me: NodeId) -> impl Iterator<Item = (StockId, u64, u64)> {
         self.accounts.iter().filter(|(stock, _)| !stock.is_for_guests()).map(move |(&stock, account)| {
             let (mut issued, mut unclaimed) = (0, 0);
             for held in account.entries.values() {
                 let key = &held.stored;
                 match stock.source == me {
-                    _ if key.key.is_none() || !key.read_under.is_empty() => {}
+                    _ if key.key.is_none() => {}
                     true => issued += u64::from(held.may_be_issued()),
                     false if key.issued.is_some() || key.is_handed_over => issued += 1,
                     false => unclaimed += 1,
