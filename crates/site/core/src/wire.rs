@@ -440,6 +440,8 @@ pub enum StockMessage {
     Memos(Vec<(KeyId, Memo)>),
     /// The new memos of these keys are durable.
     MemosStored(Vec<KeyId>),
+    /// The longest lifetime of the sender's keys, in seconds, as a session opens.
+    LongestLifetime(u64),
 }
 
 /// What a source did with a bound key, which it must know again if it loses its disk.

@@ -343,3 +343,27 @@ fn a_waiting_key_keeps_its_lifetime_through_a_fall_of_the_setting_and_a_restart(
         net.collect(&pair, &waiting).expect("it was promised 900 s");
     }
 }
+
+#[test]
+fn a_waiting_key_keeps_its_lifetime_through_a_fall_of_the_setting_and_an_empty_disk() {
+    for (pair, emptied) in [(Pair::a_to_b(), A), (Pair::a_to_b(), B), (Pair::new(0, A, A), A)] {
+        let mut net = Net::warm();
+        let waiting = net.ask(&pair).unwrap();
+        for node in EVERY_NODE {
+            net.world().reconfigure(node, |config| config.limits.key_lifetime_s = 10);
+        }
+        net.wait(3 * SECOND);
+        net.restart(&[emptied], DiskFate::Empty);
+        net.wait(8 * SECOND);
+        let asleep = EVERY_NODE.map(|node| net.begin(Fault::Pause(node)));
+        net.wait(3000 * SECOND);
+        asleep.into_iter().for_each(|fault| net.end(fault));
+        net.wait(3 * SECOND);
+        let collected = net.collect(&pair, &waiting);
+        assert!(
+            collected.is_ok(),
+            "at {:?}, with {emptied:?} emptied: {collected:?}",
+            pair.request.slave_node
+        );
+    }
+}

@@ -182,6 +182,7 @@ impl End {
             }
             (Upgraded(last_key, counts), _) => common.ledger.on_upgraded(shared.id, last_key, counts),
             (Lifetime(lifetime_s), None) => common.ledger.on_lifetime(env, shared.id, lifetime_s),
+            (LongestLifetime(lifetime_s), _) => common.ledger.on_longest_lifetime(shared.id, lifetime_s),
             (Recount, _) => self.ledger_sync.on_recount(env, &mut common.ledger, shared),
             (Collected(ids), _) => {
                 ids.into_iter().for_each(|id| common.ledger.on_sent_elsewhere(shared.id, id))

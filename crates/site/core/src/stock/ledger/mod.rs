@@ -189,7 +189,7 @@ impl Ledger {
                 lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
             stored.read_under.extend(Vec::from_iter(earlier));
         }
-        self.account(stock).open_terms(env, stock);
+        self.restore_terms(env, stock);
         let held = HeldKey::new(env.now, stored, State::InDoubt, true);
         self.account(stock).insert(untagged, held, stock.source == env.me());
         self.store_alone(env, stock, untagged);

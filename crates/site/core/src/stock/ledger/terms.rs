@@ -1,7 +1,8 @@
 //! What a stock's keys were promised: how long they wait, and whose they were at an upgrade. Also whether to believe them.
 //!
 //! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
-//! A restart enters it again, with the longest lifetime that any of the stock's keys had.
+//! A restart enters it again, with the longest lifetime that any of the stock's keys had. So does the other node,
+//! when it sends a lost key again.
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
 
 use std::sync::Arc;
@@ -41,6 +42,8 @@ pub(super) struct Terms {
     lifetime_s: u64,
     /// What the source last said that its setting is.
     sources_s: u64,
+    /// The longest lifetime of the other node's keys, when the session opened.
+    peers_longest_s: u64,
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
     upgrade: Option<Upgrade>,
@@ -142,15 +145,34 @@ impl Ledger {
         account.review_terms(env, stock);
     }
 
-    /// For the other node, which may have lost its own.
-    pub(super) fn upgrade_messages(&mut self, stock: StockId) -> Vec<StockMessage> {
-        let Some(Upgrade { last_key, counts }) = &self.account(stock).terms.upgrade else {
-            return Vec::new();
+    pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
+        self.account(stock).terms.peers_longest_s = lifetime_s;
+    }
+
+    /// Call before a lost key is entered. One for a pair at this node comes back through the stocks that it leads.
+    pub(super) fn restore_terms(&mut self, env: &mut Env, stock: StockId) {
+        let longest_s = if stock.source == stock.destination {
+            let led = self.accounts.iter().filter(|(id, _)| id.source == stock.source);
+            led.map(|(_, account)| account.terms.peers_longest_s).max().unwrap_or(0)
+        } else {
+            self.account(stock).terms.peers_longest_s
         };
+        let account = self.account(stock);
+        account.terms.earlier.retain(|(_, lifetime_s)| *lifetime_s > longest_s);
+        account.terms.earlier.push((env.now, longest_s));
+        account.open_terms(env, stock);
+    }
+
+    /// The terms, for the other node, which may have lost its own.
+    pub(super) fn upgrade_messages(&mut self, stock: StockId) -> Vec<StockMessage> {
+        let terms = &self.account(stock).terms;
+        let longest = StockMessage::LongestLifetime(terms.longest_since(0));
+        let Some(Upgrade { last_key, counts }) = &terms.upgrade else { return vec![longest] };
         let counts = Vec::from_iter(counts.counts.clone());
         counts
             .chunks(NAMES_PER_MESSAGE)
             .map(|part| StockMessage::Upgraded(*last_key, part.to_vec()))
+            .chain([longest])
             .collect()
     }
 
