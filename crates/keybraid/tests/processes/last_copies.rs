@@ -89,11 +89,15 @@ async fn a_key_that_was_sent_but_not_read_keeps_its_only_machine() {
 
 #[tokio::test]
 async fn a_key_that_was_read_under_a_token_keeps_its_last_machine() {
-    let fleet = Fleet::start(&sites()).await;
+    let mut fleet = Fleet::start(&sites()).await;
     // The client's calls have tokens, and a retry under one would still get its key.
     collect(&fleet, "bob", &issue(&fleet, "alice", "bob").await).await;
-    fleet.admin("replace east").succeeds();
-    fleet.admin("replace west").fails(2, "shares with \"east\"");
+    collect(&fleet, "carol", &issue(&fleet, "alice", "carol").await).await;
+    // By then both nodes know that the keys were read.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fleet.admin("replace west").fails(2, "the only copy");
+    fleet.kill(&["west"]);
+    fleet.admin("replace east").fails(2, "shares with \"west\"");
 }
 
 #[tokio::test]
