@@ -52,9 +52,9 @@ pub(super) struct LedgerSync {
 }
 
 impl LedgerSync {
-    pub fn open(env: &Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
+    pub fn open(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
-        ledger.listing(shared.id).into_iter().for_each(|message| shared.send(message));
+        ledger.listing(env, shared.id).into_iter().for_each(|message| shared.send(message));
         if shared.channel.leads {
             ledger.tell_owners_again(shared.id);
         }

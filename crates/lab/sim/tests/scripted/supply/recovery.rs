@@ -1,14 +1,15 @@
-//! Once a fault is over, a pair that asks for 60% of the supply is served, although its links are empty.
+//! Once a fault is over, service is back at once, although links are empty or a backlog has built up.
 
 use keybraid_core::{MILLISECOND, Micros, NodeId, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::DiskFate;
+use keybraid_sim::world::{DiskFate, Fault, Partition};
 
 use crate::net::*;
 
 const FAR: NodeId = R3;
 const PERIOD: Micros = SECOND / 140;
 
+/// The pair asks for 60% of its supply.
 fn diamond() -> Net {
     let mut net = Net::cold_on(&[(A, R1, 30.0), (A, R2, 30.0), (R1, FAR, 30.0), (R2, FAR, 30.0)]);
     net.wait(3 * SECOND);
@@ -55,5 +56,27 @@ fn keys_that_were_read_are_not_sent_again_at_the_cost_of_new_ones() {
         net.restart(&[FAR], DiskFate::Empty);
         let refused = refusals_in(&mut net, 14 * SECOND);
         assert!(refused.iter().all(|ms| *ms < 1000), "{refused:?}");
+    }
+}
+
+/// In one turn, a backlog of an hour would stall the node for long enough to be taken over from.
+#[test]
+fn a_backlog_that_was_collected_during_a_partition_is_finished_in_steps() {
+    let mut net = Net::cold_on(&[(A, R1, 4000.0), (A, R2, 4000.0), (R1, FAR, 4000.0), (R2, FAR, 4000.0)]);
+    net.wait(3 * SECOND);
+    let pairs = (0..80).map(|call| Pair::new(call % 8, A, FAR).with(|it| it.count = 128));
+    let issued = Vec::from_iter(pairs.map(|pair| (net.ask(&pair).unwrap(), pair)));
+    let apart = net.begin(Fault::Partition(Partition::of(vec![A])));
+    issued.iter().for_each(|(keys, pair)| drop(net.collect(pair, keys).unwrap()));
+    net.wait(SECOND);
+    let down = net.kill(FAR, DiskFate::Kept);
+    net.end(apart);
+    net.end(down);
+    let (mut left, until) = (net.status(A).uncollected_keys, net.now() + 10 * SECOND);
+    assert_eq!(left, 80 * 128);
+    while left > 0 {
+        net.wait(MILLISECOND);
+        let before = std::mem::replace(&mut left, net.status(A).uncollected_keys);
+        assert!(before - left <= 4096 && net.now() < until, "from {before} to {left}");
     }
 }

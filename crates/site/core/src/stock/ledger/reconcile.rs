@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Account, Ending, HeldKey, Ledger, StoredKey};
+use super::{Account, HeldKey, Ledger, StoredKey};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{Memo, StockId, StockMessage};
@@ -61,7 +61,8 @@ impl Ledger {
     }
 
     /// The messages that open a session. They replace any reports that were still to be made.
-    pub fn listing(&mut self, stock: StockId) -> Vec<StockMessage> {
+    pub fn listing(&mut self, env: &mut Env, stock: StockId) -> Vec<StockMessage> {
+        self.finish_reported_now(env, stock);
         let mut messages = self.upgrade_messages(stock);
         let account = self.account(stock);
         account.finished = account.lapsed.iter().map(|(_, untagged)| *untagged).collect();
@@ -116,9 +117,7 @@ impl Ledger {
                 false => finished.push(untagged),
             }
         }
-        for untagged in finished {
-            self.finish(env, stock, untagged, Ending::Reported);
-        }
+        self.finish_reported(env, stock, finished);
         for untagged in theirs.held {
             if ours_complete_to < untagged
                 && untagged <= theirs.complete_to
