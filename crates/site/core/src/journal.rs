@@ -87,6 +87,8 @@ pub(crate) struct Journal {
     open_since: Option<Micros>,
     committed: u64,
     committed_at: Micros,
+    /// How many in a row have each outlasted a request's deadline.
+    slow_commits: u32,
     durable: u64,
     wanted: u64,
     witnessed: u64,
@@ -149,18 +151,29 @@ impl Journal {
         self.witnessed = stamp.commit;
     }
 
-    /// Whether a sync has been outstanding for long enough to hold up requests.
+    /// Whether a sync has been outstanding for long enough to hold up requests, or the next is sure to.
     pub fn is_stalled(&self, now: Micros) -> bool {
-        self.durable < self.committed && now >= self.committed_at + 100 * MILLISECOND
+        self.is_too_slow() || self.durable < self.committed && now >= self.committed_at + 100 * MILLISECOND
     }
 
-    /// Whether it has been outstanding for so long that no request should wait for it.
+    /// Whether no request should wait for the disk.
     pub fn has_hung(&self, now: Micros) -> bool {
-        self.durable < self.committed && now >= self.committed_at + SECOND
+        self.is_too_slow() || self.durable < self.committed && now >= self.committed_at + SECOND
     }
 
-    pub fn synced(&mut self) {
+    /// Whether syncs keep taking longer than any reply may wait.
+    pub fn is_too_slow(&self) -> bool {
+        self.slow_commits >= 2
+    }
+
+    /// A commit that took `too_long` could have served no request.
+    pub fn synced(&mut self, now: Micros, too_long: Micros) {
         self.durable = self.committed;
+        self.slow_commits = if now >= self.committed_at + too_long { self.slow_commits + 1 } else { 0 };
+        // Only another can show that the disk is quick again.
+        if self.is_too_slow() {
+            self.hurry();
+        }
     }
 
     pub fn into_batch(self) -> Batch {

@@ -1,7 +1,7 @@
 //! What a machine says that it can do is what it can do.
 
-use keybraid_core::{MachineId, NodeStatus, SECOND};
-use keybraid_sim::world::{DiskFate, Fault, Partition, Which};
+use keybraid_core::{MILLISECOND, MachineId, NodeStatus, Refusal, SECOND};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Which};
 
 use crate::net::*;
 
@@ -23,6 +23,58 @@ fn a_machine_whose_disk_hangs_is_neither_ready_nor_serving() {
     net.end(hang);
     net.wait(SECOND);
     assert_eq!(claims(net.status(A)), (true, false, true));
+}
+
+#[test]
+fn nor_is_one_whose_every_sync_outlasts_a_call_and_it_spends_no_key() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let said = |net: &mut Net| claims(net.world().machine(MachineId::first(A)).unwrap().status());
+    net.rekey(&pair);
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 300 * MILLISECOND });
+    (0..5).for_each(|_| assert!(net.ask(&pair).is_err()));
+    net.wait(3 * SECOND);
+    let expired = net.status(A).counters.keys_expired;
+    for _ in 0..30 {
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::Overloaded));
+        assert_eq!(said(&mut net), (false, false, false));
+        net.wait(70 * MILLISECOND);
+    }
+    assert_eq!(net.status(A).counters.keys_expired, expired);
+    net.end(slow);
+    net.wait(350 * MILLISECOND);
+    assert_eq!(said(&mut net), (true, false, true));
+    net.rekey(&pair);
+}
+
+#[test]
+fn a_disk_that_is_a_little_too_slow_is_left_behind_until_it_is_quick_again() {
+    for slow in [Which::Standby, Which::Active] {
+        let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+        net.world().add_standby(A);
+        net.rekey_for(3 * SECOND, &pair);
+        let slow = net.world().resolve(A, slow);
+        let [fault, _] = [(slow, 105), (slow.partner(), 15)].map(|(machine, ms)| {
+            net.begin(Fault::SlowDisk { node: A, sync_time: ms * MILLISECOND }.at(Which::Side(machine.side)))
+        });
+        let mut refused = 0;
+        for round in 0..200 {
+            let calls = [(); 3].map(|()| {
+                net.wait(20 * MILLISECOND);
+                let request = keybraid_sim::world::Request::Issue(pair.request.clone());
+                net.world().call_machine(slow.partner(), request, Delivery::Whole)
+            });
+            for call in calls {
+                match net.finish_asking(&pair, call).unwrap() {
+                    Ok(keys) => assert!(net.collect(&pair, &keys).is_ok()),
+                    Err(_) => refused += u32::from(round >= 10),
+                }
+            }
+        }
+        assert!(refused <= 3, "{refused} were refused");
+        assert!(net.world().machine(slow.partner()).unwrap().is_alone());
+        net.end(fault);
+        net.within(15 * SECOND, |net| net.world().machine(slow.partner()).unwrap().status().machine.covered);
+    }
 }
 
 /// With no voters, neither machine can go on without the other's disk.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::carrier::Carrier;
-use crate::env::Env;
+use crate::env::{Env, REQUEST_DEADLINE};
 use crate::generations::Generations;
 use crate::journal::{self, Record};
 use crate::pool::Ruling;
@@ -23,6 +23,8 @@ use crate::{
 const TICK: Micros = 200 * MILLISECOND;
 /// Far more exchanges between the stocks and the carrier than one poll needs.
 const MAX_ROUNDS: u32 = 1000;
+/// A machine's longest stalls are this many times its [slack](Env::slack).
+const STALL_PER_SLACK: Micros = 8;
 const EXPIRE_EVERY: Micros = SECOND;
 
 /// One run of one node. The [crate's page](crate) shows how to drive it.
@@ -86,7 +88,8 @@ impl Node {
             Input::Connected(peer) => self.on_connection(peer, true),
             Input::Disconnected(peer) => self.on_connection(peer, false),
             Input::Synced => {
-                env.journal.synced();
+                // A machine that is short of CPU hears of it late.
+                env.journal.synced(env.now, REQUEST_DEADLINE + STALL_PER_SLACK * env.slack);
                 self.progress = true;
             }
             Input::Drawn { peer, device, keys } => {
@@ -281,6 +284,10 @@ impl Node {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.stocks.common.serials.is_leased()
+    }
+
+    pub(crate) fn are_commits_too_slow(&self) -> bool {
+        self.env.journal.is_too_slow()
     }
 
     pub(crate) fn has_loan(&self) -> bool {
