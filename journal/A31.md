@@ -1,9 +1,11 @@
-# A31: a move wipes out a master's debt under its cap
+# A31: a move wiped out a master's debt under its cap
 
-**Found by** a model testing the delivery of keys. A master that was two minutes in debt got a whole batch just after `admin move`. A debt also outlives a revocation, and falls on the name's next holder.
+**Found by** a model testing the delivery of keys. A master that was two minutes in debt got a whole batch just after `admin move`. A debt also outlived a revocation, and fell on the name's next holder.
 
-**Cause.** `Caps` keeps debts by name, at one node. See [A19](A19.md).
+**Cause.** `Caps` kept debts by name, at one node. See [A19](A19.md).
 
-**Not fixed.** No fix was tried. Have the old node give the debt in its testimony, and sign it into the stay beside the ceiling, which the new home waits for anyway. A message between the nodes would race with the master's first call. Store each debt with the name's revocation count.
+**Fix.** The old node gives the debt in its testimony, and it is signed into the stay beside the ceiling, which the new home waits for anyway. The new home stores that it has taken it over. Each debt has the name's revocation count.
 
-**Test.** [`bugs/cases/a31_move_wipes_a_debt.py`](../bugs/cases/a31_move_wipes_a_debt.py), which is expected to fail.
+**Cost.** An old node that does not answer takes the debt with it, as a lost disk does. A new home that loses its disk takes the debt over again.
+
+**Tests.** `a_debt_follows_its_master_…` and `the_next_holder_of_a_name_owes_nothing` in `crates/lab/sim/tests/scripted/delivery/rate.rs`, and `bugs/cases/a31_move_wipes_a_debt.py` for the signed stay.

@@ -6,7 +6,7 @@ Alice may have 256 bits a second, and takes 128 s of that at once. She is then m
 from bugs.rig import Faults, bug, sites, stage, up
 
 
-@bug("A31", "open", "a second batch", seconds=12)
+@bug("A31", "fixed", seconds=12)
 def after_a_move(control: bool) -> Faults:
     with up(sites(200)) as net:
         alice = net.caller("alice")

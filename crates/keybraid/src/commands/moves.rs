@@ -32,7 +32,7 @@ pub async fn settle(deployment: &mut Deployment, offline: bool, stopped: Option<
         let waits = format!("not finished: {application:?} is at {new:?}, but gets no key as a master");
         match &finding.ceiling {
             Ok(ceiling) => {
-                deployment.close_stay(stay, *ceiling)?;
+                deployment.close_stay(stay, *ceiling, finding.debt)?;
                 println!("{application:?} is at {new:?}, and its IDs carry on above those from {old:?}.");
             }
             Err(Unsettled::MayBeIssuing) => eprintln!(

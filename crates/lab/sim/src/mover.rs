@@ -19,7 +19,7 @@ impl Mover {
     pub fn relocate(&mut self, application: &AppName, from: NodeId, to: NodeId) {
         let new = || History { home: from, earlier: Vec::new() };
         let history = self.histories.entry(application.clone()).or_insert_with(new);
-        history.earlier.push(Stay { node: from, ceiling: None, is_revoked: false });
+        history.earlier.push(Stay { node: from, ceiling: None, is_revoked: false, debt: None });
         history.home = to;
     }
 
@@ -71,7 +71,7 @@ impl Mover {
                 has_stopped,
                 unix_ms: if self.has_clock { world.unix_ms() } else { 0 },
             };
-            stay.ceiling = Some(inquiry.ceiling()?);
+            (stay.ceiling, stay.debt) = (Some(inquiry.ceiling()?), inquiry.debt());
         }
         Ok(())
     }

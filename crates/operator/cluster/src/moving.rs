@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
-use keybraid_core::{Inquiry, MachineId, NodeId, Testimony, Unsettled};
+use keybraid_core::{Debt, Inquiry, MachineId, NodeId, Testimony, Unsettled};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::TESTIMONY_PATH;
 
@@ -16,6 +16,7 @@ const MACHINES_AT_ONCE: usize = 128;
 /// What became of one stay.
 pub struct Finding {
     pub ceiling: Result<u64, Unsettled>,
+    pub debt: Option<Debt>,
     /// Keys that only the old node has, or `None` if it did not answer.
     pub sole_copies: Option<u64>,
 }
@@ -95,7 +96,11 @@ impl Operator {
                 has_stopped: stay.is_shut_out || has_stopped(stay),
                 unix_ms,
             };
-            Finding { ceiling: inquiry.ceiling(), sole_copies: own.map(|(_, said)| said.sole_copies) }
+            Finding {
+                ceiling: inquiry.ceiling(),
+                debt: inquiry.debt(),
+                sole_copies: own.map(|(_, said)| said.sole_copies),
+            }
         };
         stays.iter().enumerate().map(judge).collect()
     }

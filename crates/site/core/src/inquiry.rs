@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{self, Bug};
 use crate::wire::Roster;
-use crate::{Moves, NodeId, quorum, serials};
+use crate::{Debt, Moves, NodeId, quorum, serials};
 
 /// What one machine can say of an application's stay at some node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Testimony {
     pub stored_ceiling: u64,
     /// Who it knows that node's witnesses to be. They may not yet be those of its settings.
     pub roster: Option<Roster>,
+    /// What the application owes at the sender's node.
+    pub debt: Option<Debt>,
 }
 
 impl Testimony {
@@ -69,6 +71,11 @@ pub struct Inquiry<'a> {
 }
 
 impl Inquiry<'_> {
+    /// The stay's [`debt`](crate::Stay::debt). Only the node itself knows it.
+    pub fn debt(&self) -> Option<Debt> {
+        self.heard.iter().filter(|(node, _)| *node == self.node).filter_map(|(_, said)| said.debt).max()
+    }
+
     /// The stay's [`ceiling`](crate::Stay::ceiling). Without the node, it rests on what a restart of the node would.
     pub fn ceiling(&self) -> Result<u64, Unsettled> {
         let own = self

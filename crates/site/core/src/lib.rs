@@ -86,7 +86,7 @@ pub use api::*;
 pub use ids::{Grade, KeyId, LinkEnds, NodeId, Path, Priority};
 pub use inquiry::{Inquiry, Testimony, Unsettled};
 pub use machine::{Action, Event, Line, Machine, MachineId, Machines, vote};
-pub use moves::{History, Moves, Stay};
+pub use moves::{Debt, History, Moves, Stay};
 pub use node::Node;
 pub use revocations::Revocations;
 pub use status::*;

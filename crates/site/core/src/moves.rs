@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::NodeId;
@@ -19,6 +20,15 @@ pub struct Stay {
     pub ceiling: Option<u64>,
     /// The name has been revoked since, so the keys of this stay are not its present holder's.
     pub is_revoked: bool,
+    /// What it owed under its cap as it left, which is known with the ceiling.
+    pub debt: Option<Debt>,
+}
+
+/// The bits that a master has asked for beyond its cap, and the rate at which they are paid off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Debt {
+    pub bits: u64,
+    pub bits_per_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +94,15 @@ impl Moves {
     /// The highest floor of the applications at this node.
     pub(crate) fn highest_floor(&self, node: NodeId) -> u64 {
         self.at(node).filter_map(|(_, history)| history.floor()).max().unwrap_or(0)
+    }
+
+    /// The debt with which each application last came to this node, and how many stays it had had by then.
+    pub(crate) fn debts_brought_to(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, usize, Debt)> {
+        self.histories.iter().filter_map(move |(name, History { home, earlier })| {
+            let last_here = earlier.iter().rposition(|stay| stay.node == node);
+            let stays = if *home == node { earlier.len() } else { last_here? };
+            Some((name, stays, earlier[..stays].last().filter(|stay| !stay.is_revoked)?.debt?))
+        })
     }
 
     pub(crate) fn has_brought_any_to(&self, node: NodeId) -> bool {

@@ -371,6 +371,7 @@ fn merged(
         let same = if follows { theirs.moved_from.len() } else { shared.saturating_sub(1) };
         for (stay, other) in ours.moved_from.iter_mut().zip(&theirs.moved_from).take(same) {
             (stay.ceiling, stay.revoked) = (stay.ceiling.max(other.ceiling), stay.revoked || other.revoked);
+            stay.debt = stay.debt.max(other.debt);
         }
     }
     let visited = ours.moved_from.len();

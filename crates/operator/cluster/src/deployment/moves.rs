@@ -1,7 +1,7 @@
 //! Moving an application, and recording when its old node has stopped issuing keys to it.
 
 use anyhow::{Result, ensure};
-use keybraid_core::NodeId;
+use keybraid_core::{Debt, NodeId};
 use keybraid_node::config::{Application, FormerHome, NodeSettings};
 
 use super::Deployment;
@@ -83,9 +83,10 @@ impl Deployment {
         stays
     }
 
-    pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64) -> Result<()> {
+    pub fn close_stay(&mut self, stay: &OpenStay, ceiling: u64, debt: Option<Debt>) -> Result<()> {
         let place = self.place(&stay.application)?;
-        self.applications[place].moved_from[stay.place].ceiling = Some(ceiling);
+        let home = &mut self.applications[place].moved_from[stay.place];
+        (home.ceiling, home.debt) = (Some(ceiling), debt);
         Ok(())
     }
 
@@ -102,6 +103,6 @@ impl Deployment {
 pub(super) fn relocate(application: &mut Application, node: String) {
     if application.node != node {
         let left = std::mem::replace(&mut application.node, node);
-        application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false });
+        application.moved_from.push(FormerHome { node: left, ceiling: None, revoked: false, debt: None });
     }
 }

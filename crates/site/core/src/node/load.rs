@@ -32,7 +32,7 @@ impl Node {
             | Record::Visit(_)
             | Record::Delivered(_) => self.stocks.load(env, record, value)?,
             Record::Blind(_) => env.blind.load(value)?,
-            Record::Debts => self.masters.load_debts(env.now, value)?,
+            Record::Debts => self.masters.caps.load(env.now, value)?,
             Record::Position => {}
         }
         Some(())

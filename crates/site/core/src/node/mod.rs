@@ -75,6 +75,7 @@ impl Node {
                 .ok_or(DamagedRecord(key))?;
         }
         node.stocks.on_loaded(&mut node.env);
+        node.masters.caps.follow_moves(&mut node.env);
         node.first_generations = node.follow_links();
         Ok(node)
     }
@@ -120,6 +121,7 @@ impl Node {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);
                 stocks.on_reconfigured(env, &before);
+                self.masters.caps.follow_moves(env);
                 if before.witnesses != env.config.witnesses {
                     env.config.witnesses.iter().for_each(|it| self.witnesses.on_connected(env, *it));
                 }
@@ -237,6 +239,7 @@ impl Node {
             roster: roster.cloned(),
             ceiling: Some(noted.max(self.stocks.ceiling_of(home))),
             is_leased: self.is_ready(),
+            debt: self.masters.caps.debt(&self.env, application),
             sole_copies: self.stocks.common.ledger.sole_copies(&self.env, application),
             ..Testimony::of_configuration(&self.env.config.moves, application)
         }

@@ -12,15 +12,10 @@ pub(crate) struct Masters {
     arrived: Vec<Order>,
     deferred: Deferred<Order>,
     replies: Replies,
-    caps: Caps,
+    pub caps: Caps,
 }
 
 impl Masters {
-    /// Returns `None` if the record is damaged.
-    pub fn load_debts(&mut self, now: Micros, value: &[u8]) -> Option<()> {
-        self.caps.load(now, value)
-    }
-
     pub fn submit(&mut self, now: Micros, id: RequestId, request: IssueRequest) {
         let deadline = now + REQUEST_DEADLINE.saturating_sub(request.waited);
         self.arrived.push(Order { id, request, arrived: now, deadline, share_of: None });

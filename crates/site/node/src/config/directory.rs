@@ -64,6 +64,8 @@ pub struct FormerHome {
     pub ceiling: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub revoked: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub debt: Option<keybraid_core::Debt>,
 }
 
 impl Application {

@@ -84,7 +84,12 @@ impl DirectoryIndex {
             }
             if !application.moved_from.is_empty() {
                 let stay = |home: &FormerHome| {
-                    Ok(Stay { node: id_of(&home.node)?, ceiling: home.ceiling, is_revoked: home.revoked })
+                    Ok(Stay {
+                        node: id_of(&home.node)?,
+                        ceiling: home.ceiling,
+                        is_revoked: home.revoked,
+                        debt: home.debt,
+                    })
                 };
                 let earlier = application.moved_from.iter().map(stay).collect::<Result<_>>()?;
                 histories.push((application.name.as_str().into(), History { home: enrolment.node, earlier }));

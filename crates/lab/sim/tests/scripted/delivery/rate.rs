@@ -1,8 +1,11 @@
 //! An operator's cap on a master's rate, and batches that take more than their share.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
-use keybraid_core::{MILLISECOND, Refusal, SECOND};
+use keybraid_core::{MILLISECOND, Refusal, Revocations, SECOND};
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::DiskFate;
 
 use crate::net::*;
 
@@ -62,8 +65,46 @@ fn a_debt_outlasts_a_restart_until_it_is_paid() {
     net.wait(SECOND);
     for (rest_s, expected) in [(0, Some(Refusal::RateLimit)), (30, None)] {
         net.wait(rest_s * SECOND);
-        net.restart(&[A], keybraid_sim::world::DiskFate::Kept);
+        net.restart(&[A], DiskFate::Kept);
         net.wait(SECOND / 2);
         assert_eq!(refusal(&net.ask(&pair)), expected);
     }
+}
+
+/// Half a minute's worth at once.
+fn in_debt() -> (Net, Pair) {
+    let mut net = Net::warm();
+    let pair =
+        Pair::a_to_b().with(|request| (request.count, request.max_bits_per_s) = (30, 256.try_into().ok()));
+    net.rekey(&pair);
+    (net, pair.with(|request| request.count = 1))
+}
+
+#[test]
+fn a_debt_follows_its_master_from_home_to_home_and_is_paid_only_once() {
+    let ((mut net, mut pair), mut mover) = (in_debt(), Mover::default());
+    for home in [R1, R2] {
+        mover.relocate(&pair.request.master, std::mem::replace(&mut pair.node, home), home);
+        EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+        net.wait(SECOND);
+        mover.settle(net.world(), &pair.request.master, false, |_| true).unwrap();
+        EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+        net.wait(SECOND);
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::RateLimit));
+    }
+    net.wait(30 * SECOND);
+    net.restart(&[R2], DiskFate::Kept);
+    net.wait(SECOND);
+    net.rekey(&pair);
+}
+
+#[test]
+fn the_next_holder_of_a_name_owes_nothing() {
+    let (mut net, pair) = in_debt();
+    let counts = Arc::new(Revocations { counts: [("master-0".into(), 1)].into(), ..Default::default() });
+    for node in EVERY_NODE {
+        net.world().reconfigure(node, |config| config.revocations = counts.clone());
+    }
+    net.wait(SECOND);
+    net.rekey(&pair.with(|request| request.revoked = [1, 0]));
 }
