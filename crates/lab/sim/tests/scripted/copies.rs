@@ -315,14 +315,26 @@ fn a_machine_that_was_replaced_does_not_resume_although_its_copy_has_caught_up_i
     net.wait(SECOND);
     let last = net.rekey(&pair).keys[0].0;
     net.end(cut_off);
-    net.begin(first(copy_of(A, false)));
+    let copy = net.begin(first(copy_of(A, false)));
     net.within(2 * SECOND, |net| net.status(A).machine.covered);
+    assert_eq!(net.world().second_copy(A).unwrap().role(), Role::Standby);
     net.begin(Fault::Kill(A, Default::default()).at(Which::Side(Side::Second)));
+    // The copy would otherwise take the vote first, and so stop the original.
+    net.end(copy);
     net.end(paused);
-    for _ in 0..50 {
+    for _ in 0..200 {
         assert!(net.try_ask(&pair).into_iter().flatten().all(|served| served.keys[0].0 > last));
+        assert!(!net.world().machine(MachineId::first(A)).unwrap().is_alone(), "it has won with an old disk");
         net.wait(10 * MILLISECOND);
     }
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "it has won with an old disk")]
+fn it_would_resume_if_voters_took_any_disk() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::ClaimWithAnyDisk));
+    a_machine_that_was_replaced_does_not_resume_although_its_copy_has_caught_up_in_its_place();
 }
 
 /// It reads that it was replaced only after the copy has gone. By then no other node remembers the copy.
