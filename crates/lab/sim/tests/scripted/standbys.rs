@@ -448,3 +448,25 @@ fn a_machine_that_has_just_woken_does_not_slow_the_sources_of_its_keys() {
         assert_eq!(net.sent.iter().any(is_word), is_told);
     }
 }
+
+#[test]
+fn a_busy_site_is_covered_again_by_a_machine_whose_syncs_are_slow_but_within_the_limit() {
+    for (sync_ms, is_within) in [(60, true), (130, false)] {
+        let (mut net, pair) = covered();
+        let (active, standby) =
+            (net.world().resolve(A, Which::Active), net.world().resolve(A, Which::Standby));
+        let standby = Which::Side(standby.side);
+        let down = net.begin(kill(A, DiskFate::Empty, false).at(standby));
+        net.wait(SECOND);
+        net.begin(Fault::SlowDisk { node: A, sync_time: sync_ms * MILLISECOND }.at(standby));
+        net.end(down);
+        for step in 0..500 {
+            net.begin_asking(&pair);
+            net.wait(20 * MILLISECOND);
+            assert!(
+                step < 200 || machine(&mut net, active).covered == is_within,
+                "{sync_ms} ms, step {step}"
+            );
+        }
+    }
+}

@@ -68,6 +68,8 @@ pub(super) struct Active {
     commit: Option<Commit>,
     /// What this disk holds and the partner's does not, and since when.
     partner_behind: Option<(Mark, Micros)>,
+    /// What the partner's disk holds, and since when.
+    partner_synced: (Mark, Micros),
     own_behind_since: Option<Micros>,
     probation_until: Micros,
     pace: Pace,
@@ -103,6 +105,7 @@ impl Active {
             changeover: Changeover::default(),
             commit: None,
             partner_behind: None,
+            partner_synced: (0, 0),
             own_behind_since: None,
             probation_until: 0,
             pace: Pace::default(),
@@ -445,9 +448,14 @@ impl Active {
         {
             follower.mark();
         }
-        let lags = self
-            .partner_behind
-            .is_some_and(|(_, since)| parts.port.has_waited_until(since + parts.port.patience(DISK_LAG)));
+        if self.partner_synced.0 != synced {
+            self.partner_synced = (synced, now);
+        }
+        // Commits that did not wait for the partner may have queued behind one sync of its own, as no other does.
+        let lags = self.partner_behind.is_some_and(|(_, since)| {
+            let began = self.partner_synced.1.clamp(since, since + DISK_LAG);
+            parts.port.has_waited_until(began + parts.port.patience(DISK_LAG))
+        });
         if lags && synced > 0 {
             self.probation_until = now + PROBATION;
         }
