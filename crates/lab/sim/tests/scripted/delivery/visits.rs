@@ -103,6 +103,19 @@ fn a_slave_moves_on_from_a_key_that_it_read_at_a_former_home() {
 }
 
 #[test]
+fn a_new_home_keeps_a_key_no_longer_than_its_source_does() {
+    let (mut net, mut pair) = (Net::warm(), Pair::a_to_b());
+    net.world().reconfigure(R1, |config| config.limits.key_lifetime_s *= 2);
+    let keys = net.ask(&pair).unwrap();
+    move_slave(&mut net, &mut Mover::default(), &mut pair, R1);
+    net.within(5 * SECOND, |net| net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().is_ok());
+    net.wait((Limits::default().key_lifetime_s + 10) * SECOND);
+    assert!(!net.disk_holds(A, keys.keys[0].1.expose()));
+    let is_kept = net.disk_holds(R1, keys.keys[0].1.expose());
+    open_bug("W40", "has outlived", || assert!(!is_kept, "the guest has outlived its key"));
+}
+
+#[test]
 fn a_key_stays_marked_whichever_holder_sends_it_again_to_whichever_home() {
     for next in [R4, R2] {
         let links = [(A, R1), (A, R2), (R1, B), (R2, B), (B, R3), (R3, R4), (R2, R4), (A, R4), (R1, R2)];
