@@ -12,7 +12,7 @@
 | Each bottleneck brings its own tenth, so an overload may shed down to 84% of the fair total, from 89% (`e8b584b`) | Traffic that is in two shortages at once has its tenth only once, so the limit is 90% |
 | A second copy counts as a lost disk | Fixed ([T1](T1.md)) |
 | A copy of a disk may have been behind (`9e2e0e1`) | Kept. Such a copy really lacks those writes, so no node could have them. |
-| A new home's restart may strand a collected key (`1c9c188`) | Open. Word that a fetched key was collected is sent only once. |
+| A new home's restart may strand a collected key (`1c9c188`) | Gone, now that word of it is stored and repeated ([W36](W36.md)) |
 | The load generator dials less when a site is busy (`4a1f06e`) | Open. It applies only where files allow one connection for each application. |
 
 **Cost.** More of the router's own losses in a wide overload count as misses ([P9](P9.md)).

@@ -463,7 +463,7 @@ impl Clients {
         );
         let progress = &mut self.progress[order.pair];
         progress.rekeys_since_healed += u32::from(order.asked_at >= self.healed_at.max(progress.since));
-        (order.collected_at, order.collected_from) = (Some(call.made_at), Some(call.node));
+        order.collected_at = Some(call.made_at);
         order.received_at = Some(now);
         order.closed = true;
         order.sample = served.keys.first().and_then(|(_, key)| key.expose().first_chunk().copied());

@@ -33,7 +33,6 @@ pub(super) struct Order {
     pub collected_at: Option<Micros>,
     /// When it had them.
     pub received_at: Option<Micros>,
-    pub collected_from: Option<NodeId>,
     /// It gave its node no evidence that it had read that reply.
     pub is_unconfirmed: bool,
     /// The start of the first key, if it is too long to turn up by chance.

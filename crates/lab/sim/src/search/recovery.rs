@@ -10,7 +10,7 @@ use super::clients::Clients;
 use super::disks::{PAGE_RECORD, awaits};
 use super::order::Order;
 use crate::lab::Lab;
-use crate::{micros, seconds};
+use crate::micros;
 
 /// Longer records are pages of keys, or else reserves, which would take too long to look through.
 const MAX_KEY_RECORD_BYTES: usize = 1200;
@@ -77,16 +77,13 @@ impl Clients {
         self.orders.iter().filter(|order| !order.closed && !order.ids.is_empty())
     }
 
-    /// Word that a fetched key was collected is sent once, so a fault can leave it to expire. So can
+    /// A fault can lose word that a fetched key was collected, and leave it to expire. So can
     /// a second move, at the home between.
-    fn may_be_stranded(&self, order: &Order, lab: &Lab) -> bool {
+    fn may_be_stranded(&self, order: &Order) -> bool {
         let habits = &self.pairs[order.pair];
-        // Two machines can still change roles just after the last fault, which restarts the new home.
-        let has_restarted = |(home, at)| lab.safety.outages.crashed(home, seconds(at)..f64::INFINITY);
         order.has_travelled
             && (order.collected_at <= Some(self.healed_at)
-                || self.moving.times_moved(&habits.request.slave) > 1
-                || order.collected_from.zip(order.collected_at).is_some_and(has_restarted))
+                || self.moving.times_moved(&habits.request.slave) > 1)
     }
 
     /// Why a collected key may wait on a disk until it expires.
@@ -94,7 +91,7 @@ impl Clients {
         if self.has_expired(order) {
             return None;
         }
-        let stranded = self.may_be_stranded(order, lab).then_some(Excuse::Stranded);
+        let stranded = self.may_be_stranded(order).then_some(Excuse::Stranded);
         let exchange = order.exchange();
         // An end that has no entry for it could tell the other that it is finished.
         // Old disks may have its bytes in a reserve, whose record is longer at the source.
