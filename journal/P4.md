@@ -1,4 +1,4 @@
-# P4: large bulk calls make critical ones miss
+# P4: large bulk calls made critical ones miss
 
 **Found by** a model testing the node under stress.
 
@@ -8,10 +8,16 @@
 
 **Fix.** A large call waits in the line of [A13](A13.md) for its size, with a weight of 1, 4 or 16 by class, and is then shed by its own wait. A slave's goes ahead after 100 ms.
 
-**Still open.** In one burst of three, 4 to 8 of 300 critical rekeys are late on a quiet machine. On a busy one, 3 to 97 were, in five bursts of six.
-The late ones of a burst all end at one instant, so they wait for one thing, and not in turn. A burst lets in up to 113 of the 600 calls, which is 14 MB to commit, and every reply waits for a commit.
-In a profile the disk's two threads took nearly as much of the node's one core as the engine did. The line is paced by the engine alone. That machine was too busy to prove this the cause.
+**A second cause.** A few critical rekeys were still late, and those of one burst all ended at one instant. A burst let in up to 14 MB, and every reply waits for a commit. The line is paced by the engine, and not by the disk.
+So large bulk calls may now have only 2 MiB of key unanswered, and one master's half of that.
 
-**Fix to try.** Bound the bytes of bulk calls that are unanswered, to about 1 MB, so that no commit is large. It was not built.
+| Six bursts each, on a busy machine with links of 100 Mbit/s | Bursts with a critical miss | Slowest critical rekey |
+|---|---|---|
+| No bound | 4 | 256 ms |
+| The bound | 0 | 91 ms |
 
-**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `bugs/cases/p4_large_calls_ignore_priority.py` for the rest.
+The links must be that fast, since keys within one node now cost link key ([L33](L33.md)), and slower ones refuse the burst.
+
+**Cost.** Two bulk masters whose slaves' nodes hang can have others' large bulk calls refused meanwhile. Large normal calls have no such bound.
+
+**Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` in `crates/site/node/src/key_service/bulk.rs`.

@@ -1,6 +1,7 @@
 //! Decides who may ask for what, and puts the question to the core. It knows no HTTP: each interface
 //! for applications is an adapter that makes a [`Call`] and words the [`Answer`].
 
+mod bulk;
 mod call;
 mod finality;
 mod shedding;
@@ -41,6 +42,7 @@ pub struct KeyService {
     refused: Arc<Refused>,
     shut_out: ShutOutCallers,
     shed: AtomicU64,
+    bulk: bulk::BulkCalls,
     noted_blind: Mutex<HashSet<(AppName, u32)>>,
 }
 
@@ -53,6 +55,7 @@ impl KeyService {
             refused,
             shut_out: ShutOutCallers::default(),
             shed: 0.into(),
+            bulk: Default::default(),
             noted_blind: Mutex::default(),
         }
     }
@@ -248,7 +251,13 @@ impl KeyService {
             shedding::is_shed([here, at(own.node), at(other.node)], own.priority, has_partner)
         };
         shedding::wait_if_large(&mut turn, &request, own.priority).await;
-        let answer = if !is_slave && is_shed(&turn) {
+        let room = match &request {
+            KeyRequest::Issue(asked) if own.priority == keybraid_core::Priority::Bulk => {
+                self.bulk.enter(&asked.master, asked.count * asked.key_bytes, &mut turn).await
+            }
+            _ => Some(None),
+        };
+        let answer = if room.is_none() || !is_slave && is_shed(&turn) {
             self.shed.fetch_add(1, Ordering::Relaxed);
             Err(Denied::Refused(Refusal::Overloaded))
         } else if !is_slave
