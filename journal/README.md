@@ -162,10 +162,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L54](L54.md): a delivery at the master's node vanished in a crash, and was not listed as in doubt.
 - [L55](L55.md): a machine with a partner left with all of its trail's events.
 - [L58](L58.md): a node that had lost its disk retired as having left no keys.
+- [L59](L59.md): keys that waited for a second path kept another pair's key from its slave.
 - [L60](L60.md): the kept trail lacked a machine's last keys if its syncs took a few milliseconds.
 - [L61](L61.md): a fall of `key_lifetime_s` and a restart shortened a waiting key's life.
 - [L62](L62.md): with an expired operator certificate, a running machine left with no check.
 - [L63](L63.md): one `apply` retired a dead node and the running one that had the only copy of its keys.
+- [L64](L64.md): `replace` took away every copy of a key that was read under an `Idempotency-Key`.
+- [L65](L65.md): the `--force` that `install-cert` asks for also carried out a held-back removal.
+- [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -199,13 +203,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
 - [A29](A29.md) (**open**): a large CRL stopped every later change.
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
-- [A31](A31.md) (**open**): a move wipes out a master's debt under its cap.
+- [A31](A31.md): a move wiped out a master's debt under its cap.
 - [A33](A33.md): a saved removal that could not go ahead held up `revoke`.
 - [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten.
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit.
 - [A39](A39.md): the upgrade left a revoked auditor's earlier certificate working.
 - [A40](A40.md): a `replace` that lost a race to `renew` left the old machine in service.
+- [A41](A41.md): after a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate.
 
 ### Something stops or hangs
 
@@ -251,14 +256,17 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S41](S41.md): `pull` kept a lost `replace` but spoilt its bundle.
 - [S42](S42.md): a refused copy of the standby turned SIGTERM into a site that stayed stopped.
 - [S43](S43.md): a stopping machine with a slow disk hung calls.
+- [S44](S44.md): `quota` for a pair that had collected every key.
 - [S45](S45.md): after a device's client certificate was renewed, no other copy of the directory could reach a standby.
 - [S46](S46.md): a shared Rust client stopped its own pair with `quota`.
 - [S47](S47.md): `pull` did not keep a `remove-standby` that had lost a race.
 - [S48](S48.md): voters could be retired from under a lone machine.
 - [S49](S49.md): a short cut left a site without cover for a minute.
 - [S50](S50.md): a forced removal that lost a race retired its node's links.
+- [S51](S51.md): while a removal was held back, `apply` made only the retiring half of a rewiring.
 - [S52](S52.md): a revoked application's signing request failed a whole batch.
 - [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start.
+- [S57](S57.md): a busy site was never covered again by a machine with a slowish disk.
 
 ### Wrong answers
 
@@ -301,6 +309,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W37](W37.md): `status` stayed at 0 beside keys of another size.
 - [W38](W38.md): a moved slave's collected key was recorded as expired.
 - [W39](W39.md): `/readyz` gave 200 while the standby's hung disk stopped every `enc_keys`.
+- [W40](W40.md) (**open**): a key that was read came back after a move.
+- [W41](W41.md): a key that a moved slave asked for in vain was never recorded as expired.
 - [W42](W42.md): after its source restarted, a collected key was recorded as expired.
 - [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
 - [W45](W45.md): after a move, the old node listed a served pair as going without.
@@ -308,15 +318,18 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W47](W47.md): a standby listed a served pair as going without.
 - [W48](W48.md): `status` stayed at 0 for a pair at one node.
 - [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back.
+- [W50](W50.md): a node whose every sync outlasted a call said that it was ready.
+- [W51](W51.md): a revocation that went ahead was reported as missing from every node.
 - [W52](W52.md): a count that was seldom refreshed hid a cut link.
 - [W53](W53.md): `node --check` refused a node that had missed a retirement.
+- [W54](W54.md): an order that was put back was charged twice against its cap.
 
 ### Not served in 200 ms, or not refused at once
 
 - [P1](P1.md): new connections are closed with no answer.
 - [P2](P2.md): a call is held for a second as a node starts.
 - [P3](P3.md) (**open**): `dec_keys` was refused as `overloaded`.
-- [P4](P4.md) (**open**): large bulk calls make critical ones miss.
+- [P4](P4.md): large bulk calls made critical ones miss.
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s.
 - [P6](P6.md) (**open**): `shortage` with ample supply, just after a fault.
 - [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply.
@@ -334,10 +347,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P19](P19.md): a batch that was refused for lack of a second path starved other pairs.
 - [P20](P20.md): one witness's restart during a cut made a node discard its reserves.
 - [P21](P21.md): a node waited again for a witness that had died long before.
+- [P22](P22.md): a moved bulk slave's backlog took the link key of critical pairs.
 - [P23](P23.md): one greedy pair had another site's two-path pair refused.
 - [P24](P24.md): a stopping machine said `overloaded`, so its callers stayed.
 - [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves.
+- [P26](P26.md): one moved slave's dead backlog got another's live keys refused.
 - [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves.
+- [P29](P29.md): one slowish disk at a covered site cost three rekeys in ten.
+- [P30](P30.md): a last machine that was being removed refused `dec_keys` as `overloaded`.
 
 ### Checks that cannot see a bug
 
