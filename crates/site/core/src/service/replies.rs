@@ -44,6 +44,7 @@ impl Replies {
                 Ok(served) => ready.push((id, served)),
                 Err(_) => {
                     stocks.on_replied(env, &ids, Progress::Unsent);
+                    stocks.common.ledger.on_refused_unseen(env, &ids);
                     env.refuse(id, Refusal::Overloaded);
                 }
             }

@@ -143,7 +143,7 @@ impl Stocks {
     }
 
     /// The reply to this request that release 0.1.0 had stored, if any.
-    pub fn replay_delivered(&self, env: &Env, request: &CollectRequest) -> Option<Served> {
+    pub fn replay_delivered(&mut self, env: &Env, request: &CollectRequest) -> Option<Served> {
         let Replay::Same(mut served) =
             self.common.ledger.replay(env, (request.retry?, Default::default()), request.ids.len() as u32)
         else {

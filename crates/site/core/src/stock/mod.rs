@@ -252,6 +252,7 @@ impl Stocks {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        self.common.ledger.expire_unseen(env);
         self.common.ledger.tick(env);
         let Common { seeker, ledger, .. } = &mut self.common;
         std::mem::take(&mut ledger.to_compare)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Ending, Issued, Ledger, StoredKey};
+use super::{Ending, Issued, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
@@ -10,6 +10,8 @@ use crate::{AuditEvent, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND
 
 /// The master has had a key that is finished, so only a stray copy of its call can still want it.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
+/// Keys that no reply has carried wait this long for a retry. They would otherwise fill their master's quota.
+const UNSEEN_KEPT_FOR: Micros = 10 * SECOND;
 
 /// A token belongs to the holders that the pair's names had when it was first used.
 pub(crate) type Call = (RetryToken, Revoked);
@@ -36,6 +38,10 @@ pub(crate) struct Retries {
     /// Keys that have left the ledger and the disk, but which a retry may still want.
     finished: BTreeMap<KeyId, StoredKey>,
     forget_at: VecDeque<(Micros, KeyId)>,
+    /// The calls whose keys nobody has seen, and when each is given up.
+    unseen: BTreeMap<Call, Micros>,
+    /// Their keys are erased once no later run could give them to a retry.
+    given_up: VecDeque<Pending<(StockId, Vec<KeyId>)>>,
 }
 
 pub(crate) enum Replay {
@@ -103,13 +109,14 @@ impl Retries {
             reply.left -= 1;
             if reply.left == 0 {
                 self.replies.remove(&(token, stored.revoked));
+                self.unseen.remove(&(token, stored.revoked));
             }
         }
     }
 }
 
 impl Ledger {
-    pub fn replay(&self, env: &Env, call: Call, count: u32) -> Replay {
+    pub fn replay(&mut self, env: &Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
             return Replay::Unsettled;
@@ -122,7 +129,39 @@ impl Ledger {
                 served.single_path |= stored.single_path;
             }
         }
-        if served.keys.len() == count as usize { Replay::Same(served) } else { Replay::Gone }
+        if served.keys.len() != count as usize {
+            return Replay::Gone;
+        }
+        self.retries.unseen.remove(&call);
+        Replay::Same(served)
+    }
+
+    /// The call that took these keys has been refused, before they were durable.
+    pub fn on_refused_unseen(&mut self, env: &Env, ids: &[KeyId]) {
+        let held = ids.first().and_then(|id| self.get(self.locate(env.me(), id.untagged())?, id.untagged()));
+        if let Some(held) = held.filter(|held| held.state == State::Fresh)
+            && let Some(token) = held.stored.issued.as_ref().and_then(|issued| issued.retry)
+        {
+            self.retries.unseen.insert((token, held.stored.revoked), env.now + UNSEEN_KEPT_FOR);
+        }
+    }
+
+    /// Unties such keys from their tokens, and erases them when that is durable.
+    pub fn expire_unseen(&mut self, env: &mut Env) {
+        for (call, _) in Vec::from_iter(self.retries.unseen.extract_if(.., |_, at| env.now >= *at)) {
+            let Some(Reply { stock, ids, .. }) = self.retries.replies.remove(&call) else { continue };
+            let ids = Vec::from_iter(ids.iter().map(|id| id.untagged()));
+            for &id in &ids {
+                let Some(held) = self.get_mut(stock, id) else { continue };
+                held.stored.memo = None;
+                held.stored.issued.iter_mut().for_each(|issued| issued.retry = None);
+                self.store_alone(env, stock, id);
+            }
+            self.retries.given_up.push_back(env.journal.once_durable((stock, ids)));
+        }
+        while let Some((stock, ids)) = env.journal.release_next(&mut self.retries.given_up) {
+            ids.into_iter().for_each(|id| self.finish(env, stock, id, Ending::Expired));
+        }
     }
 
     /// The keys that another node's memos give for this call, if this node has no record of it. A refused attempt can
