@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use keybraid_client::Want;
 use keybraid_core::Refusal;
 use keybraid_etsi::{ClientError, Key, Request};
 use keybraid_node::admin_api::LEAVE_PATH;
@@ -72,6 +73,18 @@ async fn a_node_waits_for_a_new_disk_that_serves_but_has_not_met_it() {
     [("west", "east"), ("east", "west")].into_iter().for_each(|(from, to)| dial(&fleet, from, to, false));
     fleet.admin("sync").succeeds();
     collect(&fleet, "bob", &key).await;
+}
+
+#[tokio::test]
+async fn a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key() {
+    let fleet = Fleet::start(&SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']")).await;
+    // A shielded key has a share at both of its node's neighbours.
+    let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
+    let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
+    let key = Key { id: key.id, bytes: key.bytes };
+    fleet.admin("retire-node north").fails(2, "between applications of \"west\"");
+    collect(&fleet, "carol", &key).await;
+    fleet.admin("retire-node north").succeeds();
 }
 
 #[tokio::test]

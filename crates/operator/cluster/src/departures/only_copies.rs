@@ -92,6 +92,14 @@ impl Departure {
                 );
                 return Ok(());
             }
+            ensure!(
+                own.shares == 0 || self.kind != Kind::Retired || leaving.is_some(),
+                Unsettled(format!(
+                    "it keeps the second copy of {} keys between applications of {name:?}. Remove its link to that \
+                     node so that it gets no more, and keep it until they are read or expire",
+                    own.shares
+                ))
+            );
             let operator = leaving.map_or(staying, |it| &it.former);
             let Some((theirs, is_leaving)) = operator.holdings_of(other).await else {
                 bail!(
@@ -111,7 +119,8 @@ impl Departure {
             );
             Ok(())
         };
-        let at_stake = stocks.iter().filter(|it| it.issued > 0 || it.unclaimed > 0 && has_slaves);
+        let at_stake =
+            stocks.iter().filter(|it| it.issued > 0 || it.shares > 0 || it.unclaimed > 0 && has_slaves);
         try_join_all(at_stake.map(check)).await.map(drop)
     }
 }
@@ -129,7 +138,8 @@ impl Operator {
         let (Some((own, _)), Ok(report)) = (self.holdings_of(node).await, self.status(node).await) else {
             return false;
         };
-        let is_known = |it: &Holding| it.source != node || it.unclaimed == 0 || twin(it, &own).is_some();
+        let is_known =
+            |it: &Holding| it.source != node || it.unclaimed + it.shares == 0 || twin(it, &own).is_some();
         report.status.uncollected_keys == 0
             && !report.has_applications
             && held.iter().all(|it| it.as_ref().is_some_and(|(stocks, _)| stocks.iter().all(is_known)))

@@ -23,13 +23,13 @@ impl Stocks {
 
     /// It looks at every key.
     pub fn holdings(&self, env: &Env) -> Vec<Holding> {
-        let holding = |(stock @ StockId { source, destination, grade }, issued, unclaimed)| {
+        let holding = |(stock @ StockId { source, destination, grade }, issued, unclaimed, shares)| {
             let end = self.table.get(stock);
             let end = end.filter(|end| end.ledger_sync.is_in_step() && !self.owes(end) && !self.waits(end));
             let mut in_step =
                 end.and_then(|end| Some([end.shared.channel.run, end.shared.channel.peer_run()?]));
             in_step.iter_mut().for_each(|runs| runs.sort());
-            Holding { source, destination, grade, issued, unclaimed, in_step }
+            Holding { source, destination, grade, issued, unclaimed, shares, in_step }
         };
         self.common.ledger.unfinished(env.me()).map(holding).collect()
     }

@@ -112,19 +112,22 @@ impl Pair {
 
 impl Ledger {
     /// For each stock, how many keys are unfinished, as [`Holding`](crate::Holding) counts them.
-    pub fn unfinished(&self, me: NodeId) -> impl Iterator<Item = (StockId, u64, u64)> {
+    pub fn unfinished(&self, me: NodeId) -> impl Iterator<Item = (StockId, u64, u64, u64)> {
         self.accounts.iter().filter(|(stock, _)| !stock.is_for_guests()).map(move |(&stock, account)| {
-            let (mut issued, mut unclaimed) = (0, 0);
+            let (mut issued, mut unclaimed, mut shares) = (0, 0, 0);
             for held in account.entries.values() {
                 let key = &held.stored;
                 match stock.source == me {
                     _ if key.key.is_none() => {}
                     true => issued += u64::from(held.may_be_issued()),
+                    false if key.memo.is_some_and(|memo| memo.shares > 0) => {
+                        shares += u64::from(!key.is_handed_over)
+                    }
                     false if key.issued.is_some() || key.is_handed_over => issued += 1,
                     false => unclaimed += 1,
                 }
             }
-            (stock, issued, unclaimed)
+            (stock, issued, unclaimed, shares)
         })
     }
 }
