@@ -1,6 +1,6 @@
 //! The map of nodes and links that every node is given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use crate::{LinkEnds, NodeId};
 
@@ -18,6 +18,8 @@ pub struct Topology {
     links: Vec<LinkSpec>,
     /// For each node, its neighbours and the index of the link to each.
     adjacent: Vec<Vec<(NodeId, usize)>>,
+    /// For each link, whether another path joins its ends.
+    has_detour: Vec<bool>,
     drained: BTreeSet<NodeId>,
     /// The nodes that an operator has removed for good. One that only has no links may still hold keys.
     pub retired: BTreeSet<NodeId>,
@@ -32,7 +34,9 @@ impl Topology {
             adjacent[ends.leader.index()].push((ends.follower, index));
             adjacent[ends.follower.index()].push((ends.leader, index));
         }
-        Self { links, adjacent, drained, retired: BTreeSet::new() }
+        let has_detour =
+            links.iter().enumerate().map(|(link, it)| has_detour(&adjacent, link, it.ends)).collect();
+        Self { links, adjacent, has_detour, drained, retired: BTreeSet::new() }
     }
 
     pub fn links(&self) -> &[LinkSpec] {
@@ -52,6 +56,11 @@ impl Topology {
         self.neighbours(a).iter().find(|(peer, _)| *peer == b).map(|(_, index)| *index)
     }
 
+    /// Whether the two have a link, and a path that avoids it.
+    pub(crate) fn is_on_ring(&self, a: NodeId, b: NodeId) -> bool {
+        self.link_index(a, b).is_some_and(|link| self.has_detour[link])
+    }
+
     /// `None` if the two have no link.
     pub fn generation(&self, a: NodeId, b: NodeId) -> Option<u32> {
         Some(self.links[self.link_index(a, b)?].generation)
@@ -66,4 +75,18 @@ impl Topology {
     pub fn is_drained(&self, node: NodeId) -> bool {
         self.drained.contains(&node)
     }
+}
+
+fn has_detour(adjacent: &[Vec<(NodeId, usize)>], avoided: usize, ends: LinkEnds) -> bool {
+    let (mut is_seen, mut frontier) = (vec![false; adjacent.len()], VecDeque::from([ends.leader]));
+    while !is_seen[ends.follower.index()]
+        && let Some(node) = frontier.pop_front()
+    {
+        for &(next, link) in &adjacent[node.index()] {
+            if link != avoided && !std::mem::replace(&mut is_seen[next.index()], true) {
+                frontier.push_back(next);
+            }
+        }
+    }
+    is_seen[ends.follower.index()]
 }

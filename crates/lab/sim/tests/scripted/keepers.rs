@@ -1,6 +1,7 @@
 //! What a lone machine has acknowledged outlives its disk: keys between its own applications, and its masters' tokens.
 
 use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
+use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Crash, DiskFate, Fault};
 
@@ -192,4 +193,123 @@ fn status_comes_to_count_keys_for_a_pair_at_one_node() {
         });
         net.rekey(&pair);
     }
+}
+
+/// A ring through `A`, which also has the spur `R4` on a link of this rate.
+fn with_spur(kbps: f64) -> Net {
+    let mut net =
+        Net::cold_on(&[(A, R1, 20.0), (A, R2, 20.0), (R1, R3, 20.0), (R2, R3, 20.0), (A, R4, kbps)]);
+    net.wait(10 * SECOND);
+    net
+}
+
+fn lose_disk_and_devices_key(net: &mut Net) {
+    let down = net.begin(Fault::DevicesDown);
+    net.restart(&[A], DiskFate::Empty);
+    net.end(down);
+}
+
+#[test]
+fn a_spur_holds_up_no_call_of_a_shielded_pair_after_a_lost_disk() {
+    let (mut net, pair) = (with_spur(10.0), within_a().with(|request| request.grade.shielded = true));
+    let finished = net.rekey(&pair);
+    let pair = with_token(pair);
+    let keys = net.ask(&pair).unwrap();
+    net.wait(5 * SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+    net.rekey(&pair.clone().with(|request| request.retry = Some([8; 16])));
+    assert_eq!(net.collect(&pair, &finished).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn a_spur_whose_link_is_dry_holds_up_calls_with_a_token_only_for_a_while() {
+    let (mut net, pair) = (with_spur(10.0), with_token(within_a()));
+    net.break_link(A, R4, LinkFault::Cut);
+    lose_disk_and_devices_key(&mut net);
+    net.within(15 * SECOND, |net| net.try_rekey(&pair).is_ok());
+}
+
+#[test]
+fn a_retry_waits_for_keepers_whose_links_come_back_late() {
+    let (mut net, pair) = (with_spur(10.0), with_token(within_a()));
+    let keys = net.ask(&pair).unwrap();
+    let cuts = [R1, R2, R4].map(|neighbour| net.break_link(A, neighbour, LinkFault::Cut));
+    lose_disk_and_devices_key(&mut net);
+    for _ in 0..100 {
+        assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+    }
+    cuts.into_iter().for_each(|cut| net.end(cut));
+    assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+}
+
+#[test]
+fn a_neighbour_with_one_path_marks_no_key_while_two_others_have_two() {
+    let spur = with_spur(40.0);
+    let ring = [(A, R1, 20.0), (A, R2, 20.0), (R1, R3, 20.0), (R2, R3, 20.0)];
+    let mut cut_off = Net::cold_on(&[&ring[..], &[(A, R4, 40.0), (R4, R3, 20.0)]].concat());
+    cut_off.break_link(R4, R3, LinkFault::Cut);
+    cut_off.wait(10 * SECOND);
+    for mut net in [spur, cut_off] {
+        for _ in 0..50 {
+            assert!(!net.rekey(&within_a()).single_path);
+            net.wait(200 * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn one_neighbours_slow_disk_costs_no_rekey() {
+    for (links, has_spare) in [(&[(A, R1), (A, R2), (R1, R3), (R2, R3)][..], false), (THREE_PATHS, true)] {
+        for sync_ms in [60, 70, 100, 300] {
+            let (mut net, pair) = (Net::warm_with(links, Limits::default()), within_a());
+            net.rekey_for(3 * SECOND, &pair);
+            net.begin(Fault::SlowDisk { node: R1, sync_time: sync_ms * MILLISECOND });
+            for _ in 0..30 {
+                let mut calls = [(); 3].map(|()| {
+                    net.wait(45 * MILLISECOND);
+                    net.begin_asking(&pair)
+                });
+                // One that starts again is answered after those that came later.
+                net.wait(DEADLINE);
+                calls.sort_by_key(|call| Some(net.answers[call].as_ref()?.as_ref().ok()?.keys[0].0));
+                for call in calls {
+                    let keys = net.finish_asking(&pair, call).unwrap().expect("its own node is sound");
+                    assert!(!keys.single_path || !has_spare && sync_ms > 60, "{sync_ms} ms");
+                    net.collect(&pair, &keys).unwrap();
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_pair_that_needs_two_shares_waits_for_a_slow_keeper() {
+    let mut net = Net::warm_with(&[(A, R1), (A, R2), (R1, R3), (R2, R3)], Limits::default());
+    let pair = within_a().with(|request| request.refuse_single_path = true);
+    net.rekey_for(3 * SECOND, &pair);
+    net.begin(Fault::SlowDisk { node: R1, sync_time: 70 * MILLISECOND });
+    net.rekey_for(3 * SECOND, &pair);
+}
+
+#[test]
+fn calls_that_a_slow_disk_refused_do_not_fill_the_quota() {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { quota_keys: 16, ..Limits::default() });
+    let call =
+        |number| Pair::a_to_b().with(|request| (request.retry, request.count) = (Some([number; 16]), 8));
+    net.rekey_for(2 * SECOND, &Pair::a_to_b());
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+    for number in 0..120 {
+        assert!(refusal(&net.ask(&call(number))).is_some());
+        net.wait(300 * MILLISECOND);
+    }
+    net.end(slow);
+    net.wait(SECOND);
+    let retried = net.ask(&call(119)).unwrap();
+    net.wait(15 * SECOND);
+    assert_eq!(net.status(A).uncollected_keys, 8);
+    net.collect(&call(119), &retried).unwrap();
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(SECOND);
+    net.rekey(&call(0));
 }

@@ -94,7 +94,7 @@ pub struct Sent {
 
 pub struct Net {
     lab: Lab,
-    answers: BTreeMap<RequestId, Answer>,
+    pub answers: BTreeMap<RequestId, Answer>,
     pub sent: Vec<Sent>,
     /// Every alarm that has been raised.
     pub alarms: BTreeSet<Alarm>,

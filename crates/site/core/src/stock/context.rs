@@ -71,7 +71,9 @@ impl Common {
     pub fn fill(&mut self, env: &mut Env, order: Order, ids: Vec<KeyId>) {
         let (stock, call) = (order.request.stock_at(env.me()), order.request.call());
         if let Some(number) = order.share_of {
-            let spare = self.keepers.on_filled(env.now, number, (stock, ids));
+            let is_marked = |id: &KeyId| self.ledger.get(stock, *id).is_some_and(|it| it.stored.single_path);
+            let single_path = ids.iter().any(is_marked);
+            let spare = self.keepers.on_filled(env.now, number, (stock, ids), single_path);
             return self.discard(env, spare);
         }
         let needs_memos = call.is_some() && env.is_alone && stock.destination != stock.source;

@@ -8,6 +8,8 @@ use crate::{Grade, IssueRequest, KeyId, Micros, Refusal, SECOND};
 
 /// After a lost disk, a neighbour that has been silent for this long holds up no call with a token.
 const KEEPER_PATIENCE: Micros = SECOND;
+/// Nor does one that no link key has reached this long into the run, while others have been reached.
+const LINKS_BACK_WITHIN: Micros = 10 * SECOND;
 
 pub(crate) enum Quota {
     HasRoom,
@@ -85,8 +87,16 @@ impl Stocks {
 
     /// Whether a neighbour that may be running has yet to say which shares it keeps. It is asked.
     fn awaits_keepers(&mut self, env: &mut Env, grade: Grade) -> bool {
-        let mut awaits = false;
-        for stock in keepers::stocks(env, grade) {
+        let (stocks, mut awaits) = (keepers::stocks(env, grade), false);
+        if env.is_alone && !stocks.iter().any(|stock| self.common.ledger.is_caught_up(*stock)) {
+            self.common.keepers.cut_off_at = env.now;
+        }
+        if env.now
+            >= (env.started_at + LINKS_BACK_WITHIN).max(self.common.keepers.cut_off_at + KEEPER_PATIENCE)
+        {
+            return false;
+        }
+        for stock in stocks {
             if !self.common.ledger.is_caught_up(stock) {
                 let end = self.table.activate(env, stock);
                 end.connect(env);

@@ -18,11 +18,16 @@ const ASK_ANOTHER_AFTER: Micros = 40 * MILLISECOND;
 /// A call keeps this long to have one share's memo stored, and its key collected.
 const LEFT_FOR_ONE_SHARE: Micros = 80 * MILLISECOND;
 /// Shares that were held up together arrive within this long.
-const LEAST_WAIT: Micros = 20 * MILLISECOND;
-const SHUNNED_FOR: Micros = 3 * SECOND;
+pub(super) const LEAST_WAIT: Micros = 20 * MILLISECOND;
+const FAULT_REMEMBERED: Micros = 3 * SECOND;
 
 /// Unissued keys of one stock, as many as their order is for.
 pub(super) type Taken = (StockId, Vec<KeyId>);
+
+struct Share {
+    taken: Taken,
+    single_path: bool,
+}
 
 struct Gathering {
     order: Order,
@@ -30,7 +35,7 @@ struct Gathering {
     unasked: Vec<StockId>,
     unanswered: usize,
     asked_at: Micros,
-    shares: Vec<Taken>,
+    shares: Vec<Share>,
     last_came_at: Micros,
     refusal: Option<Refusal>,
 }
@@ -39,32 +44,58 @@ pub(super) enum Step {
     /// Order a share.
     Ask(Order),
     Gathered(Order, Vec<Taken>),
-    /// With the shares that are of no use.
-    Refused(Order, Refusal, Vec<Taken>),
+    Refused(Order, Refusal),
+    /// These shares are of no use.
+    Discard(Vec<Taken>),
+}
+
+/// Until when each neighbour's last fault counts against it.
+#[derive(Default)]
+struct Faults {
+    /// It was slow to store a memo, so it is used only where the call would otherwise be refused.
+    slow: BTreeMap<NodeId, Micros>,
+    /// Its share had taken one path.
+    single_path: BTreeMap<NodeId, Micros>,
 }
 
 #[derive(Default)]
 pub(super) struct Keepers {
     orders: BTreeMap<u64, Gathering>,
     next_number: u64,
-    /// Until when each is asked last, since it was slow to store a memo.
-    shunned: BTreeMap<NodeId, Micros>,
+    faults: Faults,
+    /// When a call with a token last found that no neighbour had said which shares it keeps.
+    pub cut_off_at: Micros,
 }
 
-/// The stocks in which this node may have shares of that grade.
+/// The stocks in which this node may have shares of that grade. A shielded one needs two paths.
 pub(super) fn stocks(env: &Env, grade: Grade) -> Vec<StockId> {
-    let neighbours = env.config.topology.neighbours(env.me()).iter();
-    neighbours.map(|&(destination, _)| StockId { source: env.me(), destination, grade }).collect()
+    let (topology, source) = (&env.config.topology, env.me());
+    let stocks =
+        topology.neighbours(source).iter().map(|&(destination, _)| StockId { source, destination, grade });
+    stocks.filter(|stock| !grade.shielded || topology.is_on_ring(source, stock.destination)).collect()
+}
+
+impl Faults {
+    fn is_slow(&self, env: &Env, stock: StockId) -> bool {
+        self.slow.get(&stock.destination).is_some_and(|until| env.now < *until)
+    }
+
+    /// Whether a share there is likely to be stored in time, and to be unmarked.
+    fn is_sound(&self, env: &Env, stock: StockId) -> bool {
+        !self.is_slow(env, stock)
+            && env.config.topology.is_on_ring(stock.source, stock.destination)
+            && self.single_path.get(&stock.destination).is_none_or(|until| env.now >= *until)
+    }
 }
 
 impl Keepers {
     /// The best is last.
     pub fn ranked(&self, env: &Env, grade: Grade) -> Vec<StockId> {
-        let (topology, mut stocks) = (&env.config.topology, stocks(env, grade));
-        stocks.sort_by_key(|&StockId { source, destination, .. }| {
-            let is_shunned = self.shunned.get(&destination).is_some_and(|until| env.now < *until);
+        let (topology, faults, mut stocks) = (&env.config.topology, &self.faults, stocks(env, grade));
+        stocks.sort_by_key(|&stock @ StockId { source, destination, .. }| {
             let rate = topology.link_index(source, destination).map(|it| topology.links()[it].bytes_per_s);
-            (!is_shunned, !topology.is_drained(destination), rate, Reverse(destination))
+            let fitness = (faults.is_sound(env, stock), !faults.is_slow(env, stock));
+            (fitness, !topology.is_drained(destination), rate, Reverse(destination))
         });
         stocks
     }
@@ -77,17 +108,24 @@ impl Keepers {
         self.next_number += 1;
     }
 
-    pub fn shun(&mut self, now: Micros, keeper: NodeId) {
-        self.shunned.insert(keeper, now + SHUNNED_FOR);
+    /// Whether two other neighbours could do as well.
+    pub fn can_replace(&self, env: &Env, keeper: StockId) -> bool {
+        let others = stocks(env, keeper.grade).into_iter().filter(|it| *it != keeper);
+        others.filter(|it| self.faults.is_sound(env, *it)).count() >= SHARES
+    }
+
+    pub fn on_slow(&mut self, now: Micros, keeper: NodeId) {
+        self.faults.slow.insert(keeper, now + FAULT_REMEMBERED);
     }
 
     /// Gives the share back if it is not needed.
-    pub fn on_filled(&mut self, now: Micros, number: u64, share: Taken) -> Option<Taken> {
-        let Some(it) = self.orders.get_mut(&number).filter(|it| it.shares.len() < SHARES) else {
-            return Some(share);
-        };
+    pub fn on_filled(&mut self, now: Micros, number: u64, taken: Taken, single_path: bool) -> Option<Taken> {
+        if single_path {
+            self.faults.single_path.insert(taken.0.destination, now + FAULT_REMEMBERED);
+        }
+        let Some(it) = self.orders.get_mut(&number) else { return Some(taken) };
         (it.unanswered, it.last_came_at) = (it.unanswered - 1, now);
-        it.shares.push(share);
+        it.shares.push(Share { taken, single_path });
         None
     }
 
@@ -100,27 +138,35 @@ impl Keepers {
     }
 
     pub fn advance(&mut self, env: &mut Env) -> Vec<Step> {
-        let mut steps = Vec::new();
+        let (mut steps, faults) = (Vec::new(), &self.faults);
         let is_over = |number: &u64, it: &mut Gathering| {
-            it.ask(env, *number, &mut steps);
+            it.ask(env, faults, *number, &mut steps);
             it.is_over(env)
         };
-        for (_, it) in Vec::from_iter(self.orders.extract_if(.., is_over)) {
-            steps.push(match it.shares.len() >= least_shares(&it.order.request) {
-                true => Step::Gathered(it.order, it.shares),
-                false => Step::Refused(it.order, it.refusal.unwrap_or(Refusal::Shortage), it.shares),
+        for (_, Gathering { order, mut shares, refusal, .. }) in
+            Vec::from_iter(self.orders.extract_if(.., is_over))
+        {
+            let (least, is_slow) =
+                (least_shares(&order.request), |it: &Share| faults.is_slow(env, it.taken.0));
+            shares.sort_by_key(|it| (is_slow(it), it.single_path));
+            let used = shares.iter().filter(|it| !is_slow(it)).count().clamp(least, SHARES);
+            let mut taken = Vec::from_iter(shares.into_iter().map(|it| it.taken));
+            steps.push(match taken.len() >= used {
+                true => Step::Gathered(order, taken.drain(..used).collect()),
+                false => Step::Refused(order, refusal.unwrap_or(Refusal::Shortage)),
             });
+            steps.push(Step::Discard(taken));
         }
         steps
     }
 
     /// Ends the run. Returns the shares that it had taken.
     pub fn stop(&mut self) -> Vec<Taken> {
-        std::mem::take(&mut self.orders).into_values().flat_map(|it| it.shares).collect()
+        std::mem::take(&mut self.orders).into_values().flat_map(|it| it.shares).map(|it| it.taken).collect()
     }
 }
 
-fn least_shares(request: &IssueRequest) -> usize {
+pub(super) fn least_shares(request: &IssueRequest) -> usize {
     if request.refuse_single_path || request.grade.shielded { SHARES } else { 1 }
 }
 
@@ -129,13 +175,28 @@ impl Gathering {
         self.shares.len() + self.unanswered + self.unasked.len() >= least_shares(&self.order.request)
     }
 
-    fn ask(&mut self, env: &mut Env, number: u64, steps: &mut Vec<Step>) {
-        while self.shares.len() < SHARES
-            && self.can_succeed()
+    fn unmarked(&self) -> usize {
+        self.shares.iter().filter(|it| !it.single_path).count()
+    }
+
+    /// How many more shares are worth having from the next neighbour and its like.
+    fn lacking(&self, env: &Env, faults: &Faults, next: StockId) -> usize {
+        let sound = self.unasked.iter().filter(|it| faults.is_sound(env, **it)).count();
+        if faults.is_slow(env, next) {
+            least_shares(&self.order.request).saturating_sub(self.shares.len())
+        } else if faults.is_sound(env, next) && self.unmarked() + self.unanswered + sound >= SHARES {
+            SHARES.saturating_sub(self.unmarked())
+        } else {
+            SHARES.saturating_sub(self.shares.len())
+        }
+    }
+
+    fn ask(&mut self, env: &mut Env, faults: &Faults, number: u64, steps: &mut Vec<Step>) {
+        while self.can_succeed()
             && env.now < self.order.deadline
-            && let Some(keeper) = self.unasked.last()
-            && (self.shares.len() + self.unanswered < SHARES
-                || env.reached(self.asked_at + ASK_ANOTHER_AFTER))
+            && let Some(&keeper) = self.unasked.last()
+            && let lacking @ 1.. = self.lacking(env, faults, keeper)
+            && (self.unanswered < lacking || env.reached(self.asked_at + ASK_ANOTHER_AFTER))
         {
             let request =
                 IssueRequest { slave_node: keeper.destination, retry: None, ..self.order.request.clone() };
@@ -148,8 +209,9 @@ impl Gathering {
     fn is_over(&self, env: &mut Env) -> bool {
         let Order { deadline, ref request, .. } = self.order;
         let patience_ends = deadline.saturating_sub(LEFT_FOR_ONE_SHARE).max(self.last_came_at + LEAST_WAIT);
-        self.shares.len() == SHARES
+        self.unmarked() >= SHARES
             || self.unanswered == 0
+            || self.shares.len() >= SHARES && self.unmarked() + self.unanswered < SHARES
             || !self.can_succeed()
             || self.shares.len() >= least_shares(request) && env.reached(patience_ends)
             || env.reached(deadline)

@@ -22,7 +22,7 @@ impl Stocks {
     /// The key that is ready for such pairs. Without keepers only the quota limits it.
     pub fn bytes_within_node(&self, env: &Env, grade: Grade) -> u64 {
         let keepers = self.common.keepers.ranked(env, grade);
-        if !env.is_alone || keepers.is_empty() {
+        if !env.is_alone || env.config.topology.neighbours(env.me()).is_empty() {
             return u64::from(env.config.limits.quota_keys) * u64::from(DEFAULT_KEY_BYTES);
         }
         let mut held =
@@ -39,13 +39,11 @@ impl Stocks {
             match step {
                 Step::Ask(share) => self.order(env, share),
                 Step::Gathered(order, shares) => self.send_memos(env, order, shares),
-                Step::Refused(order, refusal, shares) => {
-                    self.common.discard(env, shares);
-                    self.common.refuse(&order, refusal);
-                }
+                Step::Refused(order, refusal) => self.common.refuse(&order, refusal),
+                Step::Discard(shares) => self.common.discard(env, shares),
             }
         }
-        let settled = self.common.queues.take_settled(env, &self.common.ledger);
+        let settled = self.common.queues.take_settled(env, &self.common.ledger, &self.common.keepers);
         let has_settled = !settled.is_empty();
         for (waiting, outcome) in settled {
             match outcome {
@@ -53,7 +51,7 @@ impl Stocks {
                     self.issue_stored(env, waiting, keys);
                     continue;
                 }
-                Outcome::Straggler(keeper) => self.common.keepers.shun(env.now, keeper),
+                Outcome::Straggler(keeper) => self.common.keepers.on_slow(env.now, keeper),
                 Outcome::Stored | Outcome::Overdue => {}
             }
             self.common.discard(env, waiting.taken);

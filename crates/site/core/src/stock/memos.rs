@@ -5,14 +5,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::keepers::Taken;
+use super::keepers::{Keepers, LEAST_WAIT, Taken, least_shares};
 use super::ledger::Ledger;
 use super::order::Order;
 use crate::env::Env;
 use crate::{AppName, IssueRequest, KeyId, MILLISECOND, Micros, NodeId};
 
-/// A keeper that takes this much longer than the other has probably failed.
+/// A keeper that takes this much longer than the other is replaced, if it can be.
 const STRAGGLES_AFTER: Micros = 50 * MILLISECOND;
+/// Otherwise it is waited for, until a call has only this long to start again without it.
+const LEFT_TO_START_AGAIN: Micros = 50 * MILLISECOND;
 
 pub(super) struct Waiting {
     pub order: Order,
@@ -43,11 +45,18 @@ impl Queues {
     }
 
     /// Each pair's stored orders come in their order.
-    pub fn take_settled(&mut self, env: &mut Env, ledger: &Ledger) -> Vec<(Waiting, Outcome)> {
+    pub fn take_settled(
+        &mut self,
+        env: &mut Env,
+        ledger: &Ledger,
+        keepers: &Keepers,
+    ) -> Vec<(Waiting, Outcome)> {
         let mut settled = Vec::new();
         self.0.retain(|_, queue| {
+            // An order that has started again waits behind later ones.
+            let soonest = queue.iter().map(|it| it.order.deadline).min().unwrap_or_default();
             for mut waiting in std::mem::take(queue) {
-                match waiting.outcome(env, ledger, queue.is_empty()) {
+                match waiting.outcome(env, (ledger, keepers), queue.is_empty(), soonest) {
                     Some(outcome) => settled.push((waiting, outcome)),
                     None => queue.push_back(waiting),
                 }
@@ -64,14 +73,26 @@ impl Queues {
 }
 
 impl Waiting {
-    fn outcome(&mut self, env: &mut Env, ledger: &Ledger, is_first: bool) -> Option<Outcome> {
+    fn outcome(
+        &mut self,
+        env: &mut Env,
+        (ledger, keepers): (&Ledger, &Keepers),
+        is_first: bool,
+        soonest_deadline: Micros,
+    ) -> Option<Outcome> {
         let lacking = self.taken.iter().filter(|(stock, ids)| ledger.awaits_memos(*stock, ids));
-        match Vec::from_iter(lacking.map(|(stock, _)| stock.destination))[..] {
+        match Vec::from_iter(lacking.map(|(stock, _)| *stock))[..] {
             _ if env.reached(self.order.deadline) => Some(Outcome::Overdue),
             [] => is_first.then_some(Outcome::Stored),
             [keeper] if self.taken.len() > 1 => {
                 let since = *self.first_stored_at.get_or_insert(env.now);
-                env.reached(since + STRAGGLES_AFTER).then_some(Outcome::Straggler(keeper))
+                let last_chance =
+                    soonest_deadline.saturating_sub(LEFT_TO_START_AGAIN).max(since + LEAST_WAIT);
+                let is_late = match keepers.can_replace(env, keeper) {
+                    true => env.reached(last_chance.min(since + STRAGGLES_AFTER)),
+                    false => least_shares(&self.order.request) == 1 && env.reached(last_chance),
+                };
+                is_late.then_some(Outcome::Straggler(keeper.destination))
             }
             _ => None,
         }
