@@ -6,7 +6,7 @@
 
 **Cause.** Alarms were exported only while raised. A machine with a partner forgot a refusal after 15 s. A client's retries met its cap, which replaced the pair's cause with one that does not page.
 
-**Fix.** `keybraid_recent_alarm` keeps each for two minutes. A refused pair stays listed for twice the longest time between its refusals. `rate_limit` does not replace the cause of a pair that has not been served since.
+**Fix.** `keybraid_recent_alarm` keeps each for two minutes. A refused pair stayed listed for twice the longest time between its refusals, until [W47](W47.md) replaced that guess. `rate_limit` does not replace the cause of a pair that has not been served since.
 
 **What failed.** The first fix took the latest gap, which a client's own retries made short. A model testing the fix found that.
 

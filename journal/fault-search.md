@@ -51,13 +51,13 @@ Each has a test that fails without its fix. They are in `crates/lab/sim/tests/sc
 | A link that had lost its secret drew 32 bytes a second for a new one, so it never got past diverged key that had piled up in its device. | Each diverged block makes the next draw eight times larger. | `a_link_without_a_secret_gets_past_diverged_key_in_its_device` |
 | Late shipments pushed a session's secret off the far end's keyring. The pair was refused for ever. | A `Hello` that lacks the session's secret moves it to a common one. | `a_session_outlives_the_peer_forgetting_its_secret` in `channel/tests.rs` |
 | A key issued just after the slave's node had silently restarted expired there up to 3 s early. | The slave's node allows for a loaded key not having been issued yet. | `a_key_issued_just_after_the_slaves_node_restarted_gets_its_whole_lifetime` |
-| Two runs of a node within a second could gossip "up" and "down" under one version. Nodes that had heard one ignored the other, and never used the link. | A version's parity says whether the link is usable. | `two_runs_in_one_second_never_give_one_version_two_meanings` in `routing/prices.rs` |
+| Two runs of a node within a second could gossip "up" and "down" under one version. Nodes that had heard one ignored the other, and never used the link. | A version's parity says whether the link is usable. | `two_runs_in_one_second_never_give_one_version_two_meanings` |
 | With one path left, a pair that refuses single-path keys had them bound ahead and then discarded, over and over. It burnt 226 kB of pad in 30 s and got nothing. | None is bound ahead for a stock with such a pair. | `a_pair_that_refuses_single_path_keys_does_not_burn_the_one_path` |
 | An age limit of a few seconds kept pools below the floor for bulk traffic. | The limit is at least 15 s. | `a_short_age_limit_does_not_starve_bulk_traffic` |
 | One end had opened a session when the other lost their last common secret. It no longer answered `Hello`, so no new secret was sent. | A `Hello` with no common secret is always answered. | `a_hello_is_answered_when_no_secret_is_left_to_prove_anything_with` in `channel/tests.rs` |
-| Many secrets arrived at once, and a restored key came hidden under one that had already left the keyring. It was dropped and never sent again. | The receiver asks for it again. | `a_key_is_restored_although_many_new_secrets_arrive_at_once` in `tests/search.rs` |
+| Many secrets arrived at once, and a restored key came hidden under one that had already left the keyring. It was dropped and never sent again. | The receiver asks for it again. | A pinned seed, removed in `a1d9b875` |
 
-The last two each showed in one seed of 100,000. Two attempts to script the last failed, so its test pins the seed.
+The last two each showed in one seed of 100,000. Two attempts to script the last failed, so its test pinned the seed.
 
 A script found one more. Bulk keys slipped through while normal ones were refused, because their floors were
 0.5 s apart and a level is trusted for 1 s. The floors are now further apart.
@@ -328,5 +328,5 @@ The earlier batches left these:
 **IDs out of order, with two copies of one machine** (310057055 at `4816927`, 401013102 at `fdec6aa`, 430002837 at `bccf5ce`). Every node is killed except a copy. The original restarts and issues under a new lease.
 The operator then stops it, and sends its master to the copy, which is called before any packet has reached it since the kill. Its inputs are just those of a lone machine whose peers are all down,
 and that machine must serve a pair that is all its own. Only a round trip to the witnesses in every reply could tell the two apart, and that would stop every node that is cut off.
-A clock cannot order them either, since keys are numbered before they are asked for. The threat model states the limit, and such a seed counts as failed.
-In 430150820 at `bccf5ce` the earlier process wakes from a pause, and serves before it hears of its copy.
+A clock cannot order them either, since keys are numbered before they are asked for. Such a seed counts as failed.
+In 430150820 at `bccf5ce` the earlier process wakes from a pause, and serves before it hears of its copy. [L15](L15.md)'s fix has since added that round trip.

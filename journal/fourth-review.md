@@ -64,7 +64,7 @@ None lets key be used twice, or lost, in the failures that the [threat model](..
 | `cb2e83e` | A standby that took over thawed key once half of its witnesses had answered. Of 2 or 4, those can all have missed the last stamp. It also took a second copy and a restored neighbour to use key twice. | Fixed in `040b8d7`, which asks for a majority. No test has that sequence. |
 | `dc551b4` | A reply to a caller that had gone counted as moving on, if the standby's session ended meanwhile | Fixed in `346ea1a` |
 | `9cf0ecc` | An active machine could be sure of its role for longer than its standby now waits | Shortened in `040b8d7` |
-| `b05fde9` | A voter never forgets a later incarnation. After a clock has run ahead and the disks are restored, a machine that loses its standby is called replaced, and is out for about 300 ms. | Open. It costs only time. |
+| `b05fde9` | A voter never forgets a later incarnation. After a clock has run ahead and the disks are restored, a machine that loses its standby is called replaced, and is out for about 300 ms. | Since fixed, as [S14](S14.md) |
 | `32813e3` | A caller whose handshake has had no turn in 500 ms is closed, which is neither within 200 ms nor explicit. On a busy host that can follow a blackout, as the audit found. | Open |
 | `0e51c00` | A refusal can wait up to 150 ms after a relay was slow to answer | Open, and the price of riding out its takeover |
 

@@ -42,8 +42,8 @@ Run 8's moves took up to 3.4 s each, so one fell after its goal had lost power, 
 
 | Finding | Evidence |
 |---|---|
-| **V. A new connection is closed with no answer** | Open. In the seconds after a restart, a host that is short of CPU closes a handshake that has waited 0.5 s. Callers saw that after 0.5 to 1.6 s. It is the price of mending Q, and the API says so. But the brief wants an explicit refusal, so the audit has no excuse for it. |
-| **W. A key that was read through a standby is not finished** | Open. The slave sent its next request on that connection just after the standby was cut off from its partner. 12 s later it got a marked repeat, where the API promises 400. |
+| **V. A new connection is closed with no answer** | Since fixed, as [P1](P1.md). In the seconds after a restart, a host that was short of CPU closed a handshake that had waited 0.5 s. Callers saw that after 0.5 to 1.6 s. It was the price of mending Q. But the brief wants an explicit refusal, so the audit has no excuse for it. |
+| **W. A key that was read through a standby is not finished** | [W4](W4.md) has since fixed this kind; this run was not repeated. The slave sent its next request on that connection just after the standby was cut off from its partner. 12 s later it got a marked repeat, where the API promises 400. |
 | The one lost key of run 5 | Replies to connections that the slave had closed counted as its moving on. `unread_replies` stages that in 70 s with a paused node. It fails on `1c5170d`, and holds after `6f125e7`. That this was run 5's cause is inferred. |
 
 ### On one machine

@@ -128,7 +128,7 @@ one active process about every second.
 | `f2b5909`, 70 s | 63 of 3,494,000 | |
 | **`f2b5909`, 600 s, 571 kills** | **10,697 of 29,994,000 (0.036%)** | 5,880 late, 2,880 refused, 1,937 failed |
 
-The aim was to miss nothing. The attempt that issue 24 reports missed 14%. No generator saw a violation, but their records were not checked together. The machines used 3.1 to 6.0 cores,
+The aim was to miss nothing. An earlier attempt missed 14%. No generator saw a violation, but their records were not checked together. The machines used 3.1 to 6.0 cores,
 and the median process 44 MB. There were about 40 more takeovers than kills.
 
 | Misses | When |
