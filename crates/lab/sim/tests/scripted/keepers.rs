@@ -313,3 +313,22 @@ fn calls_that_a_slow_disk_refused_do_not_fill_the_quota() {
     net.wait(SECOND);
     net.rekey(&call(0));
 }
+
+#[test]
+fn an_old_disk_does_not_bring_back_a_key_that_was_read() {
+    for pair in [within_a(), with_token(within_a())] {
+        let mut net = Net::warm();
+        let keys = net.ask(&pair).unwrap();
+        net.wait(SECOND);
+        let disk = net.back_up();
+        net.collect(&pair, &keys).unwrap();
+        net.wait(10 * SECOND);
+        let down = KEEPERS.map(|keeper| net.kill(keeper, DiskFate::Kept));
+        net.restart(&[A], disk);
+        net.wait(SECOND);
+        assert_eq!(refusal(&net.collect(&within_a(), &keys)), Some(Refusal::CatchingUp));
+        down.into_iter().for_each(|fault| net.end(fault));
+        net.wait(5 * SECOND);
+        assert_eq!(net.collect(&within_a(), &keys).unwrap_err(), Denied::NotFound);
+    }
+}

@@ -149,8 +149,13 @@ impl Ledger {
             return false;
         }
         stored.read_under.push(token);
+        let whole = stored.memo.filter(|memo| memo.shares > 0).map(|memo| memo.id);
         stored.issued.clone().iter().for_each(|issued| _ = self.pairs.remove(issued, Ending::Collected));
         self.unstored.push((stock, untagged));
+        // An old disk hears it from a keeper.
+        if let Some(id) = whole.filter(|id| self.shares_of(*id).contains(&(stock, untagged))) {
+            self.on_read_under(StockId { destination: stock.source, ..stock }, id, token);
+        }
         true
     }
 

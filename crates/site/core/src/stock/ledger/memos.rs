@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::retries::Call;
-use super::{Ending, Ledger, State, StoredKey};
+use super::{Ending, HeldKey, Ledger, State, StoredKey};
 use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{Memo, StockId};
@@ -153,12 +153,20 @@ impl Ledger {
     }
 
     /// This node's key has been finished. Shares end with their key, and a key that was lost with any of its shares.
-    pub(super) fn finish_memo(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, memo: Option<Memo>) {
+    /// So does one from an old disk, if a keeper says that its share is finished.
+    pub(super) fn finish_memo(
+        &mut self,
+        env: &mut Env,
+        stock: StockId,
+        untagged: KeyId,
+        memo: Option<Memo>,
+        ending: Ending,
+    ) {
         let own = StockId { destination: stock.source, ..stock };
+        let is_outdated = ending == Ending::Reported && self.may_be_old(env, stock);
+        let ends = |it: &HeldKey| it.stored.issued.is_none() || is_outdated && it.state == State::Loaded;
         match memo {
-            Some(Memo { id, shares: 1.., .. })
-                if self.get(own, id).is_none_or(|it| it.stored.issued.is_none()) =>
-            {
+            Some(Memo { id, shares: 1.., .. }) if self.get(own, id).is_none_or(ends) => {
                 self.finish(env, own, id, Ending::Reported);
                 self.finish_shares(env, id);
             }

@@ -261,7 +261,7 @@ impl Ledger {
             }
         }
         if stock.source == env.me() {
-            self.finish_memo(env, stock, untagged, stored.memo);
+            self.finish_memo(env, stock, untagged, stored.memo, ending);
         }
         self.retries.finish(env.now, stored, ending);
     }
@@ -269,11 +269,17 @@ impl Ledger {
     /// Whether the key came from a disk that may be old, and so may have been finished long ago. If its other end
     /// is retired, nothing will ever say, and it goes out as any loaded key does: marked as a possible repeat.
     pub fn may_be_stale(&self, env: &Env, stock: StockId, untagged: KeyId) -> bool {
-        (env.disk_may_be_old
-            || self.find_account(stock).is_some_and(|account| account.terms.is_from_old_disk))
+        if stock.source == stock.destination {
+            return self.shares_of(untagged).into_iter().any(|(at, share)| self.may_be_stale(env, at, share));
+        }
+        self.may_be_old(env, stock)
             && !self.is_caught_up(stock)
             && !stock.peer_of(env.me()).is_some_and(|peer| env.is_retired(peer))
             && self.get(stock, untagged).is_some_and(|held| held.state == State::Loaded)
+    }
+
+    fn may_be_old(&self, env: &Env, stock: StockId) -> bool {
+        env.disk_may_be_old || self.find_account(stock).is_some_and(|account| account.terms.is_from_old_disk)
     }
 
     /// Its bytes are about to take one path.
