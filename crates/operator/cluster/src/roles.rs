@@ -18,6 +18,8 @@ use crate::{Begun, Operator};
 
 /// A change of role takes a fraction of a second, and a standby that is catching up a little longer.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// One machine gives way, the other takes over, and the first catches up.
+const HANDING_OVER: Duration = PATIENCE.saturating_mul(3);
 /// A machine tries its missing connections once a minute.
 const CONNECTING: Duration = Duration::from_secs(80);
 /// A long trail takes more, and the command is then run again.
@@ -37,19 +39,25 @@ impl Operator {
         self.finish_hand_over(to).await.context(Begun)
     }
 
+    /// The active machine ignores the order until it, too, knows that they are in step. And it takes the
+    /// role back if the other stalls just then. So the order is repeated until it has had its effect.
     async fn finish_hand_over(&self, to: MachineId) -> Result<()> {
-        // The active machine ignores the order until it, too, knows that they are in step.
-        let deadline = Instant::now() + PATIENCE;
+        let (from, deadline) = (to.partner(), Instant::now() + HANDING_OVER);
         loop {
             sleep(10 * POLL_INTERVAL).await;
-            if self.machine_status(to.partner()).await?.status.machine.role != Role::Active {
-                break;
+            let has_arrived = is_serving(&self.machine_status(to).await?);
+            let role = self.machine_status(from).await?.status.machine.role;
+            let (late, state) = match (role, has_arrived) {
+                (Role::Standby, true) => return Ok(()),
+                (Role::Active, _) => (from, "given way"),
+                (_, false) => (to, "become active"),
+                (_, true) => (from, "got in step"),
+            };
+            ensure!(Instant::now() < deadline, "{} has not {state} in {HANDING_OVER:?}", self.describe(late));
+            if role == Role::Active {
+                self.order(from, HAND_OVER_PATH).await?;
             }
-            ensure!(Instant::now() < deadline, "{} has not given way", self.describe(to.partner()));
-            self.order(to.partner(), HAND_OVER_PATH).await?;
         }
-        self.wait_for(to, "active", is_serving).await?;
-        self.wait_for(to.partner(), "in step", |report| report.status.machine.role == Role::Standby).await
     }
 
     /// The operator's word that this machine's partner has stopped, and will stay so or start afresh.
