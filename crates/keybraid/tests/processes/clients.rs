@@ -176,23 +176,37 @@ async fn recorded_stream(net: &Net) -> Vec<String> {
     lines
 }
 
-fn is_accepted(net: &Net, lines: &[String]) -> bool {
+/// Plays them to a new receiver. Returns whether it accepts them all, or `None` if it asks to start again.
+fn accepts(net: &Net, lines: &[String]) -> Option<bool> {
     let mut receiver =
         Program::start(settlement(net, "receiver", "bob", "alice").args(["--listen", "127.0.0.1:0"]));
     let mut socket = std::net::TcpStream::connect(receiver.next_line().replace("listening on ", "")).unwrap();
-    socket.write_all(lines.concat().as_bytes()).unwrap();
-    receiver.0.wait().unwrap().success()
+    socket.write_all(lines[0].as_bytes()).unwrap();
+    let verdict = BufReader::new(&socket).lines().map_while(Result::ok).nth(1);
+    // It may have ended already.
+    let _ = socket.write_all(lines[1..].concat().as_bytes());
+    let is_accepted = receiver.0.wait().unwrap().success();
+    (is_accepted || verdict.as_deref() != Some("start again")).then_some(is_accepted)
 }
 
 #[tokio::test]
 async fn a_settlement_stream_cannot_be_replayed_or_spliced() {
     let net = Net::start(SMALL).await;
-    let streams = [recorded_stream(&net).await, recorded_stream(&net).await, recorded_stream(&net).await];
-    let [whole, first, second] = &streams;
-    assert!(is_accepted(&net, whole) && !is_accepted(&net, whole));
-    assert!(!is_accepted(&net, &[&first[..2], &second[2..]].concat()));
+    // A key whose first `dec_keys` was refused may come marked as a repeat. A sender then starts again, as these do.
+    let (whole, is_accepted) = eventually(async || {
+        let whole = recorded_stream(&net).await;
+        accepts(&net, &whole).map(|it| (whole, it)).ok_or("start again")
+    })
+    .await;
+    assert!(is_accepted && accepts(&net, &whole) != Some(true));
+    let (second, is_accepted) = eventually(async || {
+        let (first, second) = (recorded_stream(&net).await, recorded_stream(&net).await);
+        accepts(&net, &[&first[..2], &second[2..]].concat()).map(|it| (second, it)).ok_or("start again")
+    })
+    .await;
+    assert!(!is_accepted);
     // That receiver stopped without telling its node that it had read this one's key.
-    assert!(!is_accepted(&net, second));
+    assert_ne!(accepts(&net, &second), Some(true));
 }
 
 /// Keys that its node loads may have been collected before, even those that have yet to be issued.
@@ -223,7 +237,7 @@ async fn a_key_that_cannot_be_printed_can_be_collected_again() {
     }
 }
 
-/// Runs one of the programs in `interop`. They do not retry, so this first lets the links fill.
+/// Runs one of the programs in `interop`. They retry only a little, so this first lets the links fill.
 async fn outside_client_works(command: &mut Command) {
     let net = Net::start(SMALL).await;
     for relay in ["north", "south"] {

@@ -18,7 +18,6 @@ mod departures;
 mod devices;
 mod drills;
 mod editions;
-mod erasure;
 mod harness;
 mod held_back;
 mod hosts;

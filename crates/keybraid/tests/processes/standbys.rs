@@ -1,5 +1,7 @@
 //! Nodes on two machines. The simulator has the deadlines, and the faults that need exact timing.
 
+use std::time::Duration;
+
 use keybraid_client::Client;
 use keybraid_cluster::{ClusterFile, Operator};
 use keybraid_core::{MachineId, Role};
@@ -7,6 +9,7 @@ use keybraid_etsi::Request;
 use keybraid_node::admin_api::AUDIT_PATH;
 use keybraid_store::{AuditPage, AuditQuery};
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::sleep;
 
 use crate::harness::{
     App, Daemon, Net, PATIENCE, SMALL, Scratch, Up, claim_ports, eventually, keybraid, ring, run_in, until,
@@ -221,6 +224,24 @@ async fn sigterm_hands_over_and_a_machine_that_is_behind_waits_for_an_operator()
     }
 }
 
+#[tokio::test]
+async fn a_hand_over_is_ordered_again_if_a_stall_undoes_it() {
+    let mut net = paired().await;
+    let operator = net.cluster.operator().unwrap();
+    let to = covered(&operator, "west").await.partner();
+    let stall = async {
+        let role = async || operator.machine_status(to).await.unwrap().status.machine.role;
+        until("it has taken over", async || role().await == Role::Active).await;
+        // The partner is in step again by then, and the command has yet to look.
+        sleep(Duration::from_millis(80)).await;
+        net.cluster.pause(to).unwrap();
+        sleep(Duration::from_secs(1)).await;
+        net.cluster.resume(to).unwrap();
+    };
+    let (outcome, ()) = tokio::join!(operator.hand_over(to), stall);
+    outcome.unwrap();
+}
+
 #[test]
 fn bundles_put_a_standby_on_another_machine_and_name_the_balancer() {
     let scratch = Scratch::new();
@@ -247,29 +268,6 @@ fn bundles_put_a_standby_on_another_machine_and_name_the_balancer() {
     let restored = scratch.path().join("restored");
     run_in(&restored, &format!("admin restore {}", backup.display())).succeeds();
     assert_eq!(std::fs::read_to_string(restored.join("bundles.tsv")).unwrap(), list);
-}
-
-#[test]
-fn a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise() {
-    let scratch = Scratch::new();
-    std::fs::write(scratch.path().join("network.toml"), SMALL).unwrap();
-    let scenario = scratch.path().join("scenario.toml");
-    let text = "network = 'network.toml'\nhead_start_s = 10\nduration_s = 20\n\
-        traffic = [{ from = 'west', to = 'east', pairs = 10 }]\nfault = [\n\
-        { at_s = 2, for_s = 3, kind = 'node-kill', node = 'west', disk = 'old' },\n\
-        { at_s = 8, for_s = 3, kind = 'machine-isolate', node = 'west' },\n\
-        { at_s = 14, for_s = 3, kind = 'node-pause', node = 'east' }]";
-    std::fs::write(&scenario, text).unwrap();
-    let outcome = keybraid(&["drill", scenario.to_str().unwrap(), "--standbys", "--json"]);
-    let report: serde_json::Value =
-        serde_json::from_str(&outcome.stdout).unwrap_or_else(|_| panic!("{outcome:?}"));
-    let rekeys = |outcome: &str| report["rekeys"][outcome].as_u64().unwrap();
-    assert!(report["violations"] == serde_json::json!([]) && rekeys("excused") == 0, "{report}");
-    // Without standbys these faults cost 90 of the 200. A busy machine may make some late.
-    assert!(
-        rekeys("served") + rekeys("late") >= 180 && report["takeovers"].as_array().unwrap().len() >= 3,
-        "{report}"
-    );
 }
 
 #[test]

@@ -81,8 +81,8 @@ async fn an_operator_caps_an_applications_rate_and_lifts_the_cap() {
     let (slow, ask) = (net.app("slow"), Request::enc_keys("bob", 1, 256));
     served(&net.app("alice"), &ask).await;
     let is_capped = async || {
-        send(&slow, &ask).await;
-        send(&slow, &ask).await.success().is_err_and(|error| error.reason == Some(Refusal::RateLimit))
+        slow.answer(&ask).await;
+        slow.answer(&ask).await.success().is_err_and(|error| error.reason == Some(Refusal::RateLimit))
     };
     assert!(is_capped().await);
     let exported = net.run("admin export").succeeds().stdout;
@@ -137,7 +137,7 @@ async fn weaker_keys_are_marked_or_refused() {
 async fn refusals_give_their_reason_and_a_time_to_retry() {
     let mut net = Net::start(NETWORK).await;
     let refusal = async |net: &Net, slave, count| {
-        let reply = send(&net.app("alice"), &Request::enc_keys(slave, count, 256)).await;
+        let reply = net.app("alice").answer(&Request::enc_keys(slave, count, 256)).await;
         assert_eq!((reply.status.as_u16(), reply.retry_after_s), (503, Some(1)));
         reply.success().err().unwrap().reason.unwrap()
     };

@@ -16,7 +16,8 @@ use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_node::config::{Application, NetworkMap, NodeSettings, directory_text, parse_directory};
 use keybraid_tls::{Authority, Credentials, Trust};
 
-use crate::harness::{App, Net, PATIENCE, eventually};
+pub use crate::harness::amend_settings;
+use crate::harness::{App, Net, PATIENCE, answer_on, eventually};
 
 /// A triangle, and a spur that only one path reaches.
 const NETWORK: &str = r#"
@@ -60,15 +61,6 @@ fn operator(net: &Net, node: &str) -> App {
 
 async fn push(net: &Net, node: &str, update: Update) -> Reply {
     send(&operator(net, node), &Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update).unwrap())).await
-}
-
-pub async fn amend_settings(net: &Net, node: &str, change: impl FnOnce(&mut NodeSettings)) {
-    let mut settings = net.cluster.settings(node).unwrap();
-    change(&mut settings);
-    push(net, node, Update { settings: settings.to_text().ok(), ..Update::default() })
-        .await
-        .success()
-        .unwrap();
 }
 
 async fn amend_application(net: &Net, name: &str, change: impl FnOnce(&mut Application)) {

@@ -10,11 +10,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use keybraid_cluster::{Cluster, Layout, Options};
-use keybraid_core::{NodeId, NodeStatus};
+use keybraid_core::{MachineId, NodeId, NodeStatus, Side};
+use keybraid_etsi::Request;
 use keybraid_model::Network;
+use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
+use keybraid_node::config::NodeSettings;
 use tempfile::TempDir;
 
-pub use application::{App, Pair};
+pub use application::{App, Pair, answer_on};
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
@@ -113,6 +116,15 @@ impl Net {
     pub fn run(&self, words: &str) -> Outcome {
         run_in(self.dir(), words)
     }
+}
+
+pub async fn amend_settings(net: &Net, node: &str, change: impl FnOnce(&mut NodeSettings)) {
+    let mut settings = net.cluster.settings(node).unwrap();
+    change(&mut settings);
+    let update = Update { settings: settings.to_text().ok(), ..Update::default() };
+    let request = Request::post(CONFIGURATION_PATH, serde_json::to_vec(&update).unwrap());
+    let machine = MachineId { node: net.id(node), side: Side::First };
+    net.cluster.operator().unwrap().call_machine(machine, &request).await.unwrap();
 }
 
 pub fn run_in(dir: &Path, words: &str) -> Outcome {

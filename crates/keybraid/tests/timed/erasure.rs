@@ -8,7 +8,6 @@ use keybraid_etsi::{ClientError, Key, Request};
 use keybraid_links::record::{self, Event};
 use keybraid_store::carve::Carving;
 
-use crate::daemon::amend_settings;
 use crate::harness::*;
 
 const ERASURE_LIMIT: Duration = Duration::from_secs(5);
@@ -47,7 +46,10 @@ async fn a_collected_key_leaves_both_nodes() {
         if retriable.contains(key) {
             request = request.with_idempotency_key("once");
         }
-        assert_eq!(connection.send(&request).await.unwrap().keys().unwrap().keys, std::slice::from_ref(key));
+        assert_eq!(
+            answer_on(&mut connection, &request).await.keys().unwrap().keys,
+            std::slice::from_ref(key)
+        );
     }
     connection.send(&Request::get("/")).await.unwrap();
     tokio::time::sleep(ERASURE_LIMIT).await;
@@ -59,7 +61,7 @@ async fn a_collected_key_leaves_both_nodes() {
     let (later, _) = pair.issue().await;
     let later = Request::dec_keys(&pair.master.name, &[later.id]).with_idempotency_key("once");
     for request in [later, Request::get("/")] {
-        connection.send(&request).await.unwrap();
+        answer_on(&mut connection, &request).await;
     }
     tokio::time::sleep(ERASURE_LIMIT).await;
     assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, &keys)), [0; 3]);
