@@ -46,12 +46,13 @@ async fn sync_once_west_may_leave(fleet: &Fleet) -> String {
 }
 
 /// As if the copy's command had asked the nodes before the last change, and sent its own after it.
-async fn send_too_late(fleet: &Fleet, copy: &Path) {
+async fn send_too_late(fleet: &Fleet, copy: &Path, to: &str) -> anyhow::Result<()> {
     let (lost, operator) =
         (Editions::read(&copy.join("edition")).unwrap().in_force.unwrap(), fleet.operator());
     let request =
         Request::post(CONFIGURATION_PATH, serde_json::to_vec(&Update::shared(vec![lost], [])).unwrap());
-    operator.call_machine(operator.map.machine_named("east").unwrap(), &request).await.unwrap_err();
+    operator.call_machine(operator.map.machine_named(to).unwrap(), &request).await?;
+    Ok(())
 }
 
 fn edit_map(dir: &Path, edit: impl FnOnce(&mut keybraid_node::config::NetworkMap)) {
@@ -181,7 +182,7 @@ async fn pull_keeps_a_lost_removal_of_a_standby_that_no_node_has_in_force() {
     until("it serves alone", async || fleet.report("west").await.status.machine.is_alone).await;
     run_in(&copy, "admin --offline remove-standby west").succeeds();
     fleet.admin("cap bob 9000").fails(1, "west.standby");
-    send_too_late(&fleet, &copy).await;
+    send_too_late(&fleet, &copy, "east").await.unwrap_err();
     fleet.admin("pull").succeeds();
     assert!(fleet.operator().map.nodes[0].standby.is_none());
 }
@@ -193,7 +194,7 @@ async fn a_replaced_machine_stays_out_although_the_winner_of_a_race_renewed_it()
     let at_old = fleet.app_at("alice", "west");
     run_in(&copy, "admin --offline replace west").succeeds();
     fleet.admin("renew --node west").succeeds();
-    send_too_late(&fleet, &copy).await;
+    send_too_late(&fleet, &copy, "east").await.unwrap_err();
     fleet.admin("pull").fails(1, "the only copy");
     key.collect().await;
     assert!(sync_once_west_may_leave(&fleet).await.contains("Audit trail: "));
@@ -278,4 +279,17 @@ async fn a_node_at_which_pull_keeps_an_application_is_not_relay_only() {
     fleet.admin("pull").succeeds();
     let north = &Network::parse(&fleet.admin("export").succeeds().stdout, "export.toml").unwrap().nodes[1];
     assert!(!north.relay_only && north.apps.len() == 1);
+}
+
+#[tokio::test]
+async fn a_retirement_that_loses_to_a_renewal_holds_up_no_later_change() {
+    let fleet = Fleet::start(&sites(false)).await;
+    let copy = fleet.copy();
+    run_in(&copy, "admin --offline retire-node north").succeeds();
+    fleet.admin("renew --node north").succeeds();
+    send_too_late(&fleet, &copy, "north").await.unwrap();
+    until("it has heard", async || fleet.report("north").await.status.machine.role != Role::Active).await;
+    fleet.admin("pull");
+    fleet.admin("enrol frank --node west").succeeds();
+    assert!(fleet.operator().map.nodes.iter().any(|node| node.name == "north" && node.retired));
 }

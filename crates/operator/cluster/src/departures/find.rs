@@ -116,7 +116,9 @@ impl Departure {
         };
         let held = self.former.call_machine(self.machine, &Request::get(EDITIONS_PATH)).await;
         let held: Vec<Edition> = held.ok().and_then(|reply| reply.json().ok()).unwrap_or_default();
-        let has_heard = held.iter().any(|edition| shown.is_revoked(&edition.revocations.certs));
+        let node = &self.former.map.nodes[self.machine.node.index()].name;
+        let mut revoked = held.iter().map(|edition| &edition.revocations);
+        let has_heard = revoked.any(|it| shown.is_revoked(&it.certs) || it.nodes.contains(node));
         Some(Self {
             has_spread: self.has_spread || has_heard,
             report: Some(report),
