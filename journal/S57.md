@@ -8,6 +8,6 @@
 
 **Fix.** The lag is counted from the partner's last sync, but from no more than 100 ms after the commit.
 
-**Cost.** A disk that is too slow is tried a little more readily. One that takes over 70 ms beside a quick partner is still left behind, on purpose ([P29](P29.md)).
+**Cost.** A disk that is too slow is tried a little more readily.
 
 **Test.** `a_busy_site_is_covered_again_by_a_machine_whose_syncs_are_slow_but_within_the_limit` in `crates/lab/sim/tests/scripted/standbys.rs`.

@@ -5,7 +5,7 @@ use keybraid_core::{
     AlarmKind, AlarmSubject, Event, MILLISECOND, MachineId, MachineStatus, Micros, NodeId, Refusal, Role,
     SECOND,
 };
-use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, Noise, Partition, Request, Which};
+use keybraid_sim::world::{Crash, Cut, Delivery, DiskFate, Fault, FaultId, Noise, Partition, Request, Which};
 
 use crate::net::*;
 
@@ -451,7 +451,7 @@ fn a_machine_that_has_just_woken_does_not_slow_the_sources_of_its_keys() {
 
 #[test]
 fn a_busy_site_is_covered_again_by_a_machine_whose_syncs_are_slow_but_within_the_limit() {
-    for (sync_ms, is_within) in [(60, true), (130, false)] {
+    for (sync_ms, is_within) in [(60, true), (85, true), (130, false)] {
         let (mut net, pair) = covered();
         let (active, standby) =
             (net.world().resolve(A, Which::Active), net.world().resolve(A, Which::Standby));
@@ -467,6 +467,63 @@ fn a_busy_site_is_covered_again_by_a_machine_whose_syncs_are_slow_but_within_the
                 step < 200 || machine(&mut net, active).covered == is_within,
                 "{sync_ms} ms, step {step}"
             );
+        }
+    }
+}
+
+/// Slows the standby's syncs at `A` for a second of calls. Returns the active machine and the fault, which goes on.
+fn slow_the_standby(net: &mut Net, pair: &Pair, sync_ms: Micros) -> (MachineId, FaultId) {
+    let active = net.world().resolve(A, Which::Active);
+    let slow = Fault::SlowDisk { node: A, sync_time: sync_ms * MILLISECOND };
+    let slow = net.begin(slow.at(Which::Side(active.partner().side)));
+    for _ in 0..50 {
+        net.begin_asking(pair);
+        net.wait(20 * MILLISECOND);
+    }
+    (active, slow)
+}
+
+#[test]
+fn a_stopping_machine_hands_over_to_a_standby_whose_syncs_are_slow_but_within_the_limit() {
+    for sync_ms in [75, 80, 85, 89] {
+        let (mut net, pair) = covered();
+        let (active, _) = slow_the_standby(&mut net, &pair, sync_ms);
+        net.begin(Fault::Terminate(A).at(Which::Side(active.side)));
+        net.wait(2 * SECOND);
+        assert!(net.world().machine(active).is_none());
+        assert!(net.try_rekey(&pair).is_ok(), "the site is down, at {sync_ms} ms");
+    }
+}
+
+#[test]
+fn a_standby_takes_over_just_after_a_hiccup_of_its_disk() {
+    let (mut net, pair) = covered();
+    let (active, slow) = slow_the_standby(&mut net, &pair, 80);
+    net.end(slow);
+    net.wait(SECOND / 2);
+    net.begin(kill(A, DiskFate::Kept, false).at(Which::Side(active.side)));
+    assert!(net.try_rekey(&pair).is_ok(), "the site is down");
+}
+
+/// As when they share one disk, at which a sync may queue behind the partner's.
+#[test]
+fn sites_keep_their_cover_while_all_disks_are_slow_together() {
+    for (first_ms, second_ms) in [(40, 85), (85, 40), (300, 360), (360, 300)] {
+        let (mut net, pair) = covered();
+        let firsts = [A, B, R1].map(MachineId::first);
+        for first in firsts {
+            for (id, ms) in [(first, first_ms), (first.partner(), second_ms)] {
+                let slow = Fault::SlowDisk { node: id.node, sync_time: ms * MILLISECOND };
+                net.begin(slow.at(Which::Side(id.side)));
+            }
+        }
+        for _ in 0..150 {
+            net.begin_asking(&pair);
+            net.wait(20 * MILLISECOND);
+            for first in firsts {
+                let status = machine(&mut net, first);
+                assert!(status.covered && status.role == Role::Active, "{first_ms}, {second_ms}: {status:?}");
+            }
         }
     }
 }

@@ -9,7 +9,6 @@ use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
 use super::numbering::Numbering;
-use super::pace::{Laggard, Pace};
 use super::parts::Parts;
 use super::port::Port;
 use super::reach::ANSWER_WITHIN;
@@ -32,8 +31,6 @@ const ASK_LAGGARD_AFTER: Micros = 10 * MILLISECOND;
 const PROBATION: Micros = SECOND;
 /// An operator's command that was cut short leaves the node without cover for no longer.
 const STAND_ALONE_FOR: Micros = 60 * SECOND;
-/// How long commits go on without a partner whose disk is too slow, before it is tried again.
-const LEFT_BEHIND_FOR: Micros = 10 * SECOND;
 const KEYS_PER_ORDER: usize = 4096;
 const DECLARE_EVERY: Micros = 500 * MILLISECOND;
 
@@ -72,7 +69,6 @@ pub(super) struct Active {
     partner_synced: (Mark, Micros),
     own_behind_since: Option<Micros>,
     probation_until: Micros,
-    pace: Pace,
     /// Once the partner has synced this, it has all that was done without it, and has no claim under way.
     release_at: Option<Mark>,
     unconfirmed_since: Option<Micros>,
@@ -108,7 +104,6 @@ impl Active {
             partner_synced: (0, 0),
             own_behind_since: None,
             probation_until: 0,
-            pace: Pace::default(),
             release_at: None,
             unconfirmed_since: None,
             withheld_from: None,
@@ -395,13 +390,6 @@ impl Active {
             Some(_) => self.commit.is_some_and(|it| is_stored_there(it) && !parts.disk.is_durable(it.write)),
             None => parts.disk.busy_since().is_some(),
         };
-        let stored =
-            |commit: Commit| (commit.began, [parts.disk.is_durable(commit.write), is_stored_there(commit)]);
-        let shared = self.commit.filter(|_| self.follower.is_some() && !parts.canvass.is_alone()).map(stored);
-        let laggard = shared.and_then(|(began, stored)| self.pace.watch(&mut parts.port, began, stored));
-        if laggard == Some(Laggard::Partners) && parts.canvass.could_win(&parts.port) {
-            self.stands_alone_until = self.stands_alone_until.max(now + LEFT_BEHIND_FOR);
-        }
         self.own_behind_since = is_behind.then(|| self.own_behind_since.unwrap_or(now));
         // The partner may only have asked longer ago, so both ask again.
         if could && !parts.canvass.could_win(&parts.port) {
@@ -410,7 +398,6 @@ impl Active {
         let has_stalled = |since| parts.port.has_waited_until(since + parts.port.patience(DISK_LAG));
         could
             && (self.own_behind_since.is_some_and(has_stalled)
-                || laggard == Some(Laggard::Own)
                 || parts.port.is_expiring
                 || parts.port.is_stopping
                 || parts.reach.is_outdone(&mut parts.port, &parts.directory))
@@ -548,7 +535,6 @@ impl Active {
         parts.disk.mark(&parts.port, &mut batch, incarnation, parts.canvass.roll());
         let mark =
             self.follower.as_mut().map_or(FIRST_MARK, |follower| follower.commit(&mut parts.port, &batch));
-        self.pace.on_commit();
         let (began, write) = (parts.port.time(), parts.disk.write(batch));
         Commit { began, write, mark, position: parts.disk.position, rival }
     }

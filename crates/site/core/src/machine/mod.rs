@@ -19,7 +19,6 @@ mod inputs;
 mod lateness;
 pub(crate) mod messages;
 mod numbering;
-mod pace;
 mod parts;
 mod port;
 mod reach;
