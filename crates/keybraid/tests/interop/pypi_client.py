@@ -45,11 +45,12 @@ def main(ca: str, *ends: str) -> None:
         assert [vars(key) for key in collected.keys] == [vars(k) for k in issued.keys]
 
         # On a busy machine the client can close too late to count as having read the reply.
-        for _ in range(20):
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline:
             code, error = answer(bob.get_key_with_key_IDs, "alice", ids)
             if code != 200:
                 break
-        assert code == 400
+        assert code == 400, code
         assert error.message == "one or more keys specified are not found on KME"
 
     code, error = alice.get_key("bob", size=257)

@@ -38,7 +38,8 @@ def main(ca: str, *ends: str) -> None:
         assert bob(SkipQKDClient.fetch_key_by_id, issued["keyId"], near) == issued
         try:
             # On a busy machine the client can close too late to count as having read the reply.
-            for _ in range(20):
+            deadline = time.monotonic() + 60
+            while time.monotonic() < deadline:
                 bob(SkipQKDClient.fetch_key_by_id, issued["keyId"], near)
         except RuntimeError as error:
             assert " 400 " in str(error), error

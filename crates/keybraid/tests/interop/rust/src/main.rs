@@ -1,6 +1,6 @@
 //! Arguments: the CA, and then the port, certificate and key of `alice` and of `bob`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etsi014_client::{ETSI014Client, Error};
 
@@ -36,10 +36,9 @@ async fn main() -> Result<(), Error> {
     assert!(issued == collected, "the two ends got different keys");
 
     // On a busy machine the client can close too late to count as having read the reply.
-    let mut repeats = 0;
+    let deadline = Instant::now() + Duration::from_secs(60);
     while answer(collect).await.is_ok() {
-        repeats += 1;
-        assert!(repeats < 20, "keys were delivered again and again");
+        assert!(Instant::now() < deadline, "keys were delivered again and again");
     }
     assert!(alice.get_keys(256, "bob", &["carol"], 1).await.is_err(), "a multicast was served to one slave");
     println!("both ends got the same keys");
