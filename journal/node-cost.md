@@ -195,3 +195,36 @@ of pages, so a drill's nodes stay over the target.
 | `tcache_max:1024` | 8.1 | 1.25 | Yes. Flat out, a rekey cost 75 to 78 µs either way. |
 
 Keeping reserves on disk alone would save 9 MB. It was not built: key thaws on the word of an end that has held it in memory all along.
+
+## The fixes of 0.2.0
+
+[L31](L31.md) put a sync in each reply, and [L33](L33.md) and [W5](W5.md) added memos. The question was whether Tidewater still keeps its 200 ms on eight quiet cores. It does:
+no run below had a miss, a refusal or a violation. These are release builds on an idle 32-core machine, with the commits taking turns. A 4 kB append synced in 0.2 to 0.3 ms, and 0.4 at p99.
+
+| On 8 cores | Commit | Median (ms) | p99.9 | Longest | Nodes' cores |
+|---|---|---|---|---|---|
+| `drill steady --head-start 20 --duration 30` | `9f647e8` | 1.58, 1.64, 1.62 | 3.9, 4.4, 4.3 | 7, 9, 9 | 1.46, 1.63, 1.59 |
+| | `bfda8bf` | 2.71, 3.17, 3.03 | 5.9, 6.8, 6.6 | 8, 10, 11 | 2.86, 3.38, 3.23 |
+| With `--standbys` | `9f647e8` | 1.90, 1.89, 1.85 | 5.3, 5.3, 4.7 | 9, 9, 8 | 3.06, 3.02, 2.80 |
+| | `bfda8bf` | 5.86, 7.96, 6.43 | 23, 52, 41 | 37, 80, 89 | 5.60, 5.92, 5.79 |
+| `demo` | `9f647e8` | 1.62 | 4.1 | 37 | 1.64 |
+| | `bfda8bf` | 2.75, 2.93, 3.40 | 5.9, 6.5, 11.6 | 47, 43, 80 | 2.94, 3.24, 3.79 |
+
+On another such machine, `a710eb5`, which had most of the fixes but not these three, took 2.56 cores for `steady` against 1.70, with a median of 1.88 ms against 1.65. No fix was measured by itself.
+
+| `demo` at `d30e6f6` | Median (ms) | p99.9 | Longest | Nodes' cores |
+|---|---|---|---|---|
+| 6 cores, full load | 2.79, 2.93, 2.80 | 9.3, 23, 7.5 | 67, 81, 50 | 2.94, 3.05, 2.92 |
+| 2 cores, a tenth | 2.78, 3.15, 3.01 | 43, 40, 24 | 197, 125, 113 | 0.60, 0.70, 0.66 |
+| 2 cores, a fifth, built with that value in `LOADS` | 3.06, 3.14, 3.19 | 32, 36, 40 | 150, 143, 134 | 0.92, 0.93, 0.94 |
+
+On two cores the longest wait did not fall with the load, and once came within 4 ms of a miss. The takeover is the suspect, but that was not traced.
+
+| `bench four-cores --duration 5` | Commit | Rekeys/s | Nodes' CPU for a rekey (µs) |
+|---|---|---|---|
+| Without standbys | `9f647e8` | 47,044, 43,019, 46,220 | 73, 83, 77 |
+| | `d30e6f6` | 30,767, 32,294, 31,229 | 98, 94, 100 |
+| With them | `9f647e8` | 39,493, 39,034, 35,550 | 85, 90, 100 |
+| | `d30e6f6` | 21,853, 21,450, 23,354 | 135, 137, 128 |
+
+The share of the bound was not measured again. Nor were slow disks, calls with an `Idempotency-Key`, or pairs within one node.
