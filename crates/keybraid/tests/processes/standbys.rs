@@ -229,16 +229,22 @@ async fn a_hand_over_is_ordered_again_if_a_stall_undoes_it() {
     let mut net = paired().await;
     let operator = net.cluster.operator().unwrap();
     let to = covered(&operator, "west").await.partner();
+    let watcher = net.cluster.operator().unwrap();
+    let role = async || watcher.machine_status(to).await.unwrap().status.machine.role;
+    let mut command = std::pin::pin!(operator.hand_over(to));
+    tokio::select! {
+        () = until("it has taken over", async || role().await == Role::Active) => {}
+        // Only on a machine too busy to see it sooner.
+        outcome = &mut command => return outcome.unwrap(),
+    }
+    // The command is held meanwhile, so it first looks just after the pause, before the partner takes the role back.
+    sleep(Duration::from_millis(300)).await;
+    net.cluster.pause(to).unwrap();
     let stall = async {
-        let role = async || operator.machine_status(to).await.unwrap().status.machine.role;
-        until("it has taken over", async || role().await == Role::Active).await;
-        // The partner is in step again by then, and the command has yet to look.
-        sleep(Duration::from_millis(80)).await;
-        net.cluster.pause(to).unwrap();
         sleep(Duration::from_secs(1)).await;
         net.cluster.resume(to).unwrap();
     };
-    let (outcome, ()) = tokio::join!(operator.hand_over(to), stall);
+    let (outcome, ()) = tokio::join!(command, stall);
     outcome.unwrap();
 }
 
