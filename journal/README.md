@@ -161,6 +161,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L53](L53.md): `replace` overwrote the old machine's kept trail with the new machine's.
 - [L54](L54.md): a delivery at the master's node vanished in a crash, and was not listed as in doubt.
 - [L55](L55.md): a machine with a partner left with all of its trail's events.
+- [L56](L56.md): two operators who each replaced a node at once took both copies of its keys.
 - [L58](L58.md): a node that had lost its disk retired as having left no keys.
 - [L59](L59.md): keys that waited for a second path kept another pair's key from its slave.
 - [L60](L60.md): the kept trail lacked a machine's last keys if its syncs took a few milliseconds.
@@ -169,6 +170,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L63](L63.md): one `apply` retired a dead node and the running one that had the only copy of its keys.
 - [L64](L64.md): `replace` took away every copy of a key that was read under an `Idempotency-Key`.
 - [L65](L65.md): the `--force` that `install-cert` asks for also carried out a held-back removal.
+- [L66](L66.md) (**open**): retiring a keeper left waiting keys with one copy.
 - [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life.
 
 ### A revocation does not hold, or one caller stops a node
@@ -208,6 +210,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A34](A34.md): `revoke` did not erase keys whose owner the master's node had forgotten.
 - [A35](A35.md): a name that was revoked at the upgrade left its keys to its next holder.
 - [A36](A36.md): `install-cert` revived a certificate that was revoked by a hand edit.
+- [A38](A38.md): a `retire-node` that lost a race to `renew` held up every later change.
 - [A39](A39.md): the upgrade left a revoked auditor's earlier certificate working.
 - [A40](A40.md): a `replace` that lost a race to `renew` left the old machine in service.
 - [A41](A41.md): after a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate.
@@ -266,7 +269,10 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S51](S51.md): while a removal was held back, `apply` made only the retiring half of a rewiring.
 - [S52](S52.md): a revoked application's signing request failed a whole batch.
 - [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start.
+- [S54](S54.md): calls that a slow disk refused filled the master's quota for an hour.
+- [S56](S56.md): after an empty disk, a spur blocked every local call with a token.
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk.
+- [S58](S58.md): with a slowish standby, SIGTERM stopped the site.
 
 ### Wrong answers
 
@@ -323,6 +329,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W52](W52.md): a count that was seldom refreshed hid a cut link.
 - [W53](W53.md): `node --check` refused a node that had missed a retirement.
 - [W54](W54.md): an order that was put back was charged twice against its cap.
+- [W55](W55.md): an old disk brought back a finished key between two applications of one node.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -353,8 +360,11 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves.
 - [P26](P26.md): one moved slave's dead backlog got another's live keys refused.
 - [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves.
-- [P29](P29.md): one slowish disk at a covered site cost three rekeys in ten.
+- [P29](P29.md) (**open**): one slowish disk at a covered site costs three rekeys in ten.
 - [P30](P30.md): a last machine that was being removed refused `dec_keys` as `overloaded`.
+- [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node.
+- [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path.
+- [P33](P33.md): `hand-over` gave up when a stall sent the role back.
 
 ### Checks that cannot see a bug
 
