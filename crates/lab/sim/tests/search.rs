@@ -2,6 +2,7 @@
 
 use std::thread::available_parallelism;
 
+use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
 use keybraid_sim::search::{MIXED_SEEDS, ROLE_SEEDS, Reached, Trial, WITNESS_SEEDS, search};
 
@@ -17,6 +18,14 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     assert!(summary.reached.iter().all(|(case, seeds)| *seeds > 0 || OF_ROLES.contains(case)), "{summary}");
     let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
     assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");
+}
+
+#[test]
+fn no_rekey_is_missed_as_several_sites_on_its_path_lose_a_machine_in_turn() {
+    let seed = 450_191_820;
+    let mut summary = search(seed..seed + 1, available_parallelism().unwrap(), || {});
+    open_bug_seed("P8", "missed a rekey", seed, &mut summary.failures);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]
