@@ -9,3 +9,6 @@
 **Cost.** A million keys take about 8 s to go.
 
 **Test.** `a_backlog_that_expires_at_once_is_erased_in_small_steps` in `crates/lab/sim/tests/scripted/delivery/lifetimes.rs`.
+
+The script that first showed it lowered `key_lifetime_s` to age its backlog, which since [L61](L61.md) shortens no key's life. With a lifetime of 45 s from the start,
+and 90 s of watching, `9f647e8` kept 358,492 keys and had two more takeovers. `2171218` kept 17 and had none (one run each).
