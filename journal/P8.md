@@ -23,3 +23,5 @@ Seed 450191820 misses a rekey again since the later fixes, among them [L31](L31.
 **Cost.** A request that only a dead link could serve is refused up to 100 ms later, just after the link dies. After a stall a stock gets up to one lot more.
 
 **Tests.** One for each cause in `scripted/supply/hitches.rs`, with two for what must not change. They replace the replayed seeds, which any change of timing made pass.
+
+Of 26,000 fresh seeds, three missed a rekey in takeovers: 770001729, 770010060 and 770010727.

@@ -172,6 +172,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L65](L65.md): the `--force` that `install-cert` asks for also carried out a held-back removal.
 - [L66](L66.md) (**open**): retiring a keeper left waiting keys with one copy.
 - [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life.
+- [L68](L68.md) (**open**): a slave is told that an acknowledged key is gone.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -273,6 +274,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S56](S56.md): after an empty disk, a spur blocked every local call with a token.
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk.
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site.
+- [S60](S60.md) (**open**): a pair gets no keys long after the last fault.
+- [S61](S61.md) (**open**): a pair with no uncollected keys is refused for `quota`.
 
 ### Wrong answers
 
@@ -330,6 +333,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W53](W53.md): `node --check` refused a node that had missed a retirement.
 - [W54](W54.md): an order that was put back was charged twice against its cap.
 - [W55](W55.md): an old disk brought back a finished key between two applications of one node.
+- [W56](W56.md) (**open**): a master's retry gets other keys.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -340,7 +344,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P5](P5.md): a refused critical batch starved other pairs for 14 s.
 - [P6](P6.md) (**open**): `shortage` with ample supply, just after a fault.
 - [P7](P7.md) (**open**): second lanes starved other pairs, and bulk is refused with ample supply.
-- [P8](P8.md): rekeys were missed in takeovers although a path had key.
+- [P8](P8.md) (**open**): rekeys were missed in takeovers although a path had key.
 - [P9](P9.md) (**open**): an overload refuses flows that need no scarce link.
 - [P10](P10.md): one relay's hung disk had calls refused while another path was full.
 - [P11](P11.md) (**open**): many uncollected keys slow a takeover.

@@ -1,5 +1,7 @@
 //! The fault search, and proof that it can fail.
 
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::thread::available_parallelism;
 
 use keybraid_bugs::open_bug_seed;
@@ -21,11 +23,17 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 }
 
 #[test]
-fn no_rekey_is_missed_as_several_sites_on_its_path_lose_a_machine_in_turn() {
-    let seed = 450_191_820;
-    let mut summary = search(seed..seed + 1, available_parallelism().unwrap(), || {});
-    open_bug_seed("P8", "missed a rekey", seed, &mut summary.failures);
-    assert!(summary.failures.is_empty(), "{summary}");
+fn the_seeds_of_open_bugs_fail_for_those_alone() {
+    let mut failures = BTreeMap::new();
+    for seed in [450_191_820, 770_001_173, 770_004_566, 770_003_665, 2_199_023_957_509] {
+        failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
+    }
+    open_bug_seed("P8", "missed a rekey", 450_191_820, &mut failures);
+    open_bug_seed("L68", "got NotFound", 770_001_173, &mut failures);
+    open_bug_seed("S60", "gets no keys", 770_004_566, &mut failures);
+    open_bug_seed("S61", "FalseQuota", 770_003_665, &mut failures);
+    open_bug_seed("W56", "retry did not get", 2_199_023_957_509, &mut failures);
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 #[test]
