@@ -496,6 +496,18 @@ fn a_stopping_machine_hands_over_to_a_standby_whose_syncs_are_slow_but_within_th
 }
 
 #[test]
+fn a_stopping_machine_hands_over_to_a_standby_that_it_has_just_left_behind() {
+    let (mut net, pair) = covered();
+    let (active, slow) = slow_the_standby(&mut net, &pair, 200);
+    net.end(slow);
+    net.wait(SECOND / 2);
+    assert!(machine(&mut net, active).is_alone);
+    net.begin(Fault::Terminate(A).at(Which::Side(active.side)));
+    net.wait(2 * SECOND);
+    assert!(net.try_rekey(&pair).is_ok(), "the site is down");
+}
+
+#[test]
 fn a_standby_takes_over_just_after_a_hiccup_of_its_disk() {
     let (mut net, pair) = covered();
     let (active, slow) = slow_the_standby(&mut net, &pair, 80);

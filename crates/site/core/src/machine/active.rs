@@ -447,13 +447,14 @@ impl Active {
             self.probation_until = now + PROBATION;
         }
         let stands_alone = !parts.port.reached(self.stands_alone_until) && !parts.port.is_stopping;
+        let is_on_probation = now < self.probation_until && !parts.port.is_stopping;
         match self.follower.as_mut().filter(|_| !lags && !stands_alone) {
             None if parts.canvass.is_alone() => {}
             None => {
                 self.release_at = None;
                 parts.claim();
             }
-            Some(_) if parts.canvass.is_alone() && (synced == 0 || now < self.probation_until) => {}
+            Some(_) if parts.canvass.is_alone() && (synced == 0 || is_on_probation) => {}
             Some(follower) => match self.release_at {
                 None => {
                     parts.take_stance(Stance::Watching);
