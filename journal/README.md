@@ -274,6 +274,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S56](S56.md): after an empty disk, a spur blocked every local call with a token.
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk.
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site.
+- [S59](S59.md): SIGTERM within a second of one slow sync at the standby stopped the site.
 - [S60](S60.md) (**open**): a pair gets no keys long after the last fault.
 - [S61](S61.md) (**open**): a pair with no uncollected keys is refused for `quota`.
 
@@ -369,6 +370,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node.
 - [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path.
 - [P33](P33.md): `hand-over` gave up when a stall sent the role back.
+- [P34](P34.md) (**open**): disks within the limit refuse a third of the calls within a lone node.
 
 ### Checks that cannot see a bug
 
