@@ -332,3 +332,17 @@ fn an_old_disk_does_not_bring_back_a_key_that_was_read() {
         assert_eq!(net.collect(&within_a(), &keys).unwrap_err(), Denied::NotFound);
     }
 }
+
+/// Both shares of a shielded key cross every link of a ring, and the links never have enough for both at once.
+#[test]
+fn a_call_that_lacks_one_share_does_not_waste_the_other() {
+    let mut net = Net::cold_on(&[(A, R1, 30.0), (R1, R2, 60.0), (R2, R3, 50.0), (R3, A, 20.0)]);
+    let pair = within_a().with(|request| (request.grade.shielded, request.key_bytes) = (true, 1024));
+    let mut served = 0;
+    while net.now() < 40 * SECOND {
+        served += u32::from(net.try_rekey(&pair).is_ok());
+        net.wait(20 * MILLISECOND);
+    }
+    // The slowest link has made enough for 48.
+    assert!(served >= 24, "only {served} keys");
+}

@@ -73,8 +73,7 @@ impl Common {
         if let Some(number) = order.share_of {
             let is_marked = |id: &KeyId| self.ledger.get(stock, *id).is_some_and(|it| it.stored.single_path);
             let single_path = ids.iter().any(is_marked);
-            let spare = self.keepers.on_filled(env.now, number, (stock, ids), single_path);
-            return self.discard(env, spare);
+            return self.keepers.on_filled(env.now, number, (stock, ids), single_path);
         }
         let needs_memos = call.is_some() && env.is_alone && stock.destination != stock.source;
         if needs_memos {

@@ -17,7 +17,7 @@ use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{Envelope, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket};
-use crate::{AlarmKind, AlarmSubject, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
+use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
@@ -68,6 +68,17 @@ impl End {
         if let Some(source) = &mut self.source {
             source.order(env, common, &mut self.shared, order);
         }
+    }
+
+    pub fn on_share_used(&mut self, now: Micros, request: &IssueRequest, ids: &[KeyId]) {
+        if let Some(source) = &mut self.source {
+            source.on_share_used(now, request, ids);
+        }
+    }
+
+    /// Returns whether the keys of this unused share are ready again.
+    pub fn give_back(&mut self, now: Micros, ids: &[KeyId]) -> bool {
+        self.source.as_mut().is_some_and(|source| source.give_back(now, ids))
     }
 
     pub fn expect(&mut self, env: &mut Env) {

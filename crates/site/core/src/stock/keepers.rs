@@ -45,8 +45,8 @@ pub(super) enum Step {
     Ask(Order),
     Gathered(Order, Vec<Taken>),
     Refused(Order, Refusal),
-    /// These shares are of no use.
-    Discard(Vec<Taken>),
+    /// No call needs this share, and no memo of it has been sent.
+    GiveBack(Taken),
 }
 
 /// Until when each neighbour's last fault counts against it.
@@ -62,6 +62,8 @@ struct Faults {
 pub(super) struct Keepers {
     orders: BTreeMap<u64, Gathering>,
     next_number: u64,
+    /// Shares that came after their call had ended.
+    late: Vec<Taken>,
     faults: Faults,
     /// When a call with a token last found that no neighbour had said which shares it keeps.
     pub cut_off_at: Micros,
@@ -118,15 +120,13 @@ impl Keepers {
         self.faults.slow.insert(keeper, now + FAULT_REMEMBERED);
     }
 
-    /// Gives the share back if it is not needed.
-    pub fn on_filled(&mut self, now: Micros, number: u64, taken: Taken, single_path: bool) -> Option<Taken> {
+    pub fn on_filled(&mut self, now: Micros, number: u64, taken: Taken, single_path: bool) {
         if single_path {
             self.faults.single_path.insert(taken.0.destination, now + FAULT_REMEMBERED);
         }
-        let Some(it) = self.orders.get_mut(&number) else { return Some(taken) };
+        let Some(it) = self.orders.get_mut(&number) else { return self.late.push(taken) };
         (it.unanswered, it.last_came_at) = (it.unanswered - 1, now);
         it.shares.push(Share { taken, single_path });
-        None
     }
 
     pub fn on_refused(&mut self, number: u64, refusal: Refusal) {
@@ -138,7 +138,7 @@ impl Keepers {
     }
 
     pub fn advance(&mut self, env: &mut Env) -> Vec<Step> {
-        let (mut steps, faults) = (Vec::new(), &self.faults);
+        let (mut steps, faults) = (Vec::from_iter(self.late.drain(..).map(Step::GiveBack)), &self.faults);
         let is_over = |number: &u64, it: &mut Gathering| {
             it.ask(env, faults, *number, &mut steps);
             it.is_over(env)
@@ -155,14 +155,15 @@ impl Keepers {
                 true => Step::Gathered(order, taken.drain(..used).collect()),
                 false => Step::Refused(order, refusal.unwrap_or(Refusal::Shortage)),
             });
-            steps.push(Step::Discard(taken));
+            steps.extend(taken.into_iter().map(Step::GiveBack));
         }
         steps
     }
 
     /// Ends the run. Returns the shares that it had taken.
     pub fn stop(&mut self) -> Vec<Taken> {
-        std::mem::take(&mut self.orders).into_values().flat_map(|it| it.shares).map(|it| it.taken).collect()
+        let shares = std::mem::take(&mut self.orders).into_values().flat_map(|it| it.shares);
+        shares.map(|it| it.taken).chain(self.late.drain(..)).collect()
     }
 }
 

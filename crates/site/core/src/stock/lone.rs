@@ -40,7 +40,11 @@ impl Stocks {
                 Step::Ask(share) => self.order(env, share),
                 Step::Gathered(order, shares) => self.send_memos(env, order, shares),
                 Step::Refused(order, refusal) => self.common.refuse(&order, refusal),
-                Step::Discard(shares) => self.common.discard(env, shares),
+                Step::GiveBack((stock, ids)) => {
+                    if !self.table.activate(env, stock).give_back(env.now, &ids) {
+                        self.common.discard(env, [(stock, ids)]);
+                    }
+                }
             }
         }
         let settled = self.common.queues.take_settled(env, &self.common.ledger, &self.common.keepers);
@@ -61,13 +65,15 @@ impl Stocks {
     }
 
     fn send_memos(&mut self, env: &mut Env, order: Order, shares: Vec<Taken>) {
+        for (stock, ids) in &shares {
+            self.table.activate(env, *stock).on_share_used(env.now, &order.request, ids);
+        }
         let Some(ids) = self.common.number(env, &order) else {
             self.common.discard(env, shares);
             return self.common.refuse(&order, Refusal::CatchingUp);
         };
         for (stock, share, memo) in memos(&order, &ids, &shares) {
             self.common.ledger.send_memo(stock, share, memo);
-            self.table.activate(env, stock);
         }
         self.common.queues.push(order, ids, shares);
     }

@@ -11,7 +11,7 @@ mod top_up;
 use std::collections::{BTreeMap, VecDeque};
 
 use check::Check;
-use ready::ReadyKeys;
+use ready::{Offer, ReadyKeys};
 use shares::{Rank, Shares};
 use supply::Supply;
 
@@ -270,10 +270,33 @@ impl Source {
             if keys.iter().any(|key| key.single_path) {
                 self.raise(env, &order, AlarmKind::SinglePath);
             }
-            self.supply.demand.served(now, request.count, request.key_bytes);
-            self.shares.leave_served(now, request, rank);
-            common.fill(env, order, keys.iter().map(|key| key.id).collect());
+            let ids = keys.iter().map(|key| key.id).collect();
+            self.shares.leave(request);
+            match order.share_of {
+                Some(_) => self.ready.offer(Offer { key_bytes: request.key_bytes, keys, rank }),
+                None => self.on_served(now, request, rank),
+            }
+            common.fill(env, order, ids);
         }
+    }
+
+    fn on_served(&mut self, now: Micros, request: &IssueRequest, rank: Rank) {
+        self.supply.demand.served(now, request.count, request.key_bytes);
+        self.shares.on_served(now, request, rank);
+    }
+
+    pub fn on_share_used(&mut self, now: Micros, request: &IssueRequest, ids: &[KeyId]) {
+        if let Some(offer) = self.ready.end_offer(ids) {
+            self.on_served(now, request, offer.rank);
+        }
+    }
+
+    /// Otherwise each call that lacks its other share would use up the link key that this one is waiting for.
+    pub fn give_back(&mut self, now: Micros, ids: &[KeyId]) -> bool {
+        let Some(offer) = self.ready.end_offer(ids) else { return false };
+        self.supply.demand.unserved(now, ids.len() as u32 * offer.key_bytes);
+        self.ready.put_back(offer);
+        true
     }
 
     fn refuse_overdue(&mut self, env: &mut Env, common: &mut Common, shared: &mut Shared) {

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use super::shares::Rank;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::context::{Common, Context};
@@ -25,6 +26,13 @@ struct Bind {
     key_bytes: u32,
     ids: Vec<KeyId>,
     keys: Pending<Vec<ReadyKey>>,
+}
+
+/// Keys that were taken as a [share](crate::stock::keepers), which its call may not use.
+pub(super) struct Offer {
+    pub key_bytes: u32,
+    pub keys: Vec<ReadyKey>,
+    pub rank: Rank,
 }
 
 /// Each key that is issued pays for renumbering this many ahead of need, up to a limit.
@@ -49,6 +57,9 @@ pub(in crate::stock) struct ReadyKeys {
     stock: StockId,
     by_size: BTreeMap<u32, OfSize>,
     binding: VecDeque<Bind>,
+    /// By their first keys. All are forgotten whenever ready keys are sifted or carried over, so that none comes back
+    /// having missed that.
+    offers: BTreeMap<KeyId, Offer>,
     /// The destination holds every key up to this one durably.
     confirmed: KeyId,
     /// Every ready key up to this one is carried over.
@@ -57,8 +68,8 @@ pub(in crate::stock) struct ReadyKeys {
 
 impl ReadyKeys {
     pub fn new(stock: StockId) -> Self {
-        let (by_size, binding, confirmed, carried_to) = Default::default();
-        Self { stock, by_size, binding, confirmed, carried_to }
+        let (by_size, binding, offers, confirmed, carried_to) = Default::default();
+        Self { stock, by_size, binding, offers, confirmed, carried_to }
     }
 
     /// Keys of this size, ready or about to be.
@@ -161,6 +172,20 @@ impl ReadyKeys {
         Some(keys)
     }
 
+    pub(super) fn offer(&mut self, offer: Offer) {
+        if let Some(first) = offer.keys.first() {
+            self.offers.insert(first.id, offer);
+        }
+    }
+
+    pub(super) fn end_offer(&mut self, ids: &[KeyId]) -> Option<Offer> {
+        self.offers.remove(ids.first()?)
+    }
+
+    pub(super) fn put_back(&mut self, Offer { key_bytes, keys, .. }: Offer) {
+        self.by_size.entry(key_bytes).or_default().keys.extend(keys.into_iter().map(|key| (key.id, key)));
+    }
+
     /// Whether any ready key of this size is too old for a pair whose last key was `last`.
     pub fn is_overtaken(&self, key_bytes: u32, last: KeyId) -> bool {
         self.by_size.get(&key_bytes).is_some_and(|ready| ready.is_overtaken(last))
@@ -252,6 +277,7 @@ impl ReadyKeys {
 
     /// Ends a session. Returns the keys that are carried over.
     pub fn carry_over(&mut self, env: &mut Env, ledger: &mut Ledger) -> Vec<KeyId> {
+        self.offers.clear();
         for id in self.binding.drain(..).flat_map(|bind| bind.ids) {
             ledger.finish(env, self.stock, id, Ending::Unused);
         }
@@ -299,6 +325,7 @@ impl ReadyKeys {
     }
 
     pub fn discard_where(&mut self, env: &mut Env, ledger: &mut Ledger, is_lost: impl Fn(KeyId) -> bool) {
+        self.offers.clear();
         for (id, _) in
             self.by_size.values_mut().flat_map(|ready| ready.keys.extract_if(.., |id, _| is_lost(*id)))
         {

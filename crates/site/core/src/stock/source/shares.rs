@@ -65,9 +65,8 @@ impl Shares {
         self.pair(request).waiting_bytes -= bytes(request);
     }
 
-    pub fn leave_served(&mut self, now: Micros, request: &IssueRequest, rank: Rank) {
+    pub fn on_served(&mut self, now: Micros, request: &IssueRequest, rank: Rank) {
         let pair = self.pair(request);
-        pair.waiting_bytes -= bytes(request);
         pair.served.add(now, bytes(request));
         pair.unserved_since = None;
         self.served_by_tier.entry(rank.tier()).or_default().add(now, bytes(request));
