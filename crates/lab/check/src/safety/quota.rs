@@ -1,5 +1,6 @@
 //! Counts each pair's uncollected keys from its calls and their replies, without asking a node.
-//! A `quota` refusal is right only if this count leaves no room for the request.
+//! A `quota` refusal is right only if this count leaves no room for the request, or if the pair has reached its
+//! master's bound, in which unread keys count too. Each master has one pair.
 //!
 //! It needs every reply as the node wrote it, whether or not the master read it.
 
@@ -15,6 +16,9 @@ use crate::{Outages, ViolationKind};
 const EXPIRY_LAG_S: f64 = 1.2;
 /// No key stops counting sooner than this after anything that happens to it, so a full count stays full.
 const COUNT_LASTS_S: f64 = 0.8;
+/// A master's bound, in quotas, and the keys that each of its pairs may have beyond that.
+const QUOTAS_PER_MASTER: u32 = 10;
+const SQUEEZED_QUOTA: u32 = 256;
 
 /// A pair, and a number that one `enc_keys` shares with its retries.
 type Call = (u32, usize);
@@ -42,6 +46,8 @@ struct Keys {
     outlive_restarts: bool,
     /// When the slave got them, or was told that they are gone.
     finished_s: Option<f64>,
+    /// The same, unless his node has had no sign that he read them.
+    read_s: Option<f64>,
     /// The node saw that their reply never left.
     is_unsent: bool,
 }
@@ -56,6 +62,7 @@ impl Safety {
             issued_by_s: f64::INFINITY,
             outlive_restarts,
             finished_s: None,
+            read_s: None,
             is_unsent: false,
         };
         account.in_doubt.insert(number, keys);
@@ -79,6 +86,7 @@ impl Safety {
                 issued_by_s: at_s,
                 outlive_restarts,
                 finished_s: None,
+                read_s: None,
                 is_unsent: false,
             };
             account.keys.entry(*id).or_insert(key);
@@ -98,8 +106,11 @@ impl Safety {
                 Some((wanted, at_s..until_s.min(at_s + COUNT_LASTS_S)));
             return;
         }
-        let held: u32 = self.counted(at_s, pair).map(|(_, count)| count).sum();
-        if held + wanted <= self.limits.quota_keys {
+        let count = |ended_s| self.counted(at_s, pair, ended_s).map(|(_, count)| count).sum::<u32>();
+        let (held, with_unread) = (count(|keys| keys.finished_s), count(|keys| keys.read_s));
+        let is_at_bound = with_unread >= self.limits.quota_keys.saturating_mul(QUOTAS_PER_MASTER)
+            && with_unread + wanted > SQUEEZED_QUOTA;
+        if held + wanted <= self.limits.quota_keys && !is_at_bound {
             let detail = format!("pair {pair} was refused {wanted} keys with at most {held} uncollected");
             self.log.add(at_s, ViolationKind::FalseQuota, detail);
         }
@@ -126,10 +137,23 @@ impl Safety {
         ids.iter().for_each(|id| _ = account.keys.entry(*id).and_modify(|key| key.finished_s = Some(at_s)));
     }
 
+    /// The slave's node has had a sign that he read these keys, or has told him that they are gone.
+    pub fn seen_read(&mut self, at_s: f64, pair: u32, ids: &[KeyId]) {
+        let account = self.accounts.entry(pair).or_default();
+        for id in ids {
+            account
+                .keys
+                .entry(*id)
+                .and_modify(|key| key.read_s = key.read_s.or(key.finished_s.and(Some(at_s))));
+        }
+    }
+
     /// When enough keys will have expired or been reported to leave room for `wanted` more, if not yet.
     pub fn quota_full_until_s(&self, now_s: f64, pair: u32, wanted: u32) -> Option<f64> {
-        let mut counted: Vec<_> =
-            self.counted(now_s, pair).filter(|(until_s, _)| until_s.is_finite()).collect();
+        let mut counted: Vec<_> = self
+            .counted(now_s, pair, |keys| keys.finished_s)
+            .filter(|(until_s, _)| until_s.is_finite())
+            .collect();
         counted.sort_by(|a, b| a.0.total_cmp(&b.0));
         let mut left = 0;
         let last_in_the_way = counted.into_iter().rfind(|(_, count)| {
@@ -140,12 +164,18 @@ impl Safety {
     }
 
     /// The keys that may count now, each with the time by which it must have stopped counting.
-    fn counted(&self, now_s: f64, pair: u32) -> impl Iterator<Item = (f64, u32)> {
+    fn counted(
+        &self,
+        now_s: f64,
+        pair: u32,
+        ended_s: fn(&Keys) -> Option<f64>,
+    ) -> impl Iterator<Item = (f64, u32)> {
         let (account, lifetime_s) = (self.accounts.get(&pair), self.limits.key_lifetime_s as f64);
         let ends = account.and_then(|account| account.ends);
         let all =
             account.into_iter().flat_map(|account| account.keys.values().chain(account.in_doubt.values()));
         let until_s = move |keys: &Keys| {
+            let keys = Keys { finished_s: ended_s(keys), ..*keys };
             let each = [keys.ends, ends].into_iter().flatten();
             each.map(|ends| keys.count_until_s(now_s, ends, lifetime_s, &self.outages)).reduce(f64::max)
         };

@@ -247,6 +247,7 @@ impl Clients {
                 lab.safety.turned_away(seconds(now), &order.exchange(), denied);
                 if !order.is_revoked {
                     lab.safety.finished(seconds(now), order.pair as u32, &order.ids);
+                    lab.safety.seen_read(seconds(now), order.pair as u32, &order.ids);
                 }
                 self.orders[call.order].closed = true;
             }
@@ -259,6 +260,9 @@ impl Clients {
             (Step::Repeat, Some(Ok(served))) => {
                 lab.safety.handed_over(seconds(now), order.pair as u32, &order.ids, &served);
                 lab.safety.handed_over_again(seconds(now), &order.exchange(), served.possible_repeat);
+                if call.delivery == Delivery::Whole {
+                    lab.safety.seen_read(seconds(now), order.pair as u32, &order.ids);
+                }
             }
             (Step::Repeat, Some(Err(Denied::NotFound))) => coverage.add(Reached::RepeatTurnedAway),
             (Step::Pry, Some(Ok(served))) => lab.collected(u32::MAX, &served),
@@ -443,6 +447,9 @@ impl Clients {
         order.is_unconfirmed = call.delivery == Delivery::Unconfirmed;
         if !order.has_travelled {
             lab.safety.finished(seconds(now), pair, &order.ids);
+        }
+        if !order.is_unconfirmed {
+            lab.safety.seen_read(seconds(now), pair, &order.ids);
         }
         coverage.add_if(call.node != slave_node, Reached::CollectedAtNewHome);
         if let Some((writer, unread_at)) = order.unread.filter(|_| order.token.is_none()) {

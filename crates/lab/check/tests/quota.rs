@@ -1,0 +1,46 @@
+//! When unread keys make a `quota` refusal right.
+
+use keybraid_check::{Safety, ViolationKind};
+use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Refusal, Secret, Served};
+use uuid::Uuid;
+
+/// A slave collects 1280 keys, of which his node sees him read `read`. His master is refused well after that.
+fn refusal_after(read: usize) -> Vec<ViolationKind> {
+    let mut safety = Safety::new(Vec::new(), false);
+    safety.limits.quota_keys = 128;
+    let request = IssueRequest {
+        master: "master".into(),
+        slave: "slave".into(),
+        slave_node: NodeId(1),
+        grade: Default::default(),
+        count: 1,
+        key_bytes: 1,
+        refuse_single_path: false,
+        retry: None,
+        max_bits_per_s: None,
+        waited: 0,
+        revoked: Default::default(),
+        slave_accepts_single_path: false,
+    };
+    let ids = Vec::from_iter((0..1280).map(|number| KeyId(Uuid::from_u128(number))));
+    for (number, id) in ids.iter().enumerate() {
+        safety.asked((0, number), NodeId(0), &request);
+        let served = Served { keys: vec![(*id, Secret::from(vec![0]))], ..Served::default() };
+        safety.replied(1.0, (0, number), 1, &Ok(served));
+    }
+    safety.finished(2.0, 0, &ids);
+    safety.seen_read(2.0, 0, &ids[..read]);
+    safety.asked((0, ids.len()), NodeId(0), &request);
+    safety.replied(20.0, (0, ids.len()), 1, &Err(Denied::Refused(Refusal::Quota)));
+    safety.violations().iter().map(|violation| violation.kind).collect()
+}
+
+#[test]
+fn ten_quotas_of_unread_keys_bound_a_master() {
+    assert_eq!(refusal_after(0), []);
+}
+
+#[test]
+fn a_refusal_one_unread_key_short_of_that_is_caught() {
+    assert_eq!(refusal_after(1), [ViolationKind::FalseQuota]);
+}
