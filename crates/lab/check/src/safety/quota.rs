@@ -4,6 +4,7 @@
 //!
 //! It needs every reply as the node wrote it, whether or not the master read it.
 
+use std::convert::identity;
 use std::ops::Range;
 
 use keybraid_core::{Denied, IssueRequest, KeyId, NodeId, Refusal, Served};
@@ -106,8 +107,9 @@ impl Safety {
                 Some((wanted, at_s..until_s.min(at_s + COUNT_LASTS_S)));
             return;
         }
-        let count = |ended_s| self.counted(at_s, pair, ended_s).map(|(_, count)| count).sum::<u32>();
-        let (held, with_unread) = (count(|keys| keys.finished_s), count(|keys| keys.read_s));
+        let count =
+            |view: fn(Keys) -> Keys| self.counted(at_s, pair, view).map(|(_, count)| count).sum::<u32>();
+        let (held, with_unread) = (count(identity), count(Keys::in_masters_bound));
         let is_at_bound = with_unread >= self.limits.quota_keys.saturating_mul(QUOTAS_PER_MASTER)
             && with_unread + wanted > SQUEEZED_QUOTA;
         if held + wanted <= self.limits.quota_keys && !is_at_bound {
@@ -150,10 +152,8 @@ impl Safety {
 
     /// When enough keys will have expired or been reported to leave room for `wanted` more, if not yet.
     pub fn quota_full_until_s(&self, now_s: f64, pair: u32, wanted: u32) -> Option<f64> {
-        let mut counted: Vec<_> = self
-            .counted(now_s, pair, |keys| keys.finished_s)
-            .filter(|(until_s, _)| until_s.is_finite())
-            .collect();
+        let mut counted: Vec<_> =
+            self.counted(now_s, pair, identity).filter(|(until_s, _)| until_s.is_finite()).collect();
         counted.sort_by(|a, b| a.0.total_cmp(&b.0));
         let mut left = 0;
         let last_in_the_way = counted.into_iter().rfind(|(_, count)| {
@@ -164,18 +164,13 @@ impl Safety {
     }
 
     /// The keys that may count now, each with the time by which it must have stopped counting.
-    fn counted(
-        &self,
-        now_s: f64,
-        pair: u32,
-        ended_s: fn(&Keys) -> Option<f64>,
-    ) -> impl Iterator<Item = (f64, u32)> {
+    fn counted(&self, now_s: f64, pair: u32, view: fn(Keys) -> Keys) -> impl Iterator<Item = (f64, u32)> {
         let (account, lifetime_s) = (self.accounts.get(&pair), self.limits.key_lifetime_s as f64);
         let ends = account.and_then(|account| account.ends);
         let all =
             account.into_iter().flat_map(|account| account.keys.values().chain(account.in_doubt.values()));
         let until_s = move |keys: &Keys| {
-            let keys = Keys { finished_s: ended_s(keys), ..*keys };
+            let keys = view(*keys);
             let each = [keys.ends, ends].into_iter().flatten();
             each.map(|ends| keys.count_until_s(now_s, ends, lifetime_s, &self.outages)).reduce(f64::max)
         };
@@ -185,6 +180,11 @@ impl Safety {
 }
 
 impl Keys {
+    /// There they count until they are seen to be read, and no restart forgets them.
+    fn in_masters_bound(self) -> Self {
+        Self { finished_s: self.read_s, outlive_restarts: true, ..self }
+    }
+
     fn count_until_s(&self, now_s: f64, ends: (NodeId, NodeId), lifetime_s: f64, outages: &Outages) -> f64 {
         // A restart forgets the count, but for keys on the disk, which get a whole lifetime again.
         let restarted_s = outages.last_start_s(ends.0);
