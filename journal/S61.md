@@ -1,11 +1,11 @@
 # S61: a pair with no uncollected keys is refused for `quota`
 
-**Found by** the fault search, in 26,000 fresh seeds. **Open.**
+**Found by** the fault search, in 26,000 fresh seeds: 770003665, 770004182, 770005438, 770012340 and 1099512327906.
 
-**How it shows.** `keybraid search --seed N`, for 770003665, 770004182, 770005438, 770012340 and 1099512327906.
+**Cause.** The checker was wrong. In each seed the quota is 128, and the slave took batches of 128 with no sign that he had read them, until his master held 1,297 to 1,362 such keys.
+[The API](../docs/api.md) counts unread keys in a master's ten quotas, since nothing may erase them before their time. The checker knew only the pair's own quota. Two seeds also restart the node, which the ten quotas outlast.
 
-**Cause.** The checker is wrong. Each master held over 1,280 keys that its slave had taken with no sign of reading them. The [API](../docs/api.md) counts those in a master's ten quotas, and the checker knows only the pair's own.
+**Fix.** The checker counts unread keys too, from the replies alone, and allows a refusal for them only at ten quotas. No node behaves differently.
+A model that had not written the change compared it with the API's rule.
 
-**Fix to finish.** [S61.patch](S61.patch), on top of [L68.patch](L68.patch), has the checker count them too, and has [W56](W56.md)'s fix. The scripted tests and 2,000 seeds pass with it. It changes a check, and nobody else has reviewed it.
-
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs`.
+**Tests.** `crates/lab/check/tests/quota.rs`, in which a refusal one key early is still caught, and the first seed in `crates/lab/sim/tests/search.rs`.

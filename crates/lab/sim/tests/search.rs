@@ -31,7 +31,6 @@ fn the_seeds_of_open_bugs_fail_for_those_alone() {
     open_bug_seed("P8", "missed a rekey", 450_191_820, &mut failures);
     open_bug_seed("L68", "got NotFound", 770_001_173, &mut failures);
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
-    open_bug_seed("S61", "FalseQuota", 770_003_665, &mut failures);
     open_bug_seed("W56", "retry did not get", 2_199_023_957_509, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
 }
