@@ -47,6 +47,9 @@ impl Checker {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
         let (service, mut safety) = (Service::new(scenario), Safety::new(names, options.wire));
         safety.outages = Outages::of(scenario);
+        let (network, topology) = (&scenario.network, scenario.network.topology());
+        let is_lone = |id: &NodeId| !network.node(*id).standby && !topology.neighbours(*id).is_empty();
+        safety.lone_nodes = network.node_ids().filter(is_lone).collect();
         Self {
             scenario: scenario.clone(),
             options,

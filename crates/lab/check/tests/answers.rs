@@ -82,12 +82,25 @@ fn a_raised_lifetime_excuses_only_the_keys_that_had_expired_by_then() {
     let excuse = |raised_at_s, now_s| {
         let mut safety = Safety::new(Vec::new(), false);
         safety.limits.key_lifetime_s = 5;
-        safety.raise_lifetime(raised_at_s, 100);
+        safety.set_lifetime(raised_at_s, MASTER, 100..=100);
         safety.excuse(now_s, &AT_10_S)
     };
     assert_eq!(
         [excuse(16.0, 50.0), excuse(14.0, 50.0), excuse(14.0, 111.0)],
         [Some(Excuse::Expired), None, Some(Excuse::Expired)]
+    );
+}
+
+#[test]
+fn a_fall_of_the_lifetime_excuses_only_later_keys_of_that_node() {
+    let excuse = |node, lowered_at_s| {
+        let mut safety = Safety::new(Vec::new(), false);
+        safety.set_lifetime(lowered_at_s, node, 5..=5);
+        safety.excuse(16.0, &AT_10_S)
+    };
+    assert_eq!(
+        [excuse(MASTER, 9.0), excuse(MASTER, 11.0), excuse(SLAVE, 9.0)],
+        [Some(Excuse::Expired), None, None]
     );
 }
 

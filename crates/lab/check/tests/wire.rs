@@ -400,3 +400,18 @@ fn an_unreadable_packet_is_caught() {
     script.checker.packet(0.0, NodeId(0), NodeId(1), &[0xff; 3]);
     assert_eq!(script.kinds(), [BadPacket]);
 }
+
+#[test]
+fn a_key_within_one_node_needs_a_keeper_or_a_standby() {
+    let kinds = |standby| {
+        let nodes = (0..2).map(|n| Node { name: format!("n{n}"), standby, ..Node::default() }).collect();
+        let links = vec![Link::simulated(NodeId(0), NodeId(1), 10.0, 0.0)];
+        let mut scenario = Scenario::new(Network { name: "two".into(), nodes, links }, 10.0);
+        scenario.traffic.push(Traffic::new(NodeId(0), NodeId(0), 1));
+        let checker = Checker::new(&scenario, Options { wire: true, solve: false });
+        let mut script = Script { checker, ..Script::new(false) };
+        script.rekey(1, &noise(1, 32), false);
+        script.kinds()
+    };
+    assert_eq!([kinds(false), kinds(true)], [vec![NotOnWire], vec![]]);
+}

@@ -40,6 +40,9 @@ impl Lab {
             Notice::Drawn { link, key, diverged } => {
                 self.safety.link_key(*link, key.id, key.bytes.expose(), *diverged)
             }
+            Notice::LifetimeChanged(node) => {
+                self.safety.set_lifetime(at_s, *node, self.world.lifetimes_s(*node))
+            }
             Notice::Misbehaved(node, what) => {
                 self.fail(ViolationKind::Driver, format!("node {}: {what}", node.0))
             }
@@ -58,6 +61,11 @@ impl Lab {
         served: &Served,
         is_retry: bool,
     ) {
+        let has_link = !self.world.config(node).topology.neighbours(node).is_empty();
+        match has_link && !self.world.has_standby(node) {
+            true => self.safety.lone_nodes.insert(node),
+            false => self.safety.lone_nodes.remove(&node),
+        };
         self.safety.served(self.now_s(), (pair, node), request, served, is_retry);
     }
 

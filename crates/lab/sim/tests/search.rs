@@ -10,6 +10,8 @@ use keybraid_sim::search::{MIXED_SEEDS, ROLE_SEEDS, Reached, Trial, WITNESS_SEED
 
 /// Only the seeds that aim at roles draw these.
 const OF_ROLES: [Reached; 2] = [Reached::DiskHung, Reached::Terminated];
+/// And only those that bring settings back these.
+const OF_SETTINGS: [Reached; 2] = [Reached::OldSettings, Reached::OldMap];
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
@@ -17,7 +19,8 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
     assert!(summary.failures.is_empty(), "{summary}");
     // The search allows longer for a backlog of lost keys, but these seeds must do without that.
     assert!(summary.slowest_recovery_s <= 30.0, "{summary}");
-    assert!(summary.reached.iter().all(|(case, seeds)| *seeds > 0 || OF_ROLES.contains(case)), "{summary}");
+    let is_drawn = |case| !OF_ROLES.contains(case) && !OF_SETTINGS.contains(case);
+    assert!(summary.reached.iter().all(|(case, seeds)| *seeds > 0 || !is_drawn(case)), "{summary}");
     let losses = [Excuse::Expired, Excuse::LostWithBothDisks, Excuse::Revoked];
     assert!(losses.iter().all(|excuse| summary.excuses.contains_key(excuse)), "{summary}");
 }

@@ -98,8 +98,7 @@ impl Safety {
     /// A retry under the exchange's `Idempotency-Key` got other keys.
     pub fn retry_got_new_keys(&mut self, at_s: f64, exchange: &Exchange) {
         let &Exchange { pair, id, ends, asked_s, acknowledged_s, collected_s, is_revoked, .. } = exchange;
-        let may_be_finished =
-            collected_s.is_some() || is_revoked || at_s - asked_s >= self.shortest_lifetime_s() as f64;
+        let may_be_finished = collected_s.is_some() || is_revoked || at_s >= self.may_expire_s(exchange);
         let has_restarted = self.outages.crashed(ends.0, asked_s..f64::INFINITY);
         let lost_both_machines = self.outages.standbys.contains(&ends.0)
             && self.outages.lost_write(ends.0, asked_s, acknowledged_s);
@@ -185,38 +184,27 @@ impl Safety {
 
     /// Why these acknowledged keys may never be collected.
     pub fn excuse(&self, now_s: f64, exchange: &Exchange) -> Option<Excuse> {
-        let &Exchange { asked_s, is_revoked, .. } = exchange;
-        let had_expired =
-            |(until_s, lifetime_s): (f64, u64)| until_s.min(now_s) - asked_s >= lifetime_s as f64;
         if exchange.went_with_disks && self.lost_both_copies(exchange) {
             Some(Excuse::LostWithBothDisks)
-        } else if had_expired((now_s, self.limits.key_lifetime_s))
-            || self.shorter_lifetime.is_some_and(had_expired)
-        {
+        } else if now_s >= self.may_expire_s(exchange) {
             Some(Excuse::Expired)
         } else {
-            is_revoked.then_some(Excuse::Revoked)
+            exchange.is_revoked.then_some(Excuse::Revoked)
         }
     }
 
     /// A key between two applications of one node has its other copy at its keepers, or else on a standby.
     fn lost_both_copies(&self, &Exchange { id, ends, asked_s, acknowledged_s, .. }: &Exchange) -> bool {
-        let mut others = if ends.0 == ends.1 { self.wire.stocks.keepers(id) } else { vec![ends.1] };
+        let mut others = match ends.0 == ends.1 {
+            true => Vec::from_iter(self.wire.stocks.shares(id).map(|(keeper, _)| keeper)),
+            false => vec![ends.1],
+        };
         if others.is_empty() && self.outages.standbys.contains(&ends.0) {
             others.push(ends.0);
         }
         others
             .into_iter()
             .any(|other| self.outages.lost_both_copies((ends.0, other), asked_s, acknowledged_s))
-    }
-
-    /// From now on every node has this lifetime, which is longer than the last.
-    pub fn raise_lifetime(&mut self, at_s: f64, lifetime_s: u64) {
-        self.shorter_lifetime = Some((at_s, std::mem::replace(&mut self.limits.key_lifetime_s, lifetime_s)));
-    }
-
-    fn shortest_lifetime_s(&self) -> u64 {
-        self.shorter_lifetime.map_or(self.limits.key_lifetime_s, |(_, lifetime_s)| lifetime_s)
     }
 
     /// Why a key may be uncollected when a run ends at `end_s`.

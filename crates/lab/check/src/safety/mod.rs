@@ -3,10 +3,11 @@
 
 mod answers;
 mod excuses;
+mod lifetimes;
 mod quota;
 mod repeats;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keybraid_core::wire::{BlockId, Packet};
 use keybraid_core::{KeyId, Limits, LinkEnds, NodeId};
@@ -18,6 +19,7 @@ use crate::wire::Wire;
 use crate::{Digest, KeyPaths, Outages, Violation, ViolationKind as Kind};
 pub use answers::Exchange;
 pub use excuses::Excuse;
+use lifetimes::Lifetimes;
 use quota::Account;
 use repeats::Repeats;
 
@@ -46,8 +48,10 @@ pub struct Issued {
 pub struct Safety {
     /// Give each before the answers that it explains.
     pub outages: Outages,
-    /// Those that the nodes were given.
+    /// Those that the nodes were given, with the longest lifetime that any has had.
     pub limits: Limits,
+    /// Those with a link and no standby, whose keys for their own pairs must have keepers.
+    pub lone_nodes: BTreeSet<NodeId>,
     /// How often each has kept a check from failing.
     pub excuses: BTreeMap<Excuse, u64>,
     pub(crate) log: Log,
@@ -57,8 +61,7 @@ pub struct Safety {
     /// Keys whose collection is reported apart, and whether it has been.
     followed: FxHashMap<KeyId, (Issued, bool)>,
     accounts: FxHashMap<u32, Account>,
-    /// Until when it was in force, and how long it was.
-    shorter_lifetime: Option<(f64, u64)>,
+    lifetimes: Lifetimes,
     ids: Repeats,
     /// A digest, labelled with its time and pair.
     keys: Repeats,
@@ -70,6 +73,7 @@ impl Safety {
         Self {
             outages: Outages::default(),
             limits: Limits::default(),
+            lone_nodes: BTreeSet::new(),
             excuses: BTreeMap::new(),
             log: Log::new(node_names),
             wire: Wire::default(),
@@ -77,7 +81,7 @@ impl Safety {
             last_ids: FxHashMap::default(),
             followed: FxHashMap::default(),
             accounts: FxHashMap::default(),
-            shorter_lifetime: None,
+            lifetimes: Lifetimes::default(),
             ids: Repeats::new(0),
             keys: Repeats::new(64),
         }
@@ -173,6 +177,11 @@ impl Safety {
         self.wire.stocks.latest_key()
     }
 
+    /// For a key between two applications of one node, each keeper that the wire has shown, with its share.
+    pub fn shares(&self, id: KeyId) -> Vec<(NodeId, KeyId)> {
+        self.wire.stocks.shares(id).collect()
+    }
+
     /// Slaves have had until `end_s` to collect their keys. Each one that is left needs an excuse.
     pub fn collection_ended(&mut self, end_s: f64) {
         let mut left = Vec::from_iter(self.followed.values().filter(|(_, done)| !done).map(|(key, _)| *key));
@@ -221,7 +230,7 @@ impl Safety {
         }
         match key.ends.0 == key.ends.1 {
             _ if !self.has_wire => {}
-            true => self.wire.stocks.check_shares(key, &mut self.log),
+            true => self.wire.stocks.check_shares(key, self.lone_nodes.contains(&key.ends.0), &mut self.log),
             false => self.wire.stocks.check_issued(key, &mut self.log),
         }
     }

@@ -182,15 +182,20 @@ impl Stocks {
         }
     }
 
-    pub fn keepers(&self, id: KeyId) -> Vec<NodeId> {
-        self.shares.get(&id.untagged()).into_iter().flat_map(BTreeMap::keys).copied().collect()
+    pub fn shares(&self, id: KeyId) -> impl Iterator<Item = (NodeId, KeyId)> {
+        self.shares.get(&id.untagged()).into_iter().flatten().map(|(keeper, share)| (*keeper, *share))
     }
 
     /// The same for a key between two applications of one node. No other may have had all of it, unless it is marked.
-    pub fn check_shares(&mut self, key: &Issued, log: &mut Log) {
+    pub fn check_shares(&mut self, key: &Issued, needs_keepers: bool, log: &mut Log) {
         let mut report =
             |kind, what| log.add(key.at_s, kind, format!("pair {} got {}, {what}", key.pair, key.id));
-        let Some(shares) = self.shares.get(&key.id.untagged()) else { return };
+        let Some(shares) = self.shares.get(&key.id.untagged()) else {
+            if needs_keepers {
+                report(Kind::NotOnWire, "which neither a standby nor a keeper holds");
+            }
+            return;
+        };
         for share in shares.values() {
             let Some(bound) = self.bound.remove(share) else {
                 return report(Kind::KeyBytesReused, "whose share was issued before, or never bound");

@@ -1,4 +1,4 @@
-//! An operator's changes, among a seed's faults: a longer lifetime, a name that is revoked and enrolled again,
+//! An operator's changes, among a seed's faults: another lifetime, a name that is revoked and enrolled again,
 //! and a link's devices that are replaced or renumbered.
 //! News of that reaches each machine in its own time.
 
@@ -19,7 +19,14 @@ const RESUMED_WITHIN: Micros = 10 * MILLISECOND;
 
 #[derive(Clone, Debug)]
 pub(super) enum Change {
+    /// At every machine at once.
     RaiseLifetime(u64),
+    SetLifetime(u64),
+    TellLifetime(MachineId),
+    AdvanceClock {
+        node: NodeId,
+        by_ms: u64,
+    },
     Revoke(AppName),
     Tell(MachineId),
     /// `link` counts round the network's links. Every machine has heard `by` then.
@@ -73,6 +80,7 @@ fn draw_devices(seed: u64, window: Range<Micros>) -> Vec<(Micros, Change)> {
 pub(super) struct Changing {
     /// What the operator has signed.
     pub revocations: Revocations,
+    lifetime_s: u64,
     steps: Agenda<Change>,
     rng: ChaCha8Rng,
 }
@@ -82,7 +90,7 @@ impl Changing {
         let (mut steps, mut rng) = (Agenda::new(), ChaCha8Rng::seed_from_u64(seed));
         rng.set_stream(32);
         changes.iter().for_each(|(at, change)| steps.add(*at, change.clone()));
-        Self { revocations: Revocations::default(), steps, rng }
+        Self { revocations: Revocations::default(), lifetime_s: 0, steps, rng }
     }
 
     pub fn next_at(&self) -> Micros {
@@ -95,28 +103,24 @@ impl Changing {
         let machines = Vec::from_iter(nodes.flat_map(|node| lab.world.machines_of(node)));
         match step {
             Change::RaiseLifetime(lifetime_s) => {
-                for machine in machines {
-                    lab.world
-                        .reconfigure_machine(machine, |config| config.limits.key_lifetime_s = lifetime_s);
-                }
-                lab.safety.raise_lifetime(lab.now_s(), lifetime_s);
+                self.lifetime_s = lifetime_s;
+                machines.into_iter().for_each(|machine| self.tell_lifetime(lab, machine));
             }
+            Change::SetLifetime(lifetime_s) => {
+                self.lifetime_s = lifetime_s;
+                self.announce(now..Micros::MAX, machines, Change::TellLifetime);
+            }
+            Change::TellLifetime(machine) => self.tell_lifetime(lab, machine),
+            Change::AdvanceClock { node, by_ms } => lab.world.advance_clock(node, by_ms),
             Change::Revoke(name) => {
                 *self.revocations.counts.entry(name).or_default() += 1;
-                for machine in machines {
-                    let within = pick(&mut self.rng, &[MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
-                    self.steps.add(now + self.rng.random_range(0..within), Change::Tell(machine));
-                }
+                self.announce(now..Micros::MAX, machines, Change::Tell);
             }
             Change::ReplaceDevices { link, by } => {
                 let link = link % lab.world.topology().links().len();
                 let ends = lab.world.topology().links()[link].ends;
                 lab.world.replace_devices(link);
-                for machine in machines {
-                    let within = pick(&mut self.rng, &[MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
-                    let at = now + self.rng.random_range(0..within);
-                    self.steps.add(at.min(by), Change::TellGenerations(machine));
-                }
+                self.announce(now..by, machines, Change::TellGenerations);
                 self.steps.add(by + RESUMED_WITHIN, Change::Distrust(ends, lab.safety.link_blocks(ends)));
             }
             Change::RenumberDevices { link } => {
@@ -130,5 +134,18 @@ impl Changing {
                 lab.world.reconfigure_machine(machine, |config| config.revocations = revocations);
             }
         }
+    }
+
+    /// Each machine hears in its own time, and by the end of `window`.
+    fn announce(&mut self, window: Range<Micros>, machines: Vec<MachineId>, tell: fn(MachineId) -> Change) {
+        for machine in machines {
+            let within = pick(&mut self.rng, &[MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
+            let at = window.start + self.rng.random_range(0..within);
+            self.steps.add(at.min(window.end), tell(machine));
+        }
+    }
+
+    fn tell_lifetime(&self, lab: &mut Lab, machine: MachineId) {
+        lab.world.reconfigure_machine(machine, |config| config.limits.key_lifetime_s = self.lifetime_s);
     }
 }

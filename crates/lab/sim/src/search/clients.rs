@@ -53,6 +53,8 @@ pub(super) struct Clients {
     /// Until then each application calls the machine that last served it.
     balanced_from: Micros,
     calls_copies: bool,
+    /// By pair, the highest ID from the node's own address and from that of any second copy.
+    last_ids: Vec<[KeyId; 2]>,
     slowness: u64,
     rng: ChaCha8Rng,
 }
@@ -84,6 +86,7 @@ struct Call {
     had: KeyId,
     /// How often the master had moved by then.
     master_moves: usize,
+    is_at_copy: bool,
     revoked: Revoked,
 }
 
@@ -95,12 +98,17 @@ impl Clients {
             .iter()
             .enumerate()
             .for_each(|(pair, habits)| timers.add(habits.starts_at, Timer::NewOrder { pair }));
+        let mut pairs = trial.pairs.clone();
+        // A key within one node needs no path if its second copy is at a standby.
+        for pair in pairs.iter_mut().filter(|pair| pair.node == pair.request.slave_node) {
+            pair.servable |= trial.scenario.network.node(pair.node).standby;
+        }
         Self {
             progress: vec![Progress::default(); trial.pairs.len()],
             orders: Vec::new(),
             watched: Vec::new(),
             keys: 0,
-            pairs: trial.pairs.clone(),
+            pairs,
             timers,
             moving: Moving::new(trial.scenario.seed, &trial.moves, trial.healed_at),
             changing: Changing::new(trial.scenario.seed, &trial.changes),
@@ -113,6 +121,7 @@ impl Clients {
             are_moving_on: false,
             balanced_from: if trial.has_drill { DRILL.end } else { 0 },
             calls_copies: trial.calls_copies,
+            last_ids: vec![Default::default(); trial.pairs.len()],
             slowness: trial.slowness,
             rng: trial.rng.clone(),
         }
@@ -343,8 +352,8 @@ impl Clients {
         if lab.world.has_standby(node) && now >= self.balanced_from && self.rng.random_ratio(1, 3) {
             lab.world.steer(&request, pick(&mut self.rng, &[Side::First, Side::Second]));
         }
-        let reaches_copy = self.calls_copies && lab.world.second_copy(node).is_some();
-        let id = match reaches_copy && self.rng.random() {
+        let is_at_copy = self.calls_copies && lab.world.second_copy(node).is_some() && self.rng.random();
+        let id = match is_at_copy {
             true => lab.world.call_copy(node, request, delivery),
             false => lab.world.call(node, request, delivery),
         };
@@ -359,6 +368,7 @@ impl Clients {
                 delivery,
                 had: lab.safety.last_id(order.pair as u32),
                 revoked,
+                is_at_copy,
                 master_moves: self.moving.times_moved(&habits.request.master),
             },
         );
@@ -376,9 +386,10 @@ impl Clients {
             || self.moving.home(&request.master, habits.node) != node;
         coverage.add_if(node != habits.node, Reached::ServedAtNewHome);
         let (pair, is_retry) = (order.pair as u32, order.attempts > 1);
-        let overlaps_copy = lab.safety.outages.has_copy(node, seconds(call.made_at)..seconds(now));
-        let may_be_passed = lab.world.has_standby(node) || has_moved || self.calls_copies && overlaps_copy;
-        let had = if may_be_passed { call.had } else { lab.safety.last_id(pair) };
+        // One process answers in order, but its copy's replies can pass its own.
+        let own_last = &mut self.last_ids[order.pair][usize::from(call.is_at_copy)];
+        let had = if lab.world.has_standby(node) || has_moved { call.had } else { call.had.max(*own_last) };
+        *own_last = served.keys.iter().map(|(id, _)| *id).fold(*own_last, KeyId::max);
         lab.safety.overtaken(pair, had, |safety| {
             safety.served(seconds(now), (pair, node), request, served, is_retry)
         });

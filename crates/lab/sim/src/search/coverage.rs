@@ -100,6 +100,8 @@ pub enum Reached {
     BothMachinesDown,
     MachineCutOff,
     WitnessesChanged,
+    OldSettings,
+    OldMap,
     Drill,
     SecondCopy,
     AlarmSecondCopy,
@@ -144,6 +146,8 @@ impl Coverage {
         match notice {
             Notice::Began(fault) => self.fault(now, fault),
             Notice::Started(node) => self.started_at[node.index()] = Some(now),
+            Notice::SettingsRestored { has_old_map: false } => self.add(Reached::OldSettings),
+            Notice::SettingsRestored { has_old_map: true } => self.add(Reached::OldMap),
             Notice::DiedInSync { write_kept: true } => self.add(Reached::KilledInSyncWriteKept),
             Notice::DiedInSync { write_kept: false } => self.add(Reached::KilledInSyncWriteLost),
             Notice::Alarm { alarm, raised: true, .. } => self.add(match alarm.kind {
@@ -265,6 +269,8 @@ impl Coverage {
             Fault::Kill(node, crash) => self.kill(now, *node, *crash),
             // It counts as a kill if it strikes.
             Fault::KillAtWrite { .. } => {}
+            // And this if a disk is lost meanwhile.
+            Fault::OldSettings { .. } => {}
             Fault::At(_, fault) => self.fault(now, fault),
             Fault::Cut(..) => self.add(Reached::MachineCutOff),
             Fault::Witnesses { .. } => self.add(Reached::WitnessesChanged),

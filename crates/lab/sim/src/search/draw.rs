@@ -13,6 +13,7 @@ use super::changes::{self, Change};
 use super::mishaps::{Mishaps, Planned};
 use super::moves::{self, Move};
 use super::roles::{self, ROLE_SEEDS};
+use super::settings::{self, SETTINGS_SEEDS};
 use super::witnesses::{self, WITNESS_SEEDS};
 use super::{feeds, restores, standbys};
 use crate::seconds;
@@ -84,6 +85,7 @@ impl Trial {
             return roles::redraw(Self::draw(seed - ROLE_SEEDS), seed);
         }
         match seed {
+            SETTINGS_SEEDS.. => settings::draw(seed),
             MIXED_SEEDS.. => Self::draw_mixed(seed),
             WITNESS_SEEDS.. => witnesses::redraw(Self::draw_losing(seed, Losses::Any)),
             _ => Self::draw_losing(seed, Losses::Few),
@@ -99,7 +101,7 @@ impl Trial {
         roles::add_to(witnesses::add_to(trial))
     }
 
-    fn draw_losing(seed: u64, losses: Losses) -> Self {
+    pub(super) fn draw_losing(seed: u64, losses: Losses) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let (mut network, ring) = draw_network(&mut rng);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use keybraid_core::{AppName, MILLISECOND, MachineId, Micros, NodeId, SECOND};
+use keybraid_core::{AppName, Config, MILLISECOND, MachineId, Micros, NodeId, SECOND};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -122,12 +122,16 @@ impl Moving {
     /// The node that the master calls, and where that takes the slave to be. It may be any that still admits it.
     pub fn ends(&mut self, world: &World, pair: &Habits) -> Option<(NodeId, NodeId)> {
         let request = &pair.request;
-        let admits = |node: &NodeId| home_as_known(world, *node, &request.master, pair.node) == *node;
+        // It does not go back to a node that had let it go, and has since been restored.
+        let admits = |node: &NodeId| {
+            let configs = [world.config(*node), world.latest_config(*node)];
+            configs.into_iter().all(|config| home_as_known(config, &request.master, pair.node) == *node)
+        };
         let node = match self.mover.history(&request.master) {
             Some(_) => *Vec::from_iter(nodes(world).filter(admits)).choose(&mut self.rng)?,
             None => pair.node,
         };
-        Some((node, home_as_known(world, node, &request.slave, request.slave_node)))
+        Some((node, home_as_known(world.config(node), &request.slave, request.slave_node)))
     }
 
     /// The slave's node, once that has heard of its last move.
@@ -158,6 +162,6 @@ fn nodes(world: &World) -> impl Iterator<Item = NodeId> + use<> {
     (0..world.topology().node_slots() as u16).map(NodeId)
 }
 
-fn home_as_known(world: &World, to: NodeId, application: &str, first_home: NodeId) -> NodeId {
-    world.config(to).moves.of(application).map_or(first_home, |history| history.home)
+fn home_as_known(config: &Config, application: &str, first_home: NodeId) -> NodeId {
+    config.moves.of(application).map_or(first_home, |history| history.home)
 }

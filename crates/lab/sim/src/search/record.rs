@@ -57,6 +57,7 @@ fn outage(planned: &Planned) -> Option<Outage> {
         | Fault::ClockJump { .. }
         | Fault::Retire { .. }
         | Fault::Witnesses { .. }
+        | Fault::OldSettings { .. }
         | Fault::Thaw { .. } => {
             return None;
         }
@@ -173,7 +174,10 @@ impl Recorder {
 
 /// These excuse nothing, whichever machine they strike.
 fn is_routine(fault: &Fault) -> bool {
-    matches!(fault.kind(), Fault::Witnesses { .. } | Fault::ClockJump { .. })
+    matches!(
+        fault.kind(),
+        Fault::Witnesses { .. } | Fault::ClockJump { .. } | Fault::OldSettings { has_old_map: false, .. }
+    )
 }
 
 /// Whether one machine may go on writing without the other.

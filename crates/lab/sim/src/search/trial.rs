@@ -56,6 +56,7 @@ impl Trial {
             lab.world.device_habits(link).repeats_keys = self.scenario.seed % REPEATING_DEVICES_EVERY == 1;
         }
         let nodes: Vec<_> = self.scenario.network.node_ids().collect();
+        lab.safety.lone_nodes = nodes.iter().copied().filter(|node| !standbys.contains(node)).collect();
         let recorder = Recorder::new(&self.faults, &standbys);
         let mut run = Run {
             lab,
@@ -166,7 +167,7 @@ impl Run {
         if !lab.safety.violations().is_empty() {
             return;
         }
-        let (began, lifetime_s) = (lab.world.now(), lab.world.config(nodes[0]).limits.key_lifetime_s);
+        let (began, lifetime_s) = (lab.world.now(), lab.safety.limits.key_lifetime_s);
         let lasts = lifetime_s * SECOND + UNISSUED_LIFETIME;
         let faults = nodes.iter().copied().map(Fault::Pause).chain([Fault::DevicesDown]);
         let faults = Vec::from_iter(faults.map(|fault| Planned { at: began, lasts, fault }));

@@ -138,6 +138,9 @@ impl World {
         if reply.is_ok() && !self.hosts[attempt.host].is_confirmed_since(attempt.made_at) {
             self.misbehaved(process.node, "it gave keys with neither its partner's word nor the vote".into());
         }
+        if reply.is_ok() && self.hosts[attempt.host].has_old_map && self.has_standby(process.node) {
+            self.misbehaved(process.node, "it gave keys under a map from before its standby".into());
+        }
         // A client closes the connection of the machine that it no longer waits for.
         let delivery = self.calls.open.get(&attempt.call).map_or(Delivery::Broken, |call| call.delivery);
         if let Some(served) = reply.as_ref().ok().filter(|_| attempt.collects || delivery == Delivery::Broken)

@@ -288,7 +288,8 @@ impl World {
             return self
                 .misbehaved(process.node, format!("it drew from a link to {peer:?} that it does not lead"));
         };
-        let generation = self.hosts[process.host].config.topology.generation(process.node, peer).unwrap_or(0);
+        let generation =
+            self.hosts[process.host].settings.in_force().topology.generation(process.node, peer).unwrap_or(0);
         let device = &mut self.devices[index];
         device.generate(self.now, &mut self.notices);
         let DeviceHabits { number, series, has_dry_twin, has_hung_twin, .. } = device.habits;

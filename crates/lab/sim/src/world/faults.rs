@@ -58,6 +58,12 @@ pub enum Fault {
         node: NodeId,
         lists: [Vec<NodeId>; 2],
     },
+    /// A machine that loses its disk meanwhile gets back the settings of that disk's day, and goes by them to the end.
+    OldSettings {
+        node: NodeId,
+        /// They are from before any standby was added.
+        has_old_map: bool,
+    },
     Partition(Partition),
     Noise(Noise),
     /// The node's machines cannot exchange messages with these. Applications and devices still reach them.
@@ -118,19 +124,24 @@ impl Fault {
             | Self::Cut(node, _)
             | Self::HandOver(node)
             | Self::Witnesses { node, .. }
+            | Self::OldSettings { node, .. }
             | Self::SecondCopy { node, .. } => Some(node),
             _ => None,
         }
     }
 
-    fn strikes(&self, machine: MachineId) -> bool {
+    pub(super) fn strikes(&self, machine: MachineId) -> bool {
         self.node() == Some(machine.node)
             && !matches!(self, Self::At(which, _) if *which != Which::Side(machine.side))
     }
 
     /// Whether this can make the node start again, on either machine.
     pub(crate) fn restarts(&self, id: NodeId) -> bool {
-        self.node() == Some(id) && !matches!(self.kind(), Self::SlowDisk { .. } | Self::Witnesses { .. })
+        self.node() == Some(id)
+            && !matches!(
+                self.kind(),
+                Self::SlowDisk { .. } | Self::Witnesses { .. } | Self::OldSettings { .. }
+            )
     }
 
     pub(crate) fn loses_disk_of(&self, id: NodeId) -> bool {
@@ -282,6 +293,7 @@ impl World {
     pub(super) fn may_hide_a_process(&self) -> bool {
         self.faults.values().any(|fault| match fault.kind() {
             Fault::SecondCopy { .. } | Fault::HandOver(_) | Fault::ClockJump { .. } => false,
+            Fault::OldSettings { has_old_map, .. } => *has_old_map,
             Fault::Partition(_) | Fault::Noise(_) => true,
             other => other.node().is_some(),
         })
@@ -383,6 +395,7 @@ impl World {
                     self.start(host)
                 }
                 Fault::HungDisk(_) => self.resume_sync(host),
+                Fault::OldSettings { .. } => self.catch_up(self.hosts[host].machine),
                 Fault::Pause(_) if was_paused[host] => self.resume(host),
                 _ => {}
             }

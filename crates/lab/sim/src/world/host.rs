@@ -13,6 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::machines::HOSTS_PER_NODE;
+use super::settings::Settings;
 use super::{Crash, DiskFate, Event, HostId, Notice, Process, World};
 
 /// What every wall clock reads when the cluster starts.
@@ -30,7 +31,7 @@ pub(super) struct Host {
     pub is_spare: bool,
     /// It last stopped without closing its connections.
     pub is_powerless: bool,
-    pub config: Config,
+    pub settings: Settings,
     /// Its map is from before any standby was added.
     pub has_old_map: bool,
     /// `None` if nothing will ever read them.
@@ -41,6 +42,8 @@ pub(super) struct Host {
     pub is_disk_hung: bool,
     pub resumed_at: Micros,
     pub clock_error_ms: i64,
+    /// An error that no fault's end takes back.
+    clock_gain_ms: u64,
     /// Overrides the world's.
     pub sync_time: Option<Micros>,
     copies: BTreeMap<Micros, Records>,
@@ -74,28 +77,31 @@ impl Host {
     pub fn for_node(config: Config) -> [Self; HOSTS_PER_NODE] {
         let first = MachineId::first(config.id);
         [(first, false), (first.partner(), false), (first, true)]
-            .map(|(machine, is_spare)| Self::new(config.clone(), machine, is_spare))
+            .map(|(machine, is_spare)| Self::new(Settings::new(config.clone()), machine, is_spare))
     }
 
     /// What `spare` becomes when it is given this machine's files.
     pub fn copy_into(&self, spare: &Self) -> Self {
         let (records, copies) = (self.records.clone(), self.copies.clone());
-        Self { records, copies, runs: spare.runs, ..Self::new(self.config.clone(), self.machine, true) }
+        let Self { has_old_map, clock_gain_ms, .. } = *self;
+        let new = Self::new(self.settings.clone(), self.machine, true);
+        Self { records, copies, runs: spare.runs, has_old_map, clock_gain_ms, ..new }
     }
 
-    fn new(config: Config, machine: MachineId, is_spare: bool) -> Self {
+    fn new(settings: Settings, machine: MachineId, is_spare: bool) -> Self {
         Self {
             machine,
             is_spare,
             is_powerless: false,
             has_old_map: false,
-            config,
+            settings,
             records: Some(Records::default()),
             trail: None,
             paused: false,
             is_disk_hung: false,
             resumed_at: 0,
             clock_error_ms: 0,
+            clock_gain_ms: 0,
             sync_time: None,
             copies: BTreeMap::new(),
             runs: 0,
@@ -120,7 +126,8 @@ impl Host {
     /// Each process has a monotonic clock of its own, which starts at zero.
     fn clock(&self, now: Micros) -> Now {
         let started = self.running.as_ref().map_or(now, |running| running.started);
-        let unix_ms = (START_UNIX_MS + now / MILLISECOND).saturating_add_signed(self.clock_error_ms);
+        let unix_ms = (START_UNIX_MS + self.clock_gain_ms + now / MILLISECOND)
+            .saturating_add_signed(self.clock_error_ms);
         Now { micros: now - started, unix_ms }
     }
 
@@ -163,6 +170,11 @@ impl World {
         START_UNIX_MS + self.now / MILLISECOND
     }
 
+    /// Sets the wall clocks of the node's machines ahead, for good.
+    pub fn advance_clock(&mut self, node: NodeId, by_ms: u64) {
+        self.hosts_of(node).for_each(|host| self.hosts[host].clock_gain_ms += by_ms);
+    }
+
     pub(super) fn process(&self, id: HostId) -> Option<Process> {
         let host = &self.hosts[id];
         host.running.as_ref().map(|_| Process { node: host.machine.node, host: id, run: host.runs })
@@ -176,7 +188,13 @@ impl World {
         let (machines, mut seeds) = (self.arrangement(id), ChaCha8Rng::from_rng(&mut self.rng));
         let entropy = move || Box::new(ChaCha8Rng::from_rng(&mut seeds)) as _;
         let host = &mut self.hosts[id];
-        match Machine::new(host.config.clone(), machines, host.stored(), entropy, host.clock(self.now)) {
+        match Machine::new(
+            host.settings.in_force().clone(),
+            machines,
+            host.stored(),
+            entropy,
+            host.clock(self.now),
+        ) {
             Ok(machine) => {
                 let (started, wake_at, backlog) = (self.now, self.now, Vec::new());
                 host.running = Some(Running {
@@ -202,7 +220,10 @@ impl World {
 
     fn note_alone(&mut self, id: HostId) {
         let machine = self.hosts[id].machine;
-        if self.machine(machine.partner()).is_some_and(Machine::is_alone) {
+        // One with an old map takes itself for alone. It must give no key, which is checked as it replies.
+        let has_old_map =
+            [id, self.host_of(machine.partner())].iter().any(|host| self.hosts[*host].has_old_map);
+        if !has_old_map && self.machine(machine.partner()).is_some_and(Machine::is_alone) {
             self.notices.push_back(Notice::BothAlone(machine.node));
         }
     }
@@ -235,9 +256,10 @@ impl World {
             (DiskFate::Empty, _) => host.records = Some(Records::default()),
         }
         if crash.disk != DiskFate::Kept {
-            let node = host.config.id;
+            let node = host.machine.node;
             self.on_record_lost(node);
         }
+        self.restore_settings(id, crash.disk);
         self.break_calls(id, crash.silent);
         self.close_connections(id, crash.silent);
     }

@@ -66,7 +66,7 @@ impl World {
     pub fn set_old_map(&mut self, machine: MachineId, is_old: bool) {
         let host = self.host_of(machine);
         self.hosts[host].has_old_map = is_old;
-        self.command(machine, MachineEvent::Rearrange(self.arrangement(host)));
+        self.rearrange_host(host);
     }
 
     /// An operator says that this node will never vote again.
@@ -137,8 +137,12 @@ impl World {
     }
 
     fn rearrange(&mut self) {
-        for process in Vec::from_iter((0..self.hosts.len()).filter_map(|host| self.process(host))) {
-            self.tell(0, process, MachineEvent::Rearrange(self.arrangement(process.host)));
+        (0..self.hosts.len()).for_each(|host| self.rearrange_host(host));
+    }
+
+    pub(super) fn rearrange_host(&mut self, host: HostId) {
+        if let Some(process) = self.process(host) {
+            self.tell(0, process, MachineEvent::Rearrange(self.arrangement(host)));
         }
     }
 

@@ -6,6 +6,7 @@ mod faults;
 mod host;
 mod machines;
 mod network;
+mod settings;
 mod tamper;
 mod trace;
 
@@ -69,6 +70,12 @@ pub enum Notice {
     },
     /// A fault took effect.
     Began(Fault),
+    /// Some machine of the node goes by another `key_lifetime_s` than it did.
+    LifetimeChanged(NodeId),
+    /// A machine's settings went back with its disk.
+    SettingsRestored {
+        has_old_map: bool,
+    },
     /// A node died while a batch was being synced to a disk that it keeps.
     DiedInSync {
         write_kept: bool,
@@ -191,39 +198,6 @@ impl World {
             }
         }
         self.notices.pop_front()
-    }
-
-    /// Changes one node's configuration, as an operator would. It lasts through restarts.
-    pub fn reconfigure(&mut self, node: NodeId, change: impl FnOnce(&mut Config)) {
-        let mut config = self.config(node).clone();
-        change(&mut config);
-        [Side::First, Side::Second]
-            .into_iter()
-            .for_each(|side| self.configure(MachineId { node, side }, &config));
-    }
-
-    pub fn config(&self, node: NodeId) -> &Config {
-        &self.hosts[self.hosts_of(node).start].config
-    }
-
-    /// The same for one machine, whose configuration may differ from its partner's.
-    pub fn reconfigure_machine(&mut self, machine: MachineId, change: impl FnOnce(&mut Config)) {
-        let mut config = self.hosts[self.host_of(machine)].config.clone();
-        change(&mut config);
-        self.configure(machine, &config);
-    }
-
-    /// Replaces the configuration of one machine, and of any copy of it.
-    pub fn configure(&mut self, machine: MachineId, config: &Config) {
-        for host in self.hosts_of(machine.node) {
-            if self.hosts[host].machine != machine {
-                continue;
-            }
-            self.hosts[host].config = config.clone();
-            if let Some(process) = self.process(host) {
-                self.give(0, process, Input::Reconfigure(config.clone()));
-            }
-        }
     }
 
     /// The machine that last started the node, unless only its partner is running it. `None` while both are down.

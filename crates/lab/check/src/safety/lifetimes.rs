@@ -1,0 +1,43 @@
+//! How long a key must wait for its slave, while `key_lifetime_s` changes.
+
+use std::ops::RangeInclusive;
+
+use keybraid_core::NodeId;
+
+use super::{Exchange, Safety};
+
+#[derive(Default)]
+pub(super) struct Lifetimes {
+    /// Every node's before the first change.
+    first_s: Option<u64>,
+    /// In order, from when a node had each.
+    changes: Vec<(NodeId, f64, u64)>,
+}
+
+impl Safety {
+    /// From now on the node's machines have lifetimes within these.
+    pub fn set_lifetime(&mut self, at_s: f64, node: NodeId, lifetimes_s: RangeInclusive<u64>) {
+        let longest_s = &mut self.limits.key_lifetime_s;
+        self.lifetimes.first_s.get_or_insert(*longest_s);
+        *longest_s = (*longest_s).max(*lifetimes_s.end());
+        self.lifetimes.changes.push((node, at_s, *lifetimes_s.start()));
+    }
+
+    /// A key has the longest lifetime that its master's node has had since it was issued.
+    pub(super) fn may_expire_s(&self, &Exchange { ends, asked_s, acknowledged_s, .. }: &Exchange) -> f64 {
+        let first = (f64::NEG_INFINITY, self.lifetimes.first_s.unwrap_or(self.limits.key_lifetime_s));
+        let changes = self.lifetimes.changes.iter().filter(|(node, ..)| *node == ends.0);
+        let terms =
+            || [first].into_iter().chain(changes.clone().map(|&(_, at_s, length_s)| (at_s, length_s)));
+        let expiry_s = |issued_s: f64| {
+            terms().fold(f64::INFINITY, |expiry_s, (from_s, length_s)| match issued_s + length_s as f64 {
+                end_s if from_s <= issued_s => end_s,
+                end_s if from_s < expiry_s => expiry_s.max(end_s),
+                _ => expiry_s,
+            })
+        };
+        let in_call =
+            terms().map(|(from_s, _)| from_s).filter(|at_s| (asked_s..=acknowledged_s).contains(at_s));
+        in_call.map(expiry_s).fold(expiry_s(asked_s), f64::min)
+    }
+}
