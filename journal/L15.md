@@ -18,24 +18,24 @@
 
 **What is left.**
 
-- Both copies can deliver one key, and the original's reply is not marked as a repeat. That would take the same question in each `dec_keys`, which must work while the master's node is down.
 - Order can still break if the destination or the follower has a copy too, or if both copies run on loans and serve one pair in different grades.
-- The search keeps its `second-copy` excuse for the first.
+- A repeat goes unmarked if the copy delivered it without ever reaching the key's source, or a quorum of witnesses for a pair of its own. See below.
 
 **Cost.** A round trip in each `enc_keys` at a lone machine. In `drill steady --head-start 8 --duration 15` on eight cores, with the dev profile, the medians of three runs went from 2.89 to 3.23 cores for the nodes, and from 1.74 to 1.87 ms of wait. No run missed a rekey.
 A lone machine refuses at the first call after its destination falls silent, and refuses pairs of its own while it has no quorum of witnesses. With two sites, that is whenever the other is down.
 
-**Test.** `scripted/rivals.rs`, where the unmarked repeat is expected to fail.
+**Test.** `scripted/rivals.rs`.
 
-## The unmarked repeat: an attempt
+## The unmarked repeat
 
-**No fix is free.** Cut the original off, and let the slave ask it for a key. It sees the same whether or not a copy has delivered that key. So it must mark, or hold back, every key until it has heard from some party that any copy must have reached.
+**How it showed.** A copy delivered a key, and the original delivered it again with no mark.
+
+**Fix.** While a reply to a slave is being committed, a lone machine asks the key's source, or its witnesses for a pair of its own. A source has one session at a time, so its answer shows that no copy has reached it since that session opened.
+The reply is marked if no answer comes in 100 ms, or if the key is from an earlier session. Once a source has been silent for that long, replies do not wait for it.
+
+**No fix is both exact and free.** Cut the original off, and let the slave ask it for a key. It sees the same whether or not a copy has delivered that key. So it must mark every key until it has heard from some party that any copy must have reached.
 A restarted node delivers on the word of its source or of any one witness, so only all of those together are such a party. An exact fix therefore marks every key while one of six nodes is down, or stops a restarted node's slaves until it has a quorum.
 
-[L15.patch](L15.patch), against `fa87813f`, takes the cheaper way. A lone machine asks the key's source, or its witnesses for a pair of its own. It marks the key if no answer comes in 100 ms, or if the key is from an earlier session.
-That misses only a copy which reaches a witness and not the source. All four cases of the test pass with it. It is left out because two of 401 scripted tests failed:
+**What failed.** Asking before the commit added 2 ms to each call. Asking again every 40 ms made a rekey late when a tenth of the packets were lost, since it waited at both ends. Both now ask every 20 ms.
 
-- With a tenth of the packets lost, a rekey that had waited at its source then waited here, and took over 200 ms. A shorter wait would mark every key on a long or busy path, and a receiver that refuses marked first keys could then never start.
-- A flood that waits for each reply was slowed too much to flood, since each `dec_keys` takes at least 2 ms more.
-
-The next try should ask beside the reply's commit, and repeat the question every few round trips. The search, the process tests and the drill were not run with it.
+**Cost.** Two more messages for each `dec_keys` at a lone machine, which takes the longer of a sync and a round trip. Keys are marked while their master's node is out of reach or over 100 ms away, and so are those that wait through its restart or takeover.

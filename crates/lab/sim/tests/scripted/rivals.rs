@@ -81,10 +81,6 @@ fn collect_at(net: &mut Net, side: Side, pair: &Pair, keys: &Served) -> Option<S
 /// The first machine is still cut off when it is asked, or is all that is left.
 #[test]
 fn a_key_that_both_machines_deliver_is_marked_as_a_repeat() {
-    keybraid_bugs::open_bug("L15", "the repeat is not marked", deliver_at_both);
-}
-
-fn deliver_at_both() {
     for (pair, is_back) in
         [Pair::new(0, B, A), Pair::new(0, A, A)].iter().flat_map(|it| [(it, false), (it, true)])
     {
@@ -101,4 +97,19 @@ fn deliver_at_both() {
         let again = collect_at(&mut net, Side::First, pair, &keys).expect("the key is not finished");
         assert!(again.possible_repeat, "the repeat is not marked");
     }
+}
+
+#[test]
+fn only_the_first_call_waits_for_a_silent_source_and_none_is_marked_once_it_answers() {
+    let (mut net, pair) = (Net::warm(), Pair::a_to_b());
+    let [first, second, third] = [(); 3].map(|()| net.ask(&pair).unwrap());
+    let pause = net.begin(Fault::Pause(A));
+    for (keys, limit) in [(first, 110 * MILLISECOND), (second, 10 * MILLISECOND)] {
+        let asked_at = net.now();
+        assert!(net.collect(&pair, &keys).unwrap().possible_repeat);
+        assert!(net.now() < asked_at + limit);
+    }
+    net.end(pause);
+    net.wait(10 * MILLISECOND);
+    assert!(!net.collect(&pair, &third).unwrap().possible_repeat);
 }

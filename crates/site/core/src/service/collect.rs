@@ -4,8 +4,9 @@ use super::deferred::Deferred;
 use super::guesses::Guesses;
 use super::replies::Replies;
 use crate::env::{Env, REQUEST_DEADLINE, STARVED_SLACK};
+use crate::journal::Pending;
 use crate::stock::{Finding, Stocks};
-use crate::{CollectRequest, Denied, MILLISECOND, Micros, Output, Refusal, RequestId};
+use crate::{CollectRequest, Denied, MILLISECOND, Micros, Output, Refusal, RequestId, Served};
 
 /// A repeat waits this long for evidence that the earlier reply was read, since the close of one
 /// connection and a request on the next can be seen in either order.
@@ -17,10 +18,19 @@ struct Call {
     arrived: Micros,
 }
 
+/// A reply that is being committed, and may yet have to be marked as a possible repeat.
+struct Draft {
+    call: Call,
+    served: Served,
+    commit: Pending,
+    made_at: Micros,
+}
+
 #[derive(Default)]
 pub(crate) struct Slaves {
     deferred: Deferred<Call>,
     guesses: Guesses,
+    drafts: Vec<Draft>,
     replies: Replies,
 }
 
@@ -35,6 +45,9 @@ impl Slaves {
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        for draft in std::mem::take(&mut self.drafts) {
+            self.settle(env, stocks, draft);
+        }
         let ready = self.replies.take_ready(env, stocks, may_be_late(env));
         env.out.extend(ready.into_iter().map(|(id, served)| Output::Reply(id, Ok(served))));
         for call in self.deferred.take_due(env) {
@@ -81,11 +94,23 @@ impl Slaves {
                 return self.deferred.await_disk(env, due, call);
             }
             (None, None) => {
-                let served = stocks.hand_over(env, request);
-                return self.replies.hold(env, due, call.request.ids, served);
+                let (served, commit) = stocks.hand_over(env, request);
+                return self.settle(env, stocks, Draft { call, served, commit, made_at: env.now });
             }
         };
         env.out.push(Output::Reply(id, reply));
+    }
+
+    fn settle(&mut self, env: &mut Env, stocks: &mut Stocks, mut draft: Draft) {
+        let Draft { call: Call { id, ref request, arrived }, ref mut served, made_at, .. } = draft;
+        let deadline = arrived + REQUEST_DEADLINE;
+        if !served.possible_repeat {
+            match stocks.may_be_delivered_by_copy(env, &request.ids, made_at) {
+                None if !env.reached(deadline) => return self.drafts.push(draft),
+                verdict => served.possible_repeat = verdict.unwrap_or(true),
+            }
+        }
+        self.replies.hold(env, (id, deadline), draft.call.request.ids, draft.commit.hold(draft.served));
     }
 }
 

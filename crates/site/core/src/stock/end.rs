@@ -6,6 +6,7 @@ use super::ledger::Ledger;
 use super::ledger_sync::LedgerSync;
 use super::order::Order;
 use super::restoring;
+use super::rivals::Rivals;
 use super::shared::Shared;
 use super::shipping::Purpose;
 use super::source::Source;
@@ -27,6 +28,7 @@ pub(super) struct End {
     /// `None` at the destination.
     source: Option<Box<Source>>,
     pub shared: Shared,
+    pub rivals: Rivals,
     landing: Landing,
     pub ledger_sync: LedgerSync,
     bad_frame_until: Option<Micros>,
@@ -37,6 +39,7 @@ impl End {
         Self {
             source: (id.source == env.me()).then(|| Source::new(id).into()),
             shared: Shared::new(env, id),
+            rivals: Rivals::default(),
             landing: Landing::default(),
             ledger_sync: LedgerSync::default(),
             bad_frame_until: None,
@@ -144,6 +147,7 @@ impl End {
                 }
                 self.source.iter_mut().for_each(|source| source.open_session(cx.env, &mut cx.common.ledger));
                 (self.shared.unsent, self.shared.known_moves) = Default::default();
+                self.rivals = Rivals::open(cx.common.ledger.account(self.shared.id).complete_to);
                 self.shared.pool.open_session(&mut self.shared.channel);
                 self.ledger_sync = LedgerSync::open(cx.env, &mut cx.common.ledger, &mut self.shared);
             }
@@ -210,6 +214,8 @@ impl End {
             (Check(asked_at), None) => {
                 shared.send(Checked(asked_at, common.ledger.highest_serial(shared.id.source).unwrap_or(0)))
             }
+            (Check(asked_at), Some(_)) => shared.send(Checked(asked_at, 0)),
+            (Checked(asked_at, _), None) => self.rivals.check.on_answer(asked_at),
             (Checked(asked_at, highest), Some(source)) => {
                 source.check.on_answer(asked_at);
                 common.serials.on_bound_at_peer(highest);
@@ -247,10 +253,10 @@ impl End {
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
-                | Check(_) | Owners(_),
+                | Owners(_),
                 Some(_),
             )
-            | (Bound(_) | Lent(..) | Seek(..) | Visited(..) | Checked(..), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Visited(..), None) => {}
         }
     }
 

@@ -130,10 +130,9 @@ impl Stocks {
     }
 
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
-    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> Pending<Served> {
+    pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> (Served, Pending) {
         request.ids.iter().for_each(|id| self.common.seeker.call_off(id.untagged()));
-        let served = self.common.ledger.hand_over(env, request);
-        env.journal.once_durable(served)
+        (self.common.ledger.hand_over(env, request), env.journal.once_durable(()))
     }
 
     /// How far a reply has got, whichever run made it.

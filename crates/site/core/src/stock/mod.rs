@@ -5,6 +5,7 @@
 //! [`ledger_sync`]. Applications' calls come in by [`for_masters`] and [`for_slaves`]. This file finds
 //! the stock that each other input is for.
 
+mod check;
 mod context;
 mod destination;
 mod end;
@@ -22,6 +23,7 @@ mod one_copy;
 mod order;
 mod payload;
 mod restoring;
+mod rivals;
 mod shared;
 mod shipping;
 mod source;

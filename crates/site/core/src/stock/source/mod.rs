@@ -1,7 +1,6 @@
 //! The source's end of a stock: serves `enc_keys` from it, and keeps it supplied.
 
 mod binding;
-mod check;
 mod ready;
 mod second_path;
 mod shares;
@@ -10,11 +9,11 @@ mod top_up;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use check::Check;
 use ready::{Offer, ReadyKeys};
 use shares::{Rank, Shares};
 use supply::Supply;
 
+use super::check::Check;
 use super::context::{Common, Context};
 use super::ledger::{Ledger, ReadyKey};
 use super::lots::{Lot, Lots};

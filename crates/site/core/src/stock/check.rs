@@ -1,0 +1,47 @@
+//! A lone machine's question to a stock's other end, put after a call came, in case a copy of it has served too.
+//!
+//! Every key is bound at the destination first. So once that has answered, a source knows of every ID that the call's
+//! must follow. A destination asks for the sake of [`rivals`](super::rivals).
+
+use super::shared::Shared;
+use crate::env::Env;
+use crate::wire::StockMessage;
+use crate::{MILLISECOND, Micros};
+
+/// A rekey can wait for one answer at each end, and must bear several losses in all.
+const ASK_AGAIN_AFTER: Micros = 20 * MILLISECOND;
+
+#[derive(Default)]
+pub(crate) struct Check {
+    /// When this session last asked, and when the latest question was put that has been answered.
+    asked_at: Option<Micros>,
+    answered_as_of: Option<Micros>,
+}
+
+impl Check {
+    /// Whether a call that came then may be served.
+    pub fn covers(&self, env: &Env, arrived: Micros) -> bool {
+        !env.is_alone || self.answered_as_of >= Some(arrived)
+    }
+
+    /// Whether [`ask`](Self::ask) would. If not, the node will be polled when it would.
+    pub fn is_due(&self, env: &mut Env, arrived: Micros) -> bool {
+        !self.covers(env, arrived)
+            && self.asked_at.is_none_or(|at| at < arrived || env.reached(at + ASK_AGAIN_AFTER))
+    }
+
+    /// `arrived` is that of the latest call that waits.
+    pub fn ask(&mut self, env: &mut Env, shared: &mut Shared, arrived: Micros) {
+        if shared.channel.is_open() && self.is_due(env, arrived) {
+            if self.asked_at.replace(env.now) >= Some(arrived) {
+                shared.channel.probe(env);
+            }
+            shared.send(StockMessage::Check(env.now));
+            env.wake_at(env.now + ASK_AGAIN_AFTER);
+        }
+    }
+
+    pub fn on_answer(&mut self, asked_at: Micros) {
+        self.answered_as_of = self.answered_as_of.max(self.asked_at.min(Some(asked_at)));
+    }
+}
