@@ -1,21 +1,27 @@
-# L66: retiring a keeper left waiting keys with one copy
+# L66: removing a keeper or a standby left waiting keys with one copy
 
 **Found by** a model testing the fixes of [L33](L33.md) and [W5](W5.md).
 
-**How it showed.** `retire-node` of a relay that kept a share of a waiting key succeeded. The key's node then lost its disk, and the slave got 400.
+**How it showed.** `retire-node` of a relay that kept a share of a waiting key succeeded. So did `remove-standby`, where the key was issued with that standby in step and so had no shares.
+The key's node then lost its disk, and the slave got 400.
 
-**Cause.** The check let a node go once the stock's other end had the same keys. But a share's only use is to outlive that other end's disk.
+**Cause.** The check let a node go once the stock's other end had the same keys. But a share's only use is to outlive that other end's disk, and a standby's keys were not checked at all.
 
-**Fix.** A node reports its shares of unread keys apart from its other keys, and is not retired while it has any for a node that stays. `replace` waits until that node has them too.
-A share is of no use without its node, so those of a retired one hold nothing back.
+**Fix.** One rule for both: the machine is first kept from getting more such copies, and leaves once those that it has are finished. Keys that were read under a token count too.
 
-**What is left.** A keeper takes new shares until the change reaches its neighbours, so a key that is issued in the moment after the last check has one copy.
-So does one that has been read under a token, and is kept only for a retry.
+| Machine | Gets no more, since | Waits for |
+|---|---|---|
+| A keeper | It stores no share's memo while it is leaving, so the source does without it | Its shares for a node that stays. `replace` waits until that node has them too. |
+| A standby | Its partner holds the vote, and a lone machine gives each key shares. The order is repeated until the save. | Its node's own keys that have no shares, for as long as they get fewer |
 
-**Still open.** A key that was issued while a standby was in step has no shares, so `remove-standby` leaves it with one copy. No fix was tried, for lack of time.
-Refusing the removal would never pass while the pair is busy, since a covered node keeps making such keys. The machine should first stand alone, so that new keys get shares, and the removal then wait for those that have none.
-[The script](../bugs/cases/l66_standby_is_removed.py) is expected to fail.
+**Options that lost.**
 
-**Cost.** A keeper for a busy pair may have to lose its link to that node before it can retire.
+- Giving waiting keys shares afterwards would need no wait. But it shows relays part of a key that was issued as seen by none, and a node with one neighbour would have to show it the whole key.
+- Shares for every key, with a standby or without, would bound each covered site's own pairs by link key.
 
-**Test.** `a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key` in `processes/last_copies.rs`.
+**What is left.** A standby that is silent is taken for dead, so an operator who stops it first must keep its disk. One whose `add-standby` lost a race is not waited for, since its site can win no vote until it has gone.
+Nor can a site with no voters stand alone, so a key that it issues between the last check and the change has one copy. `replace` leaves one copy until the new machine is installed.
+
+**Cost.** A keeper for a busy pair may have to lose its link to that node before it can retire. `remove-standby` can wait for 2 minutes, and is refused for up to a key lifetime while such a key is not collected, or is kept for a retry.
+
+**Tests.** `a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key` and `a_standby_leaves_only_once_each_key_within_its_node_has_shares` in `processes/last_copies.rs`, and `scripted/leaving.rs`.

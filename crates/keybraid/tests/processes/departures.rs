@@ -25,14 +25,18 @@ async fn finish(slave: &App, key: keybraid_client::Key) {
     assert_eq!(eventually(async || slave.dec_keys("alice", &key).await).await.keys, [key]);
 }
 
-/// Issues a key that no other node has, and returns the check that it can still be collected.
+/// Issues a key that no other node can give out, and returns the check that it can still be collected.
 async fn leave_a_key(fleet: &Fleet) -> impl AsyncFnOnce(&Fleet) + use<> {
-    let key = client_in(&fleet.dir, "alice").new_key("carol").await.unwrap();
+    leave_a_key_for("carol", fleet).await
+}
+
+async fn leave_a_key_for(name: &'static str, fleet: &Fleet) -> impl AsyncFnOnce(&Fleet) + use<> {
+    let key = client_in(&fleet.dir, "alice").new_key(name).await.unwrap();
     async move |fleet: &Fleet| {
-        let carol = client_in(&fleet.dir, "carol");
-        assert_eq!(carol.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
-        carol.close().await;
-        assert!(client_in(&fleet.dir, "alice").new_key("carol").await.unwrap().id > key.id);
+        let slave = client_in(&fleet.dir, name);
+        assert_eq!(slave.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
+        slave.close().await;
+        assert!(client_in(&fleet.dir, "alice").new_key(name).await.unwrap().id > key.id);
     }
 }
 
@@ -95,7 +99,7 @@ async fn without_the_vote_no_machine_of_a_site_leaves_and_none_is_stopped() {
 async fn an_active_standby_that_is_edited_out_of_the_map_hands_over_and_is_revoked() {
     let mut fleet = Fleet::start(&diamond(true)).await;
     fleet.admin("hand-over west --to west.standby").succeeds();
-    let (collect, mut map) = (leave_a_key(&fleet).await, fleet.operator().map);
+    let (collect, mut map) = (leave_a_key_for("bob", &fleet).await, fleet.operator().map);
     map.nodes[0].standby = None;
     std::fs::write(fleet.dir.join("map.json"), map.to_text()).unwrap();
     fleet.admin("sync").succeeds();
@@ -148,6 +152,8 @@ async fn a_standby_is_not_removed_before_a_new_first_machine_has_the_whole_trail
         );
         carol.collect_keys("alice", &last).await.unwrap();
     }
+    // Keys that are kept for a retry would hold the standby back too.
+    fleet.admin("revoke carol").succeeds();
     let query = ["audit", "query", "--dir", fleet.dir.to_str().unwrap(), "--id", &last[0].to_string()]
         .map(String::from);
     fleet.admin("hand-over west --to west.standby").succeeds();

@@ -1,4 +1,4 @@
-//! A node's last machine leaves only while another node is seen to have each of its unfinished keys.
+//! A machine leaves only while another node is seen to have each of its unfinished keys.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -7,7 +7,7 @@ use std::time::Duration;
 use keybraid_client::Want;
 use keybraid_core::Refusal;
 use keybraid_etsi::{ClientError, Key, Request};
-use keybraid_node::admin_api::LEAVE_PATH;
+use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -27,6 +27,11 @@ async fn collect(fleet: &Fleet, slave: &str, key: &Key) {
     let slave = client_in(&fleet.dir, slave);
     assert_eq!(slave.collect_key("alice", key.id).await.unwrap().bytes, key.bytes);
     slave.close().await;
+}
+
+/// With no token, so that the key is not kept for a retry.
+async fn finish(carol: &App, key: &Key) {
+    assert_eq!(eventually(async || carol.dec_keys("alice", key).await).await.keys, std::slice::from_ref(key));
 }
 
 fn kept_trail(said: &str) -> String {
@@ -80,11 +85,45 @@ async fn a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key() {
     let fleet = Fleet::start(&SMALL.replace("apps = [\"alice\"]", "apps = ['alice', 'carol']")).await;
     // A shielded key has a share at both of its node's neighbours.
     let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
-    let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
-    let key = Key { id: key.id, bytes: key.bytes };
-    fleet.admin("retire-node north").fails(2, "between applications of \"west\"");
-    collect(&fleet, "carol", &key).await;
+    let keys = alice.new_keys("carol", Want { count: 2, ..want }).await.unwrap().keys;
+    let [waiting, read] = [0, 1].map(|at| Key { id: keys[at].id, bytes: keys[at].bytes.clone() });
+    // A retry under the client's token would still get this one.
+    collect(&fleet, "carol", &read).await;
+    fleet.admin("retire-node north").fails(2, "2 keys between applications of \"west\"");
+    finish(&fleet.app_at("carol", "west"), &waiting).await;
+    fleet.admin("revoke carol").succeeds();
     fleet.admin("retire-node north").succeeds();
+}
+
+#[tokio::test]
+async fn a_standby_leaves_only_once_each_key_within_its_node_has_shares() {
+    let mut fleet = Fleet::start(&sites().replace("apps = ['alice", "standby = true, apps = ['alice")).await;
+    let (carol, dir) = (fleet.app_at("carol", "west"), fleet.dir.clone());
+    let is_alone = async || fleet.report("west").await.status.machine.is_alone;
+    // Under load a machine may be alone for a moment, and its key then has shares.
+    let unshared = async || {
+        let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
+        let held = operator.call_machine(operator.map.machine_named("west").unwrap(), &request).await;
+        let stocks = held.unwrap().json::<Holdings>().unwrap().stocks;
+        stocks.iter().flatten().map(|it| it.unshared).sum::<u64>()
+    };
+    fleet.admin("hand-over west --to west").succeeds();
+    let mut earlier = Vec::new();
+    while unshared().await == 0 {
+        earlier.push(issue(&fleet, "alice", "carol").await);
+    }
+    fleet.admin("remove-standby west").fails(2, "the second copy of");
+    until("it is covered again", async || fleet.report("west").await.status.machine.covered).await;
+
+    let remove = std::thread::spawn(move || run_in(&dir, "admin remove-standby west"));
+    until("it stands alone", is_alone).await;
+    let later = issue(&fleet, "alice", "carol").await;
+    for key in &earlier {
+        finish(&carol, key).await;
+    }
+    remove.join().unwrap().succeeds();
+    fleet.install(&fleet.dir.clone(), "west");
+    collect(&fleet, "carol", &later).await;
 }
 
 #[tokio::test]

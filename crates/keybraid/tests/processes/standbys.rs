@@ -189,7 +189,8 @@ async fn a_standby_is_added_replaced_and_removed_while_the_node_runs() {
     let url = ClusterFile::read(&up.dir).unwrap().nodes["east"].standby.clone().unwrap().url;
     let carol =
         App::calling(&url, &layout, layout.application("carol").read().unwrap().credentials().unwrap());
-    eventually(async || carol.enc_keys("bob").await).await;
+    let own = eventually(async || carol.enc_keys("bob").await).await.keys.remove(0);
+    eventually(async || pair.slave.dec_keys("carol", &own).await).await;
 
     let (key, _) = pair.issue().await;
     admin("remove-standby east").succeeds();

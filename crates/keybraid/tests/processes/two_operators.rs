@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -69,12 +69,16 @@ async fn take_keys(master: &Roamer, slave: &str, urls: &Urls, stop: &AtomicBool)
 
 /// Returns the exit code, or `None` if it was killed.
 async fn admin(dir: &Path, words: &str, limit: Duration) -> Option<i32> {
+    admin_output(dir, words, limit).await?.status.code()
+}
+
+async fn admin_output(dir: &Path, words: &str, limit: Duration) -> Option<Output> {
     let mut command = Command::new(KEYBRAID);
     command.args(["admin", "--dir"]).arg(dir).args(words.split(' ')).stdin(Stdio::null()).kill_on_drop(true);
     let output = timeout(limit, command.output()).await.ok().map(Result::unwrap);
     let said = output.as_ref().map(|output| String::from_utf8_lossy(&output.stderr));
     println!("{}: {words}: {said:?}", dir.file_name().unwrap().display());
-    output?.status.code()
+    output
 }
 
 /// A change that may be refused, but must do no harm.
@@ -102,8 +106,16 @@ fn draw(rng: &mut ChaCha8Rng, fleet: &mut Fleet) -> String {
 async fn tidy_up(fleet: &mut Fleet, dirs: &[PathBuf; 2], urls: &Urls) {
     eventually(async || {
         let mut codes = Vec::new();
-        for dir in dirs {
-            codes.extend([admin(dir, "pull", PATIENCE).await, admin(dir, "sync", PATIENCE).await]);
+        for (dir, words) in dirs.iter().flat_map(|dir| [(dir, "pull"), (dir, "sync")]) {
+            let output = admin_output(dir, words, PATIENCE).await;
+            // No key is collected before the end, so waiting would not do.
+            if output
+                .as_ref()
+                .is_some_and(|it| String::from_utf8_lossy(&it.stderr).contains("stop it, and keep"))
+            {
+                fleet.kill(&["a.standby"]);
+            }
+            codes.push(output.and_then(|it| it.status.code()));
         }
         let Operator { map, .. } = fleet.operator();
         for machine in map.machines() {

@@ -100,6 +100,8 @@ pub enum Input {
     /// An operator says that the disk which this [run](crate::NodeStatus::run) started from is no
     /// restored copy, or has its frozen key discarded. Any other run ignores it.
     Thaw { run: u64, discard: bool },
+    /// An operator is about to remove this node's last machine. For so long it keeps no new share of a neighbour's key.
+    Leaving(Micros),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,8 @@ pub(crate) struct Env {
     /// No copy of this node had a later lease at this time, and whether a call waits to hear so of a later one.
     pub unrivalled_as_of: Option<Micros>,
     pub awaits_roll_call: bool,
+    /// See [`Input::Leaving`](crate::Input::Leaving).
+    pub leaves_until: Micros,
     rng: Box<dyn CryptoRng + Send>,
 }
 
@@ -69,6 +71,7 @@ impl Env {
             is_alone: true,
             unrivalled_as_of: None,
             awaits_roll_call: false,
+            leaves_until: 0,
             rng,
         }
     }

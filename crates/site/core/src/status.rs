@@ -139,8 +139,10 @@ pub struct Holding {
     pub issued: u64,
     /// The rest, at the destination. It is not always told when one is issued.
     pub unclaimed: u64,
-    /// At a keeper, its shares of unread keys between the source's own applications. No share counts above.
+    /// At a keeper, its shares of keys between the source's own applications. No share counts above.
     pub shares: u64,
+    /// Of the keys between this node's own applications, those that have no share, although it has a link.
+    pub unshared: u64,
     /// Names the session in which the two ledgers were compared, if neither has lacked a key since as far as this
     /// node knows. So both have every key if both name the same.
     pub in_step: Option<[u64; 2]>,

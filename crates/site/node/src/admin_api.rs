@@ -37,8 +37,8 @@ pub const STOP_PATH: &str = "/admin/v1/stop";
 /// `POST` `true`: the active machine wins the vote although its partner follows, and keeps it for a minute or
 /// until `false`. It comes before that partner is removed.
 pub const STAND_ALONE_PATH: &str = "/admin/v1/stand-alone";
-/// `POST` `true`: the machine refuses every call for keys, for [`LEAVING_LASTS`] or until `false`. So what it holds
-/// stays as it was checked, until it is removed.
+/// `POST` `true`: the machine refuses every call for keys and keeps no new share, for [`LEAVING_LASTS`] or until `false`.
+/// So what it holds stays as it was checked, until it is removed.
 pub const LEAVE_PATH: &str = "/admin/v1/leave";
 /// A command that was cut short stops a site for no longer.
 pub const LEAVING_LASTS: Duration = Duration::from_secs(10);

@@ -12,6 +12,7 @@ mod frozen;
 mod hostile;
 mod keepers;
 mod leases;
+mod leaving;
 mod lies;
 mod moves;
 mod net;

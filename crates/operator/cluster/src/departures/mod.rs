@@ -140,22 +140,27 @@ impl Departures {
         Ok(join_all(bound.iter().map(attempt)).await.into_iter().flatten().collect())
     }
 
-    /// Has each node's last machine refuse calls, checks it again, and does `work`. What it holds then stays as it
-    /// is for long enough to save the change and tell it.
+    /// Keeps each machine from coming to hold anything new, checks it again, and does `work`. That lasts long enough
+    /// to save the change and tell it.
     pub async fn while_still<T>(
         &self,
         deployment: &Deployment,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let last = || self.all.iter().filter(|it| it.is_last_and_running() && !it.has_spread);
+        let running = || self.all.iter().filter(|it| it.report.is_some() && !it.has_spread);
         let hold =
-            || {
-                try_join_all(last().map(async |it| {
-                    it.former.leave(it.machine, true).await.map_err(|cause| it.refusal(cause))
-                }))
+            || try_join_all(running().map(async |it| it.hold().await.map_err(|cause| it.refusal(cause))));
+        let check = async |it: &Departure| {
+            let checked = match it.survivor {
+                None => it.check(deployment, self).await,
+                Some(survivor) if it.kind == Kind::Unpaired && !it.is_stray => {
+                    it.wait_for_unshared_keys(survivor).await
+                }
+                // A successor is sent them all. A stray's site can win no vote, and may not serve until it has gone.
+                Some(_) => Ok(()),
             };
-        let check =
-            async |it: &Departure| it.check(deployment, self).await.map_err(|cause| it.refusal(cause));
+            checked.map_err(|cause| it.refusal(cause))
+        };
         hold().await?;
         let renew = async {
             loop {
@@ -166,7 +171,7 @@ impl Departures {
             }
         };
         let done = tokio::select! {
-            done = async { try_join_all(last().map(check)).await?; work.await } => done?,
+            done = async { try_join_all(running().map(check)).await?; work.await } => done?,
             cause = renew => return Err(cause),
         };
         hold().await.map(|_| done)
@@ -321,6 +326,16 @@ impl Departure {
         let has_voters =
             |it: &StatusReport| it.status.voters.as_ref().is_none_or(|all| !all.in_force.is_empty());
         self.kind == Kind::Replaced || !self.is_stray && self.report.as_ref().is_none_or(has_voters)
+    }
+
+    /// A last machine refuses calls. A partner keeps the vote, and so gives each new key a copy at another node.
+    /// Either order lapses unless it is repeated.
+    async fn hold(&self) -> Result<()> {
+        match self.survivor {
+            None => self.former.leave(self.machine, true).await,
+            Some(survivor) if self.needs_vote() => self.former.win_vote(survivor).await,
+            Some(_) => Ok(()),
+        }
     }
 
     /// Once the partner holds the vote, the order in which nodes hear cannot give it to the machine that leaves.

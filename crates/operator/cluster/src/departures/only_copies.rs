@@ -1,11 +1,13 @@
-//! Whether a node's last machine holds a key that nobody else could hand over.
+//! Whether a machine that leaves holds a copy of a key that is still needed.
 //!
-//! It may leave once each stock in which it has unfinished keys is in step with a node that stays. Both ends must name
+//! A node's last machine may leave once each stock in which it has unfinished keys is in step with a node that stays. Both ends must name
 //! the same session for that, since neither notices at once that the other has lost its disk.
+//!
+//! A standby leaves for good once each key between its node's own applications has shares.
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use keybraid_core::{Holding, MachineId, NodeId, Role};
 use keybraid_etsi::Request;
@@ -17,6 +19,8 @@ use crate::{Deployment, Operator};
 
 /// A node that holds keys asks after a quiet peer within 8 s.
 const COMPARING: Duration = Duration::from_secs(10);
+/// A busy slave's keys are finished a minute after it has read them under a token.
+const FINISHING: Duration = Duration::from_secs(120);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Marks a refusal that may pass by itself within [`COMPARING`].
@@ -61,6 +65,27 @@ impl Departure {
         }
     }
 
+    /// For a standby whose partner serves alone, and so makes no more such keys. It waits while they get fewer.
+    pub(super) async fn wait_for_unshared_keys(&self, survivor: MachineId) -> Result<()> {
+        let (started, mut fewest) = (Instant::now(), u64::MAX);
+        let mut deadline = started;
+        loop {
+            let stocks = self.former.holdings(survivor).await?.stocks;
+            let count = stocks.context("its partner is active no longer")?.iter().map(|it| it.unshared).sum();
+            if count == 0 {
+                return Ok(());
+            } else if count < fewest {
+                (fewest, deadline) = (count, (Instant::now() + COMPARING).min(started + FINISHING));
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "it has the second copy of {count} keys between its node's own applications. Run this again once \
+                 they are finished or expire. If more keep coming, stop it, and keep its disk until then"
+            );
+            sleep(ASK_EVERY).await;
+        }
+    }
+
     async fn check_holdings(
         &self,
         deployment: &Deployment,
@@ -96,7 +121,7 @@ impl Departure {
                 own.shares == 0 || self.kind != Kind::Retired || leaving.is_some(),
                 Unsettled(format!(
                     "it keeps the second copy of {} keys between applications of {name:?}. Remove its link to that \
-                     node so that it gets no more, and keep it until they are read or expire",
+                     node so that it gets no more, and keep it until they are finished or expire",
                     own.shares
                 ))
             );

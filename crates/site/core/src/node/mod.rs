@@ -117,6 +117,7 @@ impl Node {
                 self.apply(if discard { Ruling::DiscardFrozen } else { Ruling::Thaw })
             }
             Input::Thaw { .. } => {}
+            Input::Leaving(lasts) => env.leaves_until = env.now + lasts,
             Input::Reconfigure(config) => {
                 assert_eq!(config.id, env.me(), "a node keeps its number");
                 let before = std::mem::replace(&mut env.config, config);

@@ -97,11 +97,13 @@ impl LedgerSync {
         env: &mut Env,
         ledger: &mut Ledger,
         shared: &mut Shared,
-        memos: Vec<(KeyId, Memo)>,
+        mut memos: Vec<(KeyId, Memo)>,
     ) {
         if let Session::Comparing(theirs) = &mut self.session {
             theirs.add_memos(memos);
         } else if !shared.channel.leads {
+            // The source takes this node for a slow keeper, and does without it.
+            memos.retain(|(_, memo)| memo.shares == 0 || env.now >= env.leaves_until);
             memos.iter().for_each(|(id, memo)| ledger.store_memo(env, shared.id, *id, *memo));
             let stored = StockMessage::MemosStored(memos.into_iter().map(|(id, _)| id).collect());
             shared.unsent.push_back(env.journal.once_durable(stored));

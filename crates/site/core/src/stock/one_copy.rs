@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Stocks;
 use super::end::End;
 use crate::env::Env;
-use crate::wire::StockId;
 use crate::{AlarmKind, AlarmSubject, Holding, Micros, NodeId, SECOND};
 
 /// After any crash a few keys that were being bound are sent again, well within this long.
@@ -23,15 +22,15 @@ impl Stocks {
 
     /// It looks at every key.
     pub fn holdings(&self, env: &Env) -> Vec<Holding> {
-        let holding = |(stock @ StockId { source, destination, grade }, issued, unclaimed, shares)| {
+        let holding = |(stock, counts)| {
             let end = self.table.get(stock);
             let end = end.filter(|end| end.ledger_sync.is_in_step() && !self.owes(end) && !self.waits(end));
             let mut in_step =
                 end.and_then(|end| Some([end.shared.channel.run, end.shared.channel.peer_run()?]));
             in_step.iter_mut().for_each(|runs| runs.sort());
-            Holding { source, destination, grade, issued, unclaimed, shares, in_step }
+            Holding { in_step, ..counts }
         };
-        self.common.ledger.unfinished(env.me()).map(holding).collect()
+        self.common.ledger.holdings(env).map(holding).collect()
     }
 
     fn owes(&self, End { shared, ledger_sync, .. }: &End) -> bool {

@@ -233,7 +233,9 @@ impl Engine {
                     .send(stays.iter().map(|(name, home)| self.machine.testimony(name, *home)).collect());
             }
             Event::Leave(leaves) => {
-                self.leaves_until = if leaves { now.micros + LEAVING_LASTS.as_micros() as Micros } else { 0 }
+                let lasts = if leaves { LEAVING_LASTS.as_micros() as Micros } else { 0 };
+                self.leaves_until = now.micros + lasts;
+                self.give(now, Input::Leaving(lasts));
             }
             Event::Holdings(caller) => {
                 let node = self.machine.node().filter(|_| self.machine.role() == Role::Active);

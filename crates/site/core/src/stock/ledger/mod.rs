@@ -7,6 +7,7 @@ mod account;
 mod claims;
 mod expiry;
 mod finishing;
+mod holdings;
 mod key;
 mod memos;
 mod moved;

@@ -5,11 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{ByName, Ending, Issued, Ledger};
+use super::{ByName, Ending, Issued};
 use crate::env::Env;
 use crate::planted::{self, Bug};
-use crate::wire::StockId;
-use crate::{AppName, KeyId, Micros, NodeId, SECOND};
+use crate::{AppName, KeyId, Micros, SECOND};
 
 const MOVED_ON_AFTER: Micros = 60 * SECOND;
 /// Only this much of a gap between two later keys counts. The slave may have been down, with a proxy reading for it.
@@ -107,27 +106,5 @@ impl Pair {
         self.turns.insert(untagged, self.next_turn).map(|turn| self.by_turn.remove(&turn));
         self.by_turn.insert(self.next_turn, Waiting { untagged, followed_at: None });
         self.next_turn += 1;
-    }
-}
-
-impl Ledger {
-    /// For each stock, how many keys are unfinished, as [`Holding`](crate::Holding) counts them.
-    pub fn unfinished(&self, me: NodeId) -> impl Iterator<Item = (StockId, u64, u64, u64)> {
-        self.accounts.iter().filter(|(stock, _)| !stock.is_for_guests()).map(move |(&stock, account)| {
-            let (mut issued, mut unclaimed, mut shares) = (0, 0, 0);
-            for held in account.entries.values() {
-                let key = &held.stored;
-                match stock.source == me {
-                    _ if key.key.is_none() => {}
-                    true => issued += u64::from(held.may_be_issued()),
-                    false if key.memo.is_some_and(|memo| memo.shares > 0) => {
-                        shares += u64::from(!key.is_handed_over)
-                    }
-                    false if key.issued.is_some() || key.is_handed_over => issued += 1,
-                    false => unclaimed += 1,
-                }
-            }
-            (stock, issued, unclaimed, shares)
-        })
     }
 }
