@@ -7,6 +7,14 @@
 **Fix.** The 50 ms is one of the server's limits, and the server's tests of a prompt close widen it and try once. One of them runs curl. Those in which a close must be no evidence widen it too, or lateness alone would pass them.
 The process test makes curl's two calls on one connection, which needs no timing. The tests of a late close keep the real limit.
 
-**What is left.** A stall of over 1 s is a hang to `drill`, so it can still fail the process tests that run one.
+**It came back.** Every reply waits for a sync, and hundreds of nodes shared one disk, on which a sync took up to 740 ms. So tests were made to ask again after a 503, three outside clients to fetch
+for up to 60 s, and the tests of alerts to pass over a needless takeover. With the same tests' files in memory, and three tests on each core, no call was refused as `overloaded`, and none of those tests met a refusal.
 
-**Tests.** `https/tests/evidence.rs`, and `a_second_fetch_by_curl_is_refused`.
+So the files are now in memory, and those tests call once. The ones that also need prompt cores, which are the alerts and the outside clients, run in `tests/timed`, apart from the rest.
+`served` in `daemon/` had asked again since the release, and now does so only after a crash, for two reasons and 30 s.
+
+**What failed.** The tests of alerts repeat their last scrape for three minutes, so they must still wait until it lists no passing refusal. Without that, one failed once in 15 runs, just after it had killed a relay.
+
+**What is left.** The outside clients must close within the real 50 ms, which one missed once with ten tests on each core. A stall of over 1 s is a hang to `drill`, so it can still fail the process tests that run one. The harness's `Pair` waits for service, since most tests use it across a fault, and checks each key that it gets.
+
+**Tests.** `https/tests/evidence.rs`, `a_second_fetch_by_curl_is_refused`, and `timed/outside_clients.rs`.

@@ -10,4 +10,4 @@
 
 **What failed.** The first fix took the latest gap, which a client's own retries made short. A model testing the fix found that.
 
-**Test.** `a_divergence_that_ends_between_two_scrapes_pages` in `crates/keybraid/tests/processes/alerts.rs`, and two in `crates/site/node/src/refused.rs`.
+**Test.** `a_divergence_that_ends_between_two_scrapes_pages` in `crates/keybraid/tests/timed/alerts.rs`, and two in `crates/site/node/src/refused.rs`.

@@ -5,25 +5,12 @@ Arguments: the CA, and then the port, certificate and key of `alice` and of `bob
 
 import base64
 import sys
-import time
-from collections.abc import Callable
-from typing import Any
 
 from etsi_qkd_014_client import QKD014Client
 
 
 def client(ca: str, port: str, cert: str, key: str) -> QKD014Client:
     return QKD014Client(f"localhost:{port}", cert, key, ca)
-
-
-def answer(call: Callable[..., tuple[int, Any]], *arguments: object, **options: object) -> tuple[int, Any]:
-    """Asks again after a 503."""
-    for _ in range(200):
-        code, reply = call(*arguments, **options)
-        if code != 503:
-            break
-        time.sleep(0.05)
-    return code, reply
 
 
 def main(ca: str, *ends: str) -> None:
@@ -35,21 +22,16 @@ def main(ca: str, *ends: str) -> None:
 
     # With no options the package sends a GET, and with any a POST.
     for options, sizes in [({}, [32]), ({"number": 3, "size": 512}, [64, 64, 64])]:
-        code, issued = answer(alice.get_key, "bob", **options)
+        code, issued = alice.get_key("bob", **options)
         assert code == 200, issued
         assert [len(base64.b64decode(key.key)) for key in issued.keys] == sizes
         ids = [key.key_id for key in issued.keys]
 
-        code, collected = answer(bob.get_key_with_key_IDs, "alice", ids)
+        code, collected = bob.get_key_with_key_IDs("alice", ids)
         assert code == 200, collected
         assert [vars(key) for key in collected.keys] == [vars(k) for k in issued.keys]
 
-        # On a busy machine the client can close too late to count as having read the reply.
-        deadline = time.monotonic() + 60
-        while time.monotonic() < deadline:
-            code, error = answer(bob.get_key_with_key_IDs, "alice", ids)
-            if code != 200:
-                break
+        code, error = bob.get_key_with_key_IDs("alice", ids)
         assert code == 400, code
         assert error.message == "one or more keys specified are not found on KME"
 

@@ -56,7 +56,7 @@ async fn a_key_is_collected_only_if_the_masters_own_node_issued_it() {
     // An earlier carol lived at east, so her keys are gone. No dave ever did.
     for (master, status) in [("carol", 400), ("dave", 401)] {
         let collect = Request::dec_keys(master, &[issued.id]);
-        assert_eq!(net.app("alice").answer(&collect).await.status, status);
+        assert_eq!(net.app("alice").send(&collect).await.unwrap().status, status);
     }
 }
 

@@ -19,10 +19,11 @@ async fn a_close_through_the_balancer_does_not_finish_a_key() {
         Daemon::start(&Vec::from_iter(command.split(' ').chain([recipe])), &net.dir().join("haproxy.log"));
     let own = net.layout().application("bob").read().unwrap().credentials().unwrap();
     let (bob, mut pair) = (App::calling(&format!("https://localhost:{port}"), net.layout(), own), net.pair());
+    eventually(async || bob.send(&Request::status("alice")).await).await;
 
     for _ in 0..5 {
         let (key, _) = pair.issue().await;
-        eventually(async || bob.send(&Request::dec_keys("alice", &[key.id])).await?.keys()).await;
+        bob.send(&Request::dec_keys("alice", &[key.id])).await.unwrap().keys().unwrap();
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         pair.collect(&key).await;
     }

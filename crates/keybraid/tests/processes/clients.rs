@@ -1,4 +1,4 @@
-//! Client programs against a running cluster: ours, the example stream, and other people's.
+//! Client programs against a running cluster: ours, and the example stream.
 
 mod firewall;
 
@@ -6,27 +6,12 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use keybraid_cluster::Operator;
-
 use crate::harness::*;
-
-const INTEROP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/interop");
-
-/// The URL of an application's node, the CA, and its certificate and key. `alice` and `bob` are at
-/// the two ends of [`SMALL`].
-fn access(net: &Net, app: &str) -> [String; 4] {
-    let Operator { layout, map, .. } = Operator::open(net.dir()).unwrap();
-    let home = if app == "alice" { "west" } else { "east" };
-    let url = map.nodes.iter().find(|node| node.name == home).unwrap().url.clone();
-    let files = layout.application(app);
-    let [ca, cert, key] = [layout.ca(), files.cert, files.key].map(|path| path.display().to_string());
-    [url, ca, cert, key]
-}
 
 fn options(net: &Net, app: &str) -> Vec<String> {
     ["url", "ca", "cert", "key"]
         .iter()
-        .zip(access(net, app))
+        .zip(net.access(app))
         .map(|(name, value)| format!("--{name}={value}"))
         .collect()
 }
@@ -176,37 +161,23 @@ async fn recorded_stream(net: &Net) -> Vec<String> {
     lines
 }
 
-/// Plays them to a new receiver. Returns whether it accepts them all, or `None` if it asks to start again.
-fn accepts(net: &Net, lines: &[String]) -> Option<bool> {
+fn is_accepted(net: &Net, lines: &[String]) -> bool {
     let mut receiver =
         Program::start(settlement(net, "receiver", "bob", "alice").args(["--listen", "127.0.0.1:0"]));
     let mut socket = std::net::TcpStream::connect(receiver.next_line().replace("listening on ", "")).unwrap();
-    socket.write_all(lines[0].as_bytes()).unwrap();
-    let verdict = BufReader::new(&socket).lines().map_while(Result::ok).nth(1);
-    // It may have ended already.
-    let _ = socket.write_all(lines[1..].concat().as_bytes());
-    let is_accepted = receiver.0.wait().unwrap().success();
-    (is_accepted || verdict.as_deref() != Some("start again")).then_some(is_accepted)
+    socket.write_all(lines.concat().as_bytes()).unwrap();
+    receiver.0.wait().unwrap().success()
 }
 
 #[tokio::test]
 async fn a_settlement_stream_cannot_be_replayed_or_spliced() {
     let net = Net::start(SMALL).await;
-    // A key whose first `dec_keys` was refused may come marked as a repeat. A sender then starts again, as these do.
-    let (whole, is_accepted) = eventually(async || {
-        let whole = recorded_stream(&net).await;
-        accepts(&net, &whole).map(|it| (whole, it)).ok_or("start again")
-    })
-    .await;
-    assert!(is_accepted && accepts(&net, &whole) != Some(true));
-    let (second, is_accepted) = eventually(async || {
-        let (first, second) = (recorded_stream(&net).await, recorded_stream(&net).await);
-        accepts(&net, &[&first[..2], &second[2..]].concat()).map(|it| (second, it)).ok_or("start again")
-    })
-    .await;
-    assert!(!is_accepted);
+    let streams = [recorded_stream(&net).await, recorded_stream(&net).await, recorded_stream(&net).await];
+    let [whole, first, second] = &streams;
+    assert!(is_accepted(&net, whole) && !is_accepted(&net, whole));
+    assert!(!is_accepted(&net, &[&first[..2], &second[2..]].concat()));
     // That receiver stopped without telling its node that it had read this one's key.
-    assert_ne!(accepts(&net, &second), Some(true));
+    assert!(!is_accepted(&net, second));
 }
 
 /// Keys that its node loads may have been collected before, even those that have yet to be issued.
@@ -235,43 +206,4 @@ async fn a_key_that_cannot_be_printed_can_be_collected_again() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         assert_eq!(key(&net, "bob", &collect).succeeds().stdout, issued);
     }
-}
-
-/// Runs one of the programs in `interop`. They retry only a little, so this first lets the links fill.
-async fn outside_client_works(command: &mut Command) {
-    let net = Net::start(SMALL).await;
-    for relay in ["north", "south"] {
-        let stocked = async || net.status(relay).await.links.iter().all(|link| link.intake_bytes > 8000);
-        until("the links hold a few seconds of key", stocked).await;
-    }
-    command.arg(net.layout().ca());
-    for [url, _, cert, key] in ["alice", "bob"].map(|app| access(&net, app)) {
-        command.args([url.rsplit(':').next().unwrap(), &cert, &key]);
-    }
-    let output = command.env("no_proxy", "localhost").stderr(Stdio::inherit()).output().unwrap();
-    assert_eq!(String::from_utf8_lossy(&output.stdout), "both ends got the same keys\n");
-}
-
-#[tokio::test]
-#[ignore = "needs the PyPI package etsi-qkd-014-client"]
-async fn the_pypi_client_works_unmodified() {
-    outside_client_works(Command::new("python3").arg(format!("{INTEROP}/pypi_client.py"))).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the PyPI package skip-qkd"]
-async fn the_skip_client_works_unmodified() {
-    outside_client_works(Command::new("python3").arg(format!("{INTEROP}/skip_client.py"))).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the headers of OpenSSL and libsodium"]
-async fn the_etsi014_client_crate_works_unmodified() {
-    let target = concat!(env!("CARGO_TARGET_TMPDIR"), "/interop");
-    let mut build = Command::new(env!("CARGO"));
-    build
-        .args(["build", "--quiet", "--locked", "--target-dir", target])
-        .current_dir(format!("{INTEROP}/rust"));
-    assert!(build.status().unwrap().success());
-    outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
 }

@@ -53,7 +53,7 @@ fn each_fault_of_a_node_stops_its_pairs_for_a_while_and_breaks_no_promise() {
     std::thread::scope(|threads| {
         for (fault, unnoticed_s) in faults {
             threads.spawn(move || {
-                let scratch = Scratch::new();
+                let scratch = Scratch::large();
                 let (for_s, duration_s) = (unnoticed_s + 4.0, unnoticed_s + 24.0);
                 let rest =
                     format!("duration_s = {duration_s}\nfault = [{{ at_s = 11, for_s = {for_s}, {fault} }}]");

@@ -1,8 +1,7 @@
-//! Tests on real processes, sockets and disks. They are one binary, so they link once.
+//! Tests on real processes, sockets and files. They are one binary, so they link once.
 //!
 //! They wait generously for what must happen, and leave exact deadlines to the simulator.
 
-mod alerts;
 mod applications;
 mod apply;
 mod atomic;

@@ -77,9 +77,9 @@ async fn a_dead_nodes_applications_move_on_an_operators_word_and_lost_keys_are_r
     local.rekey().await;
 
     let collect = Request::dec_keys("alice", &[lost.id]);
-    assert_eq!(local.slave.answer(&collect).await.status, 503);
+    assert_eq!(local.slave.send(&collect).await.unwrap().status, 503);
     net.run("admin retire-node n0").succeeds();
-    assert_eq!(local.slave.answer(&collect).await.status, 400);
+    assert_eq!(local.slave.send(&collect).await.unwrap().status, 400);
     let id = lost.id.to_string();
     let query = ["audit", "query", "--dir", net.dir().to_str().unwrap(), "--id", &id];
     until("the loss is in the trail", async || keybraid(&query).stdout.contains("lost")).await;

@@ -1,18 +1,9 @@
 //! Known issues that plain calls show. Each test asserts what should happen, and is expected to fail.
 
 use keybraid_bugs::open_bug_async;
-use keybraid_etsi::{Reply, Request};
+use keybraid_etsi::Request;
 
 use crate::harness::*;
-
-/// Its first answer that is no refusal.
-async fn settled(app: &App, request: &Request) -> Reply {
-    eventually(async || match app.send(request).await {
-        Ok(reply) if reply.status != 503 => Ok(reply),
-        other => Err(other.map(|reply| reply.status)),
-    })
-    .await
-}
 
 /// A replay sends the very same bytes, and must be refused.
 #[tokio::test]
@@ -21,7 +12,8 @@ async fn a_slave_that_drops_a_whole_reply_and_reuses_its_connection_gets_the_key
     let mut pair = net.pair();
     let (key, _) = pair.issue().await;
     pair.collect(&key).await;
-    let again = settled(&pair.slave, &Request::dec_keys("alice", &[key.id])).await;
+    let again = pair.slave.send(&Request::dec_keys("alice", &[key.id])).await.unwrap();
+    assert_ne!(again.status, 503);
     open_bug_async("C17", "the key was lost", async { assert_eq!(again.status, 200, "the key was lost") })
         .await;
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 
-use keybraid_etsi::{ClientError, Request};
+use keybraid_etsi::Request;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -25,9 +25,8 @@ link = [
 ]
 "#;
 
-/// Waits out refusals.
 async fn get(app: &App, target: &str) -> Value {
-    eventually(async || Ok::<_, ClientError>(app.send(&Request::get(target)).await?.json()?)).await
+    app.send(&Request::get(target)).await.unwrap().json().unwrap()
 }
 
 async fn status(app: &App, target: &str) -> u16 {
@@ -53,7 +52,7 @@ async fn a_skip_application_pairs_with_an_etsi_one_either_way() {
 
     let issued = get(&alice, "/key?remoteSystemID=bob&size=384").await;
     let collect = Request::dec_keys("alice", &[&issued["keyId"]]);
-    let key = eventually(async || bob.send(&collect).await?.keys()).await.keys.remove(0);
+    let key = bob.send(&collect).await.unwrap().keys().unwrap().keys.remove(0);
     assert_eq!((in_skip_form(&key), key.bytes.len()), (issued, 48));
 }
 
@@ -96,7 +95,7 @@ async fn a_key_that_took_one_path_goes_unmarked_only_to_those_enrolled_for_it() 
     let issued = get(&anna, "/key?remoteSystemID=sam").await;
     until("it is refused", async || status(&sam, &collecting(&issued, "anna")).await == 401).await;
     let collect = Request::dec_keys("anna", &[&issued["keyId"]]);
-    assert!(eventually(async || sam.send(&collect).await?.keys()).await.extension.single_path);
+    assert!(sam.send(&collect).await.unwrap().keys().unwrap().extension.single_path);
 }
 
 const PSK: &str = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
@@ -176,16 +175,17 @@ async fn a_router_with_a_pre_shared_key_gets_matching_keys() {
         ("-ciphersuites TLS_AES_256_GCM_SHA384", &usual),
         ("-tls1_3", &newer),
     ] {
-        let router = async |target: &str| eventually(async || stunnel.get(tls, PSK, target)).await;
-        assert_eq!(router("/capabilities").await["localSystemID"], "bob");
+        // Until stunnel listens.
+        assert_eq!(eventually(async || stunnel.get(tls, PSK, "/capabilities")).await["localSystemID"], "bob");
+        let router = |target: &str| stunnel.get(tls, PSK, target).unwrap();
 
-        let issued = router("/key?remoteSystemID=alice").await;
+        let issued = router("/key?remoteSystemID=alice");
         assert_eq!(get(&alice, &collecting(&issued, "bob")).await, issued);
         let issued = get(&alice, "/key?remoteSystemID=bob").await;
-        assert_eq!(router(&collecting(&issued, "alice")).await, issued);
+        assert_eq!(router(&collecting(&issued, "alice")), issued);
 
         // The node cannot see whether the router read that reply, so it must not take it as read.
-        assert_eq!(router(&collecting(&issued, "alice")).await, issued);
+        assert_eq!(router(&collecting(&issued, "alice")), issued);
 
         assert!(stunnel.get(tls, &PSK.replace("00", "ff"), "/capabilities").is_err());
     }
@@ -205,6 +205,6 @@ async fn a_master_is_refused_a_key_that_its_skip_slave_could_not_have() {
 #[tokio::test]
 async fn a_peer_is_found_by_either_spelling_of_its_name() {
     let net = Net::start(&chain(2, 20.0).replace("bob", "zo\u{eb}")).await;
-    let key = eventually(async || net.app("alice").enc_keys("zoe\u{308}").await).await.keys.remove(0);
+    let key = net.app("alice").enc_keys("zoe\u{308}").await.unwrap().keys.remove(0);
     Pair::enrolled(net.dir(), "alice", "zo\u{eb}").collect(&key).await;
 }

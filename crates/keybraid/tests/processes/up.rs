@@ -24,13 +24,7 @@ fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// Asks again only if a stall of the disk has the call refused.
-async fn curl(file: &ClusterFile, app: &str, call: &str) -> Value {
-    let is_answer = |reply: &Value| reply["details"][0]["keybraid_reason"] != "overloaded";
-    eventually(async || Some(curl_once(file, app, call)).filter(is_answer).ok_or("overloaded")).await
-}
-
-fn curl_once(file: &ClusterFile, app: &str, call: &str) -> Value {
+fn curl(file: &ClusterFile, app: &str, call: &str) -> Value {
     let app = &file.apps[app];
     let mut curl = Command::new("curl");
     curl.args(["-sS", "--noproxy", "localhost", "--cacert"]).arg(&file.ca);
@@ -44,10 +38,10 @@ fn curl_once(file: &ClusterFile, app: &str, call: &str) -> Value {
 async fn curl_gets_the_same_key_at_both_ends_as_soon_as_the_cluster_is_up() {
     let scratch = Scratch::new();
     let Up { file, process: _running, .. } = Up::start(scratch.path(), SMALL).await;
-    let issued = curl(&file, "alice", "bob/enc_keys").await;
+    let issued = curl(&file, "alice", "bob/enc_keys");
     let id = issued["keys"][0]["key_ID"].as_str().unwrap_or_else(|| panic!("{issued}"));
     let collect = format!("alice/dec_keys?key_ID={id}");
-    assert_eq!(curl(&file, "bob", &collect).await["keys"], issued["keys"]);
+    assert_eq!(curl(&file, "bob", &collect)["keys"], issued["keys"]);
 }
 
 #[tokio::test]

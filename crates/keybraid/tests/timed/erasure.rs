@@ -46,10 +46,7 @@ async fn a_collected_key_leaves_both_nodes() {
         if retriable.contains(key) {
             request = request.with_idempotency_key("once");
         }
-        assert_eq!(
-            answer_on(&mut connection, &request).await.keys().unwrap().keys,
-            std::slice::from_ref(key)
-        );
+        assert_eq!(connection.send(&request).await.unwrap().keys().unwrap().keys, std::slice::from_ref(key));
     }
     connection.send(&Request::get("/")).await.unwrap();
     tokio::time::sleep(ERASURE_LIMIT).await;
@@ -61,7 +58,7 @@ async fn a_collected_key_leaves_both_nodes() {
     let (later, _) = pair.issue().await;
     let later = Request::dec_keys(&pair.master.name, &[later.id]).with_idempotency_key("once");
     for request in [later, Request::get("/")] {
-        answer_on(&mut connection, &request).await;
+        connection.send(&request).await.unwrap();
     }
     tokio::time::sleep(ERASURE_LIMIT).await;
     assert_eq!(["n0", "n1", "n2"].map(|node| found_at(node, &keys)), [0; 3]);

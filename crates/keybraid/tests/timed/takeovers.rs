@@ -1,6 +1,6 @@
 //! How many rekeys a takeover costs.
 
-use crate::harness::{SMALL, Scratch, keybraid};
+use crate::harness::{SMALL, Scratch, run_in};
 
 #[test]
 fn a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise() {
@@ -13,7 +13,8 @@ fn a_drill_strikes_whichever_machine_is_active_and_breaks_no_promise() {
         { at_s = 8, for_s = 3, kind = 'machine-isolate', node = 'west' },\n\
         { at_s = 14, for_s = 3, kind = 'node-pause', node = 'east' }]";
     std::fs::write(&scenario, text).unwrap();
-    let outcome = keybraid(&["drill", scenario.to_str().unwrap(), "--standbys", "--json"]);
+    let outcome =
+        run_in(&scratch.path().join("net"), &format!("drill {} --standbys --json", scenario.display()));
     let report: serde_json::Value =
         serde_json::from_str(&outcome.stdout).unwrap_or_else(|_| panic!("{outcome:?}"));
     let rekeys = |outcome: &str| report["rekeys"][outcome].as_u64().unwrap();

@@ -275,7 +275,7 @@ async fn a_crl_is_not_sent_again_for_each_link_simulator_but_every_copy_gives_it
 
 #[test]
 fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke() {
-    let (deployed, bank) = (Deployed::bundle(), Bank::new());
+    let (deployed, bank) = (Deployed::bundle_in(Scratch::large()), Bank::new());
     let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
     // One long entry stands for many. It is sent twice, in the map and in the edition.
     let add_entry = |mib: usize| {
@@ -299,7 +299,7 @@ fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke()
 /// A race between two long CRLs, or one that an earlier release took, leaves a directory like this.
 #[test]
 fn a_directory_with_more_crl_entries_than_nodes_can_be_sent_can_still_revoke() {
-    let deployed = Deployed::bundle();
+    let deployed = Deployed::bundle_in(Scratch::large());
     let path = deployed.dir.join("map.json");
     let mut map = NetworkMap::parse(&read_to_string(&path).unwrap()).unwrap();
     map.revoked_certs.insert(format!("00/{}", "0".repeat(32 << 20)));

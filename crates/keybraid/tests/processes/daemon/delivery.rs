@@ -67,7 +67,7 @@ async fn a_reply_that_is_taken_and_closed_on_late_comes_again_seconds_later() {
     let (key, _) = pair.issue().await;
     let collect = Request::dec_keys("alice", &[key.id]);
     let mut connection = pair.slave.endpoint.connect().await.unwrap();
-    answer_on(&mut connection, &collect).await.keys().unwrap();
+    connection.send(&collect).await.unwrap().keys().unwrap();
     tokio::time::sleep(Duration::from_millis(200)).await;
     drop(connection);
     tokio::time::sleep(Duration::from_secs(5)).await;
@@ -83,7 +83,7 @@ async fn a_second_fetch_by_curl_is_refused() {
     let (key, _) = net.pair().issue().await;
     let (bob, east) = (net.layout().application("bob"), &map(&net).nodes[net.id("east").index()]);
     let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{stderr}%{http_code} ", "--retry", "60"]);
+    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{stderr}%{http_code} "]);
     curl.arg("--cacert").arg(net.layout().ca()).arg("--cert").arg(bob.cert).arg("--key").arg(bob.key);
     let url = format!("{}/api/v1/keys/alice/dec_keys?key_ID={}", east.url, key.id);
     let output = curl.args([&url, &url]).output().unwrap();
@@ -99,12 +99,7 @@ async fn a_dead_slave_costs_only_its_own_pair_and_nothing_once_revoked() {
     amend_settings(&net, "west", |west| west.limits.quota_keys = 10).await;
     let (alice, to_sam) = (net.app("alice"), Request::enc_keys("sam", 10, 256));
     served(&alice, &to_sam).await;
-    // The slave's node is first asked what he has collected, and a stall of its disk makes it late.
-    let refusal = eventually(async || match alice.answer(&to_sam).await.success().unwrap_err() {
-        error if error.reason == Some(Refusal::PeerUnreachable) => Err(error),
-        error => Ok(error.reason),
-    });
-    assert_eq!(refusal.await, Some(Refusal::Quota));
+    assert_eq!(send(&alice, &to_sam).await.success().unwrap_err().reason, Some(Refusal::Quota));
     net.pair().rekey().await;
     let status = net.run("status").stdout;
     assert!(status.contains("quota") && status.contains("sam"), "{status}");
@@ -134,7 +129,10 @@ async fn a_lost_disk_loses_no_key_within_its_node_and_no_masters_token() {
     lose_disk(&mut net, "west");
     eventually(async || alice.endpoint.connect().await).await;
     for (keys, call, slave) in issued {
-        assert_eq!(served(&alice, &call).await.keys, keys, "the retry got a new key");
-        assert_eq!(served(&net.app(slave), &Request::dec_keys("alice", &[keys[0].id])).await.keys, keys);
+        assert_eq!(served_after_a_crash(&alice, &call).await.keys, keys, "the retry got a new key");
+        assert_eq!(
+            served_after_a_crash(&net.app(slave), &Request::dec_keys("alice", &[keys[0].id])).await.keys,
+            keys
+        );
     }
 }

@@ -32,7 +32,7 @@ async fn a_full_disk_stops_the_node_and_loses_no_acknowledged_key() {
     let mut net = Net::start(NETWORK).await;
     let west = run_west_by_hand(&mut net);
     wait_for_west(&net).await;
-    let acknowledged = served(&net.app("bob"), &Request::enc_keys("alice", 1, 256)).await.keys;
+    let acknowledged = served_after_a_crash(&net.app("bob"), &Request::enc_keys("alice", 1, 256)).await.keys;
 
     rlimit::prlimit(west.id().unwrap() as i32, rlimit::Resource::FSIZE, Some((0, 0)), None).unwrap();
     let unrecorded = net.app("alice").send(&Request::enc_keys("anna", 1, 256)).await;
@@ -43,7 +43,7 @@ async fn a_full_disk_stops_the_node_and_loses_no_acknowledged_key() {
     net.restart("west");
     wait_for_west(&net).await;
     let collect = Request::dec_keys("bob", &[acknowledged[0].id]);
-    assert_eq!(served(&net.app("alice"), &collect).await.keys, acknowledged);
+    assert_eq!(served_after_a_crash(&net.app("alice"), &collect).await.keys, acknowledged);
 }
 
 #[tokio::test]

@@ -17,17 +17,7 @@ async fn both_ends_get_the_same_keys_in_every_size_and_place() {
             assert!(issued.keys.iter().all(|key| key.bytes.len() * 8 == bits as usize));
             assert!(issued.keys.is_sorted_by_key(|key| key.id.to_string()));
             let ids: Vec<_> = issued.keys.iter().map(|key| key.id).collect();
-            let (slave, collect) = (net.app(slave), Request::dec_keys("alice", &ids));
-            let collected = match send(&slave, &collect).await {
-                // Only after a refusal may the keys be marked as a possible repeat.
-                reply if reply.status == StatusCode::SERVICE_UNAVAILABLE => {
-                    let mut again = served(&slave, &collect).await;
-                    again.extension.possible_repeat = false;
-                    again
-                }
-                reply => reply.keys().unwrap(),
-            };
-            assert_eq!(collected, issued);
+            assert_eq!(served(&net.app(slave), &Request::dec_keys("alice", &ids)).await, issued);
         }
     }
     let status: Status = send(&alice, &Request::status("bob")).await.json().unwrap();
@@ -42,20 +32,20 @@ async fn a_key_goes_only_to_its_slave_and_only_once() {
     let id = served(&alice, &Request::enc_keys("bob", 1, 256)).await.keys[0].id;
     let collect = Request::dec_keys("alice", &[id]);
 
-    assert_eq!(settled(&net.app("CN=Zoë, O=a/b"), &collect).await.status, 401);
-    assert_eq!(settled(&bob, &Request::dec_keys("anna", &[id])).await.status, 401);
+    assert_eq!(send(&net.app("CN=Zoë, O=a/b"), &collect).await.status, 401);
+    assert_eq!(send(&bob, &Request::dec_keys("anna", &[id])).await.status, 401);
     assert_eq!(
         status_of(&calling(&net, "west", net.layout().application("bob")), &collect).await,
         401,
         "bob is not enrolled at west"
     );
     assert_eq!(status_of(&operator(&net, "east"), &collect).await, 401);
-    assert!(settled(&alice, &Request::dec_keys("bob", &[id])).await.status.is_client_error());
+    assert!(send(&alice, &Request::dec_keys("bob", &[id])).await.status.is_client_error());
     assert_eq!(status_of(&alice, &Request::enc_keys("nobody", 1, 256)).await, 400);
 
     // On one connection, the node has seen the first reply leave before it reads the repeat.
     let mut connection = bob.endpoint.connect().await.unwrap();
-    eventually(async || connection.send(&collect).await.unwrap().keys()).await;
+    connection.send(&collect).await.unwrap().keys().unwrap();
     assert_eq!(connection.send(&collect).await.unwrap().success().err(), Some(ApiError::KEYS_NOT_FOUND));
 }
 
@@ -73,7 +63,7 @@ async fn a_size_given_in_bytes_is_refused_unless_short_keys_are_meant() {
     net.run("admin enrol tiny --node west --short-keys").succeeds();
     let (alice, tiny) = (net.app("alice"), net.app("tiny"));
     for bits in [32, 120] {
-        let error = settled(&alice, &Request::enc_keys("bob", 1, bits)).await.success().unwrap_err();
+        let error = send(&alice, &Request::enc_keys("bob", 1, bits)).await.success().unwrap_err();
         assert!(error.status == 400 && error.message.contains("in bits"), "{error}");
     }
     let key = served(&tiny, &Request::enc_keys("bob", 1, 16)).await.keys.remove(0);
@@ -91,8 +81,8 @@ async fn an_operator_caps_an_applications_rate_and_lifts_the_cap() {
     let (slow, ask) = (net.app("slow"), Request::enc_keys("bob", 1, 256));
     served(&net.app("alice"), &ask).await;
     let is_capped = async || {
-        slow.answer(&ask).await;
-        slow.answer(&ask).await.success().is_err_and(|error| error.reason == Some(Refusal::RateLimit))
+        send(&slow, &ask).await;
+        send(&slow, &ask).await.success().is_err_and(|error| error.reason == Some(Refusal::RateLimit))
     };
     assert!(is_capped().await);
     let exported = net.run("admin export").succeeds().stdout;
@@ -147,7 +137,7 @@ async fn weaker_keys_are_marked_or_refused() {
 async fn refusals_give_their_reason_and_a_time_to_retry() {
     let mut net = Net::start(NETWORK).await;
     let refusal = async |net: &Net, slave, count| {
-        let reply = net.app("alice").answer(&Request::enc_keys(slave, count, 256)).await;
+        let reply = send(&net.app("alice"), &Request::enc_keys(slave, count, 256)).await;
         assert_eq!((reply.status.as_u16(), reply.retry_after_s), (503, Some(1)));
         reply.success().err().unwrap().reason.unwrap()
     };
@@ -185,6 +175,6 @@ async fn an_uncollected_key_expires() {
     for node in ["west", "east"] {
         until("the key is gone", async || net.status(node).await.uncollected_keys == 0).await;
     }
-    let late = settled(&net.app("bob"), &Request::dec_keys("alice", &[key.id])).await;
+    let late = send(&net.app("bob"), &Request::dec_keys("alice", &[key.id])).await;
     assert_eq!(late.success().err(), Some(ApiError::KEYS_NOT_FOUND));
 }

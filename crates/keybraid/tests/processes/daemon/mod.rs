@@ -10,14 +10,17 @@ mod revocation;
 mod service;
 mod settings;
 
+use std::time::{Duration, Instant};
+
 use keybraid_cluster::IdentityFiles;
-use keybraid_etsi::{KeyContainer, Reply, Request, StatusCode};
+use keybraid_core::Refusal::{CatchingUp, PeerUnreachable};
+use keybraid_etsi::{ApiError, ClientError, KeyContainer, Reply, Request};
 use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_node::config::{Application, NetworkMap, NodeSettings, directory_text, parse_directory};
 use keybraid_tls::{Authority, Credentials, Trust};
 
 pub use crate::harness::amend_settings;
-use crate::harness::{App, Net, PATIENCE, answer_on, eventually};
+use crate::harness::{App, Net, PATIENCE, eventually};
 
 /// A triangle, and a spur that only one path reaches.
 const NETWORK: &str = r#"
@@ -84,15 +87,21 @@ async fn status_of(app: &App, request: &Request) -> u16 {
     send(app, request).await.status.as_u16()
 }
 
-/// Asks again after a 503, which a node on a busy machine may rightly give.
-async fn settled(app: &App, request: &Request) -> Reply {
-    eventually(async || match send(app, request).await {
-        reply if reply.status == StatusCode::SERVICE_UNAVAILABLE => Err(reply.success().err()),
-        reply => Ok(reply),
-    })
-    .await
+async fn served(app: &App, request: &Request) -> KeyContainer {
+    send(app, request).await.keys().unwrap()
 }
 
-async fn served(app: &App, request: &Request) -> KeyContainer {
-    settled(app, request).await.keys().unwrap()
+/// For a call just after a node's crash, which may be refused for as long as the manual gives service to return.
+async fn served_after_a_crash(app: &App, request: &Request) -> KeyContainer {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    loop {
+        match send(app, request).await.keys() {
+            Err(ClientError::Api(ApiError { reason: Some(CatchingUp | PeerUnreachable), .. }))
+                if Instant::now() < deadline =>
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
+            outcome => return outcome.unwrap(),
+        }
+    }
 }

@@ -4,10 +4,8 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use keybraid_cluster::{Layout, Operator};
-use keybraid_core::Refusal;
 use keybraid_etsi::{
-    ApiError, ClientError, Connection, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request,
-    StatusCode,
+    ApiError, ClientError, ContainerExtension, Endpoint, Key, KeyContainer, Reply, Request, StatusCode,
 };
 use keybraid_node::config::parse_directory;
 use keybraid_tls::{Credentials, Role, Trust, api_client};
@@ -43,11 +41,6 @@ impl App {
         tokio::time::timeout(PATIENCE, self.endpoint.send(request)).await.expect("the node never answered")
     }
 
-    /// The first reply that is not `overloaded`.
-    pub async fn answer(&self, request: &Request) -> Reply {
-        eventually(async || unless_overloaded(self.send(request).await.unwrap())).await
-    }
-
     /// One key of 256 bits.
     pub async fn enc_keys(&self, slave: &str) -> Result<KeyContainer, ClientError> {
         self.send(&Request::enc_keys(slave, 1, 256)).await?.keys()
@@ -67,19 +60,6 @@ impl App {
     /// The status that the node answers `enc_keys` with, or `None` if it will not talk.
     pub async fn enc_keys_status(&self, slave: &str) -> Option<u16> {
         Some(self.send(&Request::enc_keys(slave, 1, 256)).await.ok()?.status.as_u16())
-    }
-}
-
-/// As [`App::answer`], on this connection.
-pub async fn answer_on(connection: &mut Connection, request: &Request) -> Reply {
-    eventually(async || unless_overloaded(connection.send(request).await.unwrap())).await
-}
-
-/// Any call may rightly be refused so while the disk stalls. Every other refusal is for the test to judge.
-fn unless_overloaded(reply: Reply) -> Result<Reply, ApiError> {
-    match reply.success().err() {
-        Some(error) if error.reason == Some(Refusal::Overloaded) => Err(error),
-        _ => Ok(reply),
     }
 }
 

@@ -25,8 +25,12 @@ pub struct Deployed {
 
 impl Deployed {
     pub fn bundle() -> Self {
+        Self::bundle_in(Scratch::new())
+    }
+
+    pub fn bundle_in(scratch: Scratch) -> Self {
         let ports = claim_ports();
-        let (scratch, base) = (Scratch::new(), ports.local_addr().unwrap().port());
+        let base = ports.local_addr().unwrap().port();
         let (network, dir) = (scratch.path().join("network.toml"), scratch.path().join("operator"));
         std::fs::write(&network, SMALL).unwrap();
         run_in(&dir, &format!("bundle {} --hosts 127.0.0.1 --base-port {base}", network.display()))

@@ -27,7 +27,8 @@ pub struct Fleet {
 impl Fleet {
     /// Returns once `status` finds nothing wrong.
     pub async fn start(network: &str) -> Self {
-        let (mut network, scratch) = (Network::parse(network, "test.toml").unwrap(), Scratch::new());
+        let mut network = Network::parse(network, "test.toml").unwrap();
+        let scratch = Scratch::for_network(&network);
         let (dir, file) = (scratch.path().join("operator"), scratch.path().join("network.toml"));
         let mut fleet = Self { dir, processes: BTreeMap::new(), hosts: 1, _ports: claim_ports(), scratch };
         for node in &mut network.nodes {

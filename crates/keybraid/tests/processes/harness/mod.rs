@@ -9,7 +9,7 @@ use std::fmt::Debug;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use keybraid_cluster::{Cluster, Layout, Options};
+use keybraid_cluster::{Cluster, Layout, Operator, Options};
 use keybraid_core::{MachineId, NodeId, NodeStatus, Side};
 use keybraid_etsi::Request;
 use keybraid_model::Network;
@@ -17,7 +17,7 @@ use keybraid_node::admin_api::{CONFIGURATION_PATH, Update};
 use keybraid_node::config::NodeSettings;
 use tempfile::TempDir;
 
-pub use application::{App, Pair, answer_on};
+pub use application::{App, Pair};
 pub use deployed::{Deployed, PORTS_NEEDED, claim_ports};
 pub use fleet::{Fleet, SIMULATOR, client_in};
 pub use program::{Daemon, KEYBRAID, Outcome, Up, keybraid};
@@ -71,7 +71,8 @@ impl Net {
 
     /// Starts nothing.
     pub fn prepare(network: &str, options: Options) -> Self {
-        let (network, dir) = (Network::parse(network, "test.toml").unwrap(), Scratch::new());
+        let network = Network::parse(network, "test.toml").unwrap();
+        let dir = Scratch::for_network(&network);
         let cluster = Cluster::prepare(Path::new(KEYBRAID), dir.path(), &network, options).unwrap();
         Self { cluster, network, dir }
     }
@@ -95,6 +96,17 @@ impl Net {
     /// `alice` as master and `bob` as slave.
     pub fn pair(&self) -> Pair {
         Pair::enrolled(self.dir(), "alice", "bob")
+    }
+
+    /// The URL of an application's node, the CA, and its certificate and key. `alice` and `bob` are at
+    /// the two ends of [`SMALL`].
+    pub fn access(&self, app: &str) -> [String; 4] {
+        let Operator { layout, map, .. } = self.cluster.operator().unwrap();
+        let home = if app == "alice" { "west" } else { "east" };
+        let url = map.nodes.iter().find(|node| node.name == home).unwrap().url.clone();
+        let files = layout.application(app);
+        let [ca, cert, key] = [layout.ca(), files.cert, files.key].map(|path| path.display().to_string());
+        [url, ca, cert, key]
     }
 
     pub fn kill(&mut self, node: &str) {
@@ -137,8 +149,23 @@ pub fn run_in(dir: &Path, words: &str) -> Outcome {
 pub struct Scratch(TempDir);
 
 impl Scratch {
+    /// In memory. Every reply waits for a sync, so on a disk that others share any call could be refused.
     pub fn new() -> Self {
-        Self(TempDir::with_prefix("keybraid-test-").unwrap())
+        Self::under(std::env::var_os("TMPDIR").unwrap_or("/dev/shm".into()))
+    }
+
+    /// For a test that needs over 25 MB. A container's `/dev/shm` has 64 MB, for all that run at once.
+    pub fn large() -> Self {
+        Self::under(std::env::temp_dir())
+    }
+
+    pub fn for_network(network: &Network) -> Self {
+        let machines = network.nodes.len() + network.nodes.iter().filter(|node| node.standby).count();
+        if machines > 6 { Self::large() } else { Self::new() }
+    }
+
+    fn under(parent: impl AsRef<Path>) -> Self {
+        Self(TempDir::with_prefix_in("keybraid-test-", parent).unwrap())
     }
 
     pub fn path(&self) -> &Path {

@@ -69,12 +69,12 @@ impl Watched {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 
-    /// Scrapes until each of these is part of some sample's line, and twice more. A site's name stands for either machine.
+    /// Scrapes until each of these is part of some sample's line, and twice more.
     async fn until(&mut self, parts: &[&str]) {
         until(&parts.join(" and "), async || {
             self.scrape().await;
             let lines = self.scrapes.last().unwrap().iter();
-            let lines = lines.map(|(series, value)| format!("{series} {value}").replacen(".standby", "", 1));
+            let lines = lines.map(|(series, value)| format!("{series} {value}"));
             parts.iter().all(|part| lines.clone().any(|line| line.contains(part)))
         })
         .await;
