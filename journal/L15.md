@@ -31,7 +31,7 @@ A lone machine refuses at the first call after its destination falls silent, and
 **How it showed.** A copy delivered a key, and the original delivered it again with no mark.
 
 **Fix.** While a reply to a slave is being committed, a lone machine asks the key's source, or its witnesses for a pair of its own. A source has one session at a time, so its answer shows that no copy has reached it since that session opened.
-The reply is marked if no answer comes in 100 ms, or if the key is from an earlier session. Once a source has been silent for that long, replies do not wait for it.
+The reply is marked if no answer comes in 100 ms, or if the key is from an earlier session. Once a source has been silent for that long, replies do not wait for it. The search no longer excuses an unmarked repeat.
 
 **No fix is both exact and free.** Cut the original off, and let the slave ask it for a key. It sees the same whether or not a copy has delivered that key. So it must mark every key until it has heard from some party that any copy must have reached.
 A restarted node delivers on the word of its source or of any one witness, so only all of those together are such a party. An exact fix therefore marks every key while one of six nodes is down, or stops a restarted node's slaves until it has a quorum.

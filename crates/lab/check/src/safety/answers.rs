@@ -122,10 +122,9 @@ impl Safety {
 
     /// The slave got keys that it had already collected.
     pub fn handed_over_again(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        let is_marked = possible_repeat || self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s);
         let is_undone = self.may_be_undone(exchange);
         let may_repeat = exchange.is_unconfirmed || self.excuse_if(is_undone, Excuse::CollectionUndone);
-        if !(may_repeat && is_marked) {
+        if !(may_repeat && possible_repeat) {
             let marked = if possible_repeat { "" } else { ", unmarked" };
             let detail = format!("pair {} got {} a second time{marked}", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
@@ -134,7 +133,7 @@ impl Safety {
 
     /// A slave with no `Idempotency-Key` got keys that had been in an earlier reply, which it did not read.
     pub fn handed_over_after_unread(&mut self, at_s: f64, exchange: &Exchange, possible_repeat: bool) {
-        if !possible_repeat && !self.excuse_by_copy(exchange.ends.1, exchange.asked_s..at_s) {
+        if !possible_repeat {
             let detail = format!("pair {} was sent {} a second time, unmarked", exchange.pair, exchange.id);
             self.log.add(at_s, Kind::RepeatedKey, detail);
         }

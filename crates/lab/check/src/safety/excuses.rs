@@ -25,7 +25,7 @@ pub enum Excuse {
     ForgottenByBoth,
     /// A key was left on a disk, since the one message that told of its collection at a new home may be lost.
     Stranded,
-    /// A wrong "not found", new keys for a retry or an unmarked repeat, while two copies of a machine ran.
+    /// A wrong "not found", new keys for a retry or two winners of a vote, while two copies of a machine ran.
     SecondCopy,
     /// An ID is below one that the pair got while the call was under way, from another machine.
     Overtaken,
