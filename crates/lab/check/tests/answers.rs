@@ -92,6 +92,20 @@ fn a_raised_lifetime_excuses_only_the_keys_that_had_expired_by_then() {
 }
 
 #[test]
+fn a_rise_of_the_lifetime_counts_unless_its_node_slept_through_it_or_lost_it() {
+    let excuse = |crashes: &[Crash], wakes_at_s| {
+        let mut safety = Safety::new(Vec::new(), false);
+        let kind = OutageKind::Down { node: MASTER, silent: true };
+        safety.outages.spans.push(Outage { kind, from_s: 11.0, to_s: wakes_at_s, grace_s: 0.0 });
+        (safety.outages.crashes, safety.limits.key_lifetime_s) = (crashes.into(), 5);
+        safety.set_lifetime(12.0, MASTER, 100..=100);
+        safety.excuse(50.0, &AT_10_S)
+    };
+    assert_eq!([excuse(&[], 14.0), excuse(&[crash(MASTER, 20.0, 19.0)], 14.0)], [None; 2]);
+    assert_eq!([excuse(&[], 16.0), excuse(&[crash(MASTER, 20.0, 11.0)], 14.0)], [Some(Excuse::Expired); 2]);
+}
+
+#[test]
 fn a_fall_of_the_lifetime_excuses_only_later_keys_of_that_node() {
     let excuse = |node, lowered_at_s| {
         let mut safety = Safety::new(Vec::new(), false);

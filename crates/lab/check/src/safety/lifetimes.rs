@@ -23,7 +23,7 @@ impl Safety {
         self.lifetimes.changes.push((node, at_s, *lifetimes_s.start()));
     }
 
-    /// A key has the longest lifetime that its master's node has had since it was issued.
+    /// A key has the longest lifetime that its master's node has had since it was issued, and knows of.
     pub(super) fn may_expire_s(&self, &Exchange { ends, asked_s, acknowledged_s, .. }: &Exchange) -> f64 {
         let first = (f64::NEG_INFINITY, self.lifetimes.first_s.unwrap_or(self.limits.key_lifetime_s));
         let changes = self.lifetimes.changes.iter().filter(|(node, ..)| *node == ends.0);
@@ -32,7 +32,7 @@ impl Safety {
         let expiry_s = |issued_s: f64| {
             terms().fold(f64::INFINITY, |expiry_s, (from_s, length_s)| match issued_s + length_s as f64 {
                 end_s if from_s <= issued_s => end_s,
-                end_s if from_s < expiry_s => expiry_s.max(end_s),
+                end_s if self.outages.keeps_setting(ends.0, from_s, expiry_s) => expiry_s.max(end_s),
                 _ => expiry_s,
             })
         };

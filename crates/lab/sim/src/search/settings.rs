@@ -91,11 +91,16 @@ impl Story {
         let link =
             trial.scenario.network.topology().neighbours(node).choose(rng).map_or(0, |(_, link)| *link);
         let request = &trial.pairs[rng.random_range(0..trial.pairs.len())].request;
+        // A master that leaves a fast clock finds its own gone back, which matters only if many disks are lost.
+        let loses_disk = |node: &NodeId| trial.faults.iter().any(|it| it.fault.loses_disk_of(*node));
+        let may_lose_order =
+            !trial.moves.is_empty() && trial.scenario.network.node_ids().filter(loses_disk).count() > 1;
         let change = match rng.random_range(0..8) {
             0..=3 => Change::SetLifetime(pick(rng, &LIFETIMES_S)),
             4 => Change::ReplaceDevices { link, by: to },
             5 => Change::RenumberDevices { link },
             6 => Change::Revoke(pick(rng, &[&request.master, &request.slave]).clone()),
+            _ if may_lose_order => return,
             _ => Change::AdvanceClock { node, by_ms: pick(rng, &[1_500, 600_000, 200_000_000]) },
         };
         trial.changes.push((rng.random_range(from..to), change));

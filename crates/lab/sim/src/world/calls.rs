@@ -57,6 +57,8 @@ struct Attempt {
     host: HostId,
     made_at: Micros,
     collects: bool,
+    /// It cannot be answered with keys that were issued before.
+    needs_new_keys: bool,
     /// What is reported if its reply is read.
     read: Progress,
     /// Only if it has a choice of machines.
@@ -138,8 +140,9 @@ impl World {
         if reply.is_ok() && !self.hosts[attempt.host].is_confirmed_since(attempt.made_at) {
             self.misbehaved(process.node, "it gave keys with neither its partner's word nor the vote".into());
         }
-        if reply.is_ok() && self.hosts[attempt.host].has_old_map && self.has_standby(process.node) {
-            self.misbehaved(process.node, "it gave keys under a map from before its standby".into());
+        let has_old_map = self.hosts[attempt.host].has_old_map && self.has_standby(process.node);
+        if reply.is_ok() && attempt.needs_new_keys && has_old_map {
+            self.misbehaved(process.node, "it issued keys under a map from before its standby".into());
         }
         // A client closes the connection of the machine that it no longer waits for.
         let delivery = self.calls.open.get(&attempt.call).map_or(Delivery::Broken, |call| call.delivery);
@@ -211,6 +214,7 @@ impl World {
                 host,
                 made_at: self.now,
                 collects,
+                needs_new_keys: matches!(request, Request::Issue(IssueRequest { retry: None, .. })),
                 read,
                 caller: has_choice.then(|| caller.clone()),
             },

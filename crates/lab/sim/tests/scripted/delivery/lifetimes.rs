@@ -53,6 +53,27 @@ fn the_slaves_node_keeps_a_key_for_the_lifetime_of_the_masters_even_while_that_i
     net.collect(&pair, &keys).unwrap();
 }
 
+/// The old disk has every key of the stock, so none comes back with word of the rise.
+#[test]
+fn a_raised_lifetime_holds_after_a_restore_of_the_disk_and_the_setting() {
+    for pair in [Pair::a_to_b(), Pair::new(0, A, A)] {
+        let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 60, ..Limits::default() });
+        let waiting = net.ask(&pair).unwrap();
+        net.wait(10 * SECOND);
+        let backup = net.back_up();
+        set_lifetime(&mut net, &[A], 900);
+        net.wait(10 * SECOND);
+        let down = net.kill(A, backup);
+        set_lifetime(&mut net, &[A], 60);
+        net.end(down);
+        net.wait(3 * SECOND);
+        let later = net.ask(&pair).unwrap();
+        net.wait(70 * SECOND);
+        assert_eq!(net.collect(&pair, &later).unwrap_err(), Denied::NotFound);
+        net.collect(&pair, &waiting).expect("it was promised 900 s");
+    }
+}
+
 /// The copy counts from its own start.
 #[test]
 fn a_key_that_the_original_issues_after_its_copy_has_started_gets_its_whole_lifetime() {

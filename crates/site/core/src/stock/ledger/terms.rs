@@ -2,7 +2,7 @@
 //!
 //! A key gets the longest lifetime that has been in force since it was entered, so no change shortens its life.
 //! A restart enters it again, with the longest lifetime that any of the stock's keys had. So does the other node,
-//! when it sends a lost key again.
+//! when it sends a lost key again, or this one's disk is found to be old.
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
 
 use std::sync::Arc;
@@ -46,6 +46,8 @@ pub(super) struct Terms {
     peers_longest_s: u64,
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
+    /// When this run found its disk to be old. Only the other node knows what the keys until then were promised.
+    rolled_back_at: Option<Micros>,
     upgrade: Option<Upgrade>,
     /// A run found its disk to be old, and the ledgers have not been compared since.
     pub is_from_old_disk: bool,
@@ -77,6 +79,7 @@ impl Terms {
     /// No key that may have been issued is older than this.
     pub fn forget_before(&mut self, oldest: Micros) {
         self.earlier.retain(|(until, _)| *until >= oldest);
+        self.rolled_back_at.take_if(|at| *at < oldest);
     }
 
     /// Writes them if they have changed.
@@ -93,8 +96,9 @@ impl Terms {
     }
 
     fn longest_since(&self, since: Micros) -> u64 {
-        let earlier = self.earlier.iter().filter(|(until, _)| *until >= since);
-        earlier.map(|(_, lifetime_s)| *lifetime_s).fold(self.lifetime_s, u64::max)
+        let recalled = self.rolled_back_at.map(|at| (at, self.peers_longest_s));
+        let earlier = self.earlier.iter().copied().chain(recalled).filter(|(until, _)| *until >= since);
+        earlier.map(|(_, lifetime_s)| lifetime_s).fold(self.lifetime_s, u64::max)
     }
 }
 
@@ -131,6 +135,7 @@ impl Ledger {
     /// The witnesses will vouch for this disk from now on, so it must say itself which keys may be long finished.
     pub fn on_old_disk(&mut self, env: &mut Env) {
         for (stock, account) in &mut self.accounts {
+            account.terms.rolled_back_at = account.holds_keys().then_some(env.now);
             if account.holds_keys() && !account.is_caught_up && stock.peer_of(env.me()).is_some() {
                 account.terms.is_from_old_disk = true;
                 account.terms.store(env, *stock);
@@ -147,6 +152,9 @@ impl Ledger {
 
     pub fn on_longest_lifetime(&mut self, stock: StockId, lifetime_s: u64) {
         self.account(stock).terms.peers_longest_s = lifetime_s;
+        // The other node may be a keeper.
+        let own = self.accounts.iter_mut().filter(|(id, _)| [id.source, id.destination] == [stock.source; 2]);
+        own.for_each(|(_, it)| it.terms.peers_longest_s = it.terms.peers_longest_s.max(lifetime_s));
     }
 
     /// Call before a lost key is entered. One for a pair at this node comes back through the stocks that it leads.
