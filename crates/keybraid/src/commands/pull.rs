@@ -6,20 +6,30 @@ use anyhow::{Result, ensure};
 use keybraid_cluster::{Deployment, Operator, Survey, Verdict, changes_beyond, pull};
 use keybraid_dashboard::printable;
 use keybraid_model::first_lines;
-use keybraid_node::config::Change;
+use keybraid_node::config::{Change, Editions};
 
 pub async fn check_is_current(deployment: &Deployment, offline: bool) -> Result<Survey> {
     // With an outside CA, nothing is signed and nothing runs until the operator has a certificate.
     if !deployment.layout().operator().cert.exists() {
         return Ok(Survey::default());
     }
-    let root = deployment.layout().root();
-    let survey = Operator::open(root)?.survey(offline).await?;
+    survey_if_current(&Operator::open(deployment.layout().root())?, offline).await
+}
+
+/// For an order whose guard asks every machine, and so must know them all. It waits for no other command.
+pub async fn current_operator(dir: &Path) -> Result<Operator> {
+    let operator = Operator::open(dir)?;
+    survey_if_current(&operator, false).await.map(|_| operator)
+}
+
+async fn survey_if_current(operator: &Operator, offline: bool) -> Result<Survey> {
+    let (survey, root) = (operator.survey(offline).await?, operator.layout.root());
+    let own = Editions::read(&operator.layout.edition_folder())?.in_force;
     ensure!(
         survey.missed.is_empty(),
         "nothing was changed, since this directory has missed changes that the nodes have:\n{}\
          Run `keybraid admin --dir {} pull`, and then make your change again.",
-        list(&changes_beyond(&survey.missed, deployment.edition())),
+        list(&changes_beyond(&survey.missed, own.as_ref())),
         root.display()
     );
     Ok(survey)

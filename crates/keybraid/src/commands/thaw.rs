@@ -4,13 +4,12 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use keybraid_cluster::Operator;
 use keybraid_core::AlarmKind;
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{THAW_PATH, Thaw};
 
 pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
-    let operator = Operator::open(dir)?;
+    let operator = super::pull::current_operator(dir).await?;
     let (mut frozen, mut failures) = (Vec::new(), Vec::new());
     for (machine, report) in operator.statuses().await {
         match report {

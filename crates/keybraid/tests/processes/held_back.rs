@@ -293,3 +293,16 @@ async fn a_retirement_that_loses_to_a_renewal_holds_up_no_later_change() {
     fleet.admin("enrol frank --node west").succeeds();
     assert!(fleet.operator().map.nodes.iter().any(|node| node.name == "north" && node.retired));
 }
+
+#[tokio::test]
+async fn a_directory_that_has_missed_a_change_vouches_for_no_disk_and_no_stopped_machine() {
+    let fleet = Fleet::start(&sites(true)).await;
+    let copy = fleet.copy();
+    fleet.admin("cap bob 9000").succeeds();
+    for order in ["thaw", "take-over west", "take-over --all"] {
+        run_in(&copy, &format!("admin {order}")).fails(2, "has missed changes");
+    }
+    for order in ["pull", "thaw", "take-over --all"] {
+        run_in(&copy, &format!("admin {order}")).succeeds();
+    }
+}

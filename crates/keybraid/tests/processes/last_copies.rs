@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use keybraid_client::Want;
+use keybraid_cluster::{Departures, Deployment};
 use keybraid_core::Refusal;
 use keybraid_etsi::{ClientError, Key, Request};
 use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
@@ -264,6 +265,40 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_as_having_left_no_keys() 
     fleet.admin("sync").succeeds();
     fleet.admin("replace east").fails(2, "the only copy");
     collect(&fleet, "bob", &key).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_answered() {
+    let mut fleet = Fleet::start(&sites()).await;
+    // A shielded key has a share at both of its node's neighbours.
+    let (alice, want) = (client_in(&fleet.dir, "alice"), Want { shielded: true, ..Want::default() });
+    let key = alice.new_keys("carol", want).await.unwrap().keys.remove(0);
+    for name in ["alice", "carol"] {
+        fleet.admin(&format!("move {name} --node east")).succeeds();
+    }
+    fleet.kill(&["north"]);
+    fleet.install(&fleet.dir.clone(), "west");
+    until("it is active", async || fleet.report("west").await.status.machine.is_serving).await;
+    fleet.admin("retire-node west").fails(2, "\"north\" is not serving");
+    fleet.revive(&["north"]);
+    collect(&fleet, "carol", &Key { id: key.id, bytes: key.bytes }).await;
+}
+
+#[tokio::test]
+async fn a_machine_does_not_leave_if_its_partner_has_stopped_during_the_export() {
+    let mut fleet = Fleet::start(&sites().replace("apps = ['alice", "standby = true, apps = ['alice")).await;
+    let (mut deployment, survey) =
+        (Deployment::open(&fleet.dir).unwrap(), fleet.operator().survey(false).await.unwrap());
+    deployment.replace_machine(deployment.machine_id("west.standby").unwrap(), None).unwrap();
+    let staged = deployment.stage().unwrap();
+    let departures = Departures::find(&deployment, Some(&staged), &survey).await.unwrap();
+    departures.make_safe(&deployment, false).await.unwrap();
+    let export = async {
+        fleet.kill(&["west"]);
+        Ok(())
+    };
+    let refusal = departures.while_still(&deployment, export).await.unwrap_err();
+    assert!(refusal.to_string().contains("\"west.standby\" cannot leave yet"), "{refusal:#}");
 }
 
 #[tokio::test]

@@ -66,7 +66,7 @@ impl Layout {
 
     /// The last edition and its files, as they were signed. Bundles have links to these, so an edit by
     /// hand to the copies beside this folder reaches no node until it has been checked.
-    pub(crate) fn edition_folder(&self) -> PathBuf {
+    pub fn edition_folder(&self) -> PathBuf {
         self.root.join("edition")
     }
 

@@ -5,6 +5,8 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use keybraid_cluster::Operator;
 
+use crate::commands::pull::current_operator;
+
 pub async fn hand_over(dir: &Path, node: &str, to: Option<&str>) -> Result<()> {
     let operator = Operator::open(dir)?;
     let node = operator.node_id(node)?;
@@ -19,7 +21,7 @@ pub async fn hand_over(dir: &Path, node: &str, to: Option<&str>) -> Result<()> {
 }
 
 pub async fn take_over(dir: &Path, machine: &str) -> Result<()> {
-    let operator = Operator::open(dir)?;
+    let operator = current_operator(dir).await?;
     operator.take_over(operator.map.machine_named(machine)?).await?;
     println!("{machine:?} is active.");
     Ok(())
@@ -27,7 +29,7 @@ pub async fn take_over(dir: &Path, machine: &str) -> Result<()> {
 
 /// Returns whether every site is known to have a machine that no longer waits for its partner.
 pub async fn take_over_all(dir: &Path) -> Result<bool> {
-    let operator = Operator::open(dir)?;
+    let operator = current_operator(dir).await?;
     let outcomes = operator.take_over_all().await;
     for (machine, outcome) in &outcomes {
         match outcome {

@@ -241,10 +241,6 @@ impl Departure {
         self.report.as_ref().map(|report| report.status.machine.role)
     }
 
-    fn is_last_and_running(&self) -> bool {
-        self.survivor.is_none() && self.report.is_some()
-    }
-
     /// Whether it leaves whatever the checks find. One that is silent does if an operator has signed that it is gone,
     /// or a race has decided so.
     fn is_bound(&self, force: bool) -> bool {
@@ -281,7 +277,6 @@ impl Departure {
             }
             return operator.wait_for_trail(survivor).await;
         }
-        let is_active = |it: &StatusReport| it.status.machine.role == Role::Active;
         let _ = timeout(TAKEOVER, operator.wait_for(survivor, "active", is_active)).await;
         match operator.machine_status(survivor).await.map(|report| report.status.machine.role) {
             Ok(Role::Active) => Ok(()),
@@ -328,14 +323,15 @@ impl Departure {
         self.kind == Kind::Replaced || !self.is_stray && self.report.as_ref().is_none_or(has_voters)
     }
 
-    /// A last machine refuses calls. A partner keeps the vote, and so gives each new key a copy at another node.
+    /// A last machine refuses calls. A partner still serves and keeps the vote, and so gives each new key a copy at another node.
     /// Either order lapses unless it is repeated.
     async fn hold(&self) -> Result<()> {
-        match self.survivor {
-            None => self.former.leave(self.machine, true).await,
-            Some(survivor) if self.needs_vote() => self.former.win_vote(survivor).await,
-            Some(_) => Ok(()),
+        let Some(survivor) = self.survivor else { return self.former.leave(self.machine, true).await };
+        if self.is_stray {
+            return Ok(());
         }
+        self.former.wait_for(survivor, "active", is_active).await?;
+        if self.needs_vote() { self.former.win_vote(survivor).await } else { Ok(()) }
     }
 
     /// Once the partner holds the vote, the order in which nodes hear cannot give it to the machine that leaves.
@@ -347,11 +343,7 @@ impl Departure {
             if !self.has_spread {
                 operator.wait_for_trail(survivor).await?;
             }
-        } else if !operator
-            .machine_status(survivor)
-            .await
-            .is_ok_and(|it| it.status.machine.role == Role::Active)
-        {
+        } else if !operator.machine_status(survivor).await.is_ok_and(|it| is_active(&it)) {
             return Ok(());
         }
         if self.is_stray {
@@ -359,4 +351,8 @@ impl Departure {
         }
         if self.needs_vote() { operator.win_vote(survivor).await } else { Ok(()) }
     }
+}
+
+fn is_active(report: &StatusReport) -> bool {
+    report.status.machine.role == Role::Active
 }

@@ -103,9 +103,8 @@ impl Departure {
         let check = async |own: &Holding| {
             let other = if own.source == node { own.destination } else { own.source };
             let name = &self.former.map.nodes.get(other.index()).map_or("a new node", |it| &it.name);
-            let leaving = all.all.iter().find(|it| it.machine.node == other && it.is_last_and_running());
-            let is_retired = deployment.map.nodes.get(other.index()).is_none_or(|it| it.retired);
-            if other == node || is_retired && leaving.is_none() {
+            let leaving = all.last_machine_of(other);
+            if other == node || is_retired(deployment, other) && leaving.is_none() {
                 let is_nobodys =
                     deployment.inventory.nodes.get(other.index()).is_some_and(|it| it.left_no_keys);
                 let count = own.issued + if is_nobodys { 0 } else { own.unclaimed };
@@ -146,8 +145,57 @@ impl Departure {
         };
         let at_stake =
             stocks.iter().filter(|it| it.issued > 0 || it.shares > 0 || it.unclaimed > 0 && has_slaves);
-        try_join_all(at_stake.map(check)).await.map(drop)
+        try_join_all(at_stake.map(check)).await?;
+        match self.kind == Kind::Retired && has_slaves {
+            true => self.check_no_share_is_kept(deployment, all, staying).await,
+            false => Ok(()),
+        }
     }
+
+    /// Only this node can join the shares of its own applications' keys, and after a lost disk it may not know of them.
+    async fn check_no_share_is_kept(
+        &self,
+        deployment: &Deployment,
+        all: &Departures,
+        staying: &Operator,
+    ) -> Result<()> {
+        let (node, topology) = (self.machine.node, self.former.map.topology()?);
+        let check = async |&(keeper, _): &(NodeId, _)| {
+            let name = &self.former.map.nodes[keeper.index()].name;
+            let operator = match all.last_machine_of(keeper) {
+                Some(leaving) => &leaving.former,
+                None if is_retired(deployment, keeper) => return Ok(()),
+                None => staying,
+            };
+            let Some((theirs, _)) = operator.holdings_of(keeper).await else {
+                bail!(
+                    "{name:?} is not serving, and may keep shares of keys between its own applications. Bring that node \
+                     back first, or retire it"
+                );
+            };
+            let count: u64 = theirs.iter().filter(|it| it.source == node).map(|it| it.shares).sum();
+            ensure!(
+                count == 0,
+                Unsettled(format!(
+                    "{name:?} keeps shares of {count} keys that only it can give out. Keep it until they are finished \
+                     or expire"
+                ))
+            );
+            Ok(())
+        };
+        try_join_all(topology.neighbours(node).iter().map(check)).await.map(drop)
+    }
+}
+
+impl Departures {
+    /// If it leaves, and is running.
+    fn last_machine_of(&self, node: NodeId) -> Option<&Departure> {
+        self.all.iter().find(|it| it.machine.node == node && it.survivor.is_none() && it.report.is_some())
+    }
+}
+
+fn is_retired(deployment: &Deployment, node: NodeId) -> bool {
+    deployment.map.nodes.get(node.index()).is_none_or(|it| it.retired)
 }
 
 /// The other end's record of the same stock, if the two are in step.
