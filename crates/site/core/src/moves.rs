@@ -100,7 +100,9 @@ impl Moves {
     pub(crate) fn debts_brought_to(&self, node: NodeId) -> impl Iterator<Item = (&SmolStr, usize, Debt)> {
         self.histories.iter().filter_map(move |(name, History { home, earlier })| {
             let last_here = earlier.iter().rposition(|stay| stay.node == node);
-            let stays = if *home == node { earlier.len() } else { last_here? };
+            // A former home needs it only for its testimony.
+            let unsettled = last_here.filter(|stay| earlier[*stay].ceiling.is_none());
+            let stays = if *home == node { earlier.len() } else { unsettled? };
             Some((name, stays, earlier[..stays].last().filter(|stay| !stay.is_revoked)?.debt?))
         })
     }

@@ -7,6 +7,7 @@ use keybraid_core::{MILLISECOND, Refusal, Revocations, SECOND};
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::DiskFate;
 
+use crate::moves::relocate;
 use crate::net::*;
 
 #[test]
@@ -96,6 +97,19 @@ fn a_debt_follows_its_master_from_home_to_home_and_is_paid_only_once() {
     net.restart(&[R2], DiskFate::Kept);
     net.wait(SECOND);
     net.rekey(&pair);
+}
+
+#[test]
+fn a_former_home_that_has_lost_its_disk_does_not_take_a_paid_debt_again() {
+    let ((mut net, mut pair), mut mover) = (in_debt(), Mover::default());
+    relocate(&mut net, &mut mover, &pair.request.master, A, R1);
+    net.wait(40 * SECOND);
+    relocate(&mut net, &mut mover, &pair.request.master, R1, R2);
+    net.restart(&[R1], DiskFate::Empty);
+    net.wait(2 * SECOND);
+    relocate(&mut net, &mut mover, &pair.request.master, R2, R1);
+    pair.node = R1;
+    net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
 }
 
 #[test]
