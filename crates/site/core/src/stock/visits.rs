@@ -127,11 +127,11 @@ impl Visits {
         let is_over = |untagged: &KeyId, entry: &mut Entry| {
             let is_told = || self.owed.values().all(|owed| !owed.all.contains(untagged));
             let age = now - entry.changed_at;
-            age >= lifetime.max(FINISHED_KEPT) || entry.visit.is_finished && age >= FINISHED_KEPT && is_told()
+            // A holder may have a longer lifetime than this node, and gives its keys a new one when it restarts.
+            age >= FINISHED_KEPT && (entry.visit.is_finished || age >= lifetime) && is_told()
         };
         for (untagged, _) in Vec::from_iter(self.entries.extract_if(.., is_over)) {
             env.journal.delete(Record::Visit(untagged));
-            self.owed.values_mut().for_each(|owed| _ = owed.all.remove(&untagged));
         }
     }
 

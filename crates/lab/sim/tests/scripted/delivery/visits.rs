@@ -58,6 +58,17 @@ fn holders_that_were_down_hear_that_a_key_was_read_even_after_the_new_home_has_c
 }
 
 #[test]
+fn holders_that_were_down_for_longer_than_a_lifetime_hear_that_a_key_was_read() {
+    let (mut net, _, pair, keys) = sent(Limits::default());
+    net.world().reconfigure(R1, |config| config.limits.key_lifetime_s = 15);
+    let down = [A, B].map(|node| net.kill(node, DiskFate::Kept));
+    report_read(&mut net, R1, &keys);
+    net.wait(30 * SECOND);
+    down.into_iter().for_each(|down| net.end(down));
+    assert_finished(&mut net, &pair, &keys);
+}
+
+#[test]
 fn holders_that_were_down_do_not_record_a_sent_key_as_expired() {
     let (mut net, ..) = sent(Limits { key_lifetime_s: 60, ..Limits::default() });
     net.ask(&Pair::new(1, A, B)).unwrap();
