@@ -35,7 +35,9 @@ impl Watch {
             let holds = disks.any(|machine| holds(world, machine, ends, id));
             self.was_erased |= *held && !holds && is_running && struck != Some(node);
             *held = holds && copy_holds != Some(false);
-            is_anywhere |= holds || copy_holds == Some(true);
+            // The copy that stops counts as a lost disk: nothing on it can reach another node.
+            let has_stopped = world.second_copy(node).is_some_and(|copy| copy.role() == Role::Replaced);
+            is_anywhere |= holds || copy_holds == Some(true) && !has_stopped;
         }
         self.went_with_disks |= !is_anywhere && !self.was_erased;
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keybraid_check::{Excuse, Violation, ViolationKind};
-use keybraid_core::{MILLISECOND, Machine, Micros, NodeId, Role, SECOND};
+use keybraid_core::{AlarmKind, MILLISECOND, Machine, Micros, NodeId, Role, SECOND};
 
 use super::clients::Clients;
 use super::coverage::{Coverage, Reached, ReachedSet};
@@ -233,6 +233,9 @@ impl Run {
                         _ => None,
                     };
                     struck.into_iter().for_each(|node| clients.look_at_disks(&lab.world, Some(node)));
+                    if matches!(notice, Notice::Alarm { alarm, .. } if alarm.kind == AlarmKind::SecondCopy) {
+                        clients.look_at_disks(&lab.world, None);
+                    }
                     coverage.notice(lab.world.now(), &notice);
                     coverage.machines(&notice, &lab.world);
                 }
