@@ -17,7 +17,7 @@ Before the reply, each keeper stores a memo that names the key which its share i
 | Links, but none that can carry a share | `shortage` |
 | No link | It serves with one copy, since no other disk can be reached under pad |
 
-A key that an earlier run may have issued is called unknown only once every neighbour has answered.
+A key that an earlier run may have issued is called unknown only once every neighbour has answered, and [every former one](L68.md).
 
 **Options that lost.**
 
@@ -27,7 +27,6 @@ A key that an earlier run may have issued is called unknown only once every neig
 - Shares on the direct link alone would show a keeper nothing. They need a kind of stock of their own, and could not be restored while that link is down.
 
 **What is left.** The key is lost if a keeper loses its disk along with the node. Keys from before the upgrade have no shares. A keeper can spoil a key that has to be rebuilt, even a shielded one.
-If a keeper's link has been removed since, the slave can get 400 until that node has next called, within 8 s.
 
 **Cost.** Twice the key's length in link key, and more for second lanes, so these pairs are now bounded by supply. Two round trips and a sync at the keepers in each call. They are refused when the node is cut off from all key.
 

@@ -1,25 +1,26 @@
 # L68: a slave is told that an acknowledged key is gone
 
-**Found by** the fault search, in 26,000 fresh seeds. **Open.** `keybraid search --seed N` replays each. A partial fix exists as [a patch](L68.patch), and is not merged.
+**Found by** the fault search, in 38,000 fresh seeds. Five showed a bug, and seven a search that was too strict.
 
-| Seeds | Cause | With the patch |
-|---|---|---|
-| 770001173, 770010337 | A bug. A node lost its disk, and then a link. For a key between two of its applications it asks only its present [keepers](L33.md), and a broken ring leaves none for a shielded key. It answers 400 without waiting for the shares. | Pass |
-| 770010551 | The same faults, and the node then starts again without the link. That would make it forget its former keepers, which is inferred from the faults and was not traced. | Still fails |
-| 770008105, 770009021, 770009341, 770013569, 2199023956685 | Both of the key's nodes lost their disks at once, which no promise covers. The search gives no excuse, because a second copy of one machine still had the key (`Watch::look` in `search/disks.rs`). One key of each seed was followed on the disks. | Still fail |
-| 770003751 | Both nodes lost their disks too. The second copy was the one left running, and it erased the key about a second later. Why was not traced. | Still fails |
+## The bug
 
-**The patch.** A node remembers for one run which neighbours a change of links has ruled out, and waits for them for a key lifetime before it calls a key unknown.
+**How it showed.** A lone node lost its disk, and a link was removed. A slave got 400 for a key between two of its applications: 770001173, 770010337, 770010551, 880002923 and 2199903257599.
 
-**Fixes to try.**
+**Cause.** The node looked for shares only at the neighbours that could [keep](L33.md) a new one, by today's map. That leaves out a former neighbour, and for a shielded key any neighbour once a ring is broken.
+It could not simply wait for more nodes, since the only way to ask was a session. That takes link key, and two paths if it is shielded: see [S56](S56.md).
 
-- The configuration could list removed links for a key lifetime, so that a restart does not forget them.
-- A moved slave's search (`forwarding.rs`) and a master's retry (`for_masters.rs`) also ask only the present keepers.
-- The search should not count a second copy's key once a fault has taken that key from the original's disk. This is not written, and needs a review.
+**Fix.** The map already lists every link that was removed, so the core is given those. Each node that ever was a neighbour is asked what it keeps, by a message that needs no session. It has a nonce, and a no waits for a commit.
+`dec_keys`, a moved slave's search and a master's retry ([W56](W56.md)) all go by those answers.
 
-**Cost of the patch.** After a link is removed, an earlier run's finished key gets `catching_up` and not 400 while a former keeper cannot answer, for at most a lifetime.
+**What lost.** Remembering former neighbours in memory, for a key lifetime: a restart forgets them. Asking every node of the network: any one that is down would turn each such 400 into a 503.
 
-**Tested with the patch.** `scripted/former_keepers.rs` fails without it and passes with it. All 425 scripted tests pass, as do the 2,000 seeds, the open bugs' seeds, the core's tests, fuzzing, and the simulator's `devices` and `models`.
-770010337 was replayed on an earlier draft of the same rule. Scenarios were cut off unfinished. Planted bugs and process tests were not run.
+**Cost.** A former neighbour that is down, and not retired, makes an earlier run's finished key `catching_up` and not 400, as a present one does. Only TLS protects the answer, as it does a witness's.
 
-**Test.** `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs`. The patch makes 770001173 a plain assertion and moves the mark to 770010551.
+**Tests.** `scripted/keepers/unheard.rs`, and two of the seeds in `crates/lab/sim/tests/search.rs`.
+
+## The search
+
+In 770003751, 770008105, 770009021, 770009341, 770013569, 2199023956685 and 3299414885575, both of the key's nodes lost their disks in the same instant, which no promise covers. The search gave no excuse, because a second copy of one machine still had the key.
+But that copy had stopped as `replaced`, and the [threat model](../docs/threat-model.md) counts it as a lost disk. The search now does too, and still counts the disk of a copy that serves. That alone makes the seven pass.
+
+In 770003751 the stopped copy was later started again. Its peer had meanwhile bound higher IDs, so it erased the key as any old disk does.

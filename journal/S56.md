@@ -6,12 +6,9 @@
 
 **Cause.** Such a call waited for every neighbour that showed signs of life to say which shares it kept. One that no secret can be shipped to says hello for ever, and never that.
 
-**Fix.** A neighbour with no second path on the map keeps no shielded share, so neither `enc_keys` nor `dec_keys` waits for it.
-Any other is waited for only in the run's first 10 s, or until 1 s after a call last found that no neighbour at all had answered.
+**Fix.** A neighbour says what it keeps [without a session](L68.md), so one that keeps nothing holds up nothing.
 
+**What lost.** A first fix skipped a neighbour with no second path on the map, and waited for any other for 10 s. That caused L68 and [W56](W56.md).
 Believing a `Hello` that names no secret would be exact, but anyone can replay one.
 
-**What is left.** A retry gets new keys if a keeper is still out of reach by then, as it does when that keeper is down.
-If a link's removal takes a shielded share's second path and the node then loses its disk, the slave gets 400, where it got `catching_up` until the path was back.
-
-**Tests.** The two `a_spur_` tests and `a_retry_waits_for_keepers_whose_links_come_back_late` in `scripted/keepers.rs`.
+**Tests.** The two `a_spur_` tests and `a_retry_waits_for_keepers_whose_links_come_back_late` in `scripted/keepers.rs`, and `a_neighbour_that_keeps_nothing_…` in `keepers/unheard.rs`.

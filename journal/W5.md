@@ -11,8 +11,8 @@ So the retry finds its keys, or gets `catching_up` while they are shipped again.
 
 The memo goes before the node's own write, and not beside it. Otherwise a crash could leave a token that a retry is answered from, and that no other disk has.
 
-**What is left.** A key that is finished has no memo, so a stray retry after that and a lost disk gets new keys, as it does after a restart. So does a retry for a pair at one node if a keeper is down too,
-or if the witnesses have not shown this run's disk to be old. Waiting for every neighbour would stop such pairs whenever one is down.
+**Limits.** A key that is finished has no memo, so a stray retry after that and a lost disk gets new keys, as it does after a restart. The master has had the first, and giving it again would mean keeping a used key on a disk.
+[W56](W56.md) covers keepers that are down or no longer neighbours, a second start and a slave that has moved.
 
 **Cost.** A round trip, a sync and a record at the destination, for each call with a token at a lone machine.
 

@@ -28,14 +28,20 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_case() {
 #[test]
 fn the_seeds_of_open_bugs_fail_for_those_alone() {
     let mut failures = BTreeMap::new();
-    for seed in [450_191_820, 770_001_173, 770_010_878, 770_003_665, 2_199_023_957_509] {
+    for seed in [450_191_820, 770_010_878] {
         failures.extend(search(seed..seed + 1, NonZeroUsize::MIN, || {}).failures);
     }
     open_bug_seed("P8", "missed a rekey", 450_191_820, &mut failures);
-    open_bug_seed("L68", "got NotFound", 770_001_173, &mut failures);
     open_bug_seed("S60", "gets no keys", 770_010_878, &mut failures);
-    open_bug_seed("W56", "retry did not get", 2_199_023_957_509, &mut failures);
     assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn the_seeds_of_l68_s61_and_w56_pass() {
+    for seed in [770_001_173, 2_199_903_257_599, 770_003_751, 770_009_021, 770_003_665, 2_199_023_957_509] {
+        let summary = search(seed..seed + 1, NonZeroUsize::MIN, || {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
 }
 
 #[test]

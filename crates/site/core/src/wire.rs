@@ -5,6 +5,7 @@
 
 mod machine;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ pub use self::machine::*;
 use crate::encoding;
 pub use crate::encoding::Unreadable;
 pub use crate::ids::StockId;
-use crate::{AppName, KeyId, LinkEnds, NodeId, Path, Priority, RetryToken, Revoked};
+use crate::{AppName, Grade, KeyId, LinkEnds, NodeId, Path, Priority, RetryToken, Revoked};
 
 /// Nodes connect only if this is the same at both. Raise it when safety rests on a new field or kind,
 /// which an older node would skip in silence.
@@ -432,6 +433,7 @@ pub enum StockMessage {
     Noted(KeyId, Visit),
     /// Asks whether a copy of the source has bound keys. The answer repeats the source's time, and gives the highest
     /// serial number that the destination has bound from that node, in any grade.
+    /// A lone destination asks too, to learn that the session is still its own. That answer's serial number is 0.
     Check(u64),
     Checked(u64, u64),
     /// Whose these waiting keys or shares are, so that a revocation erases them whatever becomes of the source's disk.
@@ -587,6 +589,23 @@ pub enum WitnessMessage {
         kept: KeptNote,
         roster: Option<Roster>,
     },
+    /// To any node: what memos it has, in the stock of that grade that the sender leads.
+    AskKept {
+        nonce: u64,
+        grade: Grade,
+    },
+    Kept {
+        nonce: u64,
+        grade: Grade,
+        kept: Kept,
+    },
+}
+
+/// What a destination's [`Memo`]s come to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Kept {
+    pub has_shares: bool,
+    pub tokens: BTreeSet<RetryToken>,
 }
 
 impl Packet {

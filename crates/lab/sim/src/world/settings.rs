@@ -1,6 +1,7 @@
 //! What each machine has been told, and the earlier settings that a restore brings back.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use keybraid_core::{Config, Input, MachineId, Micros, NodeId};
 
@@ -21,6 +22,18 @@ impl Settings {
 
     pub fn in_force(&self) -> &Config {
         self.restored.map_or(self.latest(), |place| &self.given[place].1)
+    }
+
+    /// A map lists the links that have been removed, as `admin` has it.
+    fn give(&mut self, now: Micros, mut config: Config) {
+        let before = &self.latest().topology;
+        let ends = before.links().iter().map(|link| link.ends);
+        let removed = ends.filter(|ends| config.topology.link_index(ends.leader, ends.follower).is_none());
+        let former_links = removed.chain(before.former_links.iter().copied()).collect();
+        if config.topology.former_links != former_links {
+            Arc::make_mut(&mut config.topology).former_links = former_links;
+        }
+        self.given.push((now, config));
     }
 
     fn latest(&self) -> &Config {
@@ -59,7 +72,7 @@ impl World {
         let now = self.now;
         for host in self.hosts_of(machine.node) {
             if self.hosts[host].machine == machine {
-                self.change_settings(host, |settings| settings.given.push((now, config.clone())));
+                self.change_settings(host, |settings| settings.give(now, config.clone()));
             }
         }
     }

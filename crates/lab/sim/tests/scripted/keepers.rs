@@ -1,5 +1,7 @@
 //! What a lone machine has acknowledged outlives its disk: keys between its own applications, and its masters' tokens.
 
+mod unheard;
+
 use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;

@@ -63,8 +63,10 @@ impl Common {
 
     /// Whether the pair's other orders have used the room that this one had, or its call has turned out to have keys.
     pub fn is_outdated(&self, env: &Env, Order { request, share_of, .. }: &Order) -> bool {
-        let is_recalled = || !self.ledger.recalled(request.stock_at(env.me()), request).is_empty();
-        share_of.is_none() && (self.ledger.pairs.exceeds_quota(env, request) || is_recalled())
+        let ledger = &self.ledger;
+        let may_have_keys =
+            || ledger.recalled(env, request).is_some() || !ledger.may_keep_call(env, request).is_empty();
+        share_of.is_none() && (ledger.pairs.exceeds_quota(env, request) || may_have_keys())
     }
 
     /// With bound keys of its own stock.

@@ -1,15 +1,10 @@
 //! What `enc_keys` asks of the stocks.
 
 use super::ledger::{Replay, StoredKey, TagKey};
-use super::{Order, Stocks, keepers};
+use super::{Order, Stocks};
 use crate::env::Env;
 use crate::wire::StockId;
-use crate::{Grade, IssueRequest, KeyId, Micros, Refusal, SECOND};
-
-/// After a lost disk, a neighbour that has been silent for this long holds up no call with a token.
-const KEEPER_PATIENCE: Micros = SECOND;
-/// Nor does one that no link key has reached this long into the run, while others have been reached.
-const LINKS_BACK_WITHIN: Micros = 10 * SECOND;
+use crate::{IssueRequest, KeyId, Refusal};
 
 pub(crate) enum Quota {
     HasRoom,
@@ -58,52 +53,26 @@ impl Stocks {
     /// What an earlier call with the same token got.
     pub fn replay(&mut self, env: &mut Env, request: &IssueRequest) -> Replay {
         let Some(call) = request.call() else { return Replay::New };
-        let (ledger, stock) = (&mut self.common.ledger, request.stock_at(env.me()));
-        let (replay, ids) = (ledger.replay(env, call, request.count), ledger.recalled(stock, request));
+        let ledger = &mut self.common.ledger;
+        let replay = ledger.replay(env, call, request.count);
         if !matches!(replay, Replay::New) {
             return replay;
         }
-        if ids.is_empty() {
-            // Any other stock serves nobody before its ledgers have been compared.
-            let may_be_kept = stock.destination == stock.source && env.disk_may_be_old;
-            return if may_be_kept && self.awaits_keepers(env, stock.grade) {
-                Replay::Lost
-            } else {
-                Replay::New
-            };
-        }
+        let Some((stock, ids)) = ledger.recalled(env, request) else {
+            // The stock that new keys would come from serves nobody before its ledgers have been compared.
+            return if ledger.awaits_memos_of(env, request) { Replay::Lost } else { Replay::New };
+        };
         let is_lost = |id: &&KeyId| ledger.get(stock, **id).is_none_or(|held| held.stored.key.is_none());
         let lost = Vec::from_iter(ids.iter().filter(is_lost));
         if ids.len() < request.count as usize {
             Replay::Gone
         } else if lost.is_empty() {
-            ledger.issue_again(env, request, call, ids);
+            ledger.issue_again(env, request, call, (stock, ids));
             Replay::Unsettled
         } else {
             lost.into_iter().for_each(|id| self.ask_for(env, stock, *id, !request.refuse_single_path));
             Replay::Lost
         }
-    }
-
-    /// Whether a neighbour that may be running has yet to say which shares it keeps. It is asked.
-    fn awaits_keepers(&mut self, env: &mut Env, grade: Grade) -> bool {
-        let (stocks, mut awaits) = (keepers::stocks(env, grade), false);
-        if env.is_alone && !stocks.iter().any(|stock| self.common.ledger.is_caught_up(*stock)) {
-            self.common.keepers.cut_off_at = env.now;
-        }
-        if env.now
-            >= (env.started_at + LINKS_BACK_WITHIN).max(self.common.keepers.cut_off_at + KEEPER_PATIENCE)
-        {
-            return false;
-        }
-        for stock in stocks {
-            if !self.common.ledger.is_caught_up(stock) {
-                let end = self.table.activate(env, stock);
-                end.connect(env);
-                awaits |= env.now < end.shared.channel.liveness.last_sign() + KEEPER_PATIENCE;
-            }
-        }
-        awaits
     }
 
     /// Ends in a [`StockEvent`](super::StockEvent). If both applications are here, there must be serials for it.

@@ -5,13 +5,13 @@
 //! | The key                                        | Comes by                           |
 //! |------------------------------------------------|------------------------------------|
 //! | is in the ledger, but was lost with a disk     | [`restoring`](super::restoring)    |
-//! | is between two applications of this node       | its [`keepers`]                    |
+//! | is between two applications of this node       | its [`keepers`](super::keepers)    |
 //! | was bound with another run or copy of the node | [`ledger_sync`](super::ledger_sync) |
 //! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
 
+use super::Stocks;
 use super::context::Common;
 use super::ledger::{Replay, State};
-use super::{Stocks, keepers};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::planted::{self, Bug};
@@ -103,7 +103,7 @@ impl Stocks {
     }
 
     /// Only its source knows of a key that is later than any entered here. If that is this node, a copy of it may, or
-    /// any neighbour that has kept a share for another run.
+    /// any node that has kept a share for another run.
     fn may_be_bound_unheard(
         &mut self,
         env: &mut Env,
@@ -113,11 +113,10 @@ impl Stocks {
     ) -> bool {
         if inbound.source == env.me() {
             let (serials, serial) = (&self.common.serials, untagged.serial());
-            let mut keepers = keepers::stocks(env, inbound.grade);
-            keepers.retain(|it| {
-                serials.may_be_anothers(serial) && !self.table.activate(env, *it).is_current(env, since)
-            });
-            return serials.may_be_a_rivals(serial) && !env.is_unrivalled(since) || !keepers.is_empty();
+            let (may_be_a_rivals, may_be_anothers) =
+                (serials.may_be_a_rivals(serial), serials.may_be_anothers(serial));
+            let may_be_kept = may_be_anothers && self.may_be_kept(env, inbound.grade, since);
+            return may_be_a_rivals && !env.is_unrivalled(since) || may_be_kept;
         }
         self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
             && !env.is_retired(inbound.source)

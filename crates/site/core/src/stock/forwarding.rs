@@ -9,14 +9,14 @@
 
 use std::collections::BTreeMap;
 
-use super::keepers;
 use super::ledger::{Ending, Issued, Ledger, StoredKey};
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
 use crate::serials::Serials;
 use crate::wire::{KeyClaim, Sighting, StockId, StockMessage};
 use crate::{
-    AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, NodeId, Progress, Refusal, SECOND,
+    AppName, AuditEvent, Denied, History, KeyId, MILLISECOND, Micros, Moves, NodeId, Progress, Refusal,
+    SECOND,
 };
 
 const ASK_EVERY: Micros = 200 * MILLISECOND;
@@ -263,7 +263,9 @@ pub(super) fn sight(
     stays: u32,
     has_one_path: impl FnOnce(&Env) -> bool,
 ) -> Option<Sighting> {
-    let history = residence(env, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
+    let moves = env.config.moves.clone();
+    let history =
+        residence(&moves, asker, claim).filter(|history| history.earlier.len() >= stays as usize)?;
     let untagged = claim.id.untagged();
     let Some(stock) = copy_for(env, ledger, history, claim.id) else {
         return absence(env, ledger, serials, history, claim.id);
@@ -290,9 +292,9 @@ pub(super) fn sight(
 
 /// An ID is no secret, so only the operator's word that the slave lives at the asker entitles that to the
 /// key. The key must also travel in its own grade.
-fn residence<'a>(env: &'a Env, asker: StockId, claim: &KeyClaim) -> Option<&'a History> {
+fn residence<'a>(moves: &'a Moves, asker: StockId, claim: &KeyClaim) -> Option<&'a History> {
     let is_in_grade = claim.id.origin().is_some_and(|(_, grade)| grade == asker.grade);
-    env.config.moves.of(&claim.slave).filter(|history| history.home == asker.destination && is_in_grade)
+    moves.of(&claim.slave).filter(|history| history.home == asker.destination && is_in_grade)
 }
 
 /// The stock in which this node holds the key for one of the slave's former homes.
@@ -303,9 +305,9 @@ fn copy_for(env: &Env, ledger: &Ledger, history: &History, id: KeyId) -> Option<
 }
 
 /// Holders send one another lost keys, so each could lack one in turn. Only the source shares every stock that the key
-/// could be in, and it says nothing until it knows what the other ends hold, and its neighbours if the slave lived here.
+/// could be in, and it says nothing until it knows what the other ends hold, and its keepers if the slave lived here.
 fn absence(
-    env: &Env,
+    env: &mut Env,
     ledger: &mut Ledger,
     serials: &Serials,
     history: &History,
@@ -313,10 +315,7 @@ fn absence(
 ) -> Option<Sighting> {
     let is_own = |stock: &StockId| stock.source == env.me() && stock.destination == env.me();
     let own = former_stocks(history, id).find(is_own).filter(|_| serials.may_be_anothers(id.serial()));
-    let mut unheard = own.map_or_else(Vec::new, |own| keepers::stocks(env, own.grade));
-    unheard.retain(|stock| !ledger.is_caught_up(*stock));
-    if !unheard.is_empty() {
-        ledger.to_compare.extend(unheard);
+    if own.is_some_and(|own| ledger.has_unheard_keepers(env, own.grade)) {
         return None;
     }
     let is_sure = |stock: &StockId| stock.source == env.me() && ledger.would_hold(*stock, id.untagged());

@@ -65,12 +65,10 @@ pub(super) struct Keepers {
     /// Shares that came after their call had ended.
     late: Vec<Taken>,
     faults: Faults,
-    /// When a call with a token last found that no neighbour had said which shares it keeps.
-    pub cut_off_at: Micros,
 }
 
-/// The stocks in which this node may have shares of that grade. A shielded one needs two paths.
-pub(super) fn stocks(env: &Env, grade: Grade) -> Vec<StockId> {
+/// The stocks that can give new shares of that grade. A shielded one needs two paths.
+fn stocks(env: &Env, grade: Grade) -> Vec<StockId> {
     let (topology, source) = (&env.config.topology, env.me());
     let stocks =
         topology.neighbours(source).iter().map(|&(destination, _)| StockId { source, destination, grade });

@@ -1,14 +1,15 @@
 //! Takes a lone machine's orders through their two waits: for [shares](super::keepers), and for [memos](super::memos).
 
 use super::Stocks;
+use super::end::End;
 use super::keepers::{SHARES, Step, Taken};
-use super::ledger::StoredKey;
+use super::ledger::{Ledger, StoredKey};
 use super::memos::{Outcome, Waiting};
 use super::order::Order;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
-use crate::wire::{Memo, StockId};
-use crate::{Grade, KeyId, Refusal};
+use crate::wire::{Kept, Memo, StockId};
+use crate::{Grade, KeyId, Micros, Refusal};
 
 impl Stocks {
     /// A request for a pair at this node is likely to follow.
@@ -31,8 +32,30 @@ impl Stocks {
         held.into_iter().rev().take(SHARES).min().unwrap_or(0)
     }
 
+    /// Whether a node may keep a share that this one has not heard of, from before `since`. It is asked.
+    pub(super) fn may_be_kept(&mut self, env: &mut Env, grade: Grade, since: Micros) -> bool {
+        let mut unheard = Ledger::possible_keepers(env, grade);
+        unheard.retain(|&stock| {
+            let has_session =
+                |end: &End| end.ledger_sync.is_in_step() && !end.shared.channel.may_be_forgotten();
+            match self.table.get(stock).is_some_and(has_session) {
+                true => !self.table.activate(env, stock).is_current(env, since),
+                false => !self.common.ledger.keeps_no_share(env, stock, since),
+            }
+        });
+        !unheard.is_empty()
+    }
+
+    /// The stock's other end has said what memos it has. A session brings them back.
+    pub fn on_kept(&mut self, env: &mut Env, stock: StockId, nonce: u64, kept: Kept) {
+        if self.common.ledger.on_kept(env.now, stock, nonce, kept) {
+            self.table.activate(env, stock).connect(env);
+        }
+    }
+
     /// Returns whether any order has moved on.
     pub(super) fn advance_orders(&mut self, env: &mut Env) -> bool {
+        self.common.ledger.advance_census(env);
         let steps = self.common.keepers.advance(env);
         let has_stepped = !steps.is_empty();
         for step in steps {

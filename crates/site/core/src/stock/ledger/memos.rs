@@ -3,6 +3,8 @@
 //!
 //! Such a key is in the node's account with itself. Its shares stay in their stocks, and are finished with it.
 
+mod census;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::retries::Call;
@@ -16,15 +18,19 @@ use crate::wire::{Memo, StockId};
 pub(super) struct Memos {
     /// By the key that they make up, and then by their stocks.
     shares: BTreeMap<KeyId, BTreeMap<StockId, KeyId>>,
+    /// The keys whose shares name each call.
+    called: BTreeSet<(Call, KeyId)>,
     /// The keys of each call that only a memo tells of.
     recalled: BTreeMap<(StockId, Call), BTreeSet<KeyId>>,
+    census: census::Census,
 }
 
 impl Memos {
     pub fn add(&mut self, stock: StockId, untagged: KeyId, stored: &StoredKey) {
         match stored.memo {
-            Some(Memo { id, shares: 1.., .. }) => {
-                _ = self.shares.entry(id).or_default().insert(stock, untagged)
+            Some(Memo { id, call, shares: 1.. }) => {
+                self.shares.entry(id).or_default().insert(stock, untagged);
+                self.called.extend(call.map(|call| (call, id)));
             }
             Some(Memo { call: Some(call), .. })
                 if stored.issued.as_ref().is_none_or(|it| it.retry.is_none()) =>
@@ -33,6 +39,10 @@ impl Memos {
             }
             _ => {}
         }
+    }
+
+    pub fn has_share_for(&self, call: Call) -> bool {
+        self.called.range((call, KeyId::default())..).next().is_some_and(|(first, _)| *first == call)
     }
 
     /// Oldest first.
@@ -96,8 +106,8 @@ impl Ledger {
                     && (shares > 1 || !stock.grade.shielded)
             }
         };
-        // A token can be guessed, so no other node than a neighbour may say what a master at this one gets for it.
-        if memo.shares > 0 && env.config.topology.link_index(stock.source, stock.destination).is_none() {
+        // A token can be guessed, so only a node that could be a keeper may say what a master at this one gets for it.
+        if memo.shares > 0 && !env.config.topology.ever_linked_to(stock.source).contains(&stock.destination) {
             memo.call = None;
         }
         if is_unknown && is_possible {
@@ -162,6 +172,9 @@ impl Ledger {
         memo: Option<Memo>,
         ending: Ending,
     ) {
+        if let Some(Memo { id, call: Some(call), shares: 1.. }) = memo {
+            self.memos.called.remove(&(call, id));
+        }
         let own = StockId { destination: stock.source, ..stock };
         let is_outdated = ending == Ending::Reported && self.may_be_old(env, stock);
         let ends = |it: &HeldKey| it.stored.issued.is_none() || is_outdated && it.state == State::Loaded;

@@ -6,7 +6,7 @@ use super::{Ending, Issued, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{AuditEvent, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
+use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
 
 /// The master has had a key that is finished, so only a stray copy of its call can still want it.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
@@ -20,6 +20,15 @@ impl IssueRequest {
     pub(crate) fn call(&self) -> Option<Call> {
         Some((self.retry?, self.revoked))
     }
+}
+
+/// Where an earlier attempt may have got keys: with the slave's home, or a former one. The latest is first.
+pub(super) fn call_stocks(env: &Env, request: &IssueRequest) -> Vec<StockId> {
+    let stock = request.stock_at(env.me());
+    let mut homes =
+        Vec::from_iter(env.config.moves.of(&request.slave).into_iter().flat_map(History::former_homes));
+    homes.push(stock.destination);
+    homes.into_iter().rev().map(|destination| StockId { destination, ..stock }).collect()
 }
 
 struct Reply {
@@ -166,15 +175,22 @@ impl Ledger {
 
     /// The keys that another node's memos give for this call, if this node has no record of it. A refused attempt can
     /// leave memos too, so these are the last.
-    pub fn recalled(&self, stock: StockId, request: &IssueRequest) -> Vec<KeyId> {
-        let mut ids = request.call().map_or_else(Vec::new, |call| self.memos.recalled(stock, call));
-        ids.split_off(ids.len().saturating_sub(request.count as usize))
+    pub fn recalled(&self, env: &Env, request: &IssueRequest) -> Option<(StockId, Vec<KeyId>)> {
+        let call = request.call()?;
+        let mut each = call_stocks(env, request).into_iter().map(|it| (it, self.memos.recalled(it, call)));
+        let (stock, mut ids) = each.find(|(_, ids)| !ids.is_empty())?;
+        Some((stock, ids.split_off(ids.len().saturating_sub(request.count as usize))))
     }
 
     /// Ties [recalled](Self::recalled) keys, which must be whole, to their call again. The trail has lost them too.
-    pub fn issue_again(&mut self, env: &mut Env, request: &IssueRequest, call: Call, ids: Vec<KeyId>) {
-        let (stock, IssueRequest { master, slave, retry, revoked, .. }) =
-            (request.stock_at(env.me()), request);
+    pub fn issue_again(
+        &mut self,
+        env: &mut Env,
+        request: &IssueRequest,
+        call: Call,
+        (stock, ids): (StockId, Vec<KeyId>),
+    ) {
+        let IssueRequest { master, slave, retry, revoked, .. } = request;
         for untagged in ids {
             self.memos.forget_call(stock, call, untagged);
             let held = self.accounts.get_mut(&stock).and_then(|account| account.entries.get_mut(&untagged));

@@ -1,0 +1,144 @@
+//! A node that has lost its disk finds every node that has its shares or tokens, whatever has become of the links.
+
+use keybraid_core::{Denied, Limits, NodeId, Refusal, SECOND, Served};
+use keybraid_model::LinkFault;
+use keybraid_sim::mover::Mover;
+use keybraid_sim::world::{DiskFate, Fault, FaultId};
+
+use super::{KEEPERS, lose_disk_and_devices_key, retry, with_spur, with_token, within_a};
+use crate::moves::relocate;
+use crate::net::*;
+
+fn remove_link(net: &mut Net, a: NodeId, b: NodeId) -> [FaultId; 6] {
+    let link = net.world().topology().link_index(a, b).unwrap();
+    EVERY_NODE.map(|node| net.begin(Fault::Retire { link, node }))
+}
+
+fn other_call(pair: &Pair, number: u8) -> Pair {
+    pair.clone().with(|request| request.retry = Some([100 + number; 16]))
+}
+
+/// The first answer that is no refusal.
+fn collect(net: &mut Net, pair: &Pair, keys: &Served) -> Reply {
+    let mut reply = Err(Denied::NotFound);
+    net.within(10 * SECOND, |net| {
+        reply = net.collect(pair, keys);
+        refusal(&reply).is_none()
+    });
+    reply
+}
+
+#[test]
+fn a_keeper_is_waited_for_by_every_run_after_its_link_is_removed() {
+    for (shielded, home) in [(false, A), (true, A), (false, B)] {
+        let (mut net, pair) = (Net::warm(), within_a().with(|request| request.grade.shielded = shielded));
+        let keys = net.ask(&pair).unwrap();
+        if home != A {
+            relocate(&mut net, &mut Mover::default(), &pair.request.slave, A, home);
+        }
+        let pair = pair.with(|request| request.slave_node = home);
+        let down = KEEPERS.map(|keeper| net.kill(keeper, DiskFate::Kept));
+        let removed = KEEPERS.map(|keeper| remove_link(&mut net, A, keeper));
+        for disk in [DiskFate::Empty, DiskFate::Kept] {
+            net.restart(&[A], disk);
+            net.wait(5 * SECOND);
+            (0..10).for_each(|_| assert!(refusal(&net.collect(&pair, &keys)).is_some()));
+        }
+        down.into_iter().chain(removed.into_iter().flatten()).for_each(|fault| net.end(fault));
+        collect(&mut net, &pair, &keys).unwrap();
+    }
+}
+
+#[test]
+fn a_shielded_key_waits_for_the_ring_that_a_removed_link_has_broken() {
+    let mut net = Net::warm_with(&[(A, R1), (A, R2), (R1, B), (R2, B)], Limits::default());
+    let pair = within_a().with(|request| request.grade.shielded = true);
+    let keys = net.ask(&pair).unwrap();
+    let removed = remove_link(&mut net, R1, B);
+    net.restart(&[A], DiskFate::Empty);
+    net.wait(15 * SECOND);
+    assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+    removed.into_iter().for_each(|fault| net.end(fault));
+    collect(&mut net, &pair, &keys).unwrap();
+}
+
+#[test]
+fn a_retry_gets_its_keys_although_the_links_to_its_keepers_were_removed() {
+    let links = [THREE_PATHS, &[(A, R4), (R3, B)]].concat();
+    for (removed, pause) in [(&[R1][..], 0), (&[R2], 2 * SECOND), (&KEEPERS, 0), (&KEEPERS, 12 * SECOND)] {
+        let (mut net, pair) = (Net::warm_with(&links, Limits::default()), with_token(within_a()));
+        net.rekey_for(SECOND, &within_a());
+        let keys = net.ask(&pair).unwrap();
+        removed.iter().for_each(|keeper| _ = remove_link(&mut net, A, *keeper));
+        net.restart(&[A], DiskFate::Empty);
+        net.wait(pause);
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+        collect(&mut net, &pair, &keys).unwrap();
+    }
+}
+
+/// The second start is from a disk that the witnesses know, and that has none of the shares yet.
+#[test]
+fn a_retry_waits_for_as_long_as_one_of_its_keepers_is_down_and_no_other_call_does() {
+    for starts in [&[DiskFate::Empty][..], &[DiskFate::Empty, DiskFate::Kept]] {
+        let (mut net, pair) = (Net::warm(), with_token(within_a()));
+        let keys = net.ask(&pair).unwrap();
+        let down = net.kill(R1, DiskFate::Kept);
+        for disk in starts {
+            net.restart(&[A], *disk);
+            net.wait(3 * SECOND);
+        }
+        net.within(5 * SECOND, |net| net.try_rekey(&other_call(&pair, 0)).is_ok());
+        for number in 1..20 {
+            assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+            net.rekey(&other_call(&pair, number));
+            net.wait(SECOND);
+        }
+        net.end(down);
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+    }
+}
+
+#[test]
+fn a_retry_waits_for_keepers_that_no_link_key_reaches_while_a_spur_has_some() {
+    for starts_again in [false, true] {
+        let (mut net, pair) = (with_spur(10.0), with_token(within_a()));
+        let keys = net.ask(&pair).unwrap();
+        let cuts = KEEPERS.map(|keeper| net.break_link(A, keeper, LinkFault::Cut));
+        lose_disk_and_devices_key(&mut net);
+        net.wait(15 * SECOND);
+        if starts_again {
+            net.restart(&[A], DiskFate::Kept);
+            net.wait(5 * SECOND);
+        }
+        for _ in 0..10 {
+            assert_eq!(refusal(&net.ask(&pair)), Some(Refusal::CatchingUp));
+        }
+        net.within(5 * SECOND, |net| net.try_rekey(&other_call(&pair, 0)).is_ok());
+        cuts.into_iter().for_each(|cut| net.end(cut));
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+    }
+}
+
+#[test]
+fn a_neighbour_that_keeps_nothing_needs_no_link_key_to_say_so() {
+    let (mut net, pair) = (with_spur(10.0), within_a());
+    let finished = net.rekey(&pair);
+    net.wait(5 * SECOND);
+    net.break_link(A, R4, LinkFault::Cut);
+    lose_disk_and_devices_key(&mut net);
+    assert_eq!(collect(&mut net, &pair, &finished).unwrap_err(), Denied::NotFound);
+}
+
+#[test]
+fn a_retry_gets_its_keys_after_its_slave_has_moved_and_its_node_has_lost_its_disk() {
+    for (from, to) in [(B, R1), (B, A), (A, B)] {
+        let (mut net, pair) = (Net::warm(), with_token(Pair::new(0, A, from)));
+        let keys = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut Mover::default(), &pair.request.slave, from, to);
+        let pair = pair.with(|request| request.slave_node = to);
+        net.restart(&[A], DiskFate::Empty);
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
+        collect(&mut net, &pair, &keys).unwrap();
+    }
+}
