@@ -2,12 +2,14 @@
 
 **Found by** a model testing the fix of [L31](L31.md), which caused it. One machine synced in 15 ms and the other in 105 ms, and neither was left behind.
 
-**Cause.** A reply waits for up to two commits, so calls fail from 95 ms on. A disk is left behind only when one commit takes 100 ms longer there than at the other.
+**Cause.** A reply waits for up to two commits, so calls fail from 95 ms on. A disk was left behind only when one commit took 100 ms longer there than at the other.
 
-**Open.** A fix was tried and undone. It also left a disk behind, for 10 s at a time, once three commits in a row had taken 70 ms there and 35 ms more than at the other.
-That saved the calls, but took the cover from sites whose disks were within the limit, so that a SIGTERM or a crash stopped them ([S58](S58.md)).
+**Fix.** A disk is also left behind once a commit has taken it 95 ms, and 2.5 times as long as the other. Two syncs that queue at one shared disk differ by twice, so those keep their cover. It is taken back after a second of quicker syncs.
+The active machine's claim, which takes a sync of its own, is no longer dropped if the slow disk catches up meanwhile.
 
-**To try.** Leave behind only a disk that is over the limit of 90 ms, and take it back as soon as its syncs are quick. Let a machine that is stopping stay until its follower is in step.
-Two machines on one disk, whose syncs queue behind each other's, must keep their cover.
+**What failed.** Leaving a disk behind from 70 ms, for 10 s at a time, took the cover from sites whose disks were within the limit ([S58](S58.md)).
+A machine that gave way at 95 ms still offered itself until 100 ms, so its partner went on following it. Both now use one limit.
 
-**Test.** `one_disk_that_is_a_little_too_slow_…` in `crates/lab/sim/tests/scripted/readiness.rs`, expected to fail.
+**Cost.** A site has no cover while one disk is over the limit. If both take about 40 ms or more, the slower can still cost calls without being left behind.
+
+**Test.** `one_disk_that_is_a_little_too_slow_…` in `crates/lab/sim/tests/scripted/readiness.rs`.

@@ -11,7 +11,8 @@ use crate::{Alarm, AppName, Grade, NodeId, Path, Refusal};
 pub struct NodeStatus {
     /// The node has heard from enough witnesses to issue keys for any destination.
     pub ready: bool,
-    /// It has not, but issues keys for the destinations that have lent it serial numbers.
+    /// It has not, but issues keys for the destinations that have lent it serial numbers. Like `ready`, it waits after
+    /// a start for the nodes that this one is a witness for.
     #[serde(default)]
     pub has_loan: bool,
     pub links: Vec<LinkStatus>,

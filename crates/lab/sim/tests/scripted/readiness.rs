@@ -1,6 +1,5 @@
 //! What a machine says that it can do is what it can do.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{MILLISECOND, MachineId, NodeStatus, Refusal, SECOND};
 use keybraid_sim::world::{Delivery, DiskFate, Fault, Partition, Which};
 
@@ -49,12 +48,14 @@ fn nor_is_one_whose_every_sync_outlasts_a_call_and_it_spends_no_key() {
 
 #[test]
 fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
-    let refused = [Which::Standby, Which::Active].map(|slow| {
+    let cases = [(105, 15), (97, 2), (110, 35)].map(|ms| [(Which::Standby, ms), (Which::Active, ms)]);
+    for (slow, (slow_ms, quick_ms)) in cases.concat() {
+        println!("{slow:?} takes {slow_ms} ms, and the other {quick_ms}");
         let (mut net, pair) = (Net::warm(), Pair::a_to_b());
         net.world().add_standby(A);
         net.rekey_for(3 * SECOND, &pair);
         let slow = net.world().resolve(A, slow);
-        let [fault, _] = [(slow, 105), (slow.partner(), 15)].map(|(machine, ms)| {
+        let [fault, _] = [(slow, slow_ms), (slow.partner(), quick_ms)].map(|(machine, ms)| {
             net.begin(Fault::SlowDisk { node: A, sync_time: ms * MILLISECOND }.at(Which::Side(machine.side)))
         });
         let mut refused = 0;
@@ -72,12 +73,9 @@ fn one_disk_that_is_a_little_too_slow_costs_a_covered_site_no_calls() {
             }
         }
         net.end(fault);
-        net.within(15 * SECOND, |net| net.world().machine(slow.partner()).unwrap().status().machine.covered);
-        refused
-    });
-    open_bug("P29", "were refused", || {
-        assert!(refused.iter().all(|it| *it <= 3), "{refused:?} were refused")
-    });
+        assert!(refused <= 3, "{refused} were refused");
+        net.within(2 * SECOND, |net| net.world().machine(slow.partner()).unwrap().status().machine.covered);
+    }
 }
 
 /// With no voters, neither machine can go on without the other's disk.
@@ -121,6 +119,18 @@ fn a_node_with_no_lease_serves_and_says_whether_it_has_a_loan() {
         assert_eq!(claims(net.status(A)), (false, has_loan, true));
         assert_eq!(net.ask(&Pair::a_to_b()).is_ok(), has_loan);
     }
+}
+
+/// An operator takes either as leave to restart the next witness.
+#[test]
+fn a_loan_is_no_way_round_the_wait_for_the_nodes_that_it_is_a_witness_for() {
+    let mut net = Net::warm();
+    net.rekey(&Pair::a_to_b());
+    net.begin(Fault::Partition(Partition::of(vec![A, R1, B])));
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(2 * SECOND);
+    net.ask(&Pair::a_to_b()).unwrap();
+    assert_eq!(claims(net.status(A)), (false, false, true));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use super::api::Action;
 use super::canvass::Runs;
 use super::changeover::Changeover;
-use super::disk::{DISK_HANG, DISK_LAG};
+use super::disk::{DISK_HANG, DISK_LAG, time_allowed};
 use super::fence::Fence;
 use super::follower::{FIRST_MARK, Follower, Mark};
 use super::messages::{Call, Candidate, Follow, Order, ToPartner};
@@ -63,8 +63,8 @@ pub(super) struct Active {
     fence: Fence,
     changeover: Changeover,
     commit: Option<Commit>,
-    /// What this disk holds and the partner's does not, and since when.
-    partner_behind: Option<(Mark, Micros)>,
+    /// What this disk holds and the partner's does not, when its commit began, and when it ended here.
+    partner_behind: Option<(Mark, Micros, Micros)>,
     /// What the partner's disk holds, and since when.
     partner_synced: (Mark, Micros),
     own_behind_since: Option<Micros>,
@@ -203,7 +203,7 @@ impl Active {
         let voters = Order::Voters { list: parts.canvass.roll().voters.clone(), is_quiet: false };
         self.follower.insert(Follower::new(now, line, candidate, !is_same)).push(&mut parts.port, voters);
         self.tell_follower(parts);
-        (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now)));
+        (self.partner_life, self.partner_behind) = (Some(candidate.life), Some((FIRST_MARK, now, now)));
         true
     }
 
@@ -395,7 +395,10 @@ impl Active {
         if could && !parts.canvass.could_win(&parts.port) {
             parts.canvass.silent(now).for_each(|voter| parts.reach.suspect(&mut parts.port, voter));
         }
-        let has_stalled = |since| parts.port.has_waited_until(since + parts.port.patience(DISK_LAG));
+        let has_stalled = |since| {
+            let began = self.commit.map_or(since, |commit| commit.began.min(since));
+            parts.port.has_waited_until(began + parts.port.patience(time_allowed(since - began)))
+        };
         could
             && (self.own_behind_since.is_some_and(has_stalled)
                 || parts.port.is_expiring
@@ -421,14 +424,14 @@ impl Active {
             parts.miss_partner();
         }
         let synced = self.follower.as_ref().map_or(0, |follower| follower.synced);
-        self.partner_behind.take_if(|(mark, _)| synced >= *mark);
+        self.partner_behind.take_if(|(mark, ..)| synced >= *mark);
         if let Some(commit) =
             self.commit.filter(|commit| parts.disk.is_durable(commit.write) && synced < commit.mark)
         {
-            self.partner_behind.get_or_insert((commit.mark, now));
+            self.partner_behind.get_or_insert((commit.mark, commit.began, now));
         }
         // A follower that has gone is found out sooner than one whose disk is slow.
-        if let Some(((_, since), follower)) = self.partner_behind.zip(self.follower.as_mut())
+        if let Some(((.., since), follower)) = self.partner_behind.zip(self.follower.as_mut())
             && follower.heard <= since
             && follower.silent_since.is_none()
             && parts.port.reached(since + parts.port.patience(ASK_LAGGARD_AFTER))
@@ -439,16 +442,19 @@ impl Active {
             self.partner_synced = (synced, now);
         }
         // Commits that did not wait for the partner may have queued behind one sync of its own, as no other does.
-        let lags = self.partner_behind.is_some_and(|(_, since)| {
-            let began = self.partner_synced.1.clamp(since, since + DISK_LAG);
-            parts.port.has_waited_until(began + parts.port.patience(DISK_LAG))
+        let lags = self.partner_behind.is_some_and(|(_, began, ended)| {
+            let began_there = self.partner_synced.1.clamp(began, ended + DISK_LAG);
+            parts.port.has_waited_until(began_there + parts.port.patience(time_allowed(ended - began)))
         });
         if lags && synced > 0 {
             self.probation_until = now + PROBATION;
         }
         let stands_alone = !parts.port.reached(self.stands_alone_until) && !parts.port.is_stopping;
         let is_on_probation = now < self.probation_until && !parts.port.is_stopping;
-        match self.follower.as_mut().filter(|_| !lags && !stands_alone) {
+        // A claim takes a sync, during which a disk that is only just too slow catches up.
+        let is_claiming =
+            is_on_probation && !parts.canvass.is_alone() && parts.canvass.could_win(&parts.port);
+        match self.follower.as_mut().filter(|_| !lags && !stands_alone && !is_claiming) {
             None if parts.canvass.is_alone() => {}
             None => {
                 self.release_at = None;

@@ -7,6 +7,7 @@ use super::api::Action;
 use super::port::Port;
 use super::roll::Roll;
 use crate::encoding::encode_secret;
+use crate::env::REQUEST_DEADLINE;
 use crate::journal::{self, Record};
 use crate::wire::{Incarnation, Note, Position};
 use crate::witness::mark_as_behind;
@@ -14,8 +15,16 @@ use crate::{Batch, DamagedRecord, MILLISECOND, Micros, NodeId, Output, RecordKey
 
 /// A commit that takes this much longer at one machine than at the other has stalled.
 pub(super) const DISK_LAG: Micros = 100 * MILLISECOND;
+/// A reply may wait for two commits, so a disk that takes longer over each costs calls.
+pub(super) const TOO_SLOW: Micros = REQUEST_DEADLINE / 2;
 /// One that takes this long has hung, whatever the other machine's does.
 pub(super) const DISK_HANG: Micros = 1000 * MILLISECOND;
+
+/// How long a disk may take over a commit that took `other` at the other machine. Two syncs that queue at one disk
+/// take once and twice as long, and neither machine would do better alone.
+pub(super) fn time_allowed(other: Micros) -> Micros {
+    (other * 5 / 2).max(TOO_SLOW).min(other + DISK_LAG)
+}
 
 /// Shared with the node that starts from them, so that a takeover need not copy the reserves.
 pub(super) type Records = BTreeMap<RecordKey, Arc<Secret>>;
@@ -179,8 +188,8 @@ impl Disk {
         self.committing.map(|(_, since)| since)
     }
 
-    pub fn has_stalled(&self, port: &Port) -> bool {
-        self.busy_since().is_some_and(|since| port.time() >= since + port.patience(DISK_LAG))
+    pub fn has_taken(&self, port: &Port, time: Micros) -> bool {
+        self.busy_since().is_some_and(|since| port.time() >= since + port.patience(time))
     }
 
     /// Whether a commit has ended since then. If not, it sees to it that one is under way.

@@ -5,7 +5,7 @@ use rand::CryptoRng;
 use super::calls::Calls;
 use super::canvass::Canvass;
 use super::directory::Directory;
-use super::disk::Disk;
+use super::disk::{DISK_LAG, Disk};
 use super::port::Port;
 use super::reach::Reach;
 use super::replaced::Replaced;
@@ -46,7 +46,7 @@ impl Parts {
     pub fn claim(&mut self) {
         let Self { port, disk, directory, canvass, reach, .. } = self;
         let is_rash = planted::has(Bug::ClaimUnfit);
-        if (port.is_stopping || disk.has_stalled(port)) && !is_rash {
+        if (port.is_stopping || disk.has_taken(port, DISK_LAG)) && !is_rash {
             return canvass.take(port, directory, Stance::Watching);
         }
         let since = canvass.want(port.time());

@@ -1,6 +1,7 @@
 //! A machine with no role. It becomes active by agreement with its partner, by a vote of the
 //! witnesses or on an operator's word, unless the partner leads it first.
 
+use super::disk::TOO_SLOW;
 use super::messages::{Candidate, ToPartner};
 use super::parts::Parts;
 use super::port::Port;
@@ -128,6 +129,7 @@ impl Waiting {
     }
 }
 
+/// One that has just given way for its disk is not.
 fn is_fit(parts: &Parts) -> bool {
-    !parts.disk.has_stalled(&parts.port) && parts.disk.records().is_some() && !parts.is_out()
+    !parts.disk.has_taken(&parts.port, TOO_SLOW) && parts.disk.records().is_some() && !parts.is_out()
 }

@@ -296,6 +296,7 @@ impl Node {
 
     pub(crate) fn has_loan(&self) -> bool {
         self.stocks.common.serials.lives_on_loans(self.env.now)
+            && self.notes_for_others.has_rejoined(&self.env)
     }
 
     fn frozen_bytes(&self) -> u64 {
