@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keybraid_cluster::LoadKit;
 use keybraid_core::NodeId;
-use keybraid_etsi::{SharedNews, Site};
+use keybraid_etsi::Site;
 use keybraid_model::{Network, Pair};
 use keybraid_node::config::MapNode;
 use keybraid_tls::Role;
@@ -116,21 +116,16 @@ impl Generator {
 
         let both =
             |node: &MapNode| Vec::from_iter(node.sides().filter_map(|side| node.url_of(side))).join(",");
-        let urls: HashMap<_, _> = kit
-            .map
-            .nodes
-            .iter()
-            .map(|node| (&node.name, (both(node), Arc::<SharedNews>::default())))
-            .collect();
+        let urls: HashMap<_, _> = kit.map.nodes.iter().map(|node| (&node.name, both(node))).collect();
         let application = |name: String, node: NodeId, has_spare: bool| -> Result<Application> {
             let node = &network.node(node).name;
-            let (url, news) = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
+            let url = urls.get(node).with_context(|| format!("the cluster has no node {node:?}"))?;
             let tls = keybraid_tls::api_client(&kit.identity(&name)?.credentials()?, &kit.trust, Role::Node)?;
             if let Some(patience) = conduct.hasty_s.map(Duration::from_secs_f64) {
                 return Ok(Application::Hasty(Hasty::new(url, &tls, patience)?.into()));
             }
             let site = Site::new(url, tls)?;
-            let site = if has_spare { site } else { site.without_spare(news.clone()) };
+            let site = if has_spare { site } else { site.without_spare() };
             Ok(Application::Library { site, keep_alive: !conduct.handshake_per_call })
         };
         let (shared, wrong_slaves) =

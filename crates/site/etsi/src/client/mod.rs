@@ -6,7 +6,6 @@
 mod dial;
 mod reply;
 mod request;
-mod shared_news;
 mod site;
 mod words;
 
@@ -24,7 +23,6 @@ use tokio_rustls::client::TlsStream;
 use crate::ApiError;
 pub use reply::Reply;
 pub use request::Request;
-pub use shared_news::SharedNews;
 pub use site::Site;
 
 /// A machine that loses power after taking a request sends nothing, even once it is back, until it

@@ -11,7 +11,7 @@ use keybraid_types::Refusal;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{ClientError, Connection, Endpoint, Reply, Request, SharedNews};
+use super::{ClientError, Connection, Endpoint, Reply, Request};
 
 /// After this much silence the other machine is asked too. It is well within the time that a takeover takes.
 const ASK_OTHER_AFTER: Duration = Duration::from_millis(50);
@@ -38,8 +38,7 @@ pub struct Site {
     second: Option<Box<Machine>>,
     /// Whichever answered last is asked first. Twins share this.
     prefers_second: Arc<AtomicBool>,
-    /// Only if it keeps no spare connection.
-    news: Option<Arc<SharedNews>>,
+    keeps_spare: bool,
     /// Until when a slow answer replaces [`ASK_OTHER_AFTER`], and with what.
     patience: Option<(Instant, Duration)>,
     doubted_overload_at: Option<Instant>,
@@ -64,7 +63,7 @@ impl Site {
                 first,
                 second: second.map(Box::new),
                 prefers_second: Arc::default(),
-                news: None,
+                keeps_spare: true,
                 patience: None,
                 doubted_overload_at: None,
             }),
@@ -72,10 +71,9 @@ impl Site {
         }
     }
 
-    /// Holds one connection between calls, so that a switch begins with a handshake. That would swamp a busy
-    /// site, so the other machine is not asked while this one is answering those who share `news`.
-    pub fn without_spare(self, news: Arc<SharedNews>) -> Self {
-        Self { news: Some(news), ..self }
+    /// Holds one connection between calls, so that a switch begins with a handshake.
+    pub fn without_spare(self) -> Self {
+        Self { keeps_spare: false, ..self }
     }
 
     /// Ends each connection with a reset, however the program ends. An orderly close would tell the node that the
@@ -91,19 +89,13 @@ impl Site {
     pub fn twin(&self) -> Self {
         let twin = |machine: &Machine| Machine::new(machine.endpoint.clone());
         let second = self.second.as_deref().map(twin).map(Box::new);
-        Self {
-            first: twin(&self.first),
-            second,
-            prefers_second: self.prefers_second.clone(),
-            news: self.news.clone(),
-            ..*self
-        }
+        Self { first: twin(&self.first), second, prefers_second: self.prefers_second.clone(), ..*self }
     }
 
     /// Connects to each machine ahead of need, and returns when one has answered.
     pub async fn connect(&mut self) -> Result<(), ClientError> {
         let Some(second) = &mut self.second else { return self.first.connect().await };
-        if self.news.is_some() {
+        if !self.keeps_spare {
             // A call dials for itself, and knows when to try the other machine.
             let usual = if self.prefers_second.load(Ordering::Relaxed) { second } else { &mut self.first };
             let _ = timeout(ASK_OTHER_AFTER, usual.connect()).await;
@@ -131,7 +123,7 @@ impl Site {
         let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
         let preferred = self.prefers_second.load(Ordering::Relaxed);
         let (usual, spare) = if preferred { (second, &mut self.first) } else { (&mut self.first, second) };
-        if self.news.is_none() && usual.open.is_some() {
+        if self.keeps_spare && usual.open.is_some() {
             spare.keep_warm();
         }
         let began = Instant::now();
@@ -148,15 +140,7 @@ impl Site {
             self.doubted_overload_at.take_if(|at| began >= *at + DOUBT_OVERLOAD_EVERY);
             may_doubt && *self.doubted_overload_at.get_or_insert(began) == began
         };
-        let silence = async {
-            sleep(patience).await;
-            while began.elapsed() < LONGEST_PATIENCE
-                && self.news.as_ref().is_some_and(|it| it.is_answering(preferred))
-            {
-                sleep(ASK_OTHER_AFTER / 4).await;
-            }
-        };
-        let (outcome, by_spare) = Box::pin(ask(usual, spare, request, silence, is_worth_asking_other)).await;
+        let (outcome, by_spare) = Box::pin(ask(usual, spare, request, patience, is_worth_asking_other)).await;
         let wanted = if is_overloaded { LONGEST_PATIENCE } else { LONGEST_PATIENCE.min(4 * began.elapsed()) };
         // It is renewed before it lapses, or a site that is always slow would get some calls twice.
         let is_old = self.patience.is_some_and(|(until, _)| until < began + SLOWNESS_LASTS / 2);
@@ -165,10 +149,7 @@ impl Site {
         }
         let is_served = outcome.as_ref().is_ok_and(|reply| reply.status.is_success());
         let loser = if by_spare { usual } else { spare };
-        if let Some(news) = &self.news {
-            if is_overloaded || is_served {
-                news.note_answer(preferred != by_spare);
-            }
+        if !self.keeps_spare {
             *loser = Machine::new(loser.endpoint.clone());
         } else if is_served {
             loser.let_call_finish();
@@ -202,7 +183,7 @@ async fn ask(
     usual: &mut Machine,
     spare: &mut Machine,
     request: &Request,
-    silence: impl Future<Output = ()>,
+    patience: Duration,
     is_worth_asking_other: impl FnOnce(&Reply) -> bool,
 ) -> (Outcome, bool) {
     let mut usual = pin!(usual.send(request));
@@ -212,7 +193,7 @@ async fn ask(
             Ok(reply) if !is_worth_asking_other(&reply) => return (Ok(reply), false),
             outcome => Some(outcome),
         },
-        () = silence => None,
+        () = sleep(patience) => None,
     };
     let mut spare = Box::pin(spare.send(request));
     let (earlier, by_spare) = match early {
