@@ -245,3 +245,22 @@ fn a_device_keeps_its_series_until_its_link_is_retired() {
     }
     assert_eq!(net.cluster.settings("n1").unwrap().devices[0].id_series.as_deref(), Some("second"));
 }
+
+#[test]
+fn two_devices_at_one_address_may_each_have_a_series_but_not_swap_them() {
+    let (net, scratch) = (Net::prepare(&chain(2, 20.0), Default::default()), Scratch::new());
+    let tables = [("n0", 'a'), ("n1", 'b')]
+        .map(|(shown, series)| format!("{}id_series = '{series}'", dry_device(&net, shown)));
+    let (file, settings) = (scratch.path().join("device.toml"), net.layout().node("n1").config());
+    net.run("admin --offline retire-link n0 n1").succeeds();
+    for table in tables {
+        std::fs::write(&file, table).unwrap();
+        net.run(&format!("admin --offline add-link n0 n1 --kbps 20 --device {}", file.display())).succeeds();
+    }
+    net.run("admin --offline drain n0").succeeds();
+
+    let text = std::fs::read_to_string(&settings).unwrap();
+    let swapped = text.replace("\"a\"", "'b'").replace("\"b\"", "'a'");
+    std::fs::write(&settings, swapped).unwrap();
+    net.run("admin --offline sync").fails(2, "must keep its id_series");
+}

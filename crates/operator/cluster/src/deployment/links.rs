@@ -217,10 +217,16 @@ fn is_same_device(a: &DeviceSettings, b: &DeviceSettings) -> bool {
 
 /// A node checks a device against the past of its series, so one that stays under another name would lose its past.
 pub(super) fn keep_series(was: &[DeviceSettings], now: &[DeviceSettings]) -> Result<()> {
+    // Two devices may share an address, and differ in the certificate that they are shown.
+    let is_as_it_was = |new: &DeviceSettings| {
+        was.iter()
+            .any(|old| is_same_device(old, new) && (&old.cert, &old.id_series) == (&new.cert, &new.id_series))
+    };
     for old in was {
         let Some(series) = &old.id_series else { continue };
         ensure!(
-            now.iter().all(|new| !is_same_device(old, new) || new.id_series == old.id_series),
+            now.iter()
+                .all(|new| !is_same_device(old, new) || new.id_series == old.id_series || is_as_it_was(new)),
             "the device at {} must keep its id_series {series:?}, or keys that it repeats would be used twice. \
              If it is another device, or has started afresh, retire its link and then add it again",
             old.url
