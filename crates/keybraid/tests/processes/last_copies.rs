@@ -8,7 +8,7 @@ use keybraid_client::Want;
 use keybraid_cluster::{Departures, Deployment};
 use keybraid_core::Refusal;
 use keybraid_etsi::{ClientError, Key, Request};
-use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH};
+use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH, READY_PATH, SERVING_PATH};
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -182,6 +182,10 @@ async fn a_node_waits_for_one_that_another_operator_is_removing_and_both_then_se
         panic!("it was not refused");
     };
     assert_eq!(refusal.reason, Some(Refusal::CatchingUp));
+    for path in [READY_PATH, SERVING_PATH] {
+        leave().await;
+        assert!(operator.call_machine(east, &Request::get(path)).await.is_err(), "{path} gave 200");
+    }
     let dir = fleet.dir.clone();
     let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
     while !replace.is_finished() {
