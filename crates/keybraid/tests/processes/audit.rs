@@ -3,9 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use keybraid_core::MachineId;
+use keybraid_core::{AuditEntry, AuditEvent, KeyId, MachineId};
 use keybraid_etsi::{Key, Request};
 use keybraid_node::admin_api::STATUS_PATH;
+use keybraid_store::{Retention, Store};
 use keybraid_tls::{Authority, Role};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -322,4 +323,39 @@ async fn a_query_of_a_damaged_trail_fails() {
     net.restart("west");
     net.status("west").await;
     query(&net, "--node west").fails(2, "the trail is damaged");
+}
+
+#[tokio::test]
+async fn a_returning_machine_copies_the_entries_that_it_missed_whatever_their_dates() {
+    let mut fleet = Fleet::start(&SMALL.replace("apps = [\"alice", "standby = true, apps = [\"alice")).await;
+    let (first, noted) =
+        (fleet.folder("west"), fleet.folder("west.standby").join("data/trail-whole-until.txt"));
+    until("the standby has noted how far its trail is whole", async || {
+        noted.metadata().is_ok_and(|it| it.len() > 0)
+    })
+    .await;
+    for machine in ["west.standby", "west"] {
+        fleet.processes.remove(machine).unwrap().end(Signal::TERM).await;
+    }
+    // As if it had served alone with its clock ten minutes fast, and then as slow.
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let missed = [now_ms + 600_000, now_ms - 600_000].map(|unix_ms| AuditEntry {
+        unix_ms,
+        event: AuditEvent::Issued,
+        id: KeyId(uuid::Uuid::from_u128(unix_ms.into())),
+        master: "alice".into(),
+        slave: "bob".into(),
+        key_bits: 256,
+        paths: Vec::new(),
+        path_bits: Vec::new(),
+    });
+    let key = fs::read(first.join("storage.key")).unwrap();
+    let (store, _) = Store::open(&first.join("data"), &key, Retention::default()).unwrap();
+    missed.iter().for_each(|entry| _ = store.audit().merge(vec![entry.clone()]).unwrap());
+    drop(store);
+
+    fleet.revive(&["west", "west.standby"]);
+    until("it has compared", async || !fleet.report("west.standby").await.is_copying_trail).await;
+    let copy = audit(&format!("export --node west.standby --dir {}", fleet.dir.display())).succeeds().stdout;
+    assert_eq!(missed.map(|entry| copy.contains(&entry.id.to_string())), [true; 2]);
 }

@@ -23,7 +23,7 @@ use crate::logging::explain;
 use crate::peers::{Stream, dial_for, receive, send, within};
 use crate::refused::Refused;
 
-/// Holds the time until which the trail is whole. It is in the data folder, so that it is as old as the
+/// Holds a [`Whole`]. It is in the data folder, so that it is as old as the
 /// trail is. If it lags or is lost, more is compared.
 const WHOLE_FILE: &str = "trail-whole-until.txt";
 const NOTE_EVERY: Duration = Duration::from_secs(10);
@@ -39,7 +39,28 @@ const MAX_PAGE_BYTES: u32 = 64 << 20;
 
 /// A time, and the number of the first entry to consider.
 type Ask = (Range<u64>, u64);
-type Page = (Vec<AuditEntry>, Option<u64>);
+/// With where the next page starts, and where the trail ended.
+type Page = (Vec<AuditEntry>, Option<u64>, u64);
+
+/// How far the trail has all of the partner's entries. A clock can go back, and so can a restored trail's numbers, so
+/// whatever is later by either is compared.
+#[derive(Clone, Copy)]
+struct Whole {
+    until_ms: u64,
+    partners_end: u64,
+}
+
+impl Whole {
+    fn read(path: &Path) -> Self {
+        let text = std::fs::read_to_string(path).unwrap_or_default();
+        let mut numbers = text.split(' ').map_while(|word| word.parse().ok());
+        Self { until_ms: numbers.next().unwrap_or(0), partners_end: numbers.next().unwrap_or(u64::MAX) }
+    }
+
+    fn write(self, path: &Path) -> std::io::Result<()> {
+        std::fs::write(path, format!("{} {}", self.until_ms, self.partners_end))
+    }
+}
 
 #[derive(Clone)]
 pub struct Refill {
@@ -99,7 +120,12 @@ impl Refill {
             let config = self.config.borrow().clone();
             config.admit_node(&caller)?;
             config.trust.check(&caller)?;
-            let page: Page = spawn_blocking(move || audit.keys(time_ms, from)).await??;
+            let read = move || {
+                let (keys, next) =
+                    if time_ms.is_empty() { Default::default() } else { audit.keys(time_ms, from)? };
+                anyhow::Ok((keys, next, audit.end()))
+            };
+            let page: Page = spawn_blocking(read).await??;
             send(&mut stream, &page).await?;
         }
     }
@@ -123,56 +149,75 @@ impl Refill {
             let _ = config.wait_for(|config| config.machines.paired.contains(&config.core.id)).await;
             return;
         }
-        let mut whole_ms = unix_ms();
-        while let Err(cause) = self.take().await {
-            tracing::debug!("cannot compare audit trails: {}", explain(&cause));
+        let until_ms = unix_ms();
+        let mut whole = loop {
+            match self.take().await {
+                Ok(partners_end) => break Whole { until_ms, partners_end },
+                Err(cause) => tracing::debug!("cannot compare audit trails: {}", explain(&cause)),
+            }
             sleep(RETRY_EVERY).await;
             if !self.has_partner() {
                 return;
             }
-        }
+        };
         self.is_copying.store(false, Ordering::SeqCst);
         // It notes a time only well after it, since a machine that was paused learns late that it is behind.
         while self.has_partner() {
             sleep(NOTE_EVERY).await;
-            let (path, text) = (self.path.clone(), std::mem::replace(&mut whole_ms, unix_ms()).to_string());
-            let _ = spawn_blocking(move || std::fs::write(path, text)).await;
+            let path = self.path.clone();
+            let _ = spawn_blocking(move || whole.write(&path)).await;
+            whole.until_ms = unix_ms();
+            let asked = async { ask(&mut self.dial().await?, (0..0, 0)).await };
+            whole.partners_end = asked.await.map_or(whole.partners_end, |(_, _, end)| end);
         }
     }
 
-    async fn take(&self) -> Result<()> {
-        let (path, config) = (self.path.clone(), self.config.borrow().clone());
-        let noted = spawn_blocking(move || std::fs::read_to_string(path)).await?;
-        let whole_ms: u64 = noted.ok().and_then(|text| text.parse().ok()).unwrap_or(0);
-        let time_ms = whole_ms.min(unix_ms()).saturating_sub(CLOCK_SLACK_MS)..unix_ms() + CLOCK_SLACK_MS;
+    async fn dial(&self) -> Result<Stream> {
+        let config = self.config.borrow().clone();
         let partner = config.me().partner();
-        let (name, mut stream) =
-            (config.machine_name(partner), dial_for(TRAIL_PROTOCOL, config, partner).await?);
-        let (mut next, mut added) = (Some(0), 0);
-        while let Some(from) = next {
-            send(&mut stream, &(time_ms.clone(), from)).await?;
-            let ((keys, after), audit): (Page, _) =
-                (within(PAGE_LIMIT, receive(&mut stream, MAX_PAGE_BYTES)).await?, self.audit.clone());
-            if !keys.is_empty() {
-                let now_ms = unix_ms();
-                let age = |key: &AuditEntry| Duration::from_millis(now_ms.saturating_sub(key.unix_ms));
-                self.refused.note_trail(Instant::now(), &keys, age);
-                sleep(SETTLE).await;
-                added += spawn_blocking(move || audit.merge(keys)).await??;
+        dial_for(TRAIL_PROTOCOL, config, partner).await
+    }
+
+    /// Returns where the partner's trail ended when it began.
+    async fn take(&self) -> Result<u64> {
+        let (path, config) = (self.path.clone(), self.config.borrow().clone());
+        let whole = spawn_blocking(move || Whole::read(&path)).await?;
+        let since_ms = whole.until_ms.min(unix_ms()).saturating_sub(CLOCK_SLACK_MS);
+        let (name, mut stream) = (config.machine_name(config.me().partner()), self.dial().await?);
+        let (mut end, mut added) = (u64::MAX, 0);
+        for (time_ms, from) in [(since_ms..u64::MAX, 0), (0..since_ms, whole.partners_end)] {
+            let mut next = Some(from);
+            while let Some(from) = next {
+                let ((keys, after, end_now), audit) =
+                    (ask(&mut stream, (time_ms.clone(), from)).await?, self.audit.clone());
+                if !keys.is_empty() {
+                    let now_ms = unix_ms();
+                    let age = |key: &AuditEntry| Duration::from_millis(now_ms.saturating_sub(key.unix_ms));
+                    self.refused.note_trail(Instant::now(), &keys, age);
+                    sleep(SETTLE).await;
+                    added += spawn_blocking(move || audit.merge(keys)).await??;
+                }
+                // Entries that are added after the first page come with their commits.
+                end = end.min(end_now);
+                next = after.filter(|after| *after < end);
             }
-            next = after;
         }
         if added > 0 {
             let (audit, event) = (self.audit.clone(), Event::new("refilled", "the node").with("from", name));
             spawn_blocking(move || audit.record([event.with("entries", added)])).await??;
         }
-        Ok(())
+        Ok(end)
     }
 
     fn has_partner(&self) -> bool {
         let config = self.config.borrow();
         config.machines.paired.contains(&config.core.id)
     }
+}
+
+async fn ask(stream: &mut Stream, ask: Ask) -> Result<Page> {
+    send(stream, &ask).await?;
+    within(PAGE_LIMIT, receive(stream, MAX_PAGE_BYTES)).await
 }
 
 fn unix_ms() -> u64 {

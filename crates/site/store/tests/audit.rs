@@ -115,6 +115,24 @@ fn the_size_limit_drops_the_oldest_and_leaves_no_gap() {
 }
 
 #[test]
+fn a_copied_trail_does_not_push_out_later_entries() {
+    let dir = tempdir().unwrap();
+    let store = open(dir.path(), Retention { megabytes: 1, ..Retention::default() });
+    let (live, yesterday_ms) = (entry(1 << 20, now_ms()), now_ms() - 86_400_000);
+    store.commit(&Batch { writes: vec![], audit: vec![live.clone()] }).unwrap();
+    for page in 0..40 {
+        store
+            .audit()
+            .merge((page * 2500..(page + 1) * 2500).map(|index| entry(index, yesterday_ms)).collect())
+            .unwrap();
+    }
+    keybraid_bugs::open_bug("L71", "the latest entry was dropped", || {
+        let found = search(&store, AuditQuery { id: Some(live.id), ..AuditQuery::default() });
+        assert_eq!(found.len(), 1, "the latest entry was dropped");
+    });
+}
+
+#[test]
 fn the_age_limit_drops_old_entries() {
     let dir = tempdir().unwrap();
     let store = open(dir.path(), Retention { days: 0, ..Retention::default() });

@@ -95,6 +95,11 @@ impl AuditReader {
         Ok((keys, next))
     }
 
+    /// Every entry that is added from now on has at least this number.
+    pub fn end(&self) -> u64 {
+        self.0.back.lock().database.trail().head.end
+    }
+
     /// Adds those of these entries that the trail lacks, and returns how many that was.
     pub fn merge(&self, mut keys: Vec<AuditEntry>) -> Result<usize, StoreError> {
         let name = |key: &AuditEntry| (key.unix_ms, key.id, key.event as u8);
@@ -150,7 +155,7 @@ impl AuditReader {
             match (first, next) {
                 (Some(first), _) => return Ok(first),
                 (None, Some(next)) => query.from = next,
-                (None, None) => return Ok(self.0.back.lock().database.trail().head.end.saturating_sub(1)),
+                (None, None) => return Ok(self.end().saturating_sub(1)),
             }
         }
     }
