@@ -4,6 +4,8 @@
 - **How it showed.** At twelve sites with a link simulator each, `trust-ca` saved a CRL of 80,000 entries. Every node answered 413 to that change and to each later one, so a revoked application kept getting keys.
 - **Cause.** Each entry was in every simulator's settings, all of which `records.json` holds, and a change is one request of 64 MiB at most. Nothing checked the size before the save.
 - **Fix.** `records.json` leaves CRL entries out of those settings, and `pull` puts them back from the map. Every save measures the request (`deployment/size.rs`), and refuses one that nodes would. A change that adds CRL entries, applications or nodes must leave 15 MiB free for revocations.
-- **Cost.** Each save encodes the change once more. Entries never leave the map, so a network that reaches the limit takes no further CRL with new entries; `revoke` and `revoke-cert` still work. Two cases can pass the upper limit, and then every change is refused: a race between two different CRLs that are each near the lower limit, and a directory in which an earlier release trusted over about 300,000 entries (both computed, not run).
-- **Still open** for those two. A larger or split request only moves the limit. A fix must let entries leave the map, or send them apart from it, and was not tried. `a_directory_with_more_crl_entries_than_nodes_can_be_sent_can_still_revoke` is expected to fail.
-- **Test.** In `crates/keybraid/tests/processes/certificates/revocations.rs`: `a_crl_is_not_sent_again_for_each_link_simulator_but_every_copy_gives_it_to_them`, `a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke`.
+- **Two more cases** passed the upper limit, after which every change was refused. An earlier release could trust a CRL of over 300,000 entries, which the first save then copied into the map and the edition. Now only entries that enter or leave the CA file are copied.
+  And two operators could race with different CRLs that were each near the lower limit. Entries now count twice against that limit.
+- **What is left.** A race between three sides, each with a different CRL of about 130,000 entries (computed, not run). A change that takes a very long CRL out of the file is refused, and no other.
+- **Cost.** Each save encodes the change once more. Entries never leave the map, so a network that reaches the limit takes no further CRL with new entries; `revoke` and `revoke-cert` still work.
+- **Test.** In `crates/keybraid/tests/processes/certificates/revocations.rs`: `a_crl_is_not_sent_again_for_each_link_simulator_but_every_copy_gives_it_to_them`, `a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke`, `a_directory_that_an_earlier_release_gave_a_very_long_crl_can_still_revoke`.

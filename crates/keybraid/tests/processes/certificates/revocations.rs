@@ -7,7 +7,7 @@ use keybraid_cluster::{Layout, Operator};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{CONFIGURATION_PATH, STATUS_PATH, Update};
 use keybraid_node::config::{Edition, Editions, NetworkMap, SharedFile, directory_text};
-use keybraid_tls::Credentials;
+use keybraid_tls::{Credentials, is_from_a_crl, replace_file};
 use serde_json::{Value, json};
 
 use super::access::{at_west, is_alice, is_served};
@@ -285,28 +285,52 @@ fn a_change_that_nodes_could_not_be_sent_is_refused_and_room_is_left_to_revoke()
         write(path, map.to_text()).unwrap();
     };
     list_one(&bank);
-    add_entry(24);
+    // A race with a list as long would leave no room.
+    add_entry(13);
     admin("revoke alice").succeeds();
     let last = last_edition(&deployed.dir);
     for change in ["trust-ca @listed.pem", "enrol carol --node west"] {
         admin(change).fails(2, "the limit is 48 MiB");
     }
-    add_entry(8);
+    add_entry(19);
     admin("sync").fails(2, "the limit is 63 MiB");
     assert_eq!(last_edition(&deployed.dir).id(), last.id());
 }
 
-/// A race between two long CRLs, or one that an earlier release took, leaves a directory like this.
+/// Signs an edition as an earlier release did, with this CRL in the CA file alone.
+fn inherit_crl(dir: &Path, crl: &str) {
+    let (signed, last) = (dir.join("edition"), last_edition(dir));
+    let ca = read_to_string(dir.join("ca.pem")).unwrap() + crl;
+    [dir, &signed].iter().for_each(|folder| replace_file(&folder.join("ca.pem"), &ca).unwrap());
+    let files = SharedFile::ALL.map(|file| (file, read_to_string(signed.join(file.name())).unwrap())).into();
+    let revoked = last.revocations.clone();
+    let edition = Edition::sign(&own(dir, "operator"), &[last], Vec::new(), &files, revoked).unwrap();
+    replace_file(&signed.join("edition.json"), &edition.to_text()).unwrap();
+}
+
 #[test]
-fn a_directory_with_more_crl_entries_than_nodes_can_be_sent_can_still_revoke() {
-    let deployed = Deployed::bundle_in(Scratch::large());
-    let path = deployed.dir.join("map.json");
-    let mut map = NetworkMap::parse(&read_to_string(&path).unwrap()).unwrap();
-    map.revoked_certs.insert(format!("00/{}", "0".repeat(32 << 20)));
-    write(path, map.to_text()).unwrap();
-    keybraid_bugs::open_bug("A29", "the limit is 63 MiB", || {
-        run_in(&deployed.dir, "admin --offline revoke alice").succeeds();
-    });
+fn a_directory_that_an_earlier_release_gave_a_very_long_crl_can_still_revoke() {
+    let (deployed, bank) = (Deployed::bundle_in(Scratch::large()), Bank::new());
+    let admin = |words: &str| bank.run(&deployed.dir, &format!("admin --offline {words}"));
+    // Long serial numbers stand for many.
+    let crl = |entries: usize| {
+        let line = |n| format!("R\t400101000000Z\t240101000000Z\t01{n:02000x}\tunknown\t/CN=gone\n");
+        write(bank.path("index"), String::from_iter((0..entries).map(line))).unwrap();
+        bank.sh(&format!("{OPENSSL_CA}; $ca -gencrl -crldays 9"))
+    };
+    admin("trust-ca @chain.pem").succeeds();
+    let without_list = read_to_string(deployed.dir.join("ca.pem")).unwrap();
+    inherit_crl(&deployed.dir, &crl(13_000));
+    admin("revoke alice").succeeds();
+    assert!(last_edition(&deployed.dir).revocations.applications.contains_key("alice"));
+
+    // What leaves the file stays revoked.
+    replace_file(&deployed.dir.join("ca.pem"), &(without_list + &crl(12_997))).unwrap();
+    admin("sync").succeeds();
+    assert_eq!(
+        last_edition(&deployed.dir).revocations.certs.iter().filter(|it| is_from_a_crl(it)).count(),
+        3
+    );
 }
 
 #[tokio::test]

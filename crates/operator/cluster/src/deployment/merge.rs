@@ -83,7 +83,8 @@ impl Deployment {
         let Race { losers, overruled } = self.race()?;
         for Loser { held, was_in_force, is_own } in &losers {
             // An earlier release's edition has its CRLs in this file alone.
-            self.map.revoked_certs.extend(Trust::from_pem(&held.ca)?.listed());
+            let won = BTreeSet::from_iter(self.trust()?.listed());
+            self.map.revoked_certs.extend(Trust::from_pem(&held.ca)?.listed().filter(|it| !won.contains(it)));
             self.merge_keys(&held.inventory.keys);
             self.merge_machines(held, *is_own)?;
             if *was_in_force {

@@ -12,6 +12,8 @@ const MIB: usize = 1 << 20;
 const OWN_FILES_BYTES: usize = MIB;
 /// What new CRL entries, applications and nodes must leave free.
 const REVOCATIONS_BYTES: usize = 15 * MIB;
+/// The quotes and spaces around a CRL entry's two copies.
+const ENTRY_OVERHEAD: usize = 16;
 
 impl Deployment {
     /// As for a node that has none of the files.
@@ -19,12 +21,17 @@ impl Deployment {
         let bytes = serde_json::to_vec(&Update::shared(vec![edition.clone()], shared.clone()))?.len();
         let most = Update::max_bytes() - OWN_FILES_BYTES;
         let roomy = most - REVOCATIONS_BYTES;
-        let (limit, why) = match bytes > roomy && self.grows(shared)? {
+        // No entry leaves the map or the edition, and a race could bring as many again.
+        let entries = self.map.revoked_certs.iter().filter(|name| is_from_a_crl(name));
+        let raced = bytes + entries.map(|name| 2 * name.len() + ENTRY_OVERHEAD).sum::<usize>();
+        let (bytes, limit, why) = match raced > roomy && self.grows(shared)? {
             true => (
+                raced,
                 roomy,
-                "for a change that adds CRL entries, applications or nodes. The rest is kept for revocations",
+                "for a change that adds CRL entries, applications or nodes, where each entry counts twice. The rest \
+                 is kept for revocations",
             ),
-            false => (most, "for any change"),
+            false => (bytes, most, "for any change"),
         };
         ensure!(
             bytes <= limit,

@@ -13,7 +13,9 @@ impl Deployment {
     pub(super) fn record_withdrawals(&mut self) -> Result<()> {
         let (saved, trust) = (self.last_saved_map()?, self.trust()?);
         let saved_trust = self.last_saved(SharedFile::Ca).and_then(|text| Trust::from_pem(&text).ok());
-        self.map.revoked_certs.extend(saved_trust.iter().chain([&trust]).flat_map(Trust::listed));
+        // An entry that stays in the file is in the map already, or is one of any number that an earlier release took.
+        let listed = BTreeSet::from_iter(saved_trust.iter().flat_map(Trust::listed));
+        self.map.revoked_certs.extend(listed.symmetric_difference(&trust.listed().collect()).cloned());
 
         // An introduction that lost a race must end too, or its CA could use it.
         let introduced = self.editions.all().flat_map(|edition| &edition.introductions);
