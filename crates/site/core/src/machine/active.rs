@@ -14,6 +14,7 @@ use super::port::Port;
 use super::reach::ANSWER_WITHIN;
 use super::vote::Stance;
 use super::waiting::PATIENCE;
+use crate::env::Env;
 use crate::journal::decode;
 use crate::planted::{self, Bug};
 use crate::wire::{Incarnation, MachineMessage, Packet, Position};
@@ -259,7 +260,9 @@ impl Active {
             && (is_shared || parts.canvass.is_alone())
             && let Some(stored) = parts.disk.for_node(parts.port.has_partner())
         {
-            let mut node = Node::new(parts.port.config.clone(), stored, (parts.entropy)(), parts.port.now)?;
+            let mut env = Env::new(parts.port.config.clone(), (parts.entropy)(), parts.port.now);
+            env.first_revocations = parts.port.first_revocations.clone();
+            let mut node = Node::start(env, stored)?;
             node.inherit(std::mem::take(&mut parts.unissued), self.is_heir);
             parts
                 .calls

@@ -53,7 +53,13 @@ impl Node {
         rng: Box<dyn rand::CryptoRng + Send>,
         now: Now,
     ) -> Result<Self, DamagedRecord> {
-        let mut env = Env::new(config, rng, now);
+        Self::start(Env::new(config, rng, now), stored)
+    }
+
+    pub(crate) fn start(
+        mut env: Env,
+        stored: impl IntoIterator<Item = (RecordKey, impl Into<Arc<Secret>>)>,
+    ) -> Result<Self, DamagedRecord> {
         let witness_run = env.random();
         let mut node = Self {
             carrier: Carrier::new(&mut env),
@@ -64,9 +70,9 @@ impl Node {
             notes_for_others: NotesForOthers::new(witness_run, env.now),
             generations: Generations::default(),
             first_generations: Generations::default(),
+            next_tick: env.now,
+            next_expiry: env.now,
             env,
-            next_tick: now.micros,
-            next_expiry: now.micros,
             progress: true,
         };
         for (key, value) in stored {

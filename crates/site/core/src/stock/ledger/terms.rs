@@ -119,7 +119,7 @@ impl Ledger {
 
     /// Call once every record has been loaded.
     pub(super) fn settle_terms(&mut self, env: &mut Env) {
-        let counts = Arc::new(env.config.revocations.of_last_holders());
+        let counts = Arc::new(env.first_revocations.of_last_holders());
         for (stock, account) in self.accounts.iter_mut().filter(|(_, account)| account.holds_keys()) {
             if let Some(stored) = &account.terms.stored {
                 account.terms.lifetime_s = stored.longest_s;
