@@ -268,7 +268,7 @@ impl Restoring {
             self.guests_paid_at =
                 self.guests_paid_at.max(cx.env.now) + Micros::from(key.bytes) * MICROS_PER_GUEST_BYTE;
         }
-        note_paths(cx.env, &contents, &route);
+        note_paths(cx.env, ledger, shared.id, &contents, &route);
         let bytes = contents.key.len() as u32;
         shared.ship(cx.env, cx.carrier, route, contents);
         Some(bytes)
@@ -353,7 +353,7 @@ fn copy<'a>(ledger: &'a Ledger, shared: &Shared, untagged: KeyId) -> Option<(Sto
 }
 
 /// Further relays are about to see these keys, whether or not the shipment arrives.
-fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
+fn note_paths(env: &mut Env, ledger: &Ledger, stock: StockId, contents: &Contents, route: &Route) {
     let Purpose::Restore(keys) = &contents.purpose else { return };
     for key in keys {
         let (head_bits, tail_bits) = (8 * key.head_bytes, 8 * key.tail_bytes);
@@ -367,7 +367,8 @@ fn note_paths(env: &mut Env, contents: &Contents, route: &Route) {
         env.journal.audit(AuditEntry {
             unix_ms: env.unix_ms,
             event: AuditEvent::Resent,
-            id: key.id,
+            // No application knows a share's own ID.
+            id: ledger.get(stock, key.id).and_then(|held| held.stored.memo).map_or(key.id, |memo| memo.id),
             master: "".into(),
             slave: "".into(),
             key_bits: head_bits + tail_bits,
