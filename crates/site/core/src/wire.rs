@@ -444,6 +444,10 @@ pub enum StockMessage {
     MemosStored(Vec<KeyId>),
     /// The longest lifetime of the sender's keys, in seconds, as a session opens.
     LongestLifetime(u64),
+    /// The sender's copy of a key that was sought for its slave ends in this many microseconds.
+    Lasts(KeyId, u64),
+    /// These keys of the sender's were read under a token, and their slaves have since moved to the receiver.
+    Strays(Vec<KeyClaim>),
 }
 
 /// What a source did with a bound key, which it must know again if it loses its disk.

@@ -2,10 +2,13 @@
 
 mod unheard;
 
-use keybraid_core::{Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
+use std::collections::BTreeMap;
+
+use keybraid_core::wire::{Claim, Message, RelayMessage};
+use keybraid_core::{AuditEvent, Denied, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{Crash, DiskFate, Fault};
+use keybraid_sim::world::{Crash, Delivery, DiskFate, Fault};
 
 use crate::moves::relocate;
 use crate::net::*;
@@ -347,4 +350,46 @@ fn a_call_that_lacks_one_share_does_not_waste_the_other() {
     }
     // The slowest link has made enough for 48.
     assert!(served >= 24, "only {served} keys");
+}
+
+#[test]
+fn the_trail_names_the_key_whose_shares_are_sent_again() {
+    for (wiped, sender) in [(A, R1), (R1, A)] {
+        let mut net = Net::warm();
+        let untagged = net.ask(&within_a()).unwrap().keys[0].0.untagged();
+        net.world().trail(sender.into());
+        net.restart(&[wiped], DiskFate::Empty);
+        net.wait(10 * SECOND);
+        let trail = net.world().trail(sender.into());
+        assert!(trail.iter().any(|entry| entry.event == AuditEvent::Resent && entry.id == untagged));
+    }
+}
+
+#[test]
+fn the_shares_of_keys_that_were_sent_give_way_after_a_lost_disk() {
+    for wiped in [R1, A] {
+        let (mut net, batch) = (Net::warm(), within_a().with(|request| request.count = 16));
+        for _ in 0..200 {
+            let keys = net.ask(&batch).unwrap();
+            net.collect_with(&batch, &keys, Delivery::Unconfirmed).unwrap().unwrap();
+            net.wait(SECOND);
+        }
+        net.restart(&[wiped], DiskFate::Empty);
+        let start = net.sent.len();
+        net.wait(60 * SECOND);
+        let mut essential = BTreeMap::new();
+        for message in net.sent[start..].iter().flat_map(|sent| sent.packet.messages()) {
+            if let Message::Relay(RelayMessage::Book(booking)) = message
+                && booking.claim == Claim::Essential
+            {
+                essential.insert(booking.ticket, booking.bytes);
+            }
+        }
+        // Each keeper has 102,400 bytes of shares.
+        let bytes: u32 = essential.into_values().sum();
+        assert!(bytes < 20_000, "{bytes} bytes went at any price");
+        net.within(600 * SECOND, |net| {
+            [A, R1, R2].into_iter().all(|node| net.status(node).owed_nodes.is_empty())
+        });
+    }
 }

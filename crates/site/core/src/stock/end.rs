@@ -3,7 +3,7 @@
 use super::context::{Common, Context};
 use super::landing::Landing;
 use super::ledger::Ledger;
-use super::ledger_sync::LedgerSync;
+use super::ledger_sync::{CLAIMS_PER_MESSAGE, LedgerSync};
 use super::order::Order;
 use super::restoring;
 use super::rivals::Rivals;
@@ -17,7 +17,9 @@ use crate::channel::Received;
 use crate::env::Env;
 use crate::journal::{self, Record};
 use crate::policy::DEFAULT_KEY_BYTES;
-use crate::wire::{Envelope, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket};
+use crate::wire::{
+    Envelope, KeyClaim, Manifest, Message, PoolMessage, Receipt, Span, StockId, StockMessage, Ticket,
+};
 use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND, Secret, StockStatus};
 
 /// A stock that has been idle this long is dropped, with its key.
@@ -108,6 +110,12 @@ impl End {
         self.connect(env);
         self.shared.send(message);
         self.shared.channel.is_open()
+    }
+
+    pub fn name_strays(&mut self, env: &mut Env, claims: &[KeyClaim]) {
+        claims
+            .chunks(CLAIMS_PER_MESSAGE)
+            .for_each(|part| _ = self.tell(env, StockMessage::Strays(part.to_vec())));
     }
 
     /// Returns whether there is anything to send.
@@ -236,15 +244,20 @@ impl End {
                 ) {
                     Some(sighting) if sighting.is_coming() => {
                         self.ledger_sync.restoring.forward(claim.id.untagged(), allows_one_path);
+                        let untagged = claim.id.untagged();
                         shared.send(Sighted(claim, sighting));
+                        forwarding::tell_time_left(env, &common.ledger, shared, untagged);
                     }
                     Some(sighting) => shared.deny(env, Sighted(claim, sighting)),
                     None => {}
                 }
             }
             (Visited(claim, stays, visit), Some(_)) => {
+                forwarding::tell_time_left(env, &common.ledger, shared, claim.id.untagged());
                 visits::on_visited(env, &mut common.ledger, shared, (claim, stays, visit))
             }
+            (Lasts(id, left), None) => common.seeker.on_time_left(env, shared.id.source, id, left),
+            (Strays(claims), None) => common.ledger.on_strays(env, shared.id, claims),
             (Noted(id, visit), None) => common.seeker.visits.on_noted(shared.id, id, &visit),
             (Memos(memos), _) => self.ledger_sync.on_memos(env, &mut common.ledger, shared, memos),
             (MemosStored(ids), _) => {
@@ -253,7 +266,7 @@ impl End {
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
-                | Owners(_),
+                | Owners(_) | Lasts(..) | Strays(_),
                 Some(_),
             )
             | (Bound(_) | Lent(..) | Seek(..) | Visited(..), None) => {}

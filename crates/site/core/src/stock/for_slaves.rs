@@ -35,6 +35,7 @@ impl Stocks {
         let CollectRequest { revoked, retry, refuse_single_path, .. } = *request;
         let (master, slave) = (request.master.clone(), request.slave.clone());
         let claim = KeyClaim { id, master, slave, revoked, retry, refuse_single_path };
+        self.common.ledger.on_stray_asked(&claim);
         if let Some(place) = self.common.ledger.locate(env.me(), id.untagged()) {
             return self.examine(env, request, place, &claim);
         }
@@ -131,7 +132,9 @@ impl Stocks {
     /// Every key must have just been found [`Ready`](Finding::Ready) or [`Unconfirmed`](Finding::Unconfirmed).
     pub fn hand_over(&mut self, env: &mut Env, request: &CollectRequest) -> (Served, Pending) {
         request.ids.iter().for_each(|id| self.common.seeker.call_off(id.untagged()));
-        (self.common.ledger.hand_over(env, request), env.journal.once_durable(()))
+        let served = self.common.ledger.hand_over(env, request);
+        self.common.seeker.on_handed_over(env, &request.ids);
+        (served, env.journal.once_durable(()))
     }
 
     /// How far a reply has got, whichever run made it.

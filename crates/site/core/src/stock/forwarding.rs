@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use super::ledger::{Ending, Issued, Ledger, StoredKey};
+use super::shared::Shared;
 use super::visits::{Visits, holders};
 use crate::env::{Env, MAX_WAITING};
 use crate::serials::Serials;
@@ -54,6 +55,8 @@ struct Promise {
     since: Micros,
     /// Once it has, with how many earlier stays its slave had then.
     arrived: Option<usize>,
+    /// When the first of its holders' copies ends.
+    ends_at: Micros,
 }
 
 /// The new home's side.
@@ -192,7 +195,28 @@ impl Seeker {
             if sighting == Sighting::Marked {
                 self.visits.mark(env, &claim);
             }
-            self.promises.entry(untagged).or_insert(Promise { claim, since: env.now, arrived: None });
+            self.promises.entry(untagged).or_insert(Promise {
+                claim,
+                since: env.now,
+                arrived: None,
+                ends_at: Micros::MAX,
+            });
+        }
+    }
+
+    pub fn on_time_left(&mut self, env: &Env, from: NodeId, untagged: KeyId, left: Micros) {
+        if let Some(Promise { claim, ends_at, .. }) = self.promises.get_mut(&untagged)
+            && let (Some(history), Some((source, _))) = (env.config.moves.of(&claim.slave), untagged.origin())
+            && holders(env, history, source).contains(&from)
+        {
+            *ends_at = env.now.saturating_add(left).min(*ends_at);
+        }
+    }
+
+    /// The reply's commit is to show that each guest may have been sent.
+    pub fn on_handed_over(&mut self, env: &mut Env, ids: &[KeyId]) {
+        for promise in ids.iter().filter_map(|id| self.promises.get(&id.untagged())) {
+            self.visits.update(env, &promise.claim, |visit| visit.is_sent = true);
         }
     }
 
@@ -225,7 +249,15 @@ impl Seeker {
     }
 
     pub fn tick(&mut self, env: &mut Env, ledger: &mut Ledger) {
+        for claim in ledger.finish_strays(env) {
+            self.visits.update(env, &claim, |visit| visit.is_finished = true);
+        }
         self.take_news(env, ledger);
+        for (&untagged, promise) in &self.promises {
+            if let Some(guests) = StockId::of_guest(untagged).filter(|_| env.now >= promise.ends_at) {
+                ledger.finish(env, guests, untagged, Ending::Expired);
+            }
+        }
         self.searches.retain(|_, searches| {
             searches.retain(|_, search| env.now < search.started + ANSWERS_LAST);
             !searches.is_empty()
@@ -287,6 +319,13 @@ pub(super) fn sight(
             false if !is_picky && !claim.refuse_single_path && has_one_path(env) => Sighting::Narrow,
             false => Sighting::Coming,
         })
+    }
+}
+
+/// So that a guest ends with its key, whatever the new home's setting.
+pub(super) fn tell_time_left(env: &Env, ledger: &Ledger, shared: &mut Shared, untagged: KeyId) {
+    if let Some(left) = ledger.time_left(env, untagged) {
+        shared.send(StockMessage::Lasts(untagged, left));
     }
 }
 

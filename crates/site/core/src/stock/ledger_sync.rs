@@ -3,7 +3,7 @@
 use std::mem::{replace, take};
 
 use super::context::Common;
-use super::ledger::{Ending, Ledger, Listing, State};
+use super::ledger::{Ending, HeldKey, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
@@ -24,7 +24,7 @@ const RECOUNT_WITHIN: Micros = 100 * MILLISECOND;
 /// A node that has just started has its sessions by then.
 const CONNECTS_WITHIN: Micros = 2 * SECOND;
 /// Keeps a message within its limit, whatever the names.
-const OWNERS_PER_MESSAGE: usize = 512;
+pub(super) const CLAIMS_PER_MESSAGE: usize = 512;
 
 #[derive(Default)]
 enum Session {
@@ -129,7 +129,7 @@ impl LedgerSync {
 
     pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
         let owners = ledger.take_owners_due(now, shared.id);
-        owners.chunks(OWNERS_PER_MESSAGE).for_each(|part| shared.send(StockMessage::Owners(part.to_vec())));
+        owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(StockMessage::Owners(part.to_vec())));
     }
 
     pub fn on_memos_stored(&mut self, now: Micros, ledger: &mut Ledger, shared: &Shared, ids: Vec<KeyId>) {
@@ -159,7 +159,7 @@ impl LedgerSync {
     /// A source records a key as expired unless it hears that its slave has been sent it.
     pub fn on_finished(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared, ids: Vec<KeyId>) {
         let was_sent =
-            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| matches!(held.state, State::Sent(_)));
+            |id: &KeyId| ledger.get(shared.id, *id).is_some_and(|held| held.stored.may_be_delivered());
         let sent = Vec::from_iter(ids.iter().copied().filter(was_sent));
         if !shared.channel.leads && !sent.is_empty() {
             shared.send(StockMessage::Collected(sent));
@@ -209,7 +209,8 @@ impl LedgerSync {
         if is_going_anyway || account.finished.len() >= REPORT_BATCH || now >= due {
             let (mut collected, finished) = (take(&mut account.collected), take(&mut account.finished));
             let read = take(&mut account.read);
-            collected.retain(|id| !shared.channel.leads && ledger.get(shared.id, *id).is_some());
+            let is_news = |held: &HeldKey| !shared.channel.leads || held.stored.is_share();
+            collected.retain(|id| ledger.get(shared.id, *id).is_some_and(is_news));
             collected
                 .chunks(IDS_PER_REPORT)
                 .for_each(|ids| shared.send(StockMessage::Collected(ids.to_vec())));

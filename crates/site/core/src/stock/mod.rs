@@ -113,6 +113,7 @@ impl Stocks {
     pub fn on_reconfigured(&mut self, env: &mut Env, before: &Config) {
         self.follow_moves(env, &before.moves);
         if env.config.moves.count() != before.moves.count() {
+            self.common.ledger.follow_strays(env);
             // A new home is about to ask the sources for keys, of which some may have been read here.
             self.table.each(|end| {
                 end.ledger_sync.report_by(env.now);
@@ -272,6 +273,12 @@ impl Stocks {
     pub fn expire(&mut self, env: &mut Env) {
         self.common.ledger.expire(env);
         self.common.seeker.visits.expire(env);
+        for (stock, claims) in self.common.ledger.take_strays(env) {
+            match stock.destination == env.me() {
+                true => self.common.ledger.on_strays(env, stock, claims),
+                false => self.table.activate(env, stock).name_strays(env, &claims),
+            }
+        }
         self.table.retain(|end| end.expire(env, &mut self.common.ledger));
     }
 

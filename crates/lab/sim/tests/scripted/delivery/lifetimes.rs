@@ -123,3 +123,20 @@ fn a_key_that_is_collected_just_before_it_ends_is_not_recorded_as_expired() {
         assert_eq!(Vec::from_iter(expired.map(|entry| entry.id)), [left.keys[0].0]);
     }
 }
+
+#[test]
+fn a_key_is_not_recorded_as_expired_if_its_slaves_node_crashes_just_after_the_reply() {
+    for (slave_node, key_bytes) in [(B, 32), (B, 256), (A, 32)] {
+        let (mut net, _) = with_lifetime(10);
+        let pair = Pair::new(1, A, slave_node).with(|request| request.key_bytes = key_bytes);
+        net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
+        net.wait(2 * SECOND);
+        net.world().trail(A.into());
+        let [collected, left] = [(); 2].map(|()| net.ask(&pair).unwrap());
+        net.collect(&pair, &collected).unwrap();
+        net.restart(&[slave_node], DiskFate::Kept);
+        net.wait(15 * SECOND);
+        let expired = net.world().trail(A.into()).iter().filter(|entry| entry.event == AuditEvent::Expired);
+        assert_eq!(Vec::from_iter(expired.map(|entry| entry.id)), [left.keys[0].0]);
+    }
+}

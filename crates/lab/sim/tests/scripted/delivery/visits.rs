@@ -1,6 +1,5 @@
 //! What becomes of a key at a moved slave's new home reaches its holders, and costs other pairs nothing.
 
-use keybraid_bugs::open_bug;
 use keybraid_core::{
     AuditEvent, Denied, Event, Input, Limits, MILLISECOND, NodeId, Priority, Progress, Refusal, SECOND,
     Served,
@@ -81,6 +80,15 @@ fn holders_that_were_down_do_not_record_a_sent_key_as_expired() {
 }
 
 #[test]
+fn a_key_is_not_recorded_as_expired_if_the_new_home_crashes_as_it_sends_it() {
+    let (mut net, ..) = sent(Limits { key_lifetime_s: 10, ..Limits::default() });
+    net.restart(&[R1], DiskFate::Kept);
+    net.world().trail(A.into());
+    net.wait(20 * SECOND);
+    assert_eq!(expired(&mut net), 0);
+}
+
+#[test]
 fn evidence_counts_after_the_slave_has_moved_again() {
     for next in [R2, B] {
         let (mut net, mut mover, mut pair, keys) = sent(Limits::default());
@@ -101,29 +109,57 @@ fn a_key_that_was_finished_elsewhere_is_not_waiting_when_its_slave_returns() {
     assert_finished(&mut net, &pair, &keys);
 }
 
+/// A key that was read under a token at `from`, and the pair, with that token, once its slave is at `to`.
+fn read_and_moved(from: NodeId, to: NodeId) -> (Net, Pair, Served) {
+    let (mut net, mut pair) = (Net::warm(), Pair::new(0, A, from));
+    let keys = net.ask(&pair).unwrap();
+    pair.request.retry = Some([1; 16]);
+    net.collect(&pair, &keys).unwrap();
+    move_slave(&mut net, &mut Mover::default(), &mut pair, to);
+    net.within(5 * SECOND, |net| net.try_rekey(&Pair::new(0, A, to)).is_ok());
+    (net, pair, keys)
+}
+
 #[test]
 fn a_slave_moves_on_from_a_key_that_it_read_at_a_former_home() {
-    let (mut net, mut mover, mut pair) = (Net::warm(), Mover::default(), Pair::a_to_b());
-    let keys = net.ask(&pair).unwrap();
-    net.collect(&pair.clone().with(|request| request.retry = Some([1; 16])), &keys).unwrap();
-    move_slave(&mut net, &mut mover, &mut pair, R1);
-    net.within(5 * SECOND, |net| net.try_rekey(&pair).is_ok());
-    net.rekey_for(75 * SECOND, &pair);
-    let is_kept = net.disk_holds(B, keys.keys[0].1.expose());
-    open_bug("W40", "is still kept", || assert!(!is_kept, "the key is still kept"));
+    for (from, to) in [(B, R1), (B, A), (A, B)] {
+        let (mut net, pair, keys) = read_and_moved(from, to);
+        net.rekey_for(70 * SECOND, &Pair::new(0, A, to));
+        assert_finished(&mut net, &pair, &keys);
+    }
+}
+
+#[test]
+fn a_key_that_was_read_at_a_former_home_stays_while_its_slave_asks_for_it_or_reads_no_other() {
+    for to in [R1, A] {
+        let (mut net, pair, keys) = read_and_moved(B, to);
+        net.wait(100 * SECOND);
+        for _ in 0..3 {
+            net.within(5 * SECOND, |net| net.collect(&pair, &keys).is_ok());
+            net.rekey_for(45 * SECOND, &Pair::new(0, A, to));
+        }
+        assert!(net.disk_holds(B, keys.keys[0].1.expose()));
+    }
 }
 
 #[test]
 fn a_new_home_keeps_a_key_no_longer_than_its_source_does() {
-    let (mut net, mut pair) = (Net::warm(), Pair::a_to_b());
-    net.world().reconfigure(R1, |config| config.limits.key_lifetime_s *= 2);
-    let keys = net.ask(&pair).unwrap();
-    move_slave(&mut net, &mut Mover::default(), &mut pair, R1);
-    net.within(5 * SECOND, |net| net.collect_with(&pair, &keys, Delivery::Unconfirmed).unwrap().is_ok());
-    net.wait((Limits::default().key_lifetime_s + 10) * SECOND);
-    assert!(!net.disk_holds(A, keys.keys[0].1.expose()));
-    let is_kept = net.disk_holds(R1, keys.keys[0].1.expose());
-    open_bug("W40", "has outlived", || assert!(!is_kept, "the guest has outlived its key"));
+    for delivery in [Delivery::Unconfirmed, Delivery::Broken] {
+        let limits = Limits { key_lifetime_s: 30, ..Limits::default() };
+        let (mut net, mut pair) = (Net::warm_with(THREE_PATHS, limits), Pair::a_to_b());
+        net.world().reconfigure(R1, |config| config.limits.key_lifetime_s *= 2);
+        let keys = net.ask(&pair).unwrap();
+        let is_kept = |net: &Net| net.disk_holds(R1, keys.keys[0].1.expose());
+        net.wait(10 * SECOND);
+        move_slave(&mut net, &mut Mover::default(), &mut pair, R1);
+        for _ in 0..5 {
+            net.collect_with(&pair, &keys, delivery);
+        }
+        net.wait(17 * SECOND);
+        assert!(is_kept(&net));
+        net.wait(5 * SECOND);
+        assert!(!is_kept(&net));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
-use super::{Ending, HeldKey, Ledger, State};
+use super::{Ending, HeldKey, Ledger};
 use crate::env::Env;
 use crate::wire::StockId;
 use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND};
@@ -43,6 +43,7 @@ impl Ledger {
         self.begin_sweeps(env);
         self.forget_upgrades(env);
         self.read.forget_idle_pairs();
+        self.strays.expire(env.now);
         self.pairs.expire(env);
     }
 
@@ -80,6 +81,12 @@ impl Ledger {
         let (own, others) = self.sweeps.reported.drain(..).partition(|(of, _)| *of == stock);
         self.sweeps.reported = others;
         own.into_iter().for_each(|(_, untagged)| self.finish(env, stock, untagged, Ending::Reported));
+    }
+
+    /// How long this node's own copy of the key has left, if it has one.
+    pub fn time_left(&self, env: &Env, untagged: KeyId) -> Option<Micros> {
+        let stock = self.locate_own(env.me(), untagged)?;
+        Some(self.accounts[&stock].terms.expiry(self.get(stock, untagged)?).saturating_sub(env.now))
     }
 
     /// Until then, quotas count keys that have been collected.
@@ -183,7 +190,5 @@ impl Ledger {
 
 /// Whether this node is its destination, and knows of no reply with it.
 fn is_waiting_here(env: &Env, stock: StockId, held: &HeldKey) -> bool {
-    stock.peer_of(env.me()) == Some(stock.source)
-        && !held.stored.is_handed_over
-        && !matches!(held.state, State::Sent(_))
+    stock.peer_of(env.me()) == Some(stock.source) && !held.stored.may_be_delivered()
 }

@@ -26,7 +26,7 @@ impl Ledger {
         for &id in &request.ids {
             let stock = self.locate(env.me(), id.untagged()).expect("the key was just found");
             let has_travelled = self.may_have_travelled(env, stock, &request.slave, id.untagged());
-            let HeldKey { stored, state, .. } =
+            let HeldKey { stored, state, has_own_record, .. } =
                 self.get_mut(stock, id.untagged()).expect("it was just found");
             let key = stored.key.clone().expect("the key was just found");
             let taker =
@@ -43,8 +43,13 @@ impl Ledger {
             served.single_path |= stored.single_path;
             served.possible_repeat |= reply.is_repeat;
             served.keys.push((id, key));
+            let (is_first, has_own_record) = (!stored.may_be_delivered(), *has_own_record);
+            stored.is_in_reply = true;
             if !stored.is_handed_over {
                 self.account(stock).sending.insert(id.untagged());
+            }
+            if is_first {
+                self.store_owner(env, stock, id.untagged(), has_own_record);
             }
         }
         served
@@ -72,7 +77,8 @@ impl Ledger {
                 (Progress::Unsent | Progress::Unknown, State::Fresh) => {
                     stored.issued.clone().iter().for_each(|issued| self.pairs.pass(issued))
                 }
-                (Progress::Unsent | Progress::Unknown, State::Sent(_)) if !stored.is_handed_over => {
+                (Progress::Unsent | Progress::Unknown, State::Sent(reply)) if !stored.is_handed_over => {
+                    stored.is_in_reply = reply.is_repeat || progress == Progress::Unknown;
                     *state = State::InDoubt
                 }
                 (Progress::Unsent | Progress::Unknown, _) | (_, State::Fresh) => {}
@@ -118,6 +124,7 @@ impl Ledger {
             }
             false => self.finish(env, stock, untagged, Ending::Collected),
         }
+        newly_read.iter().for_each(|key| self.strays.on_read(env, key));
         for (untagged, ending) in
             newly_read.map_or_else(Vec::new, |key| self.read.on_read(env, &key, has_token))
         {
@@ -165,8 +172,14 @@ impl Ledger {
         let Some(held) = account.entries.get_mut(&untagged) else { return };
         // Only a source counts keys as issued.
         account.uncollected -= usize::from(account.issued > 0 && held.is_uncollected());
-        held.stored.is_handed_over = true;
+        let is_news = !std::mem::replace(&mut held.stored.is_handed_over, true);
         self.leave_quota(stock, untagged);
+        if is_news && stock.source == stock.destination {
+            for (at, share) in self.shares_of(untagged) {
+                self.on_sent_elsewhere(at, share);
+                self.account(at).collected.push(share);
+            }
+        }
     }
 
     /// The same, by another node, which may be out of reach when the key ends.

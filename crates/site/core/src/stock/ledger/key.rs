@@ -28,6 +28,8 @@ pub(crate) struct StoredKey {
     /// Its master would not have taken it over one path.
     pub refuses_single_path: bool,
     pub memo: Option<Memo>,
+    /// It has been put in a reply to its slave. That is stored with the trail's entry, before the reply leaves.
+    pub is_in_reply: bool,
 }
 
 impl StoredKey {
@@ -37,6 +39,11 @@ impl StoredKey {
 
     pub fn is_share(&self) -> bool {
         self.memo.is_some_and(|memo| memo.shares > 0)
+    }
+
+    /// If so, it is not recorded as expired.
+    pub fn may_be_delivered(&self) -> bool {
+        self.is_in_reply || self.is_handed_over
     }
 
     pub fn is_revoked(&self, env: &Env) -> bool {

@@ -17,6 +17,7 @@ mod pairs;
 mod read;
 mod reconcile;
 mod retries;
+mod strays;
 mod tag;
 mod terms;
 
@@ -67,6 +68,7 @@ pub(crate) struct Ledger {
     /// The stocks that need a session, since a key is sought that only their other ends may know of.
     pub to_compare: BTreeSet<StockId>,
     read: ReadKeys,
+    strays: strays::Strays,
     /// The guests that have been read, each under its token or for good. Their holders have yet to be told.
     pub guests_read: Vec<(KeyId, Option<RetryToken>)>,
     /// Changed since the last tick. Most are read so soon that they need no record of that.
@@ -146,6 +148,7 @@ impl Ledger {
             }
         }
         self.read.sort_by_id();
+        self.follow_strays(env);
     }
 
     /// Enters newly bound keys, and holds `value` until they are durable.
@@ -185,7 +188,7 @@ impl Ledger {
         if let Some(lost) = self.remove(env, stock, untagged) {
             stored.is_handed_over |= lost.stored.is_handed_over;
             (stored.issued, stored.revoked) = (lost.stored.issued, lost.stored.revoked);
-            stored.memo = lost.stored.memo;
+            (stored.memo, stored.is_in_reply) = (lost.stored.memo, lost.stored.is_in_reply);
             let earlier =
                 lost.stored.read_under.into_iter().filter(|token| !stored.read_under.contains(token));
             stored.read_under.extend(Vec::from_iter(earlier));
@@ -235,12 +238,18 @@ impl Ledger {
         self.retries.remember(stock, &entry.stored);
         account.uncollected += usize::from(entry.is_uncollected());
         account.first_expiry = account.first_expiry.min(account.terms.expiry(entry));
-        match retry.is_some() || entry.has_own_record {
+        let needs_own_record = retry.is_some() || entry.has_own_record;
+        self.store_owner(env, stock, untagged, needs_own_record);
+        (id, key)
+    }
+
+    /// The key has just been put in a reply, whose commit is to say so.
+    fn store_owner(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, needs_own_record: bool) {
+        match needs_own_record {
             true => self.store_alone(env, stock, untagged),
             false => self.pages.touch(stock, untagged),
         }
         self.has_new_owners = true;
-        (id, key)
     }
 
     pub fn finish(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, ending: Ending) {
@@ -255,7 +264,7 @@ impl Ledger {
         }
         if let Some(issued) = &stored.issued {
             self.read.remove(issued);
-            let was_uncollected = self.pairs.remove(issued, ending) && !stored.is_handed_over;
+            let was_uncollected = self.pairs.remove(issued, ending) && !stored.may_be_delivered();
             if let Some(key) = stored.key.as_ref().filter(|_| was_uncollected && ending == Ending::Expired) {
                 env.counters.keys_expired += 1;
                 issued.audit(env, AuditEvent::Expired, key, &stored.paths);
@@ -298,7 +307,7 @@ impl Ledger {
         self.retries.expire(env);
     }
 
-    /// Puts the owners of the keys that have just been issued in the commit that their replies wait for.
+    /// Puts the owners of the keys that have just been issued or handed over in the commit that their replies wait for.
     pub fn store_owners(&mut self, env: &mut Env) {
         if std::mem::take(&mut self.has_new_owners) {
             self.store_pages(env);

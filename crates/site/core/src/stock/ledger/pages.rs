@@ -1,7 +1,7 @@
 //! Stores a stock's keys many to a record, since most of what a key costs on a disk is its record.
 //!
 //! A **page** holds the keys whose serials differ only in their last bits, as they were bound, and then their
-//! owners. A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
+//! owners and which are in replies. A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
@@ -95,11 +95,13 @@ impl Ledger {
         for (stock, page) in self.pages.changed.drain(..) {
             let [first, last] = [0, PAGE_KEYS - 1].map(|place| id_at(stock, page * PAGE_KEYS + place));
             let (mut lines, mut origin, mut owners, mut last_pair) = (Vec::new(), None, Vec::new(), None);
+            let mut in_replies = 0u64;
             for (id, held) in self.accounts[&stock].entries.range(first..=last) {
                 let HeldKey { stored, has_own_record, .. } = &**held;
                 let Some(key) = stored.key.as_ref().filter(|_| !has_own_record) else { continue };
                 let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
                 let place = (id.serial() % PAGE_KEYS) as u8;
+                in_replies |= u64::from(stored.is_in_reply) << place;
                 if let Some(Issued { id, master, slave, .. }) = stored.issued.clone() {
                     let StoredKey { revoked, refuses_single_path, .. } = *stored;
                     let pair = Some(Pair { master, slave, revoked, refuses_single_path });
@@ -115,7 +117,7 @@ impl Ledger {
             }
             match lines.is_empty() {
                 true => env.journal.delete(Record::Page(stock, page)),
-                false => env.journal.put(Record::Page(stock, page), &(lines, owners)),
+                false => env.journal.put(Record::Page(stock, page), &(lines, owners, in_replies)),
             }
         }
     }
@@ -123,13 +125,15 @@ impl Ledger {
     /// Returns `None` if it is damaged. Keys' own records come first.
     pub fn load_page(&mut self, env: &Env, stock: StockId, page: u64, value: &[u8]) -> Option<()> {
         let (lines, rest) = postcard::take_from_bytes::<Vec<Line>>(value).ok()?;
-        let mut owners = journal::decode::<Vec<Owner>>(rest)?.into_iter().peekable();
+        let (owners, in_replies): (Vec<Owner>, u64) = journal::decode(rest)?;
+        let mut owners = owners.into_iter().peekable();
         let (mut origin, mut pair) = (None, None);
         for line in lines {
             origin = line.origin.or(origin);
             let (tag_key, paths) = origin.clone()?;
             let untagged = id_at(stock, page.checked_mul(PAGE_KEYS)? + u64::from(line.place) % PAGE_KEYS);
             let mut stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
+            stored.is_in_reply = in_replies >> (untagged.serial() % PAGE_KEYS) & 1 == 1;
             if let Some(owner) = owners.next_if(|owner| owner.place == line.place) {
                 pair = owner.pair.or(pair);
                 let Pair { master, slave, revoked, refuses_single_path } = pair.clone()?;

@@ -69,7 +69,7 @@ impl Ledger {
         account.read.clear();
         account.unsent_memos = account.new_memos.keys().copied().collect();
         // A source that has restarted counts these against their quotas again.
-        let collected = account.entries.iter().filter(|(_, held)| held.stored.is_handed_over);
+        let collected = account.entries.iter().filter(|(_, held)| held.stored.may_be_delivered());
         account.collected = collected.map(|(untagged, _)| *untagged).collect();
         let entries: Vec<_> = account.entries.iter().map(|(untagged, held)| (untagged, &**held)).collect();
         let part = |entries: &[(&KeyId, &HeldKey)]| {
