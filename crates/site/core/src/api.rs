@@ -1,5 +1,6 @@
 //! What goes into a [`Node`](crate::Node) and what comes out.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -84,8 +85,8 @@ pub enum Input {
     /// Answers [`Output::Draw`] for one of the link's devices. No keys means that it had none or did
     /// not answer.
     Drawn { peer: NodeId, device: DeviceState, keys: Vec<DeviceKey> },
-    /// Answers [`Output::Fetch`] with the keys joined in the order asked, or `None` on any failure.
-    Fetched { peer: NodeId, device: u8, block: u64, bytes: Option<Secret> },
+    /// Answers [`Output::Fetch`] with the keys joined in the order asked.
+    Fetched { peer: NodeId, device: u8, block: u64, bytes: Result<Secret, FetchFailure> },
     /// `enc_keys`.
     Issue(RequestId, IssueRequest),
     /// `dec_keys`.
@@ -127,12 +128,11 @@ pub enum Output {
     /// Write atomically and sync, then give [`Input::Synced`]. One is outstanding at a time.
     /// If it fails, stop the node.
     Commit(Batch),
-    /// Call `enc_keys` on each device of the link to `peer`, for what it has up to about `max_bytes`. Leave out
-    /// those in `skip`, and any that has yet to answer a draw. A link's follower asks for 0 bytes, to hear how they are.
+    /// Call `enc_keys` on each device of the link to `peer`, for what it has up to about its size. Leave out
+    /// any that has yet to answer a draw. A link's follower asks for 0 bytes, to hear how they are.
     Draw {
         peer: NodeId,
-        max_bytes: u32,
-        skip: Vec<u8>,
+        sizes: DrawSizes,
     },
     /// Call `dec_keys` on this device of the link to `peer`. A run has one outstanding for each device.
     Fetch {
@@ -176,6 +176,27 @@ pub struct DeviceState {
 
 /// A draw asks for no more keys once it has this many, so that one message can name them all.
 pub const MAX_KEYS_PER_DRAW: usize = 1024;
+
+/// How many bytes to ask of each of a link's devices.
+#[derive(Debug, Default)]
+pub struct DrawSizes {
+    pub usual: u32,
+    /// By number, the devices that differ. One with `None` is left out.
+    pub others: BTreeMap<u8, Option<u32>>,
+}
+
+impl DrawSizes {
+    pub fn of(&self, device: u8) -> Option<u32> {
+        self.others.get(&device).copied().unwrap_or(Some(self.usual))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchFailure {
+    /// The device answers, and says that it has no such key.
+    Lacking,
+    Other,
+}
 
 #[derive(Clone, Debug)]
 pub struct DeviceKey {

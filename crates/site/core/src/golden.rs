@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::encoding::{decode, encode};
 use crate::machine::messages::{Call, Order, ToPartner};
-use crate::wire::Packet;
+use crate::wire::{Confirmation, Packet};
 
 const GOLDEN: &str = include_str!("golden.txt");
 
@@ -27,6 +27,7 @@ fn released_bytes_keep_their_meaning() {
         let [kind, bytes, expected] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else { panic!("{line}") };
         let read = match kind {
             "Packet" => meaning::<Packet>,
+            "Confirmation" => meaning::<Confirmation>,
             "ToPartner" => meaning::<ToPartner>,
             "Order" => meaning::<Order>,
             "Call" => meaning::<Call>,

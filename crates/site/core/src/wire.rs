@@ -61,6 +61,8 @@ pub enum Packet {
     SeedRefused {
         block: BlockId,
         diverged: bool,
+        /// As for [`Confirmation::Lacking`].
+        lacking: bool,
     },
     /// From a lane's last node to its first: every hop holds pad for it.
     Booked {
@@ -245,6 +247,8 @@ pub enum Confirmation {
     Matches,
     Diverged,
     Unavailable,
+    /// The follower's device says that it has no such key.
+    Lacking,
 }
 
 /// What one end says of its link.

@@ -6,8 +6,10 @@ use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use keybraid_core::{DeviceKey, DeviceKeyId, DeviceState, MAX_KEYS_PER_DRAW, Secret, canonical_id};
-use keybraid_etsi::{ClientError, Endpoint, KeepAlive, Status};
+use keybraid_core::{
+    DeviceKey, DeviceKeyId, DeviceState, FetchFailure, MAX_KEYS_PER_DRAW, Secret, canonical_id,
+};
+use keybraid_etsi::{ApiError, ClientError, Endpoint, KeepAlive, Status, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Calls;
@@ -21,6 +23,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A key may reach this end after the other has issued it. A refused key is asked for again after
 /// waits that double from the first of these to the last, which is 2.5 s in all.
 const LATE_KEY_WAITS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_millis(1280);
+/// A device that overstates its batch limit costs a fetch one refusal for this many batches.
+const STEADY_BATCHES: u32 = 4;
 /// How stale the eavesdropping alarm may be while key flows, and while it does not.
 const STATUS_AGE_FLOWING: Duration = Duration::from_secs(5);
 const STATUS_AGE_DRY: Duration = Duration::from_millis(500);
@@ -89,12 +93,19 @@ impl Device {
     }
 
     /// The keys with these IDs, joined in this order. Failures are logged.
-    pub async fn fetch(&mut self, ids: &[DeviceKeyId]) -> Option<Secret> {
+    pub async fn fetch(&mut self, ids: &[DeviceKeyId]) -> Result<Secret, FetchFailure> {
         let outcome =
             timeout(FETCH_TIMEOUT, self.try_fetch(ids)).await.unwrap_or_else(|late| Err(late.into()));
-        let bytes = outcome.inspect_err(|cause| self.give_up("fetch", cause)).ok()?;
+        let bytes =
+            outcome.inspect_err(|cause| self.give_up("fetch", cause)).map_err(|cause| match cause {
+                ClientError::Api(ApiError {
+                    status: StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND,
+                    ..
+                }) => FetchFailure::Lacking,
+                _ => FetchFailure::Other,
+            })?;
         self.last_key = Instant::now();
-        Some(bytes)
+        Ok(bytes)
     }
 
     /// As of its last status and draw, on a link whose nominal rate is `bytes_per_s`.
@@ -180,6 +191,9 @@ impl Device {
                     if refused == Some(0) {
                         self.learn_batch_limit(count);
                     }
+                    if refused.is_none() && got == count {
+                        batch_bytes = batch_bytes.max(2 * asked);
+                    }
                 }
             }
             if counted.is_some_and(|left| left < profile.unit_bytes.into())
@@ -199,11 +213,11 @@ impl Device {
         }
     }
 
-    /// A refusal may mean too large a batch or too early a request. So batches grow again after a
-    /// success, until a grown one is refused.
+    /// A refusal may mean too large a batch or too early a request, and nothing says which. So batches always
+    /// grow again, but after a grown one was refused they wait for a few successes.
     async fn try_fetch(&mut self, ids: &[DeviceKeyId]) -> Result<Secret, ClientError> {
-        let mut ceiling = self.profile(STATUS_AGE_FETCHING).await?.max_keys;
-        let (mut batch_len, mut wait) = (ceiling, *LATE_KEY_WAITS.start());
+        let max_keys = self.profile(STATUS_AGE_FETCHING).await?.max_keys;
+        let (mut batch_len, mut wait, mut steady_for) = (max_keys, *LATE_KEY_WAITS.start(), 0u32);
         let (mut found, mut rest) = (HashMap::new(), ids);
         while let [first, after @ ..] = rest {
             if found.contains_key(&canonical_id(first)) {
@@ -216,7 +230,10 @@ impl Device {
                 Ok(keys) => {
                     found.extend(keys.into_iter().map(|key| (canonical_id(&key.id), key.bytes)));
                     if found.contains_key(&canonical_id(first)) {
-                        (batch_len, wait) = ((2 * batch_len).min(ceiling), *LATE_KEY_WAITS.start());
+                        (steady_for, wait) = (steady_for.saturating_sub(1), *LATE_KEY_WAITS.start());
+                        if steady_for == 0 {
+                            batch_len = (2 * batch_len).min(max_keys);
+                        }
                         continue;
                     }
                     ClientError::Malformed(format!("key {first:?} is missing"))
@@ -226,7 +243,7 @@ impl Device {
             };
             if batch.len() > 1 {
                 batch_len = batch.len() as u32 / 2;
-                ceiling = if found.is_empty() { ceiling } else { batch_len };
+                steady_for = if found.is_empty() { 0 } else { STEADY_BATCHES };
             } else if LATE_KEY_WAITS.contains(&wait) {
                 sleep(wait).await;
                 wait *= 2;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use keybraid_core::wire::BlockId;
-use keybraid_core::{DeviceKeyId, Input, NodeId};
+use keybraid_core::{DeviceKeyId, DrawSizes, FetchFailure, Input, NodeId};
 use keybraid_etsi::Endpoint;
 use tokio::sync::mpsc;
 
@@ -72,9 +72,11 @@ impl Feed {
         self.order(number, Order::Redirect(endpoint));
     }
 
-    pub fn draw(&self, max_bytes: u32, skip: &[u8]) {
+    pub fn draw(&self, sizes: &DrawSizes) {
         for (number, task) in &self.tasks {
-            if !skip.contains(number) && !task.is_drawing.swap(true, Ordering::SeqCst) {
+            if let Some(max_bytes) = sizes.of(*number)
+                && !task.is_drawing.swap(true, Ordering::SeqCst)
+            {
                 self.order(*number, Order::Draw(max_bytes));
             }
         }
@@ -82,7 +84,7 @@ impl Feed {
 
     pub fn fetch(&self, device: u8, block: BlockId, ids: Vec<DeviceKeyId>) {
         if !self.order(device, Order::Fetch(block, ids)) {
-            (self.give)(Input::Fetched { peer: self.peer, device, block, bytes: None });
+            (self.give)(Input::Fetched { peer: self.peer, device, block, bytes: Err(FetchFailure::Other) });
         }
     }
 

@@ -6,7 +6,7 @@ mod common;
 use std::sync::{Arc, Mutex};
 
 use common::Site;
-use keybraid_core::{Input, NodeId, Secret};
+use keybraid_core::{DrawSizes, FetchFailure, Input, NodeId, Secret};
 use keybraid_device::{Device, DeviceLimits, DeviceName, Feed};
 use keybraid_etsi::*;
 use keybraid_https::{HttpRequest, Response, ServeLimits};
@@ -28,6 +28,8 @@ struct Script {
     only_get: bool,
     /// The far end refuses this many requests before it has the keys.
     late_by_requests: u32,
+    /// The far end has only the keys before this one, until it has refused `late_by_requests`.
+    first_late_key: u64,
     served: u32,
     requests: u32,
 }
@@ -52,7 +54,10 @@ impl Script {
         };
         let ids = match Call::of(request, &limits)?.action {
             Action::Status => return Ok(keybraid_https::response::json(StatusCode::OK, &self.status)),
-            Action::DecKeys(_) if self.late_by_requests > 0 => {
+            Action::DecKeys(ids)
+                if self.late_by_requests > 0
+                    && ids.iter().any(|id| id.as_u64_pair().0 >= self.first_late_key) =>
+            {
                 self.late_by_requests -= 1;
                 return Err(ApiError::KEYS_NOT_FOUND);
             }
@@ -106,7 +111,7 @@ impl Bench {
         let requests = self.script.lock().unwrap().requests;
         let ids: Vec<_> = keys.iter().map(|key| key.id.clone()).collect();
         let drawn = Secret::concat(&keys.iter().map(|key| key.bytes.expose()).collect::<Vec<_>>());
-        assert_eq!(self.ends[1].fetch(&ids).await.as_ref(), Some(&drawn));
+        assert_eq!(self.ends[1].fetch(&ids).await.as_ref(), Ok(&drawn));
         (drawn.len(), requests)
     }
 
@@ -215,9 +220,9 @@ async fn a_small_store_is_drawn_from_only_on_an_order() {
     let (answer, mut answers) = tokio::sync::mpsc::unbounded_channel();
     let mut feed = Feed::new(NodeId(1), move |input| answer.send(input).unwrap());
     feed.insert(device, 100_000);
-    feed.draw(3200, &[]);
+    feed.draw(&DrawSizes { usual: 3200, others: [].into() });
     let Some(Input::Drawn { keys, .. }) = answers.recv().await else { panic!("no answer") };
-    feed.draw(3200, &[0]);
+    feed.draw(&DrawSizes { usual: 3200, others: [(0, None)].into() });
     tokio::time::sleep(std::time::Duration::from_millis(300)).await;
     assert_eq!(script.lock().unwrap().served as usize, keys.len());
 }
@@ -251,7 +256,7 @@ async fn a_device_that_never_answers_yields_nothing_rather_than_hanging() {
     tokio::time::pause();
     let started = tokio::time::Instant::now();
     assert!(device.draw(1000).await.is_empty());
-    assert_eq!(device.fetch(&["id".into()]).await, None);
+    assert_eq!(device.fetch(&["id".into()]).await, Err(FetchFailure::Other));
     assert!(started.elapsed().as_secs() <= 20);
 }
 
@@ -279,6 +284,46 @@ async fn a_far_end_that_is_late_is_asked_again_and_then_in_whole_batches() {
 }
 
 #[tokio::test]
+async fn a_far_end_that_is_late_with_part_of_a_block_is_asked_for_the_rest_in_whole_batches() {
+    let status = status(256, [256, 256], 512, 1000, 512);
+    let script = Script {
+        status,
+        stored_bytes: 1 << 20,
+        max_per_request: 512,
+        first_late_key: 100,
+        late_by_requests: 12,
+        ..Script::default()
+    };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    assert_eq!(bench.draw(512 * 32).await.0, 512 * 32);
+    let requests = bench.script.lock().unwrap().requests;
+    assert!(requests <= 32, "{requests} requests");
+}
+
+#[tokio::test]
+async fn a_far_end_that_says_it_has_no_such_key_is_told_from_one_that_fails() {
+    for (status, failure) in [
+        (StatusCode::BAD_REQUEST, FetchFailure::Lacking),
+        (StatusCode::SERVICE_UNAVAILABLE, FetchFailure::Other),
+    ] {
+        let refuse = move |_, _| std::future::ready(response::error(ApiError::new(status, "no")));
+        let site = Site::start(ServeLimits::default(), refuse).await;
+        let mut device = Device::new(site.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
+        assert_eq!(device.fetch(&["id".into()]).await, Err(failure));
+    }
+}
+
+#[tokio::test]
+async fn batches_grow_past_a_count_that_stays_at_zero() {
+    let status = status(256, [256, 256], 0, 1000, 128);
+    let script = Script { status, stored_bytes: 1 << 20, max_per_request: 128, ..Script::default() };
+    let mut bench = Bench::new(script, DeviceLimits::default()).await;
+    let (bytes, requests) = bench.draw(255 * 32).await;
+    // A slow machine may cut the draw short.
+    assert_eq!(bytes / 32 + 1, 1 << (requests - 1), "each batch doubles the last");
+}
+
+#[tokio::test]
 async fn an_id_of_any_form_goes_back_exactly_as_it_came() {
     let id = r#"{Key "7"/a&b}"#;
     let site = Site::start(ServeLimits::default(), move |_, request: HttpRequest| {
@@ -292,7 +337,7 @@ async fn an_id_of_any_form_goes_back_exactly_as_it_came() {
         Device::new(site.await.endpoint("a"), "b", DeviceName::default(), DeviceLimits::default());
     let key = device.draw(32).await.remove(0);
     assert_eq!(&*key.id, id);
-    assert_eq!(device.fetch(&[key.id]).await, Some(key.bytes));
+    assert_eq!(device.fetch(&[key.id]).await, Ok(key.bytes));
 }
 
 #[tokio::test]
@@ -314,11 +359,14 @@ async fn a_device_that_hangs_does_not_hold_up_another_on_its_link() {
         1000,
     );
     for _ in 0..5 {
-        feed.draw(64, &[]);
+        feed.draw(&DrawSizes { usual: 64, others: [].into() });
         let Some(Input::Drawn { device, keys, .. }) = answers.recv().await else { panic!("no answer") };
         assert_eq!((device.number, keys.len()), (0, 2));
     }
     feed.fetch(2, 1, vec!["id".into()]);
-    assert!(matches!(answers.recv().await, Some(Input::Fetched { bytes: None, .. })), "there is no device 2");
+    assert!(
+        matches!(answers.recv().await, Some(Input::Fetched { bytes: Err(FetchFailure::Other), .. })),
+        "there is no device 2"
+    );
     assert!(answers.is_empty());
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use keybraid_core::{
-    DeviceKey, DeviceKeyId, DeviceState, Input, LinkEnds, LinkSpec, MAX_KEYS_PER_DRAW, MILLISECOND,
-    MachineId, Micros, NodeId, SECOND, Secret, Topology,
+    DeviceKey, DeviceKeyId, DeviceState, DrawSizes, FetchFailure, Input, LinkEnds, LinkSpec,
+    MAX_KEYS_PER_DRAW, MILLISECOND, MachineId, Micros, NodeId, SECOND, Secret, Topology,
 };
 use keybraid_model::{DeviceSizes, LinkFault, LinkYield, Scenario};
 use rand::{Rng, RngCore};
@@ -40,6 +40,8 @@ pub struct DeviceHabits {
     pub far_end_refuses: bool,
     /// The link has a second device, which never has key.
     pub has_dry_twin: bool,
+    /// What that device holds at the far end, if it says.
+    pub twin_far_store_bytes: Option<u64>,
     /// The link has a second device, whose far end takes 10 s to fail.
     pub has_hung_twin: bool,
     /// Each end holds only this much. The far one drops the oldest.
@@ -75,6 +77,8 @@ pub(super) struct Device {
     store: VecDeque<Stored>,
     /// The follower's copies of keys that the leader has taken.
     unfetched: HashMap<DeviceKeyId, Secret>,
+    /// How much of the oldest key in `store` the far end has lost.
+    far_lost_bytes: u64,
     diverging: bool,
     eavesdropped_since: Option<Micros>,
     down: bool,
@@ -114,6 +118,7 @@ impl Device {
             capacity: store_bytes.ceil() as u64,
             store: VecDeque::new(),
             unfetched: HashMap::default(),
+            far_lost_bytes: 0,
             diverging: false,
             eavesdropped_since: None,
             down: false,
@@ -139,6 +144,10 @@ impl Device {
     }
 
     fn keep_for_far_end(&mut self, id: DeviceKeyId, copy: Secret) {
+        if self.far_lost_bytes > 0 {
+            self.far_lost_bytes = self.far_lost_bytes.saturating_sub(copy.len() as u64);
+            return;
+        }
         self.unfetched.insert(id.clone(), copy);
         if let Some(most) = self.habits.small_store_bytes.or(self.habits.far_store_bytes) {
             let backlog = if self.habits.far_end_holds_backlog { self.stored_bytes() } else { 0 };
@@ -209,6 +218,14 @@ impl World {
         &mut self.devices[link].habits
     }
 
+    /// The far device restarts empty, and the near one keeps its backlog.
+    pub fn empty_far_device(&mut self, link: usize) {
+        let device = &mut self.devices[link];
+        device.generate(self.now, &mut self.notices);
+        device.far_lost_bytes = device.stored_bytes();
+        device.unfetched.clear();
+    }
+
     /// Gives the link its next generation. Each machine has yet to be [told](Self::tell_generations).
     pub fn replace_devices(&mut self, link: usize) {
         let mut links = self.topology.links().to_vec();
@@ -275,7 +292,7 @@ impl World {
         }
     }
 
-    pub(super) fn draw(&mut self, process: Process, peer: NodeId, max_bytes: u32, skip: &[u8]) {
+    pub(super) fn draw(&mut self, process: Process, peer: NodeId, sizes: &DrawSizes) {
         // Neither copy of a node knows what the other has taken.
         for end in [process.node, peer] {
             if self.second_copy(end).is_some() {
@@ -283,7 +300,7 @@ impl World {
             }
         }
         let leads = process.node < peer;
-        let Some(index) = self.topology.link_index(process.node, peer).filter(|_| leads || max_bytes == 0)
+        let Some(index) = self.topology.link_index(process.node, peer).filter(|_| leads || sizes.usual == 0)
         else {
             return self
                 .misbehaved(process.node, format!("it drew from a link to {peer:?} that it does not lead"));
@@ -297,7 +314,11 @@ impl World {
         let eavesdropping = alarmed && !device.down && !(leads && device.habits.only_far_end_alarms);
         let state = DeviceState { number, generation, series, eavesdropping, ..DeviceState::default() };
         if !leads {
-            let far = device.habits.far_store_bytes;
+            let DeviceHabits { far_store_bytes: far, twin_far_store_bytes, .. } = device.habits;
+            if let Some(store_bytes) = twin_far_store_bytes {
+                let device = DeviceState { number: TWIN, store_bytes, ..state };
+                self.give(LOCAL_DELAY, process, Input::Drawn { peer, device, keys: Vec::new() });
+            }
             let state = DeviceState {
                 store_bytes: far.unwrap_or(0),
                 draw_every: far.map(|_| SMALL_STORE_PERIOD),
@@ -309,15 +330,13 @@ impl World {
                 Input::Drawn { peer, device: state, keys: Vec::new() },
             );
         }
-        if (has_dry_twin || has_hung_twin) && !skip.contains(&TWIN) {
+        if (has_dry_twin || has_hung_twin) && sizes.of(TWIN).is_some() {
             let key = || DeviceKey { id: format!("twin {}", self.now).into(), bytes: Secret::zeroed(256) };
             let (device, keys) =
                 (DeviceState { number: TWIN, ..state }, Vec::from_iter(has_hung_twin.then(key)));
             self.give(LOCAL_DELAY, process, Input::Drawn { peer, device, keys });
         }
-        if skip.contains(&number) {
-            return;
-        }
+        let Some(max_bytes) = sizes.of(number) else { return };
         let device = &mut self.devices[index];
         let held = device.stored_bytes();
         if self.now >= device.count.1 {
@@ -371,12 +390,17 @@ impl World {
             );
         };
         if device == TWIN {
-            return self.give(10 * SECOND, process, Input::Fetched { peer, device, block, bytes: None });
+            return self.give(
+                10 * SECOND,
+                process,
+                Input::Fetched { peer, device, block, bytes: Err(FetchFailure::Other) },
+            );
         }
         let keys: Option<Vec<_>> = ids.iter().map(|id| self.devices[index].unfetched.remove(id)).collect();
         let bytes = keys.map(|keys| Secret::concat(&keys.iter().map(Secret::expose).collect::<Vec<_>>()));
         let DeviceHabits { far_delay, far_end_refuses, .. } = self.devices[index].habits;
-        let bytes = bytes.filter(|_| !far_end_refuses);
+        let bytes =
+            if far_end_refuses { Err(FetchFailure::Other) } else { bytes.ok_or(FetchFailure::Lacking) };
         self.give(
             self.devices[index].time_for(ids.len()) + far_delay,
             process,

@@ -468,7 +468,7 @@ impl World {
         match output {
             Output::Send { .. } => self.misbehaved(node, "it sent to a node, and not to a machine".into()),
             Output::Commit(batch) => self.commit(process, batch),
-            Output::Draw { peer, max_bytes, skip } => self.draw(process, peer, max_bytes, &skip),
+            Output::Draw { peer, sizes } => self.draw(process, peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.fetch(process, peer, device, block, &ids),
             Output::Reply(id, reply) => self.reply(process, id, reply),
             Output::Alarm(alarm, raised) => self.notices.push_back(Notice::Alarm { node, alarm, raised }),

@@ -120,6 +120,43 @@ fn a_small_store_at_only_the_far_end_gives_the_whole_rate_and_does_again_after_a
 }
 
 #[test]
+fn a_small_far_store_holds_back_no_other_device() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    let habits = net.world().device_habits(0);
+    (habits.has_dry_twin, habits.twin_far_store_bytes) = (true, Some(100));
+    net.wait(10 * SECOND);
+    assert!(percent_taken(&mut net, R1) >= 90);
+}
+
+#[test]
+fn a_backlog_that_the_far_device_has_lost_is_thrown_away() {
+    for far_disk in [DiskFate::Kept, DiskFate::Empty] {
+        let mut net = Net::cold(ONE_LINK, Limits::default());
+        net.world().device_habits(0).far_delay = 2 * SECOND;
+        net.wait(10 * SECOND);
+        let kill = net.kill(R1, far_disk);
+        net.wait(250 * SECOND);
+        net.world().empty_far_device(0);
+        net.end(kill);
+        net.within(25 * SECOND, |net| net.link(R1, A).intake_bytes > 0);
+        net.world().device_habits(0).far_delay = 0;
+        assert!(percent_taken(&mut net, R1) >= 90, "{far_disk:?}");
+    }
+}
+
+#[test]
+fn a_far_device_that_only_fails_for_a_while_costs_no_backlog() {
+    let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
+    net.wait(400 * SECOND);
+    let drawn = |net: &Net| net.device_keys.values().map(|key| key.len() as u64).sum::<u64>();
+    let before = drawn(&net);
+    net.world().device_habits(0).far_end_refuses = true;
+    net.rekey(&Pair::new(0, A, R1).with(|it| it.count = 128));
+    net.wait(10 * SECOND);
+    assert!((1..100 * BYTES_PER_S).contains(&(drawn(&net) - before)), "{}", drawn(&net) - before);
+}
+
+#[test]
 fn a_device_is_drawn_from_while_its_far_end_fetches_the_last_block() {
     let mut net = Net::cold(ONE_LINK, Limits::default());
     net.world().device_habits(0).far_delay = 5 * SECOND;

@@ -210,7 +210,7 @@ fn a_block_of_pad_cannot_be_passed_off_as_a_seed() {
     // Both ends hold the same bytes, so only the kind in the digest can tell them apart.
     net.world().inject(A, R1, Packet::Seed(offer.clone()).encode());
     let is_refused_by_digest = overhear(&mut net, |sent| match &sent.packet {
-        Packet::SeedRefused { block, diverged } => Some(*block == offer.block && *diverged),
+        Packet::SeedRefused { block, diverged, .. } => Some(*block == offer.block && *diverged),
         Packet::Hello(hello) if hello.secrets.contains(&offer.block) => Some(false),
         _ => None,
     });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keybraid_core::wire::BlockId;
-use keybraid_core::{DeviceKeyId, LinkSpec, NodeId};
+use keybraid_core::{DeviceKeyId, DrawSizes, LinkSpec, NodeId};
 use keybraid_device::{Device, DeviceName, Feed};
 
 use super::handle::EngineHandle;
@@ -67,8 +67,8 @@ impl Devices {
         old.into_keys().for_each(|(peer, number)| self.feed(peer).remove(number));
     }
 
-    pub fn draw(&mut self, peer: NodeId, max_bytes: u32, skip: &[u8]) {
-        self.feed(peer).draw(max_bytes, skip);
+    pub fn draw(&mut self, peer: NodeId, sizes: &DrawSizes) {
+        self.feed(peer).draw(sizes);
     }
 
     pub fn fetch(&mut self, peer: NodeId, device: u8, block: BlockId, ids: Vec<DeviceKeyId>) {

@@ -302,7 +302,7 @@ impl Engine {
                 self.refused.note_trail(std::time::Instant::now(), &batch.audit, |_| Duration::ZERO);
                 self.disk.submit(Job::Commit(batch));
             }
-            Output::Draw { peer, max_bytes, skip } => self.devices.draw(peer, max_bytes, &skip),
+            Output::Draw { peer, sizes } => self.devices.draw(peer, &sizes),
             Output::Fetch { peer, device, block, ids } => self.devices.fetch(peer, device, block, ids),
             Output::Reply(request, reply) => self.calls.answer(now, request, reply, &self.handle),
             Output::Alarm(alarm, raised) => {

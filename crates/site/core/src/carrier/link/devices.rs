@@ -16,6 +16,11 @@ const REPEATS_PART: f64 = 4.0;
 const REPEATS_ALARM_S: u64 = 5;
 /// The far store must hold a block that is under way and the next, with room to spare.
 const BLOCKS_PER_FAR_STORE: u64 = 3;
+/// Any amount of useless key may have piled up in a device, so each block of it throws away this many times more
+/// than the last.
+pub(super) const FLUSH_GROWTH: u32 = 8;
+/// The most that one draw throws away.
+pub(super) const MAX_FLUSH: u32 = 1 << 20;
 
 pub(super) struct Device {
     pub state: DeviceState,
@@ -36,8 +41,10 @@ pub(super) struct Device {
     far: FarStore,
     /// At the follower, what it has said in this session.
     pub told: Option<FarStore>,
-    /// The far end has dropped this end's backlog, which is thrown away as it is drawn.
-    pub is_flushing: bool,
+    /// The far end has dropped some of this end's backlog. So much more of it is thrown away as it is drawn.
+    to_flush: u64,
+    /// What was last set to be thrown away, if no block has been good since.
+    last_flush: Option<u64>,
 }
 
 impl Device {
@@ -62,14 +69,26 @@ impl Device {
         (far > 0 && (near == 0 || far < near)).then_some(limit)
     }
 
-    /// The far end lacked some of a block. If its store is small, it has dropped the keys that were drawn meanwhile too,
-    /// and perhaps those that still wait at this end.
+    /// The far end could not fetch a block. If its store is small, it has dropped the keys that were drawn meanwhile.
     pub fn on_unavailable(&mut self) {
-        self.is_flushing =
-            self.block_limit().is_some() && self.state.stored_bytes > Some(self.far.store_bytes);
-        if self.draw_every().is_some() || self.is_flushing {
+        if self.draw_every().is_some() {
             self.gathered.clear();
         }
+    }
+
+    /// The far end has dropped some of a block, and so perhaps the keys behind it. A smaller store has dropped
+    /// all that it could not hold. Of another nobody knows how much, so it starts with a few seconds of the link's rate.
+    pub fn on_lacking(&mut self, bytes_per_s: u32) {
+        let overflow =
+            self.block_limit().and(self.state.stored_bytes).filter(|near| *near > self.far.store_bytes);
+        let grown = self.last_flush.unwrap_or(bytes_per_s.into()).saturating_mul(FLUSH_GROWTH.into());
+        (self.to_flush, self.last_flush) = (grown.saturating_add(overflow.unwrap_or(0)), Some(grown));
+        self.gathered.clear();
+    }
+
+    /// How much its next draw should throw away.
+    pub fn flush_bytes(&self) -> Option<u32> {
+        (self.to_flush > 0).then_some(self.to_flush.min(MAX_FLUSH.into()) as u32)
     }
 
     pub fn on_repeats(&mut self, now: Micros, bytes: usize) {
@@ -77,6 +96,7 @@ impl Device {
     }
 
     pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
+        self.last_flush = None;
         self.confirmed.on_block(now, bytes, bytes_per_s);
         self.pad_bytes.add(now, bytes);
     }
@@ -113,7 +133,8 @@ impl Devices {
             last_block: None,
             far: FarStore::default(),
             told: None,
-            is_flushing: false,
+            to_flush: 0,
+            last_flush: None,
         });
         let drawn = bytes_in(&keys) as u64;
         let made = match (device.state.stored_bytes, state.stored_bytes) {
@@ -127,9 +148,10 @@ impl Devices {
         }
         (device.state, device.last_answer) = (state, now);
         device.far = self.far_stores.get(&state.number).copied().unwrap_or_default();
-        let is_stale = device.is_flushing;
-        device.is_flushing &=
-            state.has_more || device.block_limit().is_some_and(|limit| drawn > limit.into());
+        let is_stale = device.to_flush > 0;
+        // A draw of no more than one block, or one second's key, has found the store empty.
+        let has_backlog = state.has_more || drawn > device.block_limit().unwrap_or(bytes_per_s).into();
+        device.to_flush = if has_backlog { device.to_flush.saturating_sub(drawn) } else { 0 };
         device.gathered.extend(keys.into_iter().filter(|_| !is_stale));
         self.by_number.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
     }

@@ -33,7 +33,7 @@ use crate::pool::{Pool, Ruling};
 use crate::wire::{
     Beat, BlockId, ChannelId, Envelope, LinkMessage, LinkReport, Message, Packet, RelayMessage,
 };
-use crate::{DeviceKey, DeviceState, LinkSpec, LinkStatus, MILLISECOND, Micros, Secret};
+use crate::{DeviceKey, DeviceState, FetchFailure, LinkSpec, LinkStatus, MILLISECOND, Micros, Secret};
 
 /// A direction's working pool follows what it has sent over about this long.
 const SENDING_MEMORY_SECONDS: u64 = 5;
@@ -148,7 +148,9 @@ impl Link {
             Packet::SeedNamed(naming) if !channel.leads => intake.on_named(Kind::Seed, naming),
             Packet::SeedRecorded(recorded) => intake.on_recorded(env, channel, Kind::Seed, recorded),
             Packet::Seed(offer) if !channel.leads => _ = intake.on_offer(env, channel, Kind::Seed, offer),
-            Packet::SeedRefused { diverged, .. } => intake.on_seed_refused(env, channel, diverged),
+            Packet::SeedRefused { block, diverged, lacking } => {
+                intake.on_seed_refused(env, channel, block, diverged, lacking)
+            }
             Packet::SeedNamed(_) | Packet::Seed(_) => {}
             // No node sends this, so it was altered on the way.
             _ => self.quarantine(env),
@@ -159,7 +161,13 @@ impl Link {
         self.intake.on_drawn(env, device, keys);
     }
 
-    pub fn on_fetched(&mut self, env: &mut Env, device: u8, block: BlockId, bytes: Option<Secret>) {
+    pub fn on_fetched(
+        &mut self,
+        env: &mut Env,
+        device: u8,
+        block: BlockId,
+        bytes: Result<Secret, FetchFailure>,
+    ) {
         self.intake.on_fetched(env, &mut self.channel, device, block, bytes);
     }
 

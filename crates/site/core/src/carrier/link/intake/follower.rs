@@ -9,7 +9,7 @@ use crate::channel::Channel;
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::{BlockId, Confirmation, FarStore, LinkMessage, Message, Naming, Offer, Packet, Recorded};
-use crate::{Micros, Output, SECOND, Secret};
+use crate::{DrawSizes, FetchFailure, Micros, Output, SECOND, Secret};
 
 /// How often the devices are asked how they are. A link that is tapped may go dry, and then nothing is fetched.
 const INSPECT_EVERY: Micros = 2 * SECOND;
@@ -67,7 +67,7 @@ impl Intake {
         channel: &mut Channel,
         device: u8,
         block: BlockId,
-        bytes: Option<Secret>,
+        bytes: Result<Secret, FetchFailure>,
     ) {
         let Some(following) = self
             .following
@@ -79,8 +79,11 @@ impl Intake {
         };
         following.fetching = None;
         match (take(&mut following.step), bytes) {
-            (Step::Fetching(fresh), Some(bytes)) => following.step = Step::Fetched(fresh, bytes),
-            (Step::Fetching(fresh), None) => {
+            (Step::Fetching(fresh), Ok(bytes)) => following.step = Step::Fetched(fresh, bytes),
+            (Step::Fetching(fresh), Err(FetchFailure::Lacking)) => {
+                refuse(env, channel, block, fresh.kind, Confirmation::Lacking)
+            }
+            (Step::Fetching(fresh), Err(FetchFailure::Other)) => {
                 refuse(env, channel, block, fresh.kind, Confirmation::Unavailable)
             }
             (newer, _) => following.step = newer,
@@ -182,7 +185,7 @@ impl Intake {
     pub fn inspect(&mut self, env: &mut Env, channel: &Channel) {
         if self.pace.last_draw.is_none_or(|last| env.now >= last + INSPECT_EVERY) {
             self.pace.last_draw = Some(env.now);
-            env.out.push(Output::Draw { peer: channel.peer, max_bytes: 0, skip: Vec::new() });
+            env.out.push(Output::Draw { peer: channel.peer, sizes: DrawSizes::default() });
         }
     }
 }
@@ -197,8 +200,8 @@ fn answer(env: &mut Env, channel: &mut Channel, kind: Kind, recorded: Recorded) 
 fn refuse(env: &mut Env, channel: &mut Channel, block: BlockId, kind: Kind, outcome: Confirmation) {
     match kind {
         Kind::Seed => {
-            let diverged = outcome == Confirmation::Diverged;
-            env.send(channel.peer, &Packet::SeedRefused { block, diverged });
+            let (diverged, lacking) = (outcome == Confirmation::Diverged, outcome == Confirmation::Lacking);
+            env.send(channel.peer, &Packet::SeedRefused { block, diverged, lacking });
         }
         Kind::Pad => channel.send(Message::Link(LinkMessage::Confirm { block, outcome })),
     }

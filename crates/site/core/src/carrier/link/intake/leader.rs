@@ -1,8 +1,9 @@
 //! The leader's part: draws keys, names them, and offers those that the follower has recorded too.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
-use super::{Intake, MAX_FLUSH, strike};
+use super::{Intake, strike};
 use crate::carrier::link::block::{Block, Kind, Pad, bytes_in, ids_of};
 use crate::carrier::spent::SpentKeys;
 use crate::channel::Channel;
@@ -10,7 +11,7 @@ use crate::env::Env;
 use crate::journal::Pending;
 use crate::policy::pools::Appetite;
 use crate::wire::{BlockId, Confirmation, HMAC_SECRET_BYTES, LinkMessage, Message, Naming, Packet, Recorded};
-use crate::{AlarmKind, DeviceKey, DeviceState, MILLISECOND, Micros, Output, SECOND};
+use crate::{AlarmKind, DeviceKey, DeviceState, DrawSizes, MILLISECOND, Micros, Output, SECOND};
 
 const SEED_BYTES: u32 = 2 * HMAC_SECRET_BYTES;
 /// Anyone can forge the `Hello` that earns a seed, so seeds are this far apart.
@@ -72,10 +73,27 @@ impl Intake {
         pace.next_seed = Some(pace.next_seed.map_or(due, |planned| planned.min(due)));
     }
 
-    /// `diverged` counts only while a seed is needed, since anyone can send this.
-    pub fn on_seed_refused(&mut self, env: &mut Env, channel: &Channel, diverged: bool) {
-        if diverged && channel.needs_seed(env.now) {
+    /// It counts only while a seed is needed, since anyone can send this.
+    pub fn on_seed_refused(
+        &mut self,
+        env: &mut Env,
+        channel: &Channel,
+        id: BlockId,
+        diverged: bool,
+        lacking: bool,
+    ) {
+        if !channel.needs_seed(env.now) {
+            return;
+        }
+        let seeds = &mut self.pace.seeds;
+        if diverged {
             self.on_diverged(env);
+        } else if lacking
+            && let Some((_, number, _)) =
+                seeds.iter().position(|seed| seed.0 == id).and_then(|place| seeds.remove(place))
+            && let Some(device) = self.devices.get(number)
+        {
+            device.on_lacking(self.spec.bytes_per_s);
         }
     }
 
@@ -121,46 +139,50 @@ impl Intake {
 
     /// A device is drawn from while its last block is still under way, until another is waiting.
     fn draw(&mut self, env: &mut Env, channel: &Channel, appetite: Appetite, is_full: bool) {
-        let Appetite { mut max_bytes, mut pause, mut is_punctual } = appetite;
-        let (mut skip, mut has_more, mut has_room) = (Vec::new(), false, false);
+        let Appetite { max_bytes, mut pause, mut is_punctual } = appetite;
+        let (mut others, mut has_more, mut has_room) = (BTreeMap::new(), false, false);
         let (mut limit, mut is_flushing) = (u32::MAX, false);
         for device in self.devices.all() {
             let is_busy = self.leading.contains_key(&device.state.number);
             if device.has_block()
                 && (is_full || device.block_limit().is_some() || device.is_backed_up(max_bytes))
             {
-                skip.push(device.state.number);
+                others.insert(device.state.number, None);
                 continue;
             }
             has_room = true;
             has_more |= device.state.has_more && !(is_full && is_busy);
-            is_flushing |= device.is_flushing;
+            is_flushing |= device.flush_bytes().is_some();
             limit = limit.min(device.block_limit().unwrap_or(u32::MAX));
             if let Some(every) = device.draw_every().filter(|every| !is_full && *every < pause) {
                 (pause, is_punctual) = (every, true);
             }
         }
-        max_bytes = (u64::from(max_bytes) * pause / appetite.pause) as u32;
+        let bytes_for = |pause: Micros| (u64::from(max_bytes) * pause / appetite.pause) as u32;
+        let unhurried_bytes = bytes_for(pause);
         if is_flushing {
-            (max_bytes, pause, is_punctual) = (MAX_FLUSH, SHORTEST_PAUSE, true);
-        } else if max_bytes > limit {
+            (pause, is_punctual) = (SHORTEST_PAUSE, true);
+        } else if unhurried_bytes > limit {
             // Smaller blocks come the more often.
-            pause = (pause * u64::from(limit) / u64::from(max_bytes)).max(SHORTEST_PAUSE);
-            (max_bytes, is_punctual) = (limit, true);
+            pause = (pause * u64::from(limit) / u64::from(unhurried_bytes)).max(SHORTEST_PAUSE);
+            is_punctual = true;
         }
         let due = self.pace.last_draw.filter(|_| !has_more).map_or(0, |last| last + pause);
         // Even with no room, since there may be a device that has yet to be heard from.
         if env.now >= due {
             self.pace.last_draw = Some(env.now);
-            self.devices
-                .all()
-                .for_each(|device| device.state.has_more &= skip.contains(&device.state.number));
-            has_room |= skip.is_empty();
-            env.out.push(Output::Draw {
-                peer: channel.peer,
-                max_bytes: max_bytes.max(self.least_draw),
-                skip,
-            });
+            has_room |= others.is_empty();
+            for device in self.devices.all() {
+                if let Entry::Vacant(place) = others.entry(device.state.number) {
+                    device.state.has_more = false;
+                    let limited = device.block_limit().map(|limit| limit.min(unhurried_bytes));
+                    if let Some(bytes) = device.flush_bytes().or(limited) {
+                        place.insert(Some(bytes.max(self.least_draw)));
+                    }
+                }
+            }
+            let sizes = DrawSizes { usual: bytes_for(pause).max(self.least_draw), others };
+            env.out.push(Output::Draw { peer: channel.peer, sizes });
         }
         let next = self.pace.last_draw.map_or(0, |last| last + pause);
         self.pace.awaits_timer = has_room && is_punctual && !env.reached(next);
@@ -267,6 +289,7 @@ impl Intake {
                 return Some(pad);
             }
             (Confirmation::Diverged, _) => self.on_diverged(env),
+            (Confirmation::Lacking, _) => self.devices.get(number)?.on_lacking(self.spec.bytes_per_s),
             _ => self.devices.get(number)?.on_unavailable(),
         }
         None

@@ -18,7 +18,7 @@ use leader::{Leading, Pace};
 
 use super::block::{Block, HEADER_BYTES, Kind, Pad};
 use super::cadence::Cadence;
-use super::devices::Devices;
+use super::devices::{Devices, FLUSH_GROWTH, MAX_FLUSH};
 use crate::carrier::spent::{Origin, SpentKeys};
 use crate::channel::Channel;
 use crate::env::Env;
@@ -26,10 +26,6 @@ use crate::wire::Naming;
 use crate::{AlarmKind, AlarmSubject, DeviceKey, DeviceState, LinkSpec, Micros, SECOND};
 
 const SECRET_LIFETIME: Micros = 600 * SECOND;
-/// Diverged or repeated key may have piled up in the device, so each block of it makes the next draw this
-/// many times larger, up to the limit.
-const FLUSH_GROWTH: u32 = 8;
-const MAX_FLUSH: u32 = 1 << 20;
 
 pub(super) struct Intake {
     pub cadence: Cadence,
