@@ -27,7 +27,8 @@ use std::time::Duration;
 use keybraid_etsi::{ClientError, Reply, Request, Site, StatusCode, extension};
 use keybraid_tls::{Credentials, Role, Trust, api_client};
 use scopeguard::ScopeGuard;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::tokens::Tokens;
 pub use key::{Key, KeyContainer};
@@ -170,12 +171,14 @@ impl Client {
     }
 
     /// Shows the node that every reply so far has been read, so that other callers get no collected key
-    /// again. A later call does the same. Use it before the program ends, once the keys are safe.
+    /// again. A later call does that only for its own connection. Use this before the program ends, once the keys are safe.
     pub async fn close(self) {
         let idle = std::mem::take(&mut *self.idle());
-        for mut site in idle {
-            let _ = tokio::time::timeout(ATTEMPT_TIMEOUT, site.send(&Request::get("/"))).await;
+        let mut calls = JoinSet::new();
+        for mut connection in idle.into_iter().flat_map(Site::into_connections) {
+            calls.spawn(async move { drop(connection.send(&Request::get("/")).await) });
         }
+        let _ = timeout(ATTEMPT_TIMEOUT.min(self.deadline), calls.join_all()).await;
     }
 
     async fn call(&self, request: Request, token: Uuid) -> Result<Reply, Error> {

@@ -25,9 +25,18 @@ async fn scripted(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>) {
 
 async fn scripted_server(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>, Server) {
     let ca = Authority::create("test").unwrap();
-    let issue = |role, name| ca.issue(role, name, &["127.0.0.1"]).unwrap().credentials().unwrap();
-    let trust = ca.trust().unwrap();
-    let server = Server::new(api_server(&issue(Role::Node, "a"), &trust).unwrap(), ServeLimits::default());
+    let (url, tokens, server) = machine(&ca, steps).await;
+    (client_of(&ca, &url), tokens, server)
+}
+
+fn client_of(ca: &Authority, url: &str) -> Client {
+    let own = ca.issue(Role::Application, "alice", &[]).unwrap().credentials().unwrap();
+    Client::new(url, &own, &ca.trust().unwrap()).unwrap().with_deadline(Duration::from_secs(60))
+}
+
+async fn machine(ca: &Authority, steps: Vec<Step>) -> (String, Arc<Mutex<Vec<String>>>, Server) {
+    let own = ca.issue(Role::Node, "a", &["127.0.0.1"]).unwrap().credentials().unwrap();
+    let server = Server::new(api_server(&own, &ca.trust().unwrap()).unwrap(), ServeLimits::default());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("https://{}", listener.local_addr().unwrap());
 
@@ -50,8 +59,7 @@ async fn scripted_server(steps: Vec<Step>) -> (Client, Arc<Mutex<Vec<String>>>, 
         };
         async move { if let Some(reply) = reply { reply } else { std::future::pending().await } }
     }));
-    let client = Client::new(&url, &issue(Role::Application, "alice"), &trust).unwrap();
-    (client.with_deadline(Duration::from_secs(60)), tokens, kept)
+    (url, tokens, kept)
 }
 
 #[tokio::test]
@@ -160,6 +168,30 @@ async fn closing_reaches_every_connection_of_a_burst() {
     tasks.join_all().await;
     Arc::into_inner(client).unwrap().close().await;
     assert_eq!(tokens.lock().unwrap().iter().filter(|token| token.is_empty()).count(), AT_ONCE);
+}
+
+#[tokio::test]
+async fn closing_takes_one_timeout_however_many_connections_are_silent() {
+    let (client, _) = scripted(vec![Step::Serve(1), Step::Serve(1), Step::Serve(1), Step::Stall]).await;
+    let new_key = || client.new_key("bob");
+    tokio::try_join!(new_key(), new_key(), new_key()).unwrap();
+    tokio::time::pause();
+    let began = tokio::time::Instant::now();
+    client.close().await;
+    assert_eq!(began.elapsed().as_secs(), 2);
+}
+
+#[tokio::test]
+async fn closing_reaches_a_machine_that_calls_have_since_left() {
+    let ca = Authority::create("test").unwrap();
+    let (left, at_left, _) = machine(&ca, vec![Step::Fail(Refusal::CatchingUp.into())]).await;
+    let (other, at_other, _) = machine(&ca, vec![Step::Serve(1)]).await;
+    let client = client_of(&ca, &format!("{left},{other}"));
+    client.collect_key("bob", Uuid::from_u128(1)).await.unwrap();
+    client.close().await;
+    let closings =
+        |tokens: Arc<Mutex<Vec<String>>>| tokens.lock().unwrap().iter().filter(|it| it.is_empty()).count();
+    assert_eq!([at_left, at_other].map(closings), [1, 1]);
 }
 
 #[test]

@@ -119,6 +119,12 @@ impl Site {
         Tidy { site: self, request }.site.ask_best(request).await
     }
 
+    /// The connections on which every reply has been read. Another request on one shows that to its machine.
+    pub fn into_connections(mut self) -> impl Iterator<Item = Connection> {
+        let second = self.second.as_mut().and_then(|second| second.open.take());
+        self.first.open.take().into_iter().chain(second)
+    }
+
     async fn ask_best(&mut self, request: &Request) -> Outcome {
         let Some(second) = self.second.as_deref_mut() else { return self.first.send(request).await };
         let preferred = self.prefers_second.load(Ordering::Relaxed);
