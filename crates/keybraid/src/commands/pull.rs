@@ -62,6 +62,12 @@ pub async fn run(dir: &Path, force: bool, verdict: Option<Verdict>) -> Result<(D
     for key in &pulled.superseded_keys {
         println!("Another directory has a newer key in place of the one now at {}.", key.display());
     }
+    for copy in &pulled.unsigned_edits {
+        println!(
+            "An edit by hand was not signed yet, so make it again. The edited file is now at {}.",
+            copy.display()
+        );
+    }
     Ok((deployment, survey))
 }
 

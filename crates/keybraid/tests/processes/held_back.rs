@@ -306,3 +306,33 @@ async fn a_directory_that_has_missed_a_change_vouches_for_no_disk_and_no_stopped
         run_in(&copy, &format!("admin {order}")).succeeds();
     }
 }
+
+#[tokio::test]
+async fn a_lost_replacement_at_a_new_host_holds_up_neither_a_revocation_nor_its_own_forcing() {
+    let mut fleet = Fleet::start(&sites(false)).await;
+    let (copy, bob, host) = (fleet.copy(), fleet.app_at("bob", "east"), fleet.new_host());
+    OnlyCopy::leave(&fleet).await;
+    fleet.admin(&format!("--offline replace west --host {host}")).succeeds();
+    run_in(&copy, "admin cap bob 9000").succeeds();
+    for change in ["pull", "revoke bob"] {
+        fleet.admin(change).fails(1, "the only copy");
+    }
+    assert!(!is_let_in(&bob).await);
+    fleet.admin("sync --force").fails(1, "leaves although");
+}
+
+#[tokio::test]
+async fn pull_keeps_a_copy_of_each_file_whose_edit_by_hand_it_undoes() {
+    let fleet = Fleet::start(&sites(false)).await;
+    run_in(&fleet.copy(), "admin cap bob 9000").succeeds();
+    edit_map(&fleet.dir, |map| map.nodes[1].retired = true);
+    let settings = fleet.operator().layout.node("east").config();
+    std::fs::write(&settings, std::fs::read_to_string(&settings).unwrap() + "# edited\n").unwrap();
+    let edited = [fleet.dir.join("map.json"), settings].map(|path| (std::fs::read(&path).unwrap(), path));
+
+    assert_eq!(fleet.admin("pull").succeeds().stdout.matches("was not signed yet").count(), 2);
+    for (text, path) in edited {
+        assert_eq!(std::fs::read(path.with_added_extension("old1")).unwrap(), text);
+    }
+    assert!(!fleet.operator().map.nodes[1].retired);
+}

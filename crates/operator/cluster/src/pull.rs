@@ -29,6 +29,8 @@ pub struct Pulled {
     pub overruled: Vec<Change>,
     /// Private keys that were renamed, since another directory has issued a newer certificate.
     pub superseded_keys: Vec<PathBuf>,
+    /// Copies of the files that had been edited by hand, and not yet signed.
+    pub unsigned_edits: Vec<PathBuf>,
 }
 
 /// The operator's word on what an operator who is now revoked has signed.
@@ -151,6 +153,7 @@ pub async fn pull(
         let kept = Vec::from_iter(
             own_machines.map(|machine| deployment.layout.node(&won.map.machine_name(machine)).identity().key),
         );
+        pulled.unsigned_edits = keep_unsigned_edits(&deployment, files, &mut change)?;
         pulled.superseded_keys = adopt(&deployment.layout, winner, files, &kept, &mut change)?;
         pulled.superseded_keys.extend(set_storage_keys_aside(&deployment, won, &mut change));
     }
@@ -254,6 +257,33 @@ fn set_storage_keys_aside(deployment: &Deployment, won: &Snapshot, change: &mut 
             && ours.keys().any(|key| won.map.revoked_certs.contains(key))
     });
     replaced.filter_map(|machine| change.set_aside(&deployment.bundle(machine).storage_key())).collect()
+}
+
+/// Copies each file that has been edited by hand, and that the edition with these `files` is about to overwrite.
+fn keep_unsigned_edits(
+    deployment: &Deployment,
+    files: &Files,
+    change: &mut Transaction,
+) -> Result<Vec<PathBuf>> {
+    let layout = &deployment.layout;
+    let (mut signed, mut new) = (
+        deployment.last_saved_records()?.unwrap_or_default(),
+        serde_json::from_str::<Records>(&files[&SharedFile::Records])?,
+    );
+    new.retain(|name, _| name.file_name() == Layout::relative().node("any").config().file_name());
+    for file in [SharedFile::Map, SharedFile::Directory, SharedFile::Ca] {
+        signed.extend(layout.saved_file(deployment.edition(), file).map(|text| (file.name().into(), text)));
+        new.insert(file.name().into(), files[&file].clone());
+    }
+    let mut copies = Vec::new();
+    for (name, old) in signed {
+        let path = layout.root().join(&name);
+        let Some((text, new)) = change.read(&path).zip(new.get(&name)) else { continue };
+        if *text != old && *text != *new {
+            copies.extend(change.set_aside(&path));
+        }
+    }
+    Ok(copies)
 }
 
 /// The part of [`pull`] that needs no node: puts an edition's files in place of the directory's.

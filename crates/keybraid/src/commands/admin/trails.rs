@@ -1,11 +1,13 @@
 //! Keeps the audit trail of a running machine that leaves. A partner has only its entries about keys.
 
+use std::fs::File;
 use std::io::BufWriter;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use keybraid_cluster::{Departures, Layout};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::commands::audit::write_export;
 
@@ -17,7 +19,11 @@ impl Trails {
     pub async fn export(departures: &Departures, layout: &Layout) -> Result<Self> {
         let mut trails = Self::default();
         for (operator, machine) in departures.running() {
-            let (name, file) = (operator.map.machine_name(machine), NamedTempFile::new_in(layout.root())?);
+            let name = operator.map.machine_name(machine);
+            // It takes the place of any that a killed command has left.
+            let path = layout.root().join(format!(".tmp-trail-{name}"));
+            let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+            let file = NamedTempFile::from_parts(file, TempPath::try_from_path(path)?);
             let export = async {
                 let mut out = BufWriter::new(file.as_file());
                 write_export(operator, machine, 0, &mut out).await?;
@@ -34,7 +40,7 @@ impl Trails {
         let keep = |(name, file): (String, NamedTempFile)| {
             let path = layout.trail(&name, edition);
             file.persist(&path)?;
-            std::fs::File::open(layout.root())?.sync_all()?;
+            File::open(layout.root())?.sync_all()?;
             Ok(path)
         };
         self.0.into_iter().map(keep).collect()

@@ -252,6 +252,7 @@ impl Deployment {
     /// Puts the machine by which the other side replaced ours in its place.
     fn take_machine(&mut self, machine: MachineId, theirs: &Snapshot, is_own: bool) -> Result<()> {
         self.revoke_machine(&Holder::Node(machine))?;
+        self.unsaved.replaced_in_race.insert(machine);
         let (record, node) = (theirs.inventory.machine(machine), &theirs.map.nodes[machine.node.index()]);
         if record.host != self.host(machine) {
             self.forget_dialling(machine)?;

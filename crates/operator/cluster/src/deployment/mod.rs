@@ -140,6 +140,8 @@ struct Unsaved {
     shut_out: Vec<crate::Bundle>,
     /// Machines that are to start with an empty disk.
     new_disks: BTreeSet<MachineId>,
+    /// Machines that the losing side of a race has replaced.
+    replaced_in_race: BTreeSet<MachineId>,
     /// What has been kept of changes that lost a race.
     kept: Vec<String>,
     trust: Option<Trust>,

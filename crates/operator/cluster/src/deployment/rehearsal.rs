@@ -55,6 +55,7 @@ impl Deployment {
         let folder = self.bundle(machine).folder;
         self.running.get(&machine) == Some(&sha256_hex(settings))
             && self.unsaved.shut_out.iter().all(|bundle| bundle.folder != folder)
+            && !self.unsaved.replaced_in_race.contains(&machine)
     }
 }
 
