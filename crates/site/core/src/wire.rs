@@ -452,6 +452,9 @@ pub enum StockMessage {
     Lasts(KeyId, u64),
     /// These keys of the sender's were read under a token, and their slaves have since moved to the receiver.
     Strays(Vec<KeyClaim>),
+    /// The destination has erased each of these after a lifetime of so many seconds, and says whether its slave may
+    /// have had it. It still lists them as missing, until the source has finished them or sent them again.
+    Dropped(Vec<(KeyId, u64, bool)>),
 }
 
 /// What a source did with a bound key, which it must know again if it loses its disk.

@@ -147,6 +147,7 @@ fn size_bound(message: &Message) -> usize {
             StockMessage::Finished(ids) | StockMessage::Collected(ids) | StockMessage::MemosStored(ids),
         ) => PER_ITEM * ids.len(),
         Message::Stock(StockMessage::ReadUnder(keys)) => 2 * PER_ITEM * keys.len(),
+        Message::Stock(StockMessage::Dropped(keys)) => 2 * PER_ITEM * keys.len(),
         Message::Stock(StockMessage::Owners(keys)) => {
             keys.iter().map(|key| 2 * PER_ITEM + key.master.len() + key.slave.len()).sum()
         }

@@ -263,6 +263,7 @@ impl End {
             (MemosStored(ids), _) => {
                 self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
             }
+            (Dropped(_), _) => {}
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
