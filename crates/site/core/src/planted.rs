@@ -53,6 +53,8 @@ pub enum Bug {
     ForgetFrozen,
     /// Let witnesses vouch for a disk from a history that they never saw.
     OneLineage,
+    /// The same, and in runs that the disk does not name.
+    VouchForAnyHistory,
     /// Take new witnesses without telling the old ones.
     LeaveWitnessesUntold,
     /// Keep stored key although most witnesses have restarted together.

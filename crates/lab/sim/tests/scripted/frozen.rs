@@ -2,7 +2,7 @@
 
 use keybraid_core::{AlarmKind, AlarmSubject, MILLISECOND, NodeId, SECOND};
 use keybraid_model::LinkFault;
-use keybraid_sim::world::{DiskFate, Fault, FaultId};
+use keybraid_sim::world::{DiskFate, Fault, FaultId, Partition};
 
 use crate::net::*;
 
@@ -100,6 +100,47 @@ fn witnesses_do_not_vouch_for_a_copy_from_an_abandoned_history() {
     net.restart(&[A, R1], later);
     net.wait(SECOND);
     assert_eq!(net.pool_bytes(A, R1), 0);
+}
+
+/// Only its lineage gives this copy away: it names the witnesses' runs, and its stamp is the highest.
+#[test]
+fn nor_for_one_whose_stamps_never_reached_them() {
+    let ((mut net, _), pair) = (on_reserves(), Pair::new(0, A, R1).with(|request| request.key_bytes = 256));
+    let mut down = net.kill(A, DiskFate::Kept);
+    let earlier = net.back_up();
+    net.restart(&[R1], DiskFate::Kept);
+    let apart = net.begin(Fault::Partition(Partition::of(vec![R3, R4])));
+    // Each start hears a quorum, too few of whom can vouch, and falls silent before it tells them its new stamp.
+    for is_last in (0..40).rev().map(|left| left == 0) {
+        net.end(down);
+        net.wait(100 * MILLISECOND);
+        let mute = net.begin(Fault::Partition(Partition { one_way: true, ..Partition::of(vec![A]) }));
+        net.wait(100 * MILLISECOND);
+        if is_last {
+            let run = net.status(A).run;
+            net.world().thaw(A, run, false);
+            net.wait(10 * MILLISECOND);
+        }
+        down = net.kill(A, DiskFate::Kept);
+        net.end(mute);
+    }
+    let later = net.back_up();
+    let restored = net.kill(A, earlier);
+    [apart, down, restored].into_iter().for_each(|fault| net.end(fault));
+    net.wait(SECOND);
+    (0..40).for_each(|_| _ = net.rekey(&pair));
+
+    net.restart(&[A, R1], later);
+    net.wait(SECOND);
+    assert_eq!(net.pool_bytes(A, R1), 0, "spent key has thawed");
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic = "spent key has thawed"]
+fn they_would_without_lineages() {
+    keybraid_core::planted::plant(Some(keybraid_core::planted::Bug::OneLineage));
+    nor_for_one_whose_stamps_never_reached_them();
 }
 
 /// It may have slept while a copy of it spent that key.

@@ -102,7 +102,8 @@ impl Answers {
     /// have reported any later stamp. A witness that has only its disk to go by may have been rolled back too.
     pub fn vouchers(&self, lineage: u64, named: &Runs) -> Runs {
         let vouches = |(witness, kept): &(&NodeId, &KeptNote)| {
-            let is_named = named.get(witness) == Some(&kept.witness_run) || planted::has(Bug::OneLineage);
+            let is_named =
+                named.get(witness) == Some(&kept.witness_run) || planted::has(Bug::VouchForAnyHistory);
             is_named && kept.first_hand && kept.note.lineage == lineage
         };
         self.first.iter().filter(vouches).map(|(witness, kept)| (*witness, kept.witness_run)).collect()

@@ -346,7 +346,7 @@ impl Witnesses {
     /// No key that the node leads may be usable, so whichever witnesses have answered can be trusted.
     fn begin_lineage(&mut self, env: &mut Env) {
         self.answers.trusted = self.answers.runs();
-        if !planted::has(Bug::OneLineage) {
+        if ![Bug::OneLineage, Bug::VouchForAnyHistory].into_iter().any(planted::has) {
             self.note.lineage = env.random();
         }
         self.restamp(env);
