@@ -248,6 +248,28 @@ fn a_machine_with_a_map_from_before_its_standby_does_not_overwrite_that_one() {
 }
 
 #[test]
+fn nor_does_it_issue_on_borrowed_serial_numbers_while_its_witnesses_are_silent() {
+    let (mut net, pair, first) = (Net::warm(), Pair::a_to_b(), MachineId::first(A));
+    net.rekey(&pair);
+    net.world().add_standby(A);
+    net.world().reconfigure(A, |config| config.witnesses = NEW.into());
+    net.wait(5 * SECOND);
+    net.begin(power_cut(A, DiskFate::Kept).at(SECOND_MACHINE));
+    let down = net.begin(power_cut(A, DiskFate::Empty).at(FIRST));
+    let cut = net.begin(Fault::Partition(Partition::of(NEW.into())));
+    net.world().set_old_map(first, true);
+    net.end(down);
+    for _ in 0..20 {
+        net.wait(SECOND);
+        let call = net.world().call_machine(first, Request::Issue(pair.request.clone()), Delivery::Whole);
+        assert!(net.finish_asking(&pair, call).unwrap().is_err(), "it serves with no vote");
+    }
+    net.world().remove_standby(A);
+    net.end(cut);
+    net.within(10 * SECOND, |net| net.try_rekey(&pair).is_ok());
+}
+
+#[test]
 fn a_machine_that_hears_first_that_its_standby_has_left_serves_once_its_witnesses_have_too() {
     let (mut net, pair) = covered(NEW);
     let down = net.kill(A, DiskFate::Kept);

@@ -8,7 +8,7 @@ use super::messages::{Call, Order};
 use super::parts::Parts;
 use crate::planted::{self, Bug};
 use crate::wire::Packet;
-use crate::{Denied, KeyId, NodeId, Progress, RequestId, Served};
+use crate::{Denied, KeyId, NodeId, Progress, Refusal, RequestId, Served};
 
 /// The node sends again whatever is dropped beyond this.
 const MAX_HELD_FOR_PEER: usize = 256;
@@ -97,9 +97,13 @@ impl Fence {
             }
             !held.is_empty()
         });
-        while let Some((_, id, reply)) =
+        while let Some((_, id, mut reply)) =
             self.replies.pop_front_if(|(mark, ..)| *mark <= confirmed || planted::has(Bug::ReplyUnconfirmed))
         {
+            if reply.is_ok() && parts.replaced.is_map_disputed() {
+                self.for_node.extend(Call::unsent(&reply));
+                reply = Err(Denied::Refused(Refusal::CatchingUp));
+            }
             match id.0 {
                 ..PARTNERS_CALLS => self.for_node.extend(parts.calls.answer(&mut parts.port, id, reply)),
                 _ => match self.passed.remove(&id).zip(follower.as_mut()) {

@@ -32,6 +32,8 @@ pub(super) struct Replaced {
     pub is_copy: bool,
     /// This process started with no partner in its map, which may be old. No quorum of witnesses has yet let that pass.
     pub may_have_partner: bool,
+    /// Some peer, which need be no witness, has said that the other machine holds the node.
+    has_heard_of_partner: bool,
     next_ask: Micros,
     alarm_until: Micros,
     doubt_until: Micros,
@@ -41,7 +43,7 @@ impl Replaced {
     pub fn begin(&mut self, own: Incarnation) {
         self.own = own;
         self.words.clear();
-        (self.is_replaced, self.doubt_until) = (false, 0);
+        (self.is_replaced, self.has_heard_of_partner, self.doubt_until) = (false, false, 0);
     }
 
     pub fn set_witnesses(&mut self, witnesses: &[NodeId]) {
@@ -56,6 +58,7 @@ impl Replaced {
             return;
         }
         self.doubt_until = port.time() + DOUBT_LASTS;
+        self.has_heard_of_partner |= by != port.machines.side;
         if self.witnesses.contains(&from) {
             self.words.insert(from, (port.time(), by));
             self.is_replaced |= self.is_said(port, |_| true);
@@ -79,6 +82,11 @@ impl Replaced {
     /// Whether the witnesses still say that it has one. That ends once either they or it has a later edition.
     pub fn has_unknown_partner(&self, port: &Port) -> bool {
         self.may_have_partner && self.is_said(port, |by| by != port.machines.side)
+    }
+
+    /// Whether it must wait for its witnesses' word on that, although a destination would lend it serial numbers.
+    pub fn is_map_disputed(&self) -> bool {
+        self.may_have_partner && self.has_heard_of_partner
     }
 
     /// Whether some peer may have given another process keys that this one has not heard of.
