@@ -12,6 +12,8 @@ Restores kept the new settings, and a device stopped repeating keys once either 
 The seeds from 3 × 2⁴⁰ add to those the machines that hang, stop, or go deaf or mute. Each has standbys, and its applications call a second copy as often as the original. They found [W44](W44.md).
 What the `second-copy` excuse still covers is [L15](L15.md)'s.
 
+The seeds from 2⁴² bring back every setting with a lost disk, old maps too, and lifetimes fall in them. They found [L70](L70.md) and [W68](W68.md).
+
 No clock jumps at a node that may lose every record of its IDs. That is forced, since such a start looks exactly like an earlier one.
 
-**Tests.** The seeds for witnesses and the mixed ones in `crates/lab/sim/tests/search.rs`, and `a_machine_that_hangs_or_stops_is_drawn_together_with_a_quick_restore` in `crates/lab/sim/src/search/draw.rs`.
+**Tests.** The seeds for witnesses, the mixed ones and those for settings, in `crates/lab/sim/tests/search.rs`, and `a_machine_that_hangs_or_stops_is_drawn_together_with_a_quick_restore` in `crates/lab/sim/src/search/draw.rs`.

@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use keybraid_bugs::open_bug_seed;
 use keybraid_check::Excuse;
-use keybraid_sim::search::{MIXED_SEEDS, ROLE_SEEDS, Reached, Trial, WITNESS_SEEDS, search};
+use keybraid_sim::search::{MIXED_SEEDS, ROLE_SEEDS, Reached, SETTINGS_SEEDS, Trial, WITNESS_SEEDS, search};
 
 /// Only the seeds that aim at roles draw these.
 const OF_ROLES: [Reached; 2] = [Reached::DiskHung, Reached::Terminated];
@@ -68,6 +68,13 @@ fn two_hundred_seeds_that_mix_both_break_no_promise() {
 }
 
 #[test]
+fn a_hundred_seeds_that_restore_old_settings_break_no_promise() {
+    let summary = search(SETTINGS_SEEDS..SETTINGS_SEEDS + 100, available_parallelism().unwrap(), || {});
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(OF_SETTINGS.iter().all(|case| summary.reached[case] > 0), "{summary}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(Trial::draw(seed).run(None), Trial::draw(seed).run(None));
@@ -124,7 +131,7 @@ mod planted {
 
     #[test]
     fn vouching_for_another_history() {
-        is_caught(Bug::OneLineage, &[PadReused, KeyBytesReused]);
+        is_caught(Bug::VouchForAnyHistory, &[PadReused, KeyBytesReused]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::changes::Changing;
 use super::coverage::{Coverage, Reached};
-use super::disks;
+use super::disks::{self, Watch};
 use super::draw::{Habits, Trial, pick};
 use super::feeds::DRILL;
 use super::moves::Moving;
@@ -355,6 +355,10 @@ impl Clients {
         let is_at_copy = self.calls_copies && lab.world.second_copy(node).is_some() && self.rng.random();
         let id = match is_at_copy {
             true => lab.world.call_copy(node, request, delivery),
+            // The call rests on the first machine's settings, so the other might not admit it.
+            false if !lab.world.agree_on_moves(node) => {
+                lab.world.call_machine(node.into(), request, delivery)
+            }
             false => lab.world.call(node, request, delivery),
         };
         self.echoes.insert(id, echoes);
@@ -425,10 +429,10 @@ impl Clients {
         if ids.len() > 1 && self.rng.random_ratio(1, 4) {
             let rest = ids.split_off(self.rng.random_range(1..ids.len()));
             self.orders.push(self.orders[index].clone());
-            self.watch(self.orders.len() - 1, rest, &lab.world);
+            self.watch(self.orders.len() - 1, rest, lab);
             self.later(now, dawdle, Step::Collect, self.orders.len() - 1);
         }
-        self.watch(index, ids, &lab.world);
+        self.watch(index, ids, lab);
         self.later(now, dawdle, Step::Collect, index);
         if self.rng.random_ratio(1, 8) {
             self.later(now, dawdle / 2, Step::Pry, index);
@@ -444,9 +448,12 @@ impl Clients {
         order.is_revoked = self.changing.revocations.since(master, slave, order.revoked);
     }
 
-    fn watch(&mut self, index: usize, ids: Vec<KeyId>, world: &World) {
-        self.orders[index].ids = ids;
-        self.orders[index].look_at_disks(world, None);
+    fn watch(&mut self, index: usize, ids: Vec<KeyId>, lab: &Lab) {
+        let order = &mut self.orders[index];
+        let ends = order.ends.expect("it has been asked for");
+        order.watches = ids.iter().map(|id| Watch::new(ends, *id, lab.safety.shares(*id))).collect();
+        order.ids = ids;
+        order.look_at_disks(&lab.world, None);
         self.watched.push(index);
     }
 

@@ -13,26 +13,64 @@ pub(super) const PAGE_RECORD: u8 = 11;
 type Ends = (NodeId, NodeId);
 
 /// What has been seen of one key that its slave has yet to get.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone)]
 pub(super) struct Watch {
+    key: Sighting,
+    /// Those at its keepers, which together can stand in for it.
+    shares: Vec<Sighting>,
+}
+
+/// What has been seen of a key, or of a share of one, on the disks of its stock.
+#[derive(Clone, Copy)]
+struct Sighting {
+    ends: Ends,
+    id: KeyId,
+    /// A share is of use only with the memo that names this key.
+    share_of: Option<KeyId>,
     /// Whether each end's disk had it at the last look, and its second copy's too, since either may be thrown away.
     held: [bool; 2],
     /// At some moment it was on neither, although no node had erased it.
-    pub went_with_disks: bool,
+    went_with_disks: bool,
     /// A node removed it from a disk that nothing had replaced.
     was_erased: bool,
 }
 
 impl Watch {
+    pub fn new(ends: Ends, id: KeyId, shares: Vec<(NodeId, KeyId)>) -> Self {
+        let (held, went_with_disks, was_erased) = Default::default();
+        let key = Sighting { ends, id, share_of: None, held, went_with_disks, was_erased };
+        let share =
+            |(keeper, share)| Sighting { ends: (ends.0, keeper), id: share, share_of: Some(id), ..key };
+        Self { key, shares: shares.into_iter().map(share).collect() }
+    }
+
     /// `struck` has just stopped or started, and may have another disk.
-    pub fn look(&mut self, world: &World, ends: Ends, id: KeyId, struck: Option<NodeId>) {
+    pub fn look(&mut self, world: &World, struck: Option<NodeId>) {
+        [&mut self.key].into_iter().chain(&mut self.shares).for_each(|seen| seen.look(world, struck));
+    }
+
+    pub fn went_with_disks(&self) -> bool {
+        self.key.went_with_disks
+            && (self.shares.is_empty() || self.shares.iter().any(|share| share.went_with_disks))
+    }
+}
+
+impl Sighting {
+    fn look(&mut self, world: &World, struck: Option<NodeId>) {
+        let Self { ends, id, share_of, .. } = *self;
+        let is_on = |disk: &Records| {
+            let names = |key: KeyId| {
+                let record = own_record(disk, ends, id).unwrap_or_default();
+                record.array_windows().any(|run| run == key.untagged().0.as_bytes())
+            };
+            entry_on(disk, ends, id).flatten().is_some() && share_of.is_none_or(names)
+        };
         let mut is_anywhere = false;
         for (node, held) in [ends.0, ends.1].into_iter().zip(&mut self.held) {
-            let copy_holds =
-                world.second_copys_disk(node).map(|disk| entry_on(disk, ends, id).flatten().is_some());
+            let copy_holds = world.second_copys_disk(node).map(is_on);
             let (active, is_running) = (world.resolve(node, Which::Active), is_running(world, node));
             let mut disks = world.machines_of(node).filter(|machine| *machine == active || !is_running);
-            let holds = disks.any(|machine| holds(world, machine, ends, id));
+            let holds = disks.any(|machine| is_on(world.machine_disk(machine)));
             self.was_erased |= *held && !holds && is_running && struck != Some(node);
             *held = holds && copy_holds != Some(false);
             // The copy that stops counts as a lost disk: nothing on it can reach another node.
@@ -78,19 +116,26 @@ fn entry(world: &World, machine: MachineId, ends: Ends, id: KeyId) -> Option<Opt
 }
 
 /// If the disk has an entry for the key, any bytes that are in it.
-fn entry_on(disk: &Records, (source, destination): Ends, id: KeyId) -> Option<Option<&[u8]>> {
+fn entry_on(disk: &Records, ends: Ends, id: KeyId) -> Option<Option<&[u8]>> {
     type Line<'a> = (u8, &'a [u8], bool, Option<([u8; 16], Shares)>);
-    let (_, grade) = id.origin().expect("a node issued it");
-    let (stock, bits) = (StockId { source, destination, grade }, id.0.as_u128());
+    let (stock, bits) = (stock_of(ends, id), id.0.as_u128());
     // The serial's last six bits are the key's place in its page. The rest lie around the UUID's version.
     let page = ((bits >> 80) << 8 | (bits >> 68) & 0xff) as u64;
     let place = ((bits >> 64 & 0xf) << 2 | bits >> 60 & 3) as u8;
-    if let Some(own) = disk.get(&encode((KEY_RECORD, stock, id.untagged()))) {
-        return Some(postcard::from_bytes(own.expose()).expect("it starts with the key"));
+    if let Some(own) = own_record(disk, ends, id) {
+        return Some(postcard::from_bytes(own).expect("it starts with the key"));
     }
     let lines: Vec<Line> =
         postcard::from_bytes(disk.get(&encode((PAGE_RECORD, stock, page)))?.expose()).expect("it is a page");
     lines.iter().find(|line| line.0 == place).map(|line| Some(line.1))
+}
+
+fn own_record(disk: &Records, ends: Ends, id: KeyId) -> Option<&[u8]> {
+    disk.get(&encode((KEY_RECORD, stock_of(ends, id), id.untagged()))).map(Secret::expose)
+}
+
+fn stock_of((source, destination): Ends, id: KeyId) -> StockId {
+    StockId { source, destination, grade: id.origin().expect("a node issued it").1 }
 }
 
 fn encode(value: impl serde::Serialize) -> Vec<u8> {

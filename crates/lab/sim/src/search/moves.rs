@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use super::coverage::{Coverage, Reached};
 use super::draw::{Habits, pick};
 use super::mishaps::Planned;
+use super::settings::SETTINGS_SEEDS;
 use crate::agenda::Agenda;
 use crate::mover::Mover;
 use crate::world::World;
@@ -58,6 +59,7 @@ pub(super) fn draw(
 enum Step {
     Begin(Move),
     Tell(NodeId),
+    TellOne(MachineId),
     Settle(AppName),
 }
 
@@ -65,6 +67,8 @@ pub(super) struct Moving {
     mover: Mover,
     steps: Agenda<Step>,
     healed_at: Micros,
+    /// A node's two machines each hear in their own time too.
+    tells_apart: bool,
     rng: ChaCha8Rng,
 }
 
@@ -75,7 +79,7 @@ impl Moving {
         moves.iter().for_each(|planned| steps.add(planned.at, Step::Begin(planned.clone())));
         let mut mover = Mover::default();
         mover.has_clock = true;
-        Self { mover, steps, healed_at, rng }
+        Self { mover, steps, healed_at, tells_apart: seed >= SETTINGS_SEEDS, rng }
     }
 
     pub fn next_at(&self) -> Micros {
@@ -95,6 +99,7 @@ impl Moving {
                 }
             }
             Step::Tell(node) => self.tell(world, node),
+            Step::TellOne(machine) => self.mover.tell(world, machine),
             Step::Settle(application) => {
                 let open = self.mover.open_stays(&application);
                 // The word is true: a node that comes back catches up before it serves.
@@ -147,9 +152,13 @@ impl Moving {
     }
 
     fn announce(&mut self, world: &World) {
-        for node in nodes(world) {
+        let steps = match self.tells_apart {
+            true => Vec::from_iter(nodes(world).flat_map(|node| world.machines_of(node)).map(Step::TellOne)),
+            false => nodes(world).map(Step::Tell).collect(),
+        };
+        for step in steps {
             let within = pick(&mut self.rng, &[MILLISECOND, MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
-            self.steps.add(world.now() + self.rng.random_range(0..within), Step::Tell(node));
+            self.steps.add(world.now() + self.rng.random_range(0..within), step);
         }
     }
 

@@ -47,9 +47,7 @@ impl Order {
     }
 
     pub fn look_at_disks(&mut self, world: &World, struck: Option<NodeId>) {
-        let Some(ends) = self.ends else { return };
-        self.watches.resize(self.ids.len(), Watch::default());
-        self.watches.iter_mut().zip(&self.ids).for_each(|(watch, id)| watch.look(world, ends, *id, struck));
+        self.watches.iter_mut().for_each(|watch| watch.look(world, struck));
     }
 
     /// What the checker needs to know of an order that has keys.
@@ -64,7 +62,7 @@ impl Order {
             collected_s: self.collected_at.map(seconds),
             is_unconfirmed: self.is_unconfirmed || self.has_travelled,
             has_token: self.token.is_some(),
-            went_with_disks: self.watches.iter().any(|watch| watch.went_with_disks),
+            went_with_disks: self.watches.iter().any(Watch::went_with_disks),
         }
     }
 }

@@ -47,6 +47,12 @@ impl World {
         MachineId { node, side }
     }
 
+    /// Whether the node's machines know of the same moves.
+    pub fn agree_on_moves(&self, node: NodeId) -> bool {
+        let moves = |machine| &self.hosts[self.host_of(machine)].settings.in_force().moves;
+        self.machines_of(node).all(|machine| *moves(machine) == self.config(node).moves)
+    }
+
     /// Tells every machine, and then starts the new one with an empty disk.
     pub fn add_standby(&mut self, node: NodeId) {
         Arc::make_mut(&mut self.paired).insert(node);
