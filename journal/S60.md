@@ -11,6 +11,8 @@ In 770004566 that pair was critical, and starved a normal one too.
 **Fix.** A share that its call does not use goes back among its stock's ready keys, and counts as served only once it is used. It is still discarded if its memo has been sent,
 or if the stock has meanwhile changed its session, compared ledgers or discarded key by its path.
 
-**What is left.** In 770010878 a critical, shielded pair's slave has moved to another node. Its keys of 1024 bytes are still being sent after it, about one a second, 30 s after the last fault, and a bulk pair gets `shortage` meanwhile.
+**What is left** is a true shortage, which outlasts the search's 30 s. In 770010878 a critical, shielded pair takes 17 kB a second within a covered node, which costs no link key, and its slave then moves.
+Each waiting key must cross both of that node's two links, the slower of which makes 1.6 kB a second. In the 29 s after the last fault it makes 46 kB, and carries 34 such keys, or 35 kB.
+Lower classes get `shortage` at once meanwhile. To serve them sooner would be to keep a critical slave from acknowledged keys, against the order of the classes. The search's limit was left as it is.
 
 **Tests.** `a_call_that_lacks_one_share_does_not_waste_the_other` in `scripted/keepers.rs`. `the_seeds_of_open_bugs_fail_for_those_alone` in `crates/lab/sim/tests/search.rs` has the open seed.

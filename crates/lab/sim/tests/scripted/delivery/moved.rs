@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{
     AuditEvent, CollectRequest, Denied, Event, Input, Limits, MILLISECOND, NodeId, Progress, Refusal,
     Revocations, SECOND,
@@ -48,6 +49,31 @@ fn a_key_that_either_holder_sends_over_one_path_is_marked() {
         });
         assert_eq!(is_marked, took_one_path);
     }
+}
+
+#[test]
+fn a_key_stays_marked_although_every_record_of_that_is_lost_or_out_of_reach() {
+    let links = [(A, R1), (A, R2), (R1, B), (R2, B), (B, R3), (R3, R4), (R2, R4), (A, R4), (R1, R2)];
+    let mut net = Net::warm_with(&links, Limits::default());
+    let keys = net.ask(&Pair::a_to_b()).unwrap();
+    let down = [A, R2].map(|node| net.kill(node, DiskFate::Kept));
+    net.wait(5 * SECOND);
+    let moved = move_slave(&mut net, R4);
+    let is_marked = |net: &mut Net| {
+        let mut reply = Err(Denied::NotFound);
+        net.within(10 * SECOND, |net| {
+            reply = net.collect_with(&moved, &keys, Delivery::Unconfirmed).unwrap();
+            reply.is_ok()
+        });
+        reply.unwrap().single_path
+    };
+    assert!(is_marked(&mut net));
+    net.kill(B, DiskFate::Kept);
+    net.restart(&[R4], DiskFate::Empty);
+    down.into_iter().for_each(|fault| net.end(fault));
+    net.wait(20 * SECOND);
+    let is_marked = is_marked(&mut net);
+    open_bug("K15", "lacks its mark", || assert!(is_marked, "the key lacks its mark"));
 }
 
 const SPUR: &[(NodeId, NodeId)] = &[(A, R1), (R1, B), (A, R2), (R2, B), (B, R3), (R3, R4)];

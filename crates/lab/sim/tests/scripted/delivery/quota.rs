@@ -1,5 +1,6 @@
 //! Whom uncollected keys hold up.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{AlarmKind, Limits, MILLISECOND, MachineId, Refusal, SECOND, Side};
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Request, Which};
 
@@ -215,4 +216,19 @@ fn an_order_that_waits_for_a_recount_is_charged_once_against_its_cap() {
             assert_ne!(refused, Some(Refusal::RateLimit), "{has_standby} {collect_after}");
         }
     }
+}
+
+#[test]
+fn keys_that_a_slow_disk_kept_from_their_master_are_erased_after_a_restart_too() {
+    let (mut net, pair) = (Net::warm(), to_slave(0, B, 8));
+    net.rekey_for(2 * SECOND, &pair);
+    let slow = net.begin(Fault::SlowDisk { node: A, sync_time: 220 * MILLISECOND });
+    let call = pair.clone().with(|request| request.retry = Some([1; 16]));
+    assert_eq!(refusal(&net.ask(&call)), Some(Refusal::Overloaded));
+    net.end(slow);
+    net.wait(3 * SECOND);
+    net.restart(&[A], DiskFate::Kept);
+    net.wait(30 * SECOND);
+    let left = net.status(A).uncollected_keys;
+    open_bug("S54", "still count", || assert_eq!(left, 0, "keys that nobody has seen still count"));
 }

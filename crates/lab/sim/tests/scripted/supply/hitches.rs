@@ -1,5 +1,6 @@
 //! A passing hitch is no shortage, and a passing need earns no stock.
 
+use keybraid_bugs::open_bug;
 use keybraid_core::wire::{Message, RelayMessage};
 use keybraid_core::{Limits, MILLISECOND, Micros, NodeId, Priority, Refusal, SECOND};
 use keybraid_sim::world::{Crash, Fault};
@@ -215,4 +216,28 @@ fn a_batch_that_was_given_up_takes_no_more_key_whatever_it_was_refused_for() {
         grown.extend((used > 3000).then_some((paused, is_for_good, used)));
     }
     assert_eq!(grown, []);
+}
+
+/// How many of 40 calls are refused while every disk takes this long over each sync.
+fn refusals_on_disks(sync_ms: u64, pair: &Pair) -> usize {
+    let mut net = Net::warm();
+    net.rekey_for(2 * SECOND, &pair.clone().with(|request| request.retry = None));
+    net.world().sync_time = sync_ms * MILLISECOND;
+    let is_refused = |number: &u8| {
+        net.wait(300 * MILLISECOND);
+        let call = pair.clone().with(|request| request.retry = request.retry.and(Some([*number; 16])));
+        refusal(&net.ask(&call)).is_some()
+    };
+    (0..40).filter(is_refused).count()
+}
+
+#[test]
+fn disks_within_the_limit_refuse_no_call() {
+    let (within_a, with_token) =
+        (Pair::new(0, A, A), Pair::a_to_b().with(|request| request.retry = Some([0; 16])));
+    assert_eq!(refusals_on_disks(85, &Pair::a_to_b()), 0);
+    assert_eq!([&within_a, &with_token].map(|pair| refusals_on_disks(45, pair)), [0; 2]);
+    let [within_a, with_token] = [&within_a, &with_token].map(|pair| refusals_on_disks(85, pair));
+    open_bug("P34", "were refused", || assert_eq!(within_a, 0, "calls within the node were refused"));
+    open_bug("P39", "were refused", || assert_eq!(with_token, 0, "calls with a token were refused"));
 }
