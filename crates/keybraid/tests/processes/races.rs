@@ -213,3 +213,17 @@ async fn a_machine_that_only_the_losers_directory_knows_is_revoked_when_that_pul
     fleet.admin("pull").fails(1, "node \"n0\"");
     assert!(standby.is_revoked(&fleet.operator().map.revoked_certs));
 }
+
+#[tokio::test]
+async fn a_node_whose_certificate_is_from_a_ca_that_lost_a_race_stays_in_reach() {
+    let (mut fleet, copy) = with_two_operators().await;
+    for change in ["add-ca", "set-balancer n1 kms.example"] {
+        fleet.admin(&format!("--offline {change}")).succeeds();
+    }
+    split(&mut fleet, 2, &["sync"], (&copy, &["drain n3"])).await;
+    assert!(fleet.admin("pull").succeeds().stdout.contains("for the node role"));
+    for change in ["pull", "renew --node n1", "drop-old-cas"] {
+        run_in(&copy, &format!("admin {change}")).succeeds();
+    }
+    assert_eq!(keybraid_tls::Trust::load([copy.join("ca.pem")]).unwrap().authorities().len(), 1);
+}

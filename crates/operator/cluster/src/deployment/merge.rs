@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use keybraid_core::{LinkEnds, MachineId, NodeId, Side};
 use keybraid_model::normal_name;
 use keybraid_node::config::{Application, MapNode, Marks, NetworkMap, NodeSettings, Revocations};
-use keybraid_tls::Trust;
+use keybraid_tls::{Certificate, Role, Trust};
 use serde::{Deserialize, Serialize};
 
 use super::Deployment;
@@ -94,6 +94,7 @@ impl Deployment {
         if !self.editions.aside.is_empty() {
             self.merge_revocations(&overruled)?;
         }
+        losers.iter().try_for_each(|loser| self.merge_cas(loser))?;
         losers.iter().try_for_each(|loser| self.merge_applications(loser))?;
         for app in self.applications.iter().filter(|app| !losers.is_empty() && !app.revoked) {
             if let Ok(node) = self.node_id(&app.node)
@@ -202,6 +203,35 @@ impl Deployment {
         }
         if grants != trust.grants() {
             self.stage_trust(&trust.granting(&grants)?);
+        }
+        Ok(())
+    }
+
+    /// Trusts for nodes each CA from which the other side has given a certificate to a machine that stays. Nothing could
+    /// reach that machine otherwise. A CA that the winner has withdrawn stays out.
+    fn merge_cas(&mut self, Loser { held, was_in_force, .. }: &Loser) -> Result<()> {
+        let theirs = Trust::from_pem(&held.ca)?.without_lists()?.refusing(&self.map.revoked_certs)?;
+        let theirs = Revocations::of(&self.map, &[]).narrow(&theirs, &held.map.withdrawn.grants)?;
+        for machine in Vec::from_iter(self.map.machines()) {
+            let (raced, is_replaced) =
+                (&self.inventory.machine(machine).raced, self.unsaved.replaced_in_race.contains(&machine));
+            if !is_replaced && (raced.is_empty() || !was_in_force)
+                || !has(&held.map, machine, self.name(machine.node))
+            {
+                continue;
+            }
+            let (trust, own) = (self.trust()?, held.certificate(machine));
+            let own = own.filter(|own| (is_replaced || raced.contains(&own.key_id)) && !trust.accepts(own));
+            let Some(own) = own else { continue };
+            let certifies = |ca: &&Certificate| theirs.only(|it| it == *ca).is_ok_and(|it| it.accepts(&own));
+            let Some(Certificate { key_id, .. }) = theirs.authorities().iter().find(certifies) else {
+                continue;
+            };
+            let added = theirs.granting(&[(key_id.clone(), Role::Node)].into())?;
+            self.stage_trust(&trust.and(&added)?.granting(&(&trust.grants() | &added.grants()))?);
+            self.unsaved
+                .kept
+                .push(format!("trust CA {key_id:.16} for the node role, which the network runs on"));
         }
         Ok(())
     }
