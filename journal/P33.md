@@ -10,3 +10,4 @@ had given way once, and then waited for what could no longer happen. `remove-sta
 **Cost.** A machine that stalls at every takeover is tried for those 30 s, and each try can delay calls.
 
 **Test.** `a_hand_over_is_ordered_again_if_a_stall_undoes_it` in `crates/keybraid/tests/processes/standbys.rs`.
+At first it passed if the command ended before the stall. It now steps the command, and stalls the standby until its partner has the role back.

@@ -17,4 +17,6 @@ So the files are now in memory, and those tests call once. The ones that also ne
 
 **What is left.** The outside clients must close within the real 50 ms, which one missed once with ten tests on each core. A stall of over 1 s is a hang to `drill`, so it can still fail the process tests that run one. The harness's `Pair` waits for service, since most tests use it across a fault, and checks each key that it gets.
 
+**Tests that had only been seen to pass.** Those of A30, A36, K23, L5, L63, L65, L66, P13, P24, S32, S33, S45, T3, W7, W9, W16, W19, W20, W22, W23, W28, W32 and W33 were run with their fixes taken out. Each failed.
+
 **Tests.** `https/tests/evidence.rs`, `a_second_fetch_by_curl_is_refused`, and `timed/outside_clients.rs`.

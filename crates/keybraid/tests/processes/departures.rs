@@ -22,7 +22,7 @@ async fn is_shut_out(app: &App) {
 /// Collects one of alice's keys with no token, so that it is not kept for a retry.
 async fn finish(slave: &App, key: keybraid_client::Key) {
     let key = keybraid_etsi::Key { id: key.id, bytes: key.bytes };
-    assert_eq!(eventually(async || slave.dec_keys("alice", &key).await).await.keys, [key]);
+    assert_eq!(slave.dec_keys("alice", &key).await.unwrap().keys, [key]);
 }
 
 /// Issues a key that no other node can give out, and returns the check that it can still be collected.
@@ -68,8 +68,7 @@ async fn a_nodes_only_machine_is_replaced_once_it_has_no_only_copy_and_is_told()
     let (at_old, key) =
         (fleet.app_at("alice", "west"), client_in(&fleet.dir, "alice").new_key("carol").await.unwrap());
     fleet.admin("replace west").fails(2, "the only copy");
-    let (carol, key) = (fleet.app_at("carol", "west"), keybraid_etsi::Key { id: key.id, bytes: key.bytes });
-    eventually(async || carol.dec_keys("alice", &key).await).await;
+    finish(&fleet.app_at("carol", "west"), key).await;
     until("the key is finished", async || fleet.admin("replace west").code == Some(0)).await;
     is_shut_out(&at_old).await;
 }
@@ -273,7 +272,7 @@ async fn the_kept_trail_has_the_last_keys_of_a_machine_with_a_slow_disk() {
 
 async fn replace_west_while_it_issues(fleet: &Fleet) {
     let (alice, dir) = (fleet.app_at("alice", "west"), fleet.dir.clone());
-    // The first key has no stock to come from, so a busy machine may be too late with it.
+    // The first key has no stock to come from, so a slow disk may be too late with it.
     let mut issued = vec![eventually(async || alice.enc_keys("bob").await).await.keys[0].id];
     let replace = std::thread::spawn(move || run_in(&dir, "admin replace west"));
     while !replace.is_finished() {

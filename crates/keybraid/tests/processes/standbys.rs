@@ -1,5 +1,6 @@
 //! Nodes on two machines. The simulator has the deadlines, and the faults that need exact timing.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use keybraid_client::Client;
@@ -231,22 +232,24 @@ async fn a_hand_over_is_ordered_again_if_a_stall_undoes_it() {
     let operator = net.cluster.operator().unwrap();
     let to = covered(&operator, "west").await.partner();
     let watcher = net.cluster.operator().unwrap();
-    let role = async || watcher.machine_status(to).await.unwrap().status.machine.role;
+    let role = async |machine| watcher.machine_status(machine).await.unwrap().status.machine.role;
+    // The command takes one step at a time, so it cannot get past the takeover.
     let mut command = std::pin::pin!(operator.hand_over(to));
-    tokio::select! {
-        () = until("it has taken over", async || role().await == Role::Active) => {}
-        // Only on a machine too busy to see it sooner.
-        outcome = &mut command => return outcome.unwrap(),
+    while role(to).await != Role::Active {
+        let step = std::future::poll_fn(|cx| Poll::Ready(command.as_mut().poll(cx))).await;
+        assert!(step.is_pending(), "{step:?}");
     }
-    // The command is held meanwhile, so it first looks just after the pause, before the partner takes the role back.
+    // It is held meanwhile, so it first looks just after the pause, before the partner takes the role back.
+    assert_eq!(covered(&watcher, "west").await, to);
     sleep(Duration::from_millis(300)).await;
     net.cluster.pause(to).unwrap();
     let stall = async {
-        sleep(Duration::from_secs(1)).await;
+        until("the partner has taken the role back", async || role(to.partner()).await == Role::Active).await;
         net.cluster.resume(to).unwrap();
     };
     let (outcome, ()) = tokio::join!(command, stall);
     outcome.unwrap();
+    assert_eq!(role(to).await, Role::Active);
 }
 
 #[test]

@@ -39,9 +39,9 @@ async fn the_skip_client_works_unmodified() {
 async fn the_etsi014_client_crate_works_unmodified() {
     let target = concat!(env!("CARGO_TARGET_TMPDIR"), "/interop");
     // The build gives way to the tests beside it.
-    let mut build = Command::new("nice");
+    let mut build = Command::new("chrt");
     build
-        .args(["-n19", env!("CARGO"), "build", "--quiet", "--locked", "--target-dir", target])
+        .args(["--idle", "0", env!("CARGO"), "build", "--quiet", "--locked", "--target-dir", target])
         .current_dir(format!("{INTEROP}/rust"));
     assert!(build.status().unwrap().success());
     outside_client_works(&mut Command::new(format!("{target}/debug/keybraid-interop"))).await;
