@@ -191,6 +191,7 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
     follow(net.dir(), &mut pair);
     let (delivered, _) = pair.issue().await;
     pair.collect(&delivered).await;
+    pair.rekey().await;
     net.run("admin move alice --node n3").succeeds();
     for node in ["n0", "n2"] {
         net.run(&format!("admin retire-node {node}")).succeeds();
@@ -206,4 +207,8 @@ async fn a_key_that_is_gone_is_neither_another_pairs_nor_lost() {
     let (dir, id) = (net.dir().to_str().unwrap(), delivered.id.to_string());
     let trail = keybraid(&["audit", "query", "--dir", dir, "--id", &id]).stdout;
     assert!(trail.contains(" delivered ") && !trail.contains(" lost "), "{trail}");
+    let trail = keybraid(&["audit", "query", "--dir", dir, "--slave", "bob"]).stdout;
+    keybraid_bugs::open_bug("W46", "a delivered key is listed as lost", || {
+        assert!(!trail.contains(" lost "), "a delivered key is listed as lost: {trail}");
+    });
 }

@@ -8,8 +8,9 @@ mod net;
 #[path = "devices/replaced.rs"]
 mod replaced;
 
+use keybraid_bugs::open_bug;
 use keybraid_core::{Alarm, AlarmKind, Limits, MILLISECOND, NodeId, SECOND};
-use keybraid_model::{DeviceSizes, Link, Network, Node, Scenario};
+use keybraid_model::{DeviceSizes, Link, LinkFault, Network, Node, Scenario};
 use keybraid_sim::lab::Lab;
 use keybraid_sim::world::{DiskFate, Fault};
 use net::*;
@@ -66,6 +67,19 @@ fn one_dry_device_of_two_raises_an_alarm_until_it_is_removed_and_costs_the_other
     assert!(is_dry(&net) && net.link(A, R1).intake_bytes > 54 * BYTES_PER_S);
     net.world().device_habits(0).has_dry_twin = false;
     net.within(125 * SECOND, |net| !is_dry(net));
+}
+
+/// Its status is the same as that of a small store which is full and is being refilled.
+#[test]
+fn a_cut_raises_an_alarm_although_the_devices_count_has_stopped_below_its_backlog() {
+    let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
+    net.wait(60 * SECOND);
+    net.world().device_habits(0).recounts_every = 1000 * SECOND;
+    net.wait(340 * SECOND);
+    assert!(net.link(A, R1).full && !net.was_raised(AlarmKind::NoKey, about_link(A, R1)));
+    let _cut = net.break_link(A, R1, LinkFault::Cut);
+    net.wait(60 * SECOND);
+    open_bug("W19", "no alarm", || assert!(is_dry(&net), "no alarm a minute after the cut"));
 }
 
 /// What one link of this rate has taken in after so many seconds.
