@@ -148,7 +148,7 @@ fn size_bound(message: &Message) -> usize {
         ) => PER_ITEM * ids.len(),
         Message::Stock(StockMessage::ReadUnder(keys)) => 2 * PER_ITEM * keys.len(),
         Message::Stock(StockMessage::Dropped(keys)) => 2 * PER_ITEM * keys.len(),
-        Message::Stock(StockMessage::Owners(keys)) => {
+        Message::Stock(StockMessage::Owners(keys) | StockMessage::Strays(keys)) => {
             keys.iter().map(|key| 2 * PER_ITEM + key.master.len() + key.slave.len()).sum()
         }
         Message::Stock(StockMessage::Memos(memos)) => 3 * PER_ITEM * memos.len(),
