@@ -9,14 +9,14 @@
 **Cause.** The node looked for shares only at the neighbours that could [keep](L33.md) a new one, by today's map. That leaves out a former neighbour, and for a shielded key any neighbour once a ring is broken.
 It could not simply wait for more nodes, since the only way to ask was a session. That takes link key, and two paths if it is shielded: see [S56](S56.md).
 
-**Fix.** The map already lists every link that was removed, so the core is given those. Each node that ever was a neighbour is asked what it keeps, by a message that needs no session. It has a nonce, and a no waits for a commit.
+**Fix.** The map already lists every link that was removed, so the core is given those. Each node that ever was a neighbour is asked what it keeps, by a message that needs no session. It has a nonce, and the answer waits for a commit.
 `dec_keys`, a moved slave's search and a master's retry ([W56](W56.md)) all go by those answers.
 
 **What lost.** Remembering former neighbours in memory, for a key lifetime: a restart forgets them. Asking every node of the network: any one that is down would turn each such 400 into a 503.
 
 **Cost.** A former neighbour that is down, and not retired, makes an earlier run's finished key `catching_up` and not 400, as a present one does. Only TLS protects the answer, as it does a witness's.
 
-**Tests.** `scripted/keepers/unheard.rs`, and two of the seeds in `crates/lab/sim/tests/search.rs`.
+**Tests.** `scripted/keepers/unheard.rs`, `a_lost_disk_does_not_forget_a_keeper_…` on processes, and two of the seeds in `crates/lab/sim/tests/search.rs`.
 
 ## The search
 

@@ -8,8 +8,9 @@
 
 **Fix.** A key from a disk that may be old waits until each keeper has compared ledgers, as any other key waits for its other node. It ends if a share has ended, and is closed to other tokens if a share is.
 
-**What is left.** A key that was issued with a standby in step, or at a node with no link, has no keeper to ask.
+**What no fix can remove.** A key that was issued with a standby in step, or at a node with no link, has no keeper to ask. If every disk that it was on goes back, nothing is left that has heard of the reading, and the key looks just like one that waits.
+Erasing both would lose an acknowledged key, so both are served, marked as possible repeats. It is the same for any key whose two nodes go back together.
 
 **Cost.** After an old disk, such keys get `catching_up` while a keeper is down.
 
-**Test.** `an_old_disk_does_not_bring_back_a_key_that_was_read` in `scripted/keepers.rs`.
+**Tests.** `an_old_disk_does_not_bring_back_a_key_that_was_read` in `scripted/keepers.rs`, and `a_local_key_that_comes_back_with_both_…` in `standbys/exposed.rs`.

@@ -10,7 +10,7 @@ Other calls no longer wait for a neighbour that has no link key, so the 10 s are
 
 **What lost.** Asking every node once a key was seen to lack a share. It failed if neither keeper was still a neighbour.
 
-**Cost.** One question to each of those nodes in each run, and a sync at each that keeps nothing.
+**Cost.** One question to each of those nodes in each run, and a sync at each.
 
 **What no fix can remove.** If every node that has the memo is silent, the node has exactly the same inputs as for a new call. It must serve both or neither, and neither would stop the pair whenever a neighbour is down. So that retry gets new keys, and the first expire unused.
 

@@ -57,6 +57,10 @@ impl Grade {
         (self.priority as u8) << 1 | u8::from(self.shielded)
     }
 
+    pub(crate) fn all() -> impl Iterator<Item = Self> {
+        (0..).map_while(Self::from_code)
+    }
+
     pub(crate) fn from_code(code: u8) -> Option<Self> {
         let priorities = [Priority::Critical, Priority::Normal, Priority::Bulk];
         let priority = *priorities.get(usize::from(code >> 1))?;

@@ -5,7 +5,7 @@
 
 mod machine;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -600,15 +600,14 @@ pub enum WitnessMessage {
         kept: KeptNote,
         roster: Option<Roster>,
     },
-    /// To any node: what memos it has, in the stock of that grade that the sender leads.
+    /// To any node: what memos it has, in the stocks that the sender leads.
     AskKept {
         nonce: u64,
-        grade: Grade,
+        wants_tokens: bool,
     },
     Kept {
         nonce: u64,
-        grade: Grade,
-        kept: Kept,
+        kept: BTreeMap<Grade, Kept>,
     },
 }
 

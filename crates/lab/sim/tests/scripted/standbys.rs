@@ -1,5 +1,7 @@
 //! Nodes with two machines. Unless a script says otherwise, every rekey must be served in time.
 
+mod exposed;
+
 use keybraid_core::wire::{Busy, MachineMessage, Packet};
 use keybraid_core::{
     AlarmKind, AlarmSubject, Event, MILLISECOND, MachineId, MachineStatus, Micros, NodeId, Refusal, Role,

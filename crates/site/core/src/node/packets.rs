@@ -40,20 +40,11 @@ impl Node {
 
     fn on_witness_message(&mut self, from: NodeId, message: WitnessMessage) {
         let (env, witnesses, serials) = (&mut self.env, &mut self.witnesses, &mut self.stocks.common.serials);
-        let me = env.me();
         match message {
-            WitnessMessage::AskKept { nonce, grade } => {
-                let stock = StockId { source: from, destination: me, grade };
-                return self.stocks.common.ledger.on_asked_what_is_kept(env, stock, nonce);
+            WitnessMessage::AskKept { nonce, wants_tokens } => {
+                return self.stocks.common.ledger.on_asked_what_is_kept(env, from, nonce, wants_tokens);
             }
-            WitnessMessage::Kept { nonce, grade, kept } => {
-                return self.stocks.on_kept(
-                    env,
-                    StockId { source: me, destination: from, grade },
-                    nonce,
-                    kept,
-                );
-            }
+            WitnessMessage::Kept { nonce, kept } => return self.stocks.on_kept(env, from, nonce, kept),
             WitnessMessage::Ask { run } => self.notes_for_others.answer(env, from, run),
             WitnessMessage::Record { run, note, witness_run, roster } => {
                 self.notes_for_others.record(env, (from, run), note, roster, witness_run)

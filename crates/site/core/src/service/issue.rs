@@ -1,17 +1,22 @@
 //! `enc_keys`: checks retries, quota and rate, and then orders the keys from the stocks.
 
+use std::collections::VecDeque;
+
 use super::caps::Caps;
 use super::deferred::Deferred;
 use super::replies::Replies;
 use crate::env::{Env, REQUEST_DEADLINE};
+use crate::journal::Pending;
 use crate::stock::{Order, Quota, Replay, StockEvent, Stocks};
-use crate::{Denied, IssueRequest, Micros, Output, Refusal, RequestId};
+use crate::{Denied, IssueRequest, KeyId, Micros, Output, Refusal, RequestId};
 
 #[derive(Default)]
 pub(crate) struct Masters {
     arrived: Vec<Order>,
     deferred: Deferred<Order>,
     replies: Replies,
+    /// The orders that would have needed shares or memos but for the partner, until it has stored their keys.
+    covered: VecDeque<(Pending, Order, Vec<KeyId>)>,
     pub caps: Caps,
 }
 
@@ -22,6 +27,7 @@ impl Masters {
     }
 
     pub fn advance(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        self.review_cover(env, stocks);
         for (id, served) in self.replies.take_ready(env, stocks, false) {
             env.counters.keys_issued += served.keys.len() as u64;
             env.counters.single_path_keys += if served.single_path { served.keys.len() as u64 } else { 0 };
@@ -45,16 +51,36 @@ impl Masters {
         for event in stocks.take_events() {
             match event {
                 StockEvent::Filled(order, ids, served) => {
-                    self.replies.hold(env, (order.id, order.deadline), ids, served)
+                    let (due, request) = ((order.id, order.deadline), &order.request);
+                    if !env.is_alone && (request.retry.is_some() || request.slave_node == env.me()) {
+                        self.covered.push_back((served.hold(()), order, ids.clone()));
+                    }
+                    self.replies.hold(env, due, ids, served)
                 }
                 StockEvent::Refused(id, refusal) => env.refuse(id, refusal),
-                StockEvent::Outdated(mut order) => {
-                    // It has been counted against its cap already.
-                    order.request.max_bits_per_s = None;
-                    self.defer(env, order, Refusal::Overloaded)
-                }
+                StockEvent::Outdated(order) => self.start_again(env, order),
             }
         }
+    }
+
+    /// A commit that was under way as this machine became alone ends with only its own disk.
+    fn review_cover(&mut self, env: &mut Env, stocks: &mut Stocks) {
+        while let Some((_, order, ids)) =
+            self.covered.pop_front_if(|(commit, ..)| env.is_alone || env.journal.is_done(commit))
+        {
+            if env.is_alone
+                && stocks.on_cover_lost(env, &order.request, &ids)
+                && self.replies.cancel(order.id)
+            {
+                self.start_again(env, order);
+            }
+        }
+    }
+
+    fn start_again(&mut self, env: &mut Env, mut order: Order) {
+        // It has been counted against its cap already.
+        order.request.max_bits_per_s = None;
+        self.defer(env, order, Refusal::Overloaded)
     }
 
     fn consider(&mut self, env: &mut Env, stocks: &mut Stocks, order: Order) {

@@ -52,6 +52,11 @@ impl Replies {
         ready
     }
 
+    /// Returns whether the call was still waiting for its reply, which will now not leave.
+    pub fn cancel(&mut self, id: RequestId) -> bool {
+        self.held.extract_if(.., |held| held.id == id).count() > 0
+    }
+
     /// The run is ending, and its successor gets the calls afresh.
     pub fn withdraw(self, env: &mut Env, stocks: &mut Stocks) {
         self.held.iter().for_each(|held| stocks.on_replied(env, &held.ids, Progress::Unsent));

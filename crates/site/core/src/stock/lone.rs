@@ -1,15 +1,17 @@
 //! Takes a lone machine's orders through their two waits: for [shares](super::keepers), and for [memos](super::memos).
 
+use std::collections::BTreeMap;
+
 use super::Stocks;
 use super::end::End;
 use super::keepers::{SHARES, Step, Taken};
-use super::ledger::{Ledger, StoredKey};
+use super::ledger::{Ending, Ledger, StoredKey};
 use super::memos::{Outcome, Waiting};
 use super::order::Order;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{Kept, Memo, StockId};
-use crate::{Grade, KeyId, Micros, Refusal};
+use crate::{Grade, IssueRequest, KeyId, Micros, NodeId, Refusal};
 
 impl Stocks {
     /// A request for a pair at this node is likely to follow.
@@ -46,11 +48,31 @@ impl Stocks {
         !unheard.is_empty()
     }
 
-    /// The stock's other end has said what memos it has. A session brings them back.
-    pub fn on_kept(&mut self, env: &mut Env, stock: StockId, nonce: u64, kept: Kept) {
-        if self.common.ledger.on_kept(env.now, stock, nonce, kept) {
+    /// That node has said what memos it has. A session brings them back.
+    pub fn on_kept(&mut self, env: &mut Env, from: NodeId, nonce: u64, kept: BTreeMap<Grade, Kept>) {
+        for stock in self.common.ledger.on_kept(env, from, nonce, kept) {
             self.table.activate(env, stock).connect(env);
         }
+    }
+
+    /// These keys were issued on the strength of a partner's disk, which may never store them. Nobody has seen them.
+    /// Returns whether the call must start again, for new keys with shares or to wait for its memos.
+    pub fn on_cover_lost(&mut self, env: &mut Env, request: &IssueRequest, ids: &[KeyId]) -> bool {
+        let (ledger, stock) = (&mut self.common.ledger, request.stock_at(env.me()));
+        if stock.destination == env.me() {
+            let is_exposed =
+                !env.config.topology.neighbours(env.me()).is_empty() && ledger.shares_of(ids[0]).is_empty();
+            ids.iter().filter(|_| is_exposed).for_each(|id| ledger.finish(env, stock, *id, Ending::Expired));
+            return is_exposed;
+        }
+        for &id in ids {
+            let memo = Memo { id, call: request.call(), shares: 0 };
+            ledger.store_memo(env, stock, id, memo);
+            ledger.send_memo(stock, id, memo);
+        }
+        ledger.on_refused_unseen(env, ids);
+        self.table.activate(env, stock).connect(env);
+        true
     }
 
     /// Returns whether any order has moved on.

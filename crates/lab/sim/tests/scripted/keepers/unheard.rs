@@ -1,9 +1,9 @@
 //! A node that has lost its disk finds every node that has its shares or tokens, whatever has become of the links.
 
-use keybraid_core::{Denied, Limits, NodeId, Refusal, SECOND, Served};
+use keybraid_core::{Denied, Grade, Limits, NodeId, Priority, Refusal, SECOND, Served};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
-use keybraid_sim::world::{DiskFate, Fault, FaultId};
+use keybraid_sim::world::{Delivery, DiskFate, Fault, FaultId, Request};
 
 use super::{KEEPERS, lose_disk_and_devices_key, retry, with_spur, with_token, within_a};
 use crate::moves::relocate;
@@ -140,5 +140,26 @@ fn a_retry_gets_its_keys_after_its_slave_has_moved_and_its_node_has_lost_its_dis
         net.restart(&[A], DiskFate::Empty);
         assert_eq!(retry(&mut net, &pair).keys, keys.keys);
         collect(&mut net, &pair, &keys).unwrap();
+    }
+}
+
+#[test]
+fn a_retry_gets_its_keys_after_its_class_has_changed_and_its_node_has_lost_its_disk() {
+    let (plain, shielded) = (Grade::default(), Grade { shielded: true, ..Grade::default() });
+    let critical = Grade { priority: Priority::Critical, ..plain };
+    let changes = [(B, plain, critical), (B, plain, shielded), (A, plain, critical), (A, shielded, plain)];
+    for (slave_node, before, after) in changes {
+        let pair = |grade| with_token(Pair::new(0, A, slave_node)).with(|request| request.grade = grade);
+        let mut net = Net::warm();
+        let keys = net.ask(&pair(before)).unwrap();
+        net.restart(&[A], DiskFate::Empty);
+        let mut reply = None;
+        // The checker would take the request's grade for the keys'.
+        net.within(5 * SECOND, |net| {
+            reply = net.call(A, Request::Issue(pair(after).request), Delivery::Whole).and_then(Result::ok);
+            reply.is_some()
+        });
+        assert_eq!(reply.unwrap().keys, keys.keys);
+        collect(&mut net, &pair(after), &keys).unwrap();
     }
 }

@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::retries::Call;
 use super::{Ending, HeldKey, Ledger, State, StoredKey};
-use crate::KeyId;
 use crate::env::Env;
 use crate::wire::{Memo, StockId};
+use crate::{Grade, KeyId};
 
 /// What the memos at their source say, from the other side.
 #[derive(Default)]
@@ -41,8 +41,11 @@ impl Memos {
         }
     }
 
-    pub fn has_share_for(&self, call: Call) -> bool {
-        self.called.range((call, KeyId::default())..).next().is_some_and(|(first, _)| *first == call)
+    /// If any share is for this call.
+    pub fn grade_of_shares(&self, call: Call) -> Option<Grade> {
+        let (_, id) =
+            self.called.range((call, KeyId::default())..).next().filter(|(first, _)| *first == call)?;
+        Some(id.origin()?.1)
     }
 
     /// Oldest first.

@@ -6,7 +6,7 @@ use super::{Ending, Issued, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::wire::StockId;
-use crate::{AuditEvent, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
+use crate::{AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
 
 /// The master has had a key that is finished, so only a stray copy of its call can still want it.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
@@ -22,13 +22,20 @@ impl IssueRequest {
     }
 }
 
-/// Where an earlier attempt may have got keys: with the slave's home, or a former one. The latest is first.
+/// Where an earlier attempt may have got keys: with any home of the slave, the latest first, and in any grade.
 pub(super) fn call_stocks(env: &Env, request: &IssueRequest) -> Vec<StockId> {
-    let stock = request.stock_at(env.me());
-    let mut homes =
-        Vec::from_iter(env.config.moves.of(&request.slave).into_iter().flat_map(History::former_homes));
-    homes.push(stock.destination);
-    homes.into_iter().rev().map(|destination| StockId { destination, ..stock }).collect()
+    let (source, history) = (env.me(), env.config.moves.of(&request.slave));
+    let mut homes = Vec::from_iter(history.into_iter().flat_map(History::former_homes));
+    homes.push(request.slave_node);
+    let stocks = homes.into_iter().rev();
+    let stocks =
+        stocks.flat_map(|destination| Grade::all().map(move |grade| StockId { source, destination, grade }));
+    // A token can be guessed, and no third node may choose a shielded pair's key. A former home has to be believed after a lost disk.
+    let is_believed = |stock: &StockId| match stock.destination {
+        home if home == source => stock.grade.shielded,
+        home => home == request.slave_node || stock.grade.shielded && env.disk_may_be_old,
+    };
+    stocks.filter(|stock| !request.grade.shielded || is_believed(stock)).collect()
 }
 
 struct Reply {
@@ -128,6 +135,9 @@ impl Ledger {
     pub fn replay(&mut self, env: &Env, call: Call, count: u32) -> Replay {
         let Some(reply) = self.retries.replies.get(&call) else { return Replay::New };
         if reply.ids.is_empty() || !env.journal.is_done(&reply.stored) {
+            return Replay::Unsettled;
+        }
+        if env.is_alone && reply.ids.iter().any(|id| self.awaits_memos(reply.stock, &[id.untagged()])) {
             return Replay::Unsettled;
         }
         let mut served = Served::default();

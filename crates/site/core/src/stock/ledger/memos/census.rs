@@ -1,70 +1,80 @@
 //! Finds out which nodes keep [memos](super) that this one may have forgotten.
 //!
-//! Any node that has ever been a neighbour may keep a share, and any former home of a slave its master's token. A session
+//! Any node that has ever been a neighbour may keep a share, and any home of a slave its master's token. A session
 //! would tell, but takes link key and, if it is shielded, two paths. So they are asked without one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::env::Env;
 use crate::journal::Pending;
 use crate::stock::ledger::Ledger;
 use crate::stock::ledger::retries::call_stocks;
 use crate::wire::{Kept, Packet, StockId, WitnessMessage};
-use crate::{Grade, IssueRequest, MILLISECOND, Micros, RetryToken, SECOND};
+use crate::{Grade, IssueRequest, MILLISECOND, Micros, NodeId, SECOND};
 
 const ASK_AGAIN_AFTER: Micros = 30 * MILLISECOND;
 /// A node that has memos, and no session to tell them in, may yet let their keys expire.
 const YES_LASTS: Micros = SECOND;
 /// After a lost disk, a node that has been silent for this long holds up no call that no other has named.
 const PATIENCE: Micros = SECOND;
-/// An answer has the tokens of the newest memos, and a session the rest. This keeps it within a message's limit.
-const MAX_TOKENS: usize = 1 << 17;
+/// An answer has the tokens of each stock's newest memos, and a session the rest. This keeps it within a message's limit.
+const MAX_TOKENS: usize = 1 << 15;
+
+/// Only the grades that have any memo.
+type Answer = BTreeMap<Grade, Kept>;
 
 #[derive(Default)]
 struct Poll {
     /// The nonce of the open question, and when it was first put.
     question: Option<(u64, Micros)>,
-    next_ask: Micros,
-    /// When the last question to be answered was put, and whether the node kept any share.
-    answer: Option<(Micros, bool)>,
-    /// Of earlier runs' calls.
-    tokens: BTreeSet<RetryToken>,
+    last_asked: Option<Micros>,
+    /// When the last question to be answered was put.
+    answered: Option<Micros>,
+    /// With the tokens of the first answer, which has those of every earlier run.
+    kept: Answer,
     /// When a call with a token first wanted an answer, or last found this node cut off.
     wanted_at: Option<Micros>,
 }
 
 #[derive(Default)]
 pub(super) struct Census {
-    polls: BTreeMap<StockId, Poll>,
-    /// This node's own answers that it keeps no share, with their nonces. A machine that has been replaced can finish no commit.
-    denials: BTreeMap<StockId, (u64, Pending<Kept>)>,
+    polls: BTreeMap<NodeId, Poll>,
+    /// This node's own answers, with their nonces. A machine that has been replaced can finish no commit.
+    answers: BTreeMap<NodeId, (u64, Pending<Answer>)>,
 }
 
 /// The stocks that may have this call's memos, apart from the one that it would get new keys from.
 fn possible_holders(env: &Env, request: &IssueRequest) -> Vec<StockId> {
+    let present = request.stock_at(env.me());
     let holders = call_stocks(env, request).into_iter().flat_map(|stock| match stock.destination {
         home if home == env.me() => Ledger::possible_keepers(env, stock.grade),
-        home => Vec::from_iter((home != request.slave_node && !env.is_retired(home)).then_some(stock)),
+        home => Vec::from_iter((stock != present && !env.is_retired(home)).then_some(stock)),
     });
     holders.collect()
 }
 
-fn answer(env: &mut Env, stock: StockId, nonce: u64, kept: Kept) {
-    env.send(stock.source, &Packet::Witness(WitnessMessage::Kept { nonce, grade: stock.grade, kept }));
-}
-
 impl Poll {
-    fn ask(&mut self, env: &mut Env, StockId { destination, grade, .. }: StockId) {
-        if env.now >= self.next_ask {
+    fn ask(&mut self, env: &mut Env, node: NodeId, spacing: Micros) {
+        if self.last_asked.is_none_or(|at| env.now >= at + spacing) {
             let (nonce, _) = *self.question.get_or_insert_with(|| (env.random(), env.now));
-            self.next_ask = env.now + ASK_AGAIN_AFTER;
-            env.probed.insert(destination);
-            env.send(destination, &Packet::Witness(WitnessMessage::AskKept { nonce, grade }));
+            self.last_asked = Some(env.now);
+            env.probed.insert(node);
+            let wants_tokens = self.answered.is_none();
+            env.send(node, &Packet::Witness(WitnessMessage::AskKept { nonce, wants_tokens }));
         }
     }
 
+    fn ask_about(&mut self, env: &mut Env, stock: StockId) {
+        let spacing = if self.kept.contains_key(&stock.grade) { YES_LASTS } else { ASK_AGAIN_AFTER };
+        self.ask(env, stock.destination, spacing);
+    }
+
+    fn may_keep_share(&self, grade: Grade) -> bool {
+        self.answered.is_none() || self.kept.get(&grade).is_some_and(|kept| kept.has_shares)
+    }
+
     fn is_awaited(&self, now: Micros) -> bool {
-        self.answer.is_none() && self.wanted_at.is_some_and(|at| now < at + PATIENCE)
+        self.answered.is_none() && self.wanted_at.is_some_and(|at| now < at + PATIENCE)
     }
 }
 
@@ -77,10 +87,10 @@ impl Ledger {
 
     /// Whether the stock's other end has said so, to a question that was put no earlier than `since`. If not, it is asked.
     pub fn keeps_no_share(&mut self, env: &mut Env, stock: StockId, since: Micros) -> bool {
-        let poll = self.memos.census.polls.entry(stock).or_default();
-        let is_known = poll.answer.is_some_and(|(asked_at, keeps_any)| !keeps_any && asked_at >= since);
+        let poll = self.memos.census.polls.entry(stock.destination).or_default();
+        let is_known = poll.answered >= Some(since) && !poll.may_keep_share(stock.grade);
         if !is_known {
-            poll.ask(env, stock);
+            poll.ask_about(env, stock);
         }
         is_known
     }
@@ -96,8 +106,8 @@ impl Ledger {
     pub fn awaits_memos_of(&mut self, env: &mut Env, request: &IssueRequest) -> bool {
         let (mut holders, keeping) = (possible_holders(env, request), self.may_keep_call(env, request));
         let has_spoken = |stock: &StockId| {
-            self.is_caught_up(*stock)
-                || self.memos.census.polls.get(stock).is_some_and(|it| it.answer.is_some())
+            let poll = self.memos.census.polls.get(&stock.destination);
+            self.is_caught_up(*stock) || poll.is_some_and(|poll| poll.answered.is_some())
         };
         // Such a call could get no new keys either.
         let is_cut_off = request.slave_node == env.me()
@@ -107,13 +117,13 @@ impl Ledger {
         holders.retain(|stock| !self.is_caught_up(*stock));
         let mut is_awaited = false;
         for stock in holders {
-            let poll = self.memos.census.polls.entry(stock).or_default();
+            let poll = self.memos.census.polls.entry(stock.destination).or_default();
             if is_cut_off || poll.wanted_at.is_none() {
                 poll.wanted_at = Some(env.now);
             }
             is_awaited |= poll.is_awaited(env.now);
             if poll.is_awaited(env.now) || keeping.contains(&stock) {
-                poll.ask(env, stock);
+                poll.ask_about(env, stock);
             }
         }
         !keeping.is_empty() || is_awaited && env.disk_may_be_old
@@ -122,56 +132,66 @@ impl Ledger {
     /// If another node has named this call, the stocks by which its keys may still come.
     pub fn may_keep_call(&self, env: &Env, request: &IssueRequest) -> Vec<StockId> {
         let Some(call) = request.call() else { return Vec::new() };
-        let mut holders = possible_holders(env, request);
+        let (mut holders, shared_in) = (possible_holders(env, request), self.memos.grade_of_shares(call));
         holders.retain(|stock| {
-            let poll = self.memos.census.polls.get(stock);
-            let names_call = poll.is_some_and(|poll| poll.tokens.contains(&call.0));
-            let may_keep_share = poll.and_then(|poll| poll.answer).is_none_or(|(_, keeps_any)| keeps_any);
-            !self.is_caught_up(*stock) && (names_call || may_keep_share && self.memos.has_share_for(call))
+            let poll = self.memos.census.polls.get(&stock.destination);
+            let kept = poll.and_then(|poll| poll.kept.get(&stock.grade));
+            let may_have_other_share =
+                shared_in == Some(stock.grade) && poll.is_none_or(|poll| poll.may_keep_share(stock.grade));
+            !self.is_caught_up(*stock)
+                && (kept.is_some_and(|kept| kept.tokens.contains(&call.0)) || may_have_other_share)
         });
         holders
     }
 
-    /// At the stock's destination.
-    pub fn on_asked_what_is_kept(&mut self, env: &mut Env, stock: StockId, nonce: u64) {
-        if self.memos.census.denials.get(&stock).is_some_and(|(waiting, _)| *waiting == nonce) {
+    pub fn on_asked_what_is_kept(&mut self, env: &mut Env, source: NodeId, nonce: u64, wants_tokens: bool) {
+        if self.memos.census.answers.get(&source).is_some_and(|(waiting, _)| *waiting == nonce) {
             return;
         }
-        let keys = self.find_account(stock).into_iter().flat_map(|account| account.entries.values().rev());
-        let mut memos = keys.filter_map(|held| held.stored.memo);
-        let tokens = memos.clone().filter_map(|memo| Some(memo.call?.0)).take(MAX_TOKENS).collect();
-        let kept = Kept { has_shares: memos.any(|memo| memo.shares > 0), tokens };
-        match kept.has_shares {
-            true => answer(env, stock, nonce, kept),
-            false => _ = self.memos.census.denials.insert(stock, (nonce, env.journal.once_durable(kept))),
+        let mut answer = Answer::new();
+        for grade in Grade::all() {
+            let account = self.find_account(StockId { source, destination: env.me(), grade });
+            let keys = account.into_iter().flat_map(|account| account.entries.values().rev());
+            for memo in keys.filter_map(|held| held.stored.memo) {
+                let kept = answer.entry(grade).or_default();
+                kept.has_shares |= memo.shares > 0;
+                let call = memo.call.filter(|_| wants_tokens && kept.tokens.len() < MAX_TOKENS);
+                kept.tokens.extend(call.map(|(token, _)| token));
+            }
         }
+        self.memos.census.answers.insert(source, (nonce, env.journal.once_durable(answer)));
     }
 
     pub fn advance_census(&mut self, env: &mut Env) {
+        let Census { polls, answers } = &mut self.memos.census;
         // A question may have been lost, and the next call may not come before the wait is over.
-        for (stock, poll) in &mut self.memos.census.polls {
+        for (node, poll) in polls {
             if poll.is_awaited(env.now) {
-                poll.ask(env, *stock);
+                poll.ask(env, *node, ASK_AGAIN_AFTER);
             }
         }
-        for (stock, (nonce, pending)) in std::mem::take(&mut self.memos.census.denials) {
+        for (to, (nonce, pending)) in std::mem::take(answers) {
             match env.journal.release(pending) {
-                Ok(kept) => answer(env, stock, nonce, kept),
-                Err(pending) => _ = self.memos.census.denials.insert(stock, (nonce, pending)),
+                Ok(kept) => env.send(to, &Packet::Witness(WitnessMessage::Kept { nonce, kept })),
+                Err(pending) => _ = answers.insert(to, (nonce, pending)),
             }
         }
     }
 
-    /// At the stock's source. Returns whether this answers the open question, and a session would bring something back.
-    pub fn on_kept(&mut self, now: Micros, stock: StockId, nonce: u64, kept: Kept) -> bool {
-        let is_caught_up = self.is_caught_up(stock);
-        let Some(poll) = self.memos.census.polls.get_mut(&stock) else { return false };
-        let Some((_, asked_at)) = poll.question.take_if(|(own, _)| *own == nonce) else { return false };
-        let has_memos = kept.has_shares || !kept.tokens.is_empty();
-        poll.answer = Some((asked_at, kept.has_shares));
-        poll.next_ask = if has_memos { now + YES_LASTS } else { 0 };
-        // From then on the ledger has the earlier runs' calls, and these may be this run's.
-        poll.tokens = if is_caught_up { BTreeSet::new() } else { kept.tokens };
-        has_memos
+    /// If this answers the open question, returns the stocks in which a session would bring something back.
+    pub fn on_kept(&mut self, env: &Env, from: NodeId, nonce: u64, mut answer: Answer) -> Vec<StockId> {
+        let stock = |grade: &Grade| StockId { source: env.me(), destination: from, grade: *grade };
+        let unheard = Vec::from_iter(answer.keys().map(stock).filter(|stock| !self.is_caught_up(*stock)));
+        let Some(poll) = self.memos.census.polls.get_mut(&from) else { return Vec::new() };
+        let Some((_, asked_at)) = poll.question.take_if(|(own, _)| *own == nonce) else { return Vec::new() };
+        for (grade, kept) in &mut answer {
+            kept.tokens.extend(poll.kept.remove(grade).into_iter().flat_map(|earlier| earlier.tokens));
+            // Once it has caught up, the ledger has the earlier runs' calls, and these may be this run's.
+            if !unheard.contains(&stock(grade)) {
+                kept.tokens.clear();
+            }
+        }
+        (poll.answered, poll.kept) = (Some(asked_at), answer);
+        unheard
     }
 }

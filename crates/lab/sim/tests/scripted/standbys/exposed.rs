@@ -1,0 +1,86 @@
+//! Keys and tokens whose only other copy is, or was to be, on the standby.
+
+use keybraid_bugs::open_bug;
+use keybraid_core::{Denied, MILLISECOND, SECOND, Served};
+use keybraid_sim::world::{DiskFate, Fault, FaultId, Which};
+
+use super::{covered, kill};
+use crate::net::*;
+
+fn with_token(pair: Pair) -> Pair {
+    pair.with(|request| request.retry = Some([7; 16]))
+}
+
+/// The first answer that is no refusal.
+fn settled(net: &mut Net, mut call: impl FnMut(&mut Net) -> Reply) -> Reply {
+    let mut reply = Err(Denied::NotFound);
+    net.within(10 * SECOND, |net| {
+        reply = call(net);
+        refusal(&reply).is_none()
+    });
+    reply
+}
+
+/// The active machine loses its disk before its partner, on which `fault` lies, has caught up.
+fn lose_active_disk(net: &mut Net, fault: FaultId) {
+    net.wait(5 * SECOND);
+    let down = [(DiskFate::Kept, Which::Standby), (DiskFate::Empty, Which::Active)]
+        .map(|(disk, which)| net.begin(kill(A, disk, false).at(which)));
+    net.wait(100 * MILLISECOND);
+    [fault].into_iter().chain(down).for_each(|fault| net.end(fault));
+    net.wait(5 * SECOND);
+}
+
+fn assert_kept(net: &mut Net, pair: &Pair, keys: &Served) {
+    if pair.request.retry.is_some() {
+        assert_eq!(settled(net, |net| net.ask(pair)).unwrap().keys, keys.keys);
+    }
+    settled(net, |net| net.collect(pair, keys)).expect("the key was acknowledged");
+}
+
+#[test]
+fn a_call_that_is_made_as_the_standby_fails_is_served_in_time_and_outlives_one_disk() {
+    let local = Pair::new(1, A, A);
+    for pair in [local.clone(), with_token(local), with_token(Pair::a_to_b())] {
+        for fault in [Fault::Pause(A), kill(A, DiskFate::Kept, true), Fault::HungDisk(A)] {
+            let (mut net, _) = covered();
+            net.rekey(&pair.clone().with(|request| request.retry = None));
+            let fault = net.begin(fault.at(Which::Standby));
+            let keys = net.ask(&pair).unwrap();
+            lose_active_disk(&mut net, fault);
+            assert_kept(&mut net, &pair, &keys);
+        }
+    }
+}
+
+/// The machine that takes over cannot tell this from a key that was acknowledged, so it must give the retry the same.
+#[test]
+fn a_local_key_that_only_the_standby_stored_outlives_its_disk_once_a_retry_has_had_it() {
+    let ((mut net, _), pair) = (covered(), with_token(Pair::new(1, A, A)));
+    let hung = net.begin(Fault::HungDisk(A).at(Which::Active));
+    net.begin_asking(&pair);
+    net.wait(5 * MILLISECOND);
+    let down = net.begin(kill(A, DiskFate::Kept, false).at(Which::Active));
+    net.end(hung);
+    net.wait(SECOND);
+    let keys = settled(&mut net, |net| net.ask(&pair)).unwrap();
+    lose_active_disk(&mut net, down);
+    let reply = settled(&mut net, |net| net.collect(&pair, &keys));
+    open_bug("L73", "is gone", || assert!(reply.is_ok(), "the key is gone"));
+}
+
+/// No disk is left that has heard of the reading, so the key looks just like one that still waits.
+#[test]
+fn a_local_key_that_comes_back_with_both_machines_old_disks_is_marked() {
+    let ((mut net, _), pair) = (covered(), Pair::new(1, A, A));
+    let [read, waiting] = [(); 2].map(|()| net.ask(&pair).unwrap());
+    net.wait(SECOND);
+    let disks = net.back_up();
+    net.collect(&pair, &read).unwrap();
+    net.wait(10 * SECOND);
+    net.restart(&[A], disks);
+    net.wait(5 * SECOND);
+    for keys in [read, waiting] {
+        assert!(settled(&mut net, |net| net.collect(&pair, &keys)).unwrap().possible_repeat);
+    }
+}
