@@ -11,3 +11,5 @@
 | `status` in an auditor's old folder left a node out | It uses `audit`'s test for an outdated folder | `status_says_that_an_auditors_folder_lacks_a_node` |
 | `status` said "No alarms." while a standby was silent | It says so only of the machines that answer | `a_silent_machine_is_not_taken_to_have_no_alarms`, in the dashboard's tests |
 | `plan --dir` counted retired nodes | It does not | `a_plan_does_not_count_a_retired_node` |
+| `thaw` exited with 0 although a site was waiting, and so showed no frozen key. `plan --dir` did with nodes left out. | Both exit with 1 | `exit_codes.rs` |
+| `key new` exited with 2 if it could not print its keys, and so did `bundle`, `generate` and `request` after writing some files | They exit with 1, and a request that is refused leaves no key | The same, but for `bundle` |

@@ -8,6 +8,7 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use keybraid_cluster::{Begun, Unfinished};
 use keybraid_node::command::{Allocator, COULD_NOT_RUN, Process};
 
 #[global_allocator]
@@ -79,8 +80,17 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// An error is exit code 2, which says that nothing was changed.
+fn unless_begun(error: anyhow::Error) -> anyhow::Result<ExitCode> {
+    if !error.is::<Begun>() && !error.is::<Unfinished>() {
+        return Err(error);
+    }
+    eprintln!("not updated: {error:#}");
+    Ok(ExitCode::FAILURE)
+}
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    let code = cli.process.run(|| run(cli.command));
+    let code = cli.process.run(|| run(cli.command).or_else(unless_begun));
     if code == ExitCode::SUCCESS && output::is_lost() { ExitCode::FAILURE } else { code }
 }

@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use keybraid_cluster::Begun;
 use keybraid_sim::generate::Recipe;
 
 /// Write a seeded network and a scenario for it, at a chosen supply
@@ -26,9 +27,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let scenario = args.recipe.generate()?;
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
-    for (path, text) in paths.iter().zip([scenario.network.to_toml(), scenario.to_toml(NETWORK)]) {
-        fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    let write = |path: &PathBuf, text| {
+        fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+    };
+    write(&paths[0], scenario.network.to_toml())?;
+    write(&paths[1], scenario.to_toml(NETWORK)).context(Begun)?;
     let (nodes, links) = (scenario.network.nodes.len(), scenario.network.links.len());
     println!("Wrote {}: {nodes} nodes, {links} links, {} pairs", paths[1].display(), scenario.pairs().len());
     Ok(ExitCode::SUCCESS)

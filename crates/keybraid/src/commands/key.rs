@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use keybraid_client::{Client, Error, KeyContainer, Uuid, Want};
+use keybraid_cluster::Begun;
 use zeroize::Zeroizing;
 
 /// Get keys as an application, for shell scripts
 ///
 /// Prints one line for each key: its ID, a space and the key. Exits with 1 if the node refuses or
-/// rejects the request, and with 2 if it cannot be asked.
+/// rejects the request or new keys cannot be printed, and with 2 if it cannot be asked.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -79,6 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = Client::open(url, ca, cert, key)?.with_deadline(args.timeout);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let print_keys = |container| print_keys(container, args.hex);
+    let issues = matches!(args.action, Action::New { .. });
     let outcome = runtime.block_on(async {
         match args.action {
             Action::New { slave, count, bits, shielded } => {
@@ -98,6 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     });
     match outcome {
+        Ok(Err(cause)) if issues => Err(cause).context("cannot print the new keys").context(Begun),
         Ok(printed) => printed.map(|()| ExitCode::SUCCESS).context("cannot print"),
         Err(error @ (Error::Refused(_) | Error::Rejected(_))) => {
             eprintln!("error: {error}");

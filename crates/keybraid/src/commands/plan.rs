@@ -43,9 +43,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut scenario, exposure, retired) = match (&args.scenario, &args.dir) {
+    let (mut scenario, exposure, retired, is_whole) = match (&args.scenario, &args.dir) {
         (_, Some(dir)) => measured(dir, Duration::from_secs(args.seconds.max(3)))?,
-        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None, 0),
+        (file, None) => (load_scenario(file.as_ref().expect("one of the two is required"))?, None, 0, true),
     };
     if args.standbys {
         scenario.network.add_standbys();
@@ -58,14 +58,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let output = if args.json { serde_json::to_string(&plan)? + "\n" } else { plan.text() };
     write_if_asked(&args.html, |path| std::fs::write(path, plan.html()))?;
     std::io::stdout().write_all(output.as_bytes())?;
-    Ok(ExitCode::SUCCESS)
+    Ok(ExitCode::from(u8::from(!is_whole)))
 }
 
-/// Also returns how many of the nodes are retired, and there only so that the rest keep their numbers.
+/// Also returns how many of the nodes are retired, and there only so that the rest keep their numbers, and whether
+/// all of those answered.
 #[tokio::main(flavor = "current_thread")]
-async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>, usize)> {
+async fn measured(dir: &Path, period: Duration) -> anyhow::Result<(Scenario, Option<Exposure>, usize, bool)> {
     let operator = Operator::open(dir)?;
-    let Measured { scenario, notes } = measure(&operator, period).await?;
+    let Measured { scenario, notes, is_whole } = measure(&operator, period).await?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
-    Ok((scenario, operator.exposure().await.0, operator.map.nodes.iter().filter(|node| node.retired).count()))
+    let retired = operator.map.nodes.iter().filter(|node| node.retired).count();
+    Ok((scenario, operator.exposure().await.0, retired, is_whole))
 }

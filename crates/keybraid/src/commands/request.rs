@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use keybraid_cluster::Begun;
 use keybraid_node::config::{NetworkMap, NodeSettings};
 use keybraid_tls::{Credentials, KeyKind, Role, SigningRequest, next_key_path, read_pem, replace_file};
 
@@ -65,20 +66,25 @@ fn for_node(config: &Path, kind: KeyKind) -> Result<String> {
         let renamed =
             std::fs::rename(&next, &key).and_then(|()| File::open(key.with_file_name(""))?.sync_all());
         renamed.with_context(|| key.display().to_string())?;
+        return request(&next, kind, Role::Node, &settings.name, &hosts).context(Begun);
     }
     request(&next, kind, Role::Node, &settings.name, &hosts)
 }
 
 fn request(key: &Path, kind: KeyKind, role: Role, name: &str, hosts: &[&str]) -> Result<String> {
-    if !key.exists() {
-        replace_file(key, &kind.generate()?)?;
+    let is_new = !key.exists();
+    let pem = if is_new { kind.generate()? } else { read_pem(key)? };
+    let request =
+        SigningRequest::write(&pem, role, name, hosts).with_context(|| key.display().to_string())?;
+    if is_new {
+        replace_file(key, &pem)?;
         // Under sudo, the node's own user must still be able to read it.
         let folder = key.with_file_name("").metadata()?;
         if role == Role::Node && key.metadata()?.uid() == 0 {
-            std::os::unix::fs::chown(key, Some(folder.uid()), Some(folder.gid()))?;
+            std::os::unix::fs::chown(key, Some(folder.uid()), Some(folder.gid())).context(Begun)?;
         }
     }
-    SigningRequest::write(&read_pem(key)?, role, name, hosts).with_context(|| key.display().to_string())
+    Ok(request)
 }
 
 fn host_of(address: &str) -> &str {

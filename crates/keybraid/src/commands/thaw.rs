@@ -3,15 +3,24 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
-use keybraid_core::AlarmKind;
+use anyhow::{Result, anyhow, bail};
+use keybraid_core::{AlarmKind, Role};
 use keybraid_etsi::Request;
 use keybraid_node::admin_api::{THAW_PATH, Thaw};
 
 pub async fn run(dir: &Path, discard: bool) -> Result<ExitCode> {
     let operator = super::pull::current_operator(dir).await?;
     let (mut frozen, mut failures) = (Vec::new(), Vec::new());
-    for (machine, report) in operator.statuses().await {
+    let reports = operator.statuses().await;
+    let role_of =
+        |machine| Some(reports.iter().find(|(it, _)| *it == machine)?.1.as_ref().ok()?.status.machine.role);
+    // Until one of its machines runs the node, none says what is frozen there.
+    for machine in operator.map.machines().filter(|it| role_of(*it) == Some(Role::Waiting)) {
+        if role_of(machine.partner()) != Some(Role::Active) {
+            failures.push(anyhow!("{:?} is waiting to become active", operator.map.machine_name(machine)));
+        }
+    }
+    for (machine, report) in reports {
         match report {
             Err(cause) => failures.push(cause),
             Ok(report)

@@ -17,6 +17,7 @@ mod departures;
 mod devices;
 mod drills;
 mod editions;
+mod exit_codes;
 mod harness;
 mod held_back;
 mod hosts;

@@ -21,6 +21,8 @@ pub struct Measured {
     pub scenario: Scenario,
     /// What could not be measured, and what was taken in its place.
     pub notes: Vec<String>,
+    /// Every node answered.
+    pub is_whole: bool,
 }
 
 /// The answer of each node that gave one.
@@ -67,7 +69,7 @@ pub async fn measure(operator: &Operator, period: Duration) -> Result<Measured> 
             });
         }
     }
-    Ok(Measured { scenario, notes })
+    Ok(Measured { scenario, notes, is_whole: last.len() == operator.node_ids().count() })
 }
 
 fn links(map: &NetworkMap, first: &Sample, last: &Sample, notes: &mut Vec<String>) -> Result<Vec<Link>> {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use keybraid_cluster::{Begun, Deployment, Unfinished, Verdict, backup};
+use keybraid_cluster::{Begun, Deployment, Verdict, backup};
 
 use super::{certificates, help, pull};
 use change::Change;
@@ -106,18 +106,11 @@ enum Action {
     Restore { file: PathBuf },
 }
 
-/// Exits with 2 only if nothing was changed.
 #[tokio::main]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let Args { dir, manner, action } = args;
     let dir = dir.context("name the network's directory with --dir or KEYBRAID_DIR")?;
-    match perform(action, &dir, manner).await {
-        Err(error) if error.is::<Begun>() || error.is::<Unfinished>() => {
-            eprintln!("not updated: {error:#}");
-            Ok(ExitCode::FAILURE)
-        }
-        outcome => outcome,
-    }
+    perform(action, &dir, manner).await
 }
 
 async fn perform(action: Action, dir: &Path, manner: Manner) -> Result<ExitCode> {
