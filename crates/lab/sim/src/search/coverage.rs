@@ -238,7 +238,10 @@ impl Coverage {
             Message::Pool(PoolMessage::Discard(_)) => self.add(Reached::KeyDiscarded),
             Message::Link(LinkMessage::Confirm { outcome, .. }) => {
                 self.add_if(*outcome == Confirmation::Diverged, Reached::BlockDiverged);
-                self.add_if(*outcome == Confirmation::Unavailable, Reached::BlockUnavailable);
+                self.add_if(
+                    matches!(outcome, Confirmation::Unavailable | Confirmation::Lacking),
+                    Reached::BlockUnavailable,
+                );
             }
             Message::Relay(RelayMessage::Declined { .. }) => self.add(Reached::ReservationDeclined),
             Message::Relay(RelayMessage::Release(_)) => self.add(Reached::ReservationReleased),

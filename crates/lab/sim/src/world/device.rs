@@ -28,6 +28,7 @@ const MAX_SMALL_KEYS: usize = 100;
 const REPEATED_KEYS: usize = 8;
 const REPEATS_FROM_LAST: usize = 4096;
 const SMALL_STORE_PERIOD: Micros = 200 * MILLISECOND;
+const SLOW_DRAW_TIME: Micros = SECOND / 2;
 /// The number of a link's second device.
 const TWIN: u8 = u8::MAX;
 
@@ -38,6 +39,10 @@ pub struct DeviceHabits {
     /// How much longer the far end takes to answer.
     pub far_delay: Micros,
     pub far_end_refuses: bool,
+    /// The far end says that it has no such key, whatever is asked.
+    pub far_end_lacks: bool,
+    /// The near end serves only this much in a draw, which takes half a second.
+    pub slow_draw_bytes: Option<u32>,
     /// The link has a second device, which never has key.
     pub has_dry_twin: bool,
     /// What that device holds at the far end, if it says.
@@ -79,6 +84,8 @@ pub(super) struct Device {
     unfetched: HashMap<DeviceKeyId, Secret>,
     /// How much of the oldest key in `store` the far end has lost.
     far_lost_bytes: u64,
+    /// A slow device is not asked again before it has answered.
+    busy_until: Micros,
     diverging: bool,
     eavesdropped_since: Option<Micros>,
     down: bool,
@@ -119,6 +126,7 @@ impl Device {
             store: VecDeque::new(),
             unfetched: HashMap::default(),
             far_lost_bytes: 0,
+            busy_until: 0,
             diverging: false,
             eavesdropped_since: None,
             down: false,
@@ -336,13 +344,16 @@ impl World {
                 (DeviceState { number: TWIN, ..state }, Vec::from_iter(has_hung_twin.then(key)));
             self.give(LOCAL_DELAY, process, Input::Drawn { peer, device, keys });
         }
-        let Some(max_bytes) = sizes.of(number) else { return };
+        let Some(max_bytes) = sizes.of(number).filter(|_| self.now >= self.devices[index].busy_until) else {
+            return;
+        };
         let device = &mut self.devices[index];
         let held = device.stored_bytes();
         if self.now >= device.count.1 {
             device.count = (held, self.now + device.habits.recounts_every);
         }
-        let (mut keys, mut wanted) = (device.repeat(&mut self.rng), u64::from(max_bytes));
+        let slow_bytes = device.habits.slow_draw_bytes.unwrap_or(u32::MAX);
+        let (mut keys, mut wanted) = (device.repeat(&mut self.rng), u64::from(max_bytes.min(slow_bytes)));
         while keys.len() < MAX_KEYS_PER_DRAW
             && let Some((taken, diverged)) = device.take_key(keys.len(), wanted)
         {
@@ -368,10 +379,14 @@ impl World {
             store_bytes: device.capacity(),
             stored_bytes: Some(device.count.0.saturating_sub(held - device.stored_bytes())),
             draw_every: device.habits.small_store_bytes.map(|_| SMALL_STORE_PERIOD),
-            has_more: keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 && !device.store.is_empty(),
+            has_more: (keys.len() >= MAX_KEYS_PER_DRAW && wanted > 0 || slow_bytes < max_bytes)
+                && !device.store.is_empty(),
             ..state
         };
-        let delay = device.time_for(keys.len());
+        let mut delay = device.time_for(keys.len());
+        if device.habits.slow_draw_bytes.is_some() {
+            (delay, device.busy_until) = (SLOW_DRAW_TIME, self.now + SLOW_DRAW_TIME);
+        }
         self.give(delay, process, Input::Drawn { peer, device: state, keys });
     }
 
@@ -398,9 +413,12 @@ impl World {
         }
         let keys: Option<Vec<_>> = ids.iter().map(|id| self.devices[index].unfetched.remove(id)).collect();
         let bytes = keys.map(|keys| Secret::concat(&keys.iter().map(Secret::expose).collect::<Vec<_>>()));
-        let DeviceHabits { far_delay, far_end_refuses, .. } = self.devices[index].habits;
-        let bytes =
-            if far_end_refuses { Err(FetchFailure::Other) } else { bytes.ok_or(FetchFailure::Lacking) };
+        let DeviceHabits { far_delay, far_end_refuses, far_end_lacks, .. } = self.devices[index].habits;
+        let bytes = if far_end_refuses {
+            Err(FetchFailure::Other)
+        } else {
+            bytes.filter(|_| !far_end_lacks).ok_or(FetchFailure::Lacking)
+        };
         self.give(
             self.devices[index].time_for(ids.len()) + far_delay,
             process,

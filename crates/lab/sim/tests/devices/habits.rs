@@ -145,6 +145,24 @@ fn a_backlog_that_the_far_device_has_lost_is_thrown_away() {
 }
 
 #[test]
+fn a_slow_device_is_soon_back_after_its_far_end_has_denied_every_key_for_a_while() {
+    let mut net = Net::cold(ONE_LINK, Limits::default());
+    net.world().device_habits(0).slow_draw_bytes = Some(BYTES_PER_S as u32 * 3 / 4);
+    net.wait(10 * SECOND);
+    let kill = net.kill(R1, DiskFate::Kept);
+    net.wait(250 * SECOND);
+    net.end(kill);
+    net.within(10 * SECOND, |net| net.link(R1, A).intake_bytes > 0);
+    let habits = net.world().device_habits(0);
+    (habits.far_end_lacks, habits.far_delay) = (true, 2500 * MILLISECOND);
+    net.wait(20 * SECOND);
+    let habits = net.world().device_habits(0);
+    (habits.far_end_lacks, habits.far_delay) = (false, 0);
+    let before = net.link(R1, A).intake_bytes;
+    net.within(9 * SECOND, |net| net.link(R1, A).intake_bytes > before);
+}
+
+#[test]
 fn a_far_device_that_only_fails_for_a_while_costs_no_backlog() {
     let mut net = Net::cold(ONE_LINK, Limits { reserve_s: 10, ..Limits::default() });
     net.wait(400 * SECOND);

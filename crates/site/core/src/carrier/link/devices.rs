@@ -19,6 +19,9 @@ const BLOCKS_PER_FAR_STORE: u64 = 3;
 /// Any amount of useless key may have piled up in a device, so each block of it throws away this many times more
 /// than the last.
 pub(super) const FLUSH_GROWTH: u32 = 8;
+/// No block is tried meanwhile, so a flush lasts no longer than this, or one part in so many of the trouble so far.
+const FLUSH_TIME: Micros = 2 * SECOND;
+const FLUSH_TIME_PART: u64 = 4;
 /// The most that one draw throws away.
 pub(super) const MAX_FLUSH: u32 = 1 << 20;
 
@@ -41,10 +44,17 @@ pub(super) struct Device {
     far: FarStore,
     /// At the follower, what it has said in this session.
     pub told: Option<FarStore>,
-    /// The far end has dropped some of this end's backlog. So much more of it is thrown away as it is drawn.
-    to_flush: u64,
-    /// What was last set to be thrown away, if no block has been good since.
-    last_flush: Option<u64>,
+    /// From when the far end lacks a block until one is good.
+    flush: Option<Flush>,
+}
+
+/// The far end has dropped some of this end's backlog, which is thrown away as it is drawn.
+struct Flush {
+    began: Micros,
+    /// How much this try set out to throw away on a guess.
+    guess: u64,
+    bytes_left: u64,
+    until: Micros,
 }
 
 impl Device {
@@ -78,17 +88,23 @@ impl Device {
 
     /// The far end has dropped some of a block, and so perhaps the keys behind it. A smaller store has dropped
     /// all that it could not hold. Of another nobody knows how much, so it starts with a few seconds of the link's rate.
-    pub fn on_lacking(&mut self, bytes_per_s: u32) {
+    pub fn on_lacking(&mut self, now: Micros, bytes_per_s: u32) {
         let overflow =
             self.block_limit().and(self.state.stored_bytes).filter(|near| *near > self.far.store_bytes);
-        let grown = self.last_flush.unwrap_or(bytes_per_s.into()).saturating_mul(FLUSH_GROWTH.into());
-        (self.to_flush, self.last_flush) = (grown.saturating_add(overflow.unwrap_or(0)), Some(grown));
+        let (began, last) = self.flush.take().map_or((now, bytes_per_s.into()), |it| (it.began, it.guess));
+        let guess = last.saturating_mul(FLUSH_GROWTH.into());
+        let until = now + FLUSH_TIME.max((now - began) / FLUSH_TIME_PART);
+        self.flush =
+            Some(Flush { began, guess, bytes_left: guess.saturating_add(overflow.unwrap_or(0)), until });
         self.gathered.clear();
     }
 
     /// How much its next draw should throw away.
     pub fn flush_bytes(&self) -> Option<u32> {
-        (self.to_flush > 0).then_some(self.to_flush.min(MAX_FLUSH.into()) as u32)
+        self.flush
+            .as_ref()
+            .map(|flush| flush.bytes_left.min(MAX_FLUSH.into()) as u32)
+            .filter(|bytes| *bytes > 0)
     }
 
     pub fn on_repeats(&mut self, now: Micros, bytes: usize) {
@@ -96,7 +112,7 @@ impl Device {
     }
 
     pub fn on_pad(&mut self, now: Micros, bytes: u32, bytes_per_s: u32) {
-        self.last_flush = None;
+        self.flush = None;
         self.confirmed.on_block(now, bytes, bytes_per_s);
         self.pad_bytes.add(now, bytes);
     }
@@ -133,8 +149,7 @@ impl Devices {
             last_block: None,
             far: FarStore::default(),
             told: None,
-            to_flush: 0,
-            last_flush: None,
+            flush: None,
         });
         let drawn = bytes_in(&keys) as u64;
         let made = match (device.state.stored_bytes, state.stored_bytes) {
@@ -148,10 +163,13 @@ impl Devices {
         }
         (device.state, device.last_answer) = (state, now);
         device.far = self.far_stores.get(&state.number).copied().unwrap_or_default();
-        let is_stale = device.to_flush > 0;
-        // A draw of no more than one block, or one second's key, has found the store empty.
-        let has_backlog = state.has_more || drawn > device.block_limit().unwrap_or(bytes_per_s).into();
-        device.to_flush = if has_backlog { device.to_flush.saturating_sub(drawn) } else { 0 };
+        let is_stale = device.flush_bytes().is_some();
+        // One block, or one second's key, is no backlog. The draw may have been a small one from before the flush.
+        let held = drawn.max(state.stored_bytes.unwrap_or(0));
+        let has_backlog = state.has_more || held > device.block_limit().unwrap_or(bytes_per_s).into();
+        if let Some(Flush { bytes_left, until, .. }) = &mut device.flush {
+            *bytes_left = if has_backlog && now < *until { bytes_left.saturating_sub(drawn) } else { 0 };
+        }
         device.gathered.extend(keys.into_iter().filter(|_| !is_stale));
         self.by_number.retain(|_, device| now < device.last_answer + REMOVED_AFTER);
     }

@@ -93,7 +93,7 @@ impl Intake {
                 seeds.iter().position(|seed| seed.0 == id).and_then(|place| seeds.remove(place))
             && let Some(device) = self.devices.get(number)
         {
-            device.on_lacking(self.spec.bytes_per_s);
+            device.on_lacking(env.now, self.spec.bytes_per_s);
         }
     }
 
@@ -289,7 +289,9 @@ impl Intake {
                 return Some(pad);
             }
             (Confirmation::Diverged, _) => self.on_diverged(env),
-            (Confirmation::Lacking, _) => self.devices.get(number)?.on_lacking(self.spec.bytes_per_s),
+            (Confirmation::Lacking, _) => {
+                self.devices.get(number)?.on_lacking(env.now, self.spec.bytes_per_s)
+            }
             _ => self.devices.get(number)?.on_unavailable(),
         }
         None
