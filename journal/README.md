@@ -94,7 +94,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [K12](K12.md): a standby that was behind became active, and its key was thawed.
 - [K13](K13.md): a renewed client certificate reset a device's number.
 - [K14](K14.md): an `id_series` cut a device off from its own past.
-- [K15](K15.md): a moved slave's key took one path, and was not marked.
+- [K15](K15.md) (**open**): a moved slave's key took one path, and was not marked.
 - [K16](K16.md): a status that understated the store shrank the window of spent IDs.
 - [K17](K17.md): a device whose CAs were changed by hand kept its pad.
 - [K18](K18.md): a SKIP master's key went whole through one relay after its slave moved.
@@ -120,7 +120,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L12](L12.md): one `apply` moved applications and retired their node.
 - [L13](L13.md): `status` was clean while keys had one copy.
 - [L14](L14.md): a journal that was cut to no bytes went unnoticed.
-- [L15](L15.md) (**open**): two copies of one machine put IDs out of order.
+- [L15](L15.md): two copies of one machine put IDs out of order.
 - [L16](L16.md): a key that a copy had loaded expired early.
 - [L17](L17.md): `admin` signed edits that nodes refuse.
 - [L18](L18.md): `remove-standby` after `replace` dropped audit entries.
@@ -170,9 +170,14 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [L63](L63.md): one `apply` retired a dead node and the running one that had the only copy of its keys.
 - [L64](L64.md): `replace` took away every copy of a key that was read under an `Idempotency-Key`.
 - [L65](L65.md): the `--force` that `install-cert` asks for also carried out a held-back removal.
-- [L66](L66.md) (**open**): retiring a keeper left waiting keys with one copy.
+- [L66](L66.md): removing a keeper or a standby left waiting keys with one copy.
 - [L67](L67.md): a fall of `key_lifetime_s` and one empty disk shortened a waiting key's life.
-- [L68](L68.md) (**open**): a slave is told that an acknowledged key is gone.
+- [L68](L68.md): a slave is told that an acknowledged key is gone.
+- [L69](L69.md): a node that had lost its disk retired before its keepers' shares were back.
+- [L70](L70.md): a restore took back a rise of `key_lifetime_s`.
+- [L71](L71.md) (**open**): a new machine that copies a full trail drops recent entries before old ones.
+- [L72](L72.md): after the clocks were put back, a standby never got the audit entries that it had missed.
+- [L73](L73.md) (**open**): a key that was asked for as the standby failed had one copy.
 
 ### A revocation does not hold, or one caller stops a node
 
@@ -204,7 +209,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A26](A26.md): a site that was down during `revoke` serves the revoked application as it starts.
 - [A27](A27.md): the slave's node delivered a revoked master's keys.
 - [A28](A28.md): `apply` withheld a restriction from a name that was enrolled again.
-- [A29](A29.md) (**open**): a large CRL stopped every later change.
+- [A29](A29.md): a large CRL stopped every later change.
 - [A30](A30.md): `install-cert` revived a revoked certificate of an application's own CA.
 - [A31](A31.md): a move wiped out a master's debt under its cap.
 - [A33](A33.md): a saved removal that could not go ahead held up `revoke`.
@@ -215,6 +220,8 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [A39](A39.md): the upgrade left a revoked auditor's earlier certificate working.
 - [A40](A40.md): a `replace` that lost a race to `renew` left the old machine in service.
 - [A41](A41.md): after a revocation that went ahead and a `pull`, `install-cert` revived the revoked certificate.
+- [A42](A42.md): a lost `replace --host` that was held back blocked `revoke` and `sync --force`.
+- [A43](A43.md): a name that was enrolled again while its site waited after the upgrade kept the revoked holder's keys.
 
 ### Something stops or hangs
 
@@ -270,13 +277,18 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [S51](S51.md): while a removal was held back, `apply` made only the retiring half of a rewiring.
 - [S52](S52.md): a revoked application's signing request failed a whole batch.
 - [S53](S53.md): under a disk quota, a lower `[audit] megabytes` did not let a node start.
-- [S54](S54.md): calls that a slow disk refused filled the master's quota for an hour.
+- [S54](S54.md) (**open**): calls that a slow disk refused filled the master's quota for an hour.
 - [S56](S56.md): after an empty disk, a spur blocked every local call with a token.
 - [S57](S57.md): a busy site was never covered again by a machine with a slowish disk.
 - [S58](S58.md): with a slowish standby, SIGTERM stopped the site.
 - [S59](S59.md): SIGTERM within a second of one slow sync at the standby stopped the site.
 - [S60](S60.md) (**open**): a pair gets no keys long after the last fault.
-- [S61](S61.md) (**open**): a pair with no uncollected keys is refused for `quota`.
+- [S61](S61.md): a pair with no uncollected keys is refused for `quota`.
+- [S63](S63.md): a removal dismissed a site's only machine, if the partner had stopped during the export.
+- [S64](S64.md): after two calls overlap, a connection finishes no key.
+- [S65](S65.md): the Rust client's `close` waited 2 s for each connection.
+- [S66](S66.md): two devices at one address with different series locked the directory.
+- [S67](S67.md): a node whose certificate was from a CA that lost a race was cut off.
 
 ### Wrong answers
 
@@ -298,7 +310,7 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W16](W16.md): the alert rules give false, missing and double pages.
 - [W17](W17.md): `quota` for a pair that had collected every key.
 - [W18](W18.md): a collected key was recorded as expired.
-- [W19](W19.md): full reserves hid a cut link and a shortage.
+- [W19](W19.md) (**open**): full reserves hid a cut link and a shortage.
 - [W20](W20.md): settings that cannot work were taken.
 - [W21](W21.md): slips with certificates, advice and `audit verify`.
 - [W22](W22.md): slips in files, `drill`, `plan` and `up`.
@@ -319,12 +331,12 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W37](W37.md): `status` stayed at 0 beside keys of another size.
 - [W38](W38.md): a moved slave's collected key was recorded as expired.
 - [W39](W39.md): `/readyz` gave 200 while the standby's hung disk stopped every `enc_keys`.
-- [W40](W40.md) (**open**): a key that was read came back after a move.
+- [W40](W40.md): a key that was read came back after a move.
 - [W41](W41.md): a key that a moved slave asked for in vain was never recorded as expired.
 - [W42](W42.md): after its source restarted, a collected key was recorded as expired.
 - [W44](W44.md): a moved master's IDs went back after a quick restore of every disk.
 - [W45](W45.md): after a move, the old node listed a served pair as going without.
-- [W46](W46.md): two wrong answers about keys that are gone.
+- [W46](W46.md) (**open**): two wrong answers about keys that are gone.
 - [W47](W47.md): a standby listed a served pair as going without.
 - [W48](W48.md): `status` stayed at 0 for a pair at one node.
 - [W49](W49.md): two moves of one master at once gave it two homes, and its IDs went back.
@@ -334,7 +346,15 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [W53](W53.md): `node --check` refused a node that had missed a retirement.
 - [W54](W54.md): an order that was put back was charged twice against its cap.
 - [W55](W55.md): an old disk brought back a finished key between two applications of one node.
-- [W56](W56.md) (**open**): a master's retry gets other keys.
+- [W56](W56.md): a master's retry gets other keys.
+- [W57](W57.md): `thaw` from a directory that had missed a node skipped its guard.
+- [W58](W58.md): `close` left read keys collectable after a switch of machines.
+- [W61](W61.md): a machine that was leaving said that it was ready.
+- [W62](W62.md): after a lost disk, a master's retry got other keys if its slave had moved.
+- [W63](W63.md): the trail did not name the relays that saw a local key's shares again.
+- [W64](W64.md): a crash of the slave's node had a collected key recorded as expired.
+- [W65](W65.md): after a lost disk, a master's retry got other keys if its class had changed.
+- [W68](W68.md): a machine with a map from before its standby served on borrowed serial numbers.
 
 ### Not served in 200 ms, or not refused at once
 
@@ -365,12 +385,19 @@ Each file says who found the bug, how it showed, its cause, the fix and its test
 - [P25](P25.md): a cut of about 5 s and one witness's restart still discarded the reserves.
 - [P26](P26.md): one moved slave's dead backlog got another's live keys refused.
 - [P27](P27.md): restarting the arbiters one at a time discarded every site's reserves.
-- [P29](P29.md) (**open**): one slowish disk at a covered site costs three rekeys in ten.
+- [P29](P29.md): one slowish disk at a covered site costs three rekeys in ten.
 - [P30](P30.md): a last machine that was being removed refused `dec_keys` as `overloaded`.
 - [P31](P31.md): one neighbour's slow disk stopped every pair within a lone node.
 - [P32](P32.md): a spur on a node's fastest link marked all its local keys as single-path.
 - [P33](P33.md): `hand-over` gave up when a stall sent the role back.
 - [P34](P34.md) (**open**): disks within the limit refuse a third of the calls within a lone node.
+- [P35](P35.md): a count that stayed at 0 gave one key a request.
+- [P36](P36.md): keys that reached the far end late were fetched one at a time.
+- [P37](P37.md): one device's small far store throttled the link's other devices.
+- [P38](P38.md): a far device that lost its store stopped the link for minutes.
+- [P39](P39.md) (**open**): disks within the limit refuse calls with an `Idempotency-Key` at a lone node.
+- [P40](P40.md): shares of keys that had been sent were restored at any price.
+- [P41](P41.md): a slow device's link stayed down long after its far end was back.
 
 ### Checks that cannot see a bug
 
