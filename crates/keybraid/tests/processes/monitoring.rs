@@ -149,3 +149,23 @@ async fn each_machine_lists_a_refused_pair_until_either_has_served_it() {
         assert_eq!(listed.await.len(), 1, "the pair that neither has served is still going without");
     }
 }
+
+#[tokio::test]
+async fn a_machine_does_not_list_a_pair_for_a_call_that_waited_through_its_stall() {
+    let mut net = Net::start(&SMALL.replacen("apps =", "standby = true, apps =", 1)).await;
+    let operator = net.cluster.operator().unwrap();
+    let active = crate::standbys::covered(&operator, "west").await;
+    let entry = &net.cluster.publish().unwrap().nodes["west"];
+    let url = [&entry.url, &entry.standby.as_ref().unwrap().url][active.side as usize];
+    let own = net.layout().application("alice").read().unwrap().credentials().unwrap();
+    let alice = App::calling(url, net.layout(), own);
+    alice.send(&keybraid_etsi::Request::status("bob")).await.unwrap();
+    net.cluster.pause(active).unwrap();
+    let stall = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        net.cluster.resume(active).unwrap();
+    };
+    tokio::join!(alice.enc_keys_status("bob"), stall);
+    let groups = operator.machine_status(active).await.unwrap().refused.groups;
+    assert!(groups.iter().all(|group| group.reason != keybraid_core::Refusal::CatchingUp), "{groups:?}");
+}

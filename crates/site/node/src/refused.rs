@@ -15,6 +15,8 @@ const AFTER_SERVICE: Duration = Duration::from_secs(15);
 const WITHOUT_SERVICE: Duration = Duration::from_secs(600);
 /// A client may be served by one machine while the other still holds the call that it will refuse.
 const CALL_LASTS: Duration = Duration::from_millis(250);
+/// The calls that waited in a stalled machine's sockets have been answered by then.
+const AFTER_STALL: Duration = Duration::from_secs(1);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// More are not remembered until some of these have gone.
 const MAX_PAIRS: usize = 10_000;
@@ -54,6 +56,7 @@ pub struct Refused {
     state: Mutex<State>,
     /// Keeps a node that refuses nobody off the lock.
     has_entries: AtomicBool,
+    woke_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -63,7 +66,18 @@ struct State {
 }
 
 impl Refused {
+    /// This machine has stalled for so long that its callers have turned to its partner. One that the partner
+    /// refused is listed there.
+    pub fn note_stall(&self, now: Instant) {
+        *self.woke_at.lock().expect("no holder panics") = Some(now);
+    }
+
     pub fn note_refusal(&self, now: Instant, asker: Asker, cause: Cause) {
+        if cause.reason == Refusal::CatchingUp
+            && self.woke_at.lock().expect("no holder panics").is_some_and(|at| now < at + AFTER_STALL)
+        {
+            return;
+        }
         self.edit(now, |entries| {
             let unserved = entries.get(&asker).filter(|entry| !entry.is_served);
             // Refused calls count against a cap, so retries would hide what they were first refused for.
@@ -211,6 +225,19 @@ mod tests {
         };
         assert_eq!([4, 6].map(|age_s| listed(AuditEvent::Issued, age_s)), [0, 1]);
         assert_eq!(listed(AuditEvent::Expired, 0), 1);
+    }
+
+    #[test]
+    fn a_stall_hides_only_the_refusals_that_it_may_have_caused() {
+        let listed = |reason, after_s| {
+            let (refused, start) = (Refused::default(), Instant::now());
+            let (now, cause) = (start + Duration::from_secs(after_s), shortage(Priority::Normal, 1));
+            refused.note_stall(start);
+            refused.note_refusal(now, master("alice"), Cause { reason, ..cause });
+            refused.report(now, HERE, |_| Some(HERE)).pairs
+        };
+        assert_eq!([0, 1].map(|after_s| listed(Refusal::CatchingUp, after_s)), [0, 1]);
+        assert_eq!(listed(Refusal::Overloaded, 0), 1);
     }
 
     #[test]

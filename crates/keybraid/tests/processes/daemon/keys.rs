@@ -17,7 +17,11 @@ async fn both_ends_get_the_same_keys_in_every_size_and_place() {
             assert!(issued.keys.iter().all(|key| key.bytes.len() * 8 == bits as usize));
             assert!(issued.keys.is_sorted_by_key(|key| key.id.to_string()));
             let ids: Vec<_> = issued.keys.iter().map(|key| key.id).collect();
-            assert_eq!(served(&net.app(slave), &Request::dec_keys("alice", &ids)).await, issued);
+            let asked_at = std::time::Instant::now();
+            let mut collected = served(&net.app(slave), &Request::dec_keys("alice", &ids)).await;
+            // A node marks the keys if others take this long to rule out a copy of it.
+            collected.extension.possible_repeat &= asked_at.elapsed() < Duration::from_millis(100);
+            assert_eq!(collected, issued);
         }
     }
     let status: Status = send(&alice, &Request::status("bob")).await.json().unwrap();

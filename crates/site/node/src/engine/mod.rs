@@ -51,6 +51,9 @@ const TURN_EVENTS: usize = 512;
 /// Long enough for a handover, and for the requests and shipments in flight to finish.
 const STOP_GRACE: Micros = 100 * MILLISECOND;
 
+/// A client asks a node's other machine too after this long.
+const STALL: Duration = Duration::from_millis(50);
+
 /// Waking early costs an empty turn. A timer is left to do so by this much, or a busy node would move it in every turn.
 const TIMER_SLACK: Duration = Duration::from_millis(10);
 
@@ -158,6 +161,10 @@ impl Engine {
             })
             .await;
             let now = now(self.started);
+            let woke_at = self.started + Duration::from_micros(now.micros);
+            if woke_at > timer.deadline() + STALL && self.has_partner() {
+                self.refused.note_stall(woke_at.into_std());
+            }
             for event in peer_events.drain(..) {
                 match self.peers.handle(event) {
                     Some(MachineEvent::Message { from, bytes })
