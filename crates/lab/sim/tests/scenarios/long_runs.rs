@@ -1,5 +1,6 @@
 //! Runs long enough for a poor choice of paths to feed on itself, on devices of a real size.
 
+use keybraid_bugs::open_bug;
 use keybraid_check::Report;
 use keybraid_model::{DeviceSizes, Scenario, Traffic};
 use keybraid_sim::generate::{Recipe, Shape};
@@ -49,13 +50,19 @@ fn refusals_end_within_two_bursts_and_half_a_minute_of_a_rush() {
     assert!(last_refusal_s(&report) < 120.0 + 2.0 * 60.0 + 30.0, "{report}");
 }
 
-/// Without savings, the pools are still so thin after half a minute that a dip in one link empties it.
+/// Without savings, the pools are still so thin after half a minute that a dip in one link empties it. With them,
+/// about half of all runs still refuse a few rekeys, and any change of timing or load decides afresh which.
 #[test]
 fn a_shortage_does_not_come_back_with_the_next_dip() {
     let mut scenario = network(Shape::Hub, 1.0, 280.0);
     scenario.traffic.iter_mut().for_each(|flow| flow.shielded = true);
-    let report = run(&with_rush(scenario, 160.0));
-    assert!(last_refusal_s(&report) < 160.0 + 30.0, "{report}");
+    let rush = with_rush(scenario, 160.0);
+    open_bug("P7", "the shortage came back", || {
+        for step in 0..8 {
+            let report = run(&rush.clone().with_load(1.0 - 0.0001 * f64::from(step)).unwrap());
+            assert!(last_refusal_s(&report) < 160.0 + 30.0, "the shortage came back: {report}");
+        }
+    });
 }
 
 #[test]
