@@ -3,6 +3,7 @@
 mod absence;
 mod blind;
 mod carried;
+mod dropped;
 mod evidence;
 mod lifetimes;
 mod moved;

@@ -263,14 +263,14 @@ impl End {
             (MemosStored(ids), _) => {
                 self.ledger_sync.on_memos_stored(env.now, &mut common.ledger, shared, ids)
             }
-            (Dropped(_), _) => {}
+            (Dropped(keys), Some(_)) => self.ledger_sync.on_dropped(env, &mut common.ledger, shared.id, keys),
             // These are for the other end.
             (
                 Bind(_) | Renumber(_) | Borrow | KnownMoves(_) | Sighted(..) | Noted(..) | Lifetime(_)
                 | Owners(_) | Lasts(..) | Strays(_),
                 Some(_),
             )
-            | (Bound(_) | Lent(..) | Seek(..) | Visited(..), None) => {}
+            | (Bound(_) | Lent(..) | Seek(..) | Visited(..) | Dropped(_), None) => {}
         }
     }
 
@@ -398,6 +398,7 @@ impl End {
         }
         self.ledger_sync.send_memos(cx.env, &mut cx.common.ledger, shared);
         LedgerSync::send_owners(cx.env.now, &mut cx.common.ledger, shared);
+        LedgerSync::send_drops(&mut cx.common.ledger, shared);
         self.ledger_sync.report(cx.env.now, &mut cx.common.ledger, shared);
         self.ledger_sync.finish_lapsed(cx.env, &mut cx.common.ledger, shared);
         self.ledger_sync.restoring.advance(cx, shared);

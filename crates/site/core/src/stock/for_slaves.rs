@@ -4,7 +4,7 @@
 //!
 //! | The key                                        | Comes by                           |
 //! |------------------------------------------------|------------------------------------|
-//! | is in the ledger, but was lost with a disk     | [`restoring`](super::restoring)    |
+//! | is in the ledger, but was lost or dropped      | [`restoring`](super::restoring)    |
 //! | is between two applications of this node       | its [`keepers`](super::keepers)    |
 //! | was bound with another run or copy of the node | [`ledger_sync`](super::ledger_sync) |
 //! | was bound with a former home of the slave      | [`forwarding`](super::forwarding)  |
@@ -103,8 +103,9 @@ impl Stocks {
         }
     }
 
-    /// Only its source knows of a key that is later than any entered here. If that is this node, a copy of it may, or
-    /// any node that has kept a share for another run.
+    /// Only its source knows of a key that has not been entered here. It may be a later one, or be for a home that this
+    /// node has not heard of. If the source is this node, a copy of it may know, or any node that has kept a share for
+    /// another run.
     fn may_be_bound_unheard(
         &mut self,
         env: &mut Env,
@@ -119,9 +120,13 @@ impl Stocks {
             let may_be_kept = may_be_anothers && self.may_be_kept(env, inbound.grade, since);
             return may_be_a_rivals && !env.is_unrivalled(since) || may_be_kept;
         }
-        self.common.ledger.find_account(inbound).is_none_or(|account| untagged > account.complete_to)
-            && !env.is_retired(inbound.source)
-            && !self.table.activate(env, inbound).is_current(env, since)
+        let stocks = [inbound].into_iter().chain(StockId::of_guest(untagged));
+        let mut accounts = stocks.filter_map(|stock| self.common.ledger.find_account(stock));
+        if accounts.any(|account| account.recalls(untagged)) || env.is_retired(inbound.source) {
+            return false;
+        }
+        let end = self.table.activate(env, inbound);
+        !end.is_current(env, since) || end.shared.known_moves > env.config.moves.count()
     }
 
     fn seek_at_former_homes(&mut self, env: &mut Env, claim: KeyClaim) -> Denied {

@@ -7,7 +7,7 @@ use super::ledger::{Ending, HeldKey, Ledger, Listing};
 use super::restoring::Restoring;
 use super::shared::Shared;
 use crate::env::Env;
-use crate::wire::{Memo, StockMessage};
+use crate::wire::{Memo, StockId, StockMessage};
 use crate::{KeyId, MILLISECOND, Micros, SECOND};
 
 /// Collected keys are reported together this often. The source erases its copies within a further
@@ -54,6 +54,9 @@ pub(super) struct LedgerSync {
 impl LedgerSync {
     pub fn open(env: &mut Env, ledger: &mut Ledger, shared: &mut Shared) -> Self {
         shared.tell_lifetime(env);
+        // The source must not take them for lost.
+        ledger.tell_drops_again(shared.id);
+        Self::send_drops(ledger, shared);
         ledger.listing(env, shared.id).into_iter().for_each(|message| shared.send(message));
         if shared.channel.leads {
             ledger.tell_owners_again(shared.id);
@@ -80,7 +83,8 @@ impl LedgerSync {
         let Session::Comparing(theirs) = &mut self.session else { return };
         theirs.add(ledger.account(shared.id), held, missing);
         let Some(complete_to) = complete_to else { return };
-        let (owed, lost) = ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
+        let (mut owed, lost) = ledger.reconcile(env, shared.id, Listing { complete_to, ..take(theirs) });
+        owed.retain(|id| !ledger.expires_soon(shared.id, *id));
         self.restoring.owe(ledger, shared, owed);
         self.lost_by_both = lost;
         self.session = Session::InStep;
@@ -130,6 +134,31 @@ impl LedgerSync {
     pub fn send_owners(now: Micros, ledger: &mut Ledger, shared: &mut Shared) {
         let owners = ledger.take_owners_due(now, shared.id);
         owners.chunks(CLAIMS_PER_MESSAGE).for_each(|part| shared.send(StockMessage::Owners(part.to_vec())));
+    }
+
+    pub fn send_drops(ledger: &mut Ledger, shared: &mut Shared) {
+        let drops = ledger.take_drops(shared.id);
+        drops.chunks(IDS_PER_REPORT).for_each(|part| shared.send(StockMessage::Dropped(part.to_vec())));
+    }
+
+    pub fn on_dropped(
+        &mut self,
+        env: &mut Env,
+        ledger: &mut Ledger,
+        stock: StockId,
+        keys: Vec<(KeyId, u64, bool)>,
+    ) {
+        for (id, after_s, may_be_delivered) in keys {
+            if may_be_delivered {
+                ledger.on_sent_elsewhere(stock, id);
+            }
+            if ledger.get(stock, id).is_none() {
+                // It may have been renumbered, which nothing else would report.
+                ledger.account(stock).finished.extend(self.is_in_step().then_some(id));
+            } else if ledger.on_dropped(env, stock, id, after_s) && self.is_in_step() {
+                self.restoring.owe_too(id);
+            }
+        }
     }
 
     pub fn on_memos_stored(&mut self, now: Micros, ledger: &mut Ledger, shared: &Shared, ids: Vec<KeyId>) {

@@ -87,6 +87,12 @@ impl Restoring {
             (BTreeSet::from_iter(handed_over), BTreeSet::from_iter(uncollected));
     }
 
+    pub fn owe_too(&mut self, id: KeyId) {
+        if !self.owes(id) {
+            self.uncollected.insert(id);
+        }
+    }
+
     pub fn owes(&self, id: KeyId) -> bool {
         self.wanted.contains_key(&id) || self.uncollected.contains(&id) || self.handed_over.contains(&id)
     }

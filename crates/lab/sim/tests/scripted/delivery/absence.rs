@@ -1,6 +1,7 @@
 //! A node that lacks a key: when it may say so, and how soon it has it again.
 
 use keybraid_core::{CollectRequest, Denied, Limits, MILLISECOND, Refusal, SECOND, Side};
+use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault, Partition, Request, Which};
 
 use crate::net::*;
@@ -157,4 +158,25 @@ fn a_recent_key_that_was_handed_over_does_not_wait_behind_all_that_crashes_have_
     net.wait(2 * SECOND);
     net.restart(&[A], DiskFate::Empty);
     net.within(SECOND / 5, |net| net.disk_holds(A, unread.keys[0].1.expose()));
+}
+
+/// All of a source's stocks share its serial numbers, so the new home's key can be below the old home's last.
+#[test]
+fn a_home_that_has_not_heard_of_its_slaves_move_does_not_deny_a_later_key() {
+    for is_cut_off in [true, false] {
+        let (mut net, mut mover, old, new) =
+            (Net::warm(), Mover::default(), Pair::a_to_b(), Pair::new(0, A, R1));
+        net.rekey_for(2 * SECOND, &Pair::new(1, A, R1));
+        net.rekey_for(2 * SECOND, &Pair::new(2, A, B));
+        let finished = net.rekey(&old);
+        let cut = is_cut_off.then(|| net.begin(Fault::Cut(B, Cut::Everyone)));
+        mover.relocate(&old.request.slave, B, R1);
+        [A, R1].into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+        net.wait(SECOND);
+        let keys = net.ask(&new).unwrap();
+        assert_eq!(refusal(&net.collect(&old, &keys)), Some(Refusal::CatchingUp));
+        assert_eq!(net.collect(&old, &finished).unwrap_err(), Denied::NotFound);
+        net.collect(&new, &keys).unwrap();
+        cut.into_iter().for_each(|cut| net.end(cut));
+    }
 }

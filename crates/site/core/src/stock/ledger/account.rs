@@ -9,6 +9,9 @@ use crate::journal::Record;
 use crate::wire::{Memo, StockId};
 use crate::{KeyId, Micros, RetryToken};
 
+/// An account remembers this many of its latest binds.
+const RANGES_KEPT: usize = 1024;
+
 #[derive(Default)]
 pub(crate) struct Account {
     /// The unfinished keys, by their [untagged](KeyId::untagged) IDs. They come in order, which leaves the tree half
@@ -17,6 +20,8 @@ pub(crate) struct Account {
     /// Every key up to this one has been entered, so one that is not here now is finished.
     pub complete_to: KeyId,
     stored_complete_to: KeyId,
+    /// The first and last serial of each range that this run has entered. Those between went to other stocks.
+    entered: BTreeMap<u64, u64>,
     /// Its `complete_to` when a slave last came back to this node.
     pub(super) before_return: KeyId,
     /// How many of the keys this node has issued, or may have.
@@ -44,11 +49,21 @@ pub(crate) struct Account {
     pub unsent_memos: Vec<KeyId>,
     /// Issued keys, and when the destination is to hear whose they are.
     pub(super) untold_owners: VecDeque<(Micros, KeyId)>,
+    /// Those that this session has yet to tell the source of.
+    pub(super) untold_drops: Vec<KeyId>,
 }
 
 impl Account {
     pub fn holds_keys(&self) -> bool {
         !self.entries.is_empty()
+    }
+
+    /// If not, the key may be another stock's.
+    pub fn recalls(&self, untagged: KeyId) -> bool {
+        self.entered
+            .range(..=untagged.serial())
+            .next_back()
+            .is_some_and(|(_, last)| untagged.serial() <= *last)
     }
 
     pub fn has_news(&self) -> bool {
@@ -64,7 +79,7 @@ impl Account {
 
     /// A setting may have changed.
     pub(super) fn review_terms(&mut self, env: &mut Env, stock: StockId) {
-        if self.terms.review(env) {
+        if self.terms.review(env) || env.is_retired(stock.source) {
             self.first_expiry = 0;
         }
         if self.holds_keys() {
@@ -80,11 +95,22 @@ impl Account {
 
     pub(super) fn insert(&mut self, untagged: KeyId, entry: HeldKey, is_source: bool) {
         self.complete_to = self.complete_to.max(untagged);
+        self.note_entered(untagged.serial());
         self.first_expiry = self.first_expiry.min(self.terms.expiry(&entry));
         self.issued += usize::from(is_source && entry.may_be_issued());
         self.uncollected += usize::from(is_source && entry.is_uncollected());
-        self.missing += usize::from(entry.stored.key.is_none());
+        self.missing += usize::from(entry.stored.is_lost());
         self.entries.insert(untagged, entry.into());
+    }
+
+    fn note_entered(&mut self, serial: u64) {
+        match self.entered.range_mut(..=serial).next_back() {
+            Some((_, last)) if serial <= *last + 1 => *last = serial.max(*last),
+            _ => _ = self.entered.insert(serial, serial),
+        }
+        if self.entered.len() > RANGES_KEPT {
+            self.entered.pop_first();
+        }
     }
 
     pub(super) fn remove(&mut self, untagged: KeyId, is_source: bool) -> Option<HeldKey> {
@@ -93,7 +119,7 @@ impl Account {
         self.new_memos.remove(&untagged);
         self.issued -= usize::from(is_source && entry.may_be_issued());
         self.uncollected -= usize::from(is_source && entry.is_uncollected());
-        self.missing -= usize::from(entry.stored.key.is_none());
+        self.missing -= usize::from(entry.stored.is_lost());
         Some(*entry)
     }
 

@@ -8,7 +8,7 @@ use std::ops::Bound::{self, Excluded, Unbounded};
 use super::{Ending, HeldKey, Ledger};
 use crate::env::Env;
 use crate::wire::StockId;
-use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND};
+use crate::{AuditEvent, KeyId, MILLISECOND, Micros, SECOND, Secret};
 
 /// A step looks at no more keys than this, and ends no more than that.
 const SEEN_PER_STEP: usize = 4096;
@@ -33,6 +33,8 @@ pub(super) struct Sweeps {
     places: VecDeque<Place>,
     /// Issued keys that their destinations have finished. They go first, so that none is taken to have expired.
     reported: VecDeque<(StockId, KeyId)>,
+    /// Keys that their destinations have [dropped](super::dropped), after all of their lifetimes.
+    expired: BTreeSet<(StockId, KeyId)>,
     next_step: Micros,
     revoked_at: Micros,
 }
@@ -83,6 +85,15 @@ impl Ledger {
         own.into_iter().for_each(|(_, untagged)| self.finish(env, stock, untagged, Ending::Reported));
     }
 
+    pub(super) fn expire_soon(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        self.sweeps.expired.insert((stock, untagged));
+        env.wake_at(self.sweeps.next_step.max(env.now + 1));
+    }
+
+    pub fn expires_soon(&self, stock: StockId, untagged: KeyId) -> bool {
+        self.sweeps.expired.contains(&(stock, untagged))
+    }
+
     /// How long this node's own copy of the key has left, if it has one.
     pub fn time_left(&self, env: &Env, untagged: KeyId) -> Option<Micros> {
         let stock = self.locate_own(env.me(), untagged)?;
@@ -97,7 +108,7 @@ impl Ledger {
     /// Takes a step if one is due. Returns the stocks in which it has ended keys.
     pub fn sweep(&mut self, env: &mut Env) -> Vec<StockId> {
         let (mut stocks, mut seen, mut ended) = (Vec::new(), 0, 0);
-        if self.sweeps.places.is_empty() && !self.is_finishing_reported()
+        if self.sweeps.places.is_empty() && self.sweeps.expired.is_empty() && !self.is_finishing_reported()
             || !env.reached(self.sweeps.next_step)
         {
             return stocks;
@@ -110,6 +121,13 @@ impl Ledger {
             self.sweeps.next_step = env.now + STEP_SPACING;
             env.wake_at(self.sweeps.next_step);
             return stocks;
+        }
+        while ended < ENDED_PER_STEP
+            && let Some((stock, untagged)) = self.sweeps.expired.pop_first()
+        {
+            self.finish(env, stock, untagged, Ending::Expired);
+            stocks.push(stock);
+            ended += 1;
         }
         while seen < SEEN_PER_STEP
             && ended < ENDED_PER_STEP
@@ -127,6 +145,7 @@ impl Ledger {
                 let expiry = match held.stored.is_revoked(env) {
                     true if is_waiting_here(env, stock, held) => sources_turn_ends,
                     true => 0,
+                    false if held.stored.dropped.is_some() && env.is_retired(stock.source) => 0,
                     false => account.terms.expiry(held),
                 };
                 if env.now >= expiry {
@@ -148,7 +167,7 @@ impl Ledger {
             stocks.extend((!due.is_empty()).then_some(stock));
             due.into_iter().for_each(|untagged| self.end(env, stock, untagged));
         }
-        if !self.sweeps.places.is_empty() {
+        if !self.sweeps.places.is_empty() || !self.sweeps.expired.is_empty() {
             self.sweeps.next_step = env.now + STEP_SPACING;
             env.wake_at(self.sweeps.next_step);
         }
@@ -158,21 +177,25 @@ impl Ledger {
     /// The slave may have had the key just now. So a source has its destination erase it first, and learns that
     /// before it records the key as expired.
     fn end(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
-        let is_awaited = |held: &HeldKey| held.stored.issued.is_some() && held.is_uncollected();
-        let is_source = stock.source == env.me() && stock.peer_of(env.me()).is_some();
-        if is_source && self.get(stock, untagged).is_some_and(is_awaited) {
+        let Some(held @ HeldKey { stored, .. }) = self.get(stock, untagged) else { return };
+        let peer = stock.peer_of(env.me());
+        let is_sources_to_end =
+            stored.dropped.is_none() && !stored.is_revoked(env) && !env.is_retired(stock.source);
+        if peer == Some(stock.destination) && stored.issued.is_some() && held.is_uncollected() {
             let account = self.account(stock);
             account.finished.push(untagged);
             account.lapsed.push_back((env.now, untagged));
+        } else if peer == Some(stock.source) && is_sources_to_end {
+            self.drop_bytes(env, stock, untagged);
         } else {
-            if let Some(HeldKey { stored, .. }) =
-                self.get(stock, untagged).filter(|it| is_waiting_here(env, stock, it))
-                && let (Some(issued), Some(key)) = (&stored.issued, &stored.key)
-                && stored.is_revoked(env)
+            let dropped_bytes = stored.dropped.map_or(0, |dropped| dropped.key_bytes as usize);
+            if let Some(issued) = &stored.issued
+                && let key_bytes @ 1.. = stored.key.as_ref().map_or(dropped_bytes, Secret::len)
+                && is_waiting_here(env, stock, held)
                 && !stored.is_share()
             {
                 env.counters.keys_expired += 1;
-                issued.audit(env, AuditEvent::Expired, key, &stored.paths);
+                issued.audit(env, AuditEvent::Expired, &Secret::zeroed(key_bytes), &stored.paths);
             }
             self.finish(env, stock, untagged, Ending::Expired);
         }

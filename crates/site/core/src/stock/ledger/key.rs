@@ -11,7 +11,7 @@ use crate::{
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StoredKey {
-    /// `None` if it was lost with a disk, until the other node has sent it again.
+    /// `None` if it was lost with a disk or dropped, until the other node has sent it again.
     pub key: Option<Secret>,
     pub tag_key: TagKey,
     pub single_path: bool,
@@ -30,6 +30,7 @@ pub(crate) struct StoredKey {
     pub memo: Option<Memo>,
     /// It has been put in a reply to its slave. That is stored with the trail's entry, before the reply leaves.
     pub is_in_reply: bool,
+    pub dropped: Option<Dropped>,
 }
 
 impl StoredKey {
@@ -46,6 +47,10 @@ impl StoredKey {
         self.is_in_reply || self.is_handed_over
     }
 
+    pub fn is_lost(&self) -> bool {
+        self.key.is_none() && self.dropped.is_none()
+    }
+
     pub fn is_revoked(&self, env: &Env) -> bool {
         let revocations = &env.config.revocations;
         self.issued.as_ref().is_some_and(|key| revocations.since(&key.master, &key.slave, self.revoked))
@@ -55,6 +60,14 @@ impl StoredKey {
     pub fn is_closed_to(&self, retry: Option<RetryToken>) -> bool {
         !self.read_under.is_empty() && retry.is_none_or(|token| !self.read_under.contains(&token))
     }
+}
+
+/// A destination has [erased its bytes](super::dropped).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Dropped {
+    /// The lifetime that it has had.
+    pub(super) after_s: u64,
+    pub(super) key_bytes: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod account;
 mod claims;
+mod dropped;
 mod expiry;
 mod finishing;
 mod holdings;

@@ -1,11 +1,13 @@
 //! Stores a stock's keys many to a record, since most of what a key costs on a disk is its record.
 //!
 //! A **page** holds the keys whose serials differ only in their last bits, as they were bound, and then their
-//! owners and which are in replies. A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
+//! owners, which are in replies and which have been dropped.
+//! A key of which more must be stored gets a record of its own, which counts in place of any copy in its page.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
+use super::key::Dropped;
 use super::{HeldKey, Issued, Ledger, StoredKey, TagKey};
 use crate::env::Env;
 use crate::journal::{self, Record};
@@ -95,13 +97,16 @@ impl Ledger {
         for (stock, page) in self.pages.changed.drain(..) {
             let [first, last] = [0, PAGE_KEYS - 1].map(|place| id_at(stock, page * PAGE_KEYS + place));
             let (mut lines, mut origin, mut owners, mut last_pair) = (Vec::new(), None, Vec::new(), None);
-            let mut in_replies = 0u64;
+            let (mut in_replies, mut drops) = (0u64, Vec::new());
             for (id, held) in self.accounts[&stock].entries.range(first..=last) {
                 let HeldKey { stored, has_own_record, .. } = &**held;
-                let Some(key) = stored.key.as_ref().filter(|_| !has_own_record) else { continue };
+                if *has_own_record {
+                    continue;
+                }
                 let is_new = origin.replace((&stored.tag_key.0, &stored.paths)) != origin;
                 let place = (id.serial() % PAGE_KEYS) as u8;
                 in_replies |= u64::from(stored.is_in_reply) << place;
+                drops.extend(stored.dropped.map(|dropped| (place, dropped)));
                 if let Some(Issued { id, master, slave, .. }) = stored.issued.clone() {
                     let StoredKey { revoked, refuses_single_path, .. } = *stored;
                     let pair = Some(Pair { master, slave, revoked, refuses_single_path });
@@ -110,14 +115,14 @@ impl Ledger {
                 }
                 lines.push(Line {
                     place,
-                    key: Bytes::new(key.expose()),
+                    key: Bytes::new(stored.key.as_ref().map_or(&[], Secret::expose)),
                     single_path: stored.single_path,
                     origin: is_new.then(|| (stored.tag_key.clone(), stored.paths.clone())),
                 });
             }
             match lines.is_empty() {
                 true => env.journal.delete(Record::Page(stock, page)),
-                false => env.journal.put(Record::Page(stock, page), &(lines, owners, in_replies)),
+                false => env.journal.put(Record::Page(stock, page), &(lines, owners, in_replies, drops)),
             }
         }
     }
@@ -125,8 +130,8 @@ impl Ledger {
     /// Returns `None` if it is damaged. Keys' own records come first.
     pub fn load_page(&mut self, env: &Env, stock: StockId, page: u64, value: &[u8]) -> Option<()> {
         let (lines, rest) = postcard::take_from_bytes::<Vec<Line>>(value).ok()?;
-        let (owners, in_replies): (Vec<Owner>, u64) = journal::decode(rest)?;
-        let mut owners = owners.into_iter().peekable();
+        let (owners, in_replies, drops): (Vec<Owner>, u64, Vec<(u8, Dropped)>) = journal::decode(rest)?;
+        let (mut owners, mut drops) = (owners.into_iter().peekable(), drops.into_iter().peekable());
         let (mut origin, mut pair) = (None, None);
         for line in lines {
             origin = line.origin.or(origin);
@@ -134,6 +139,9 @@ impl Ledger {
             let untagged = id_at(stock, page.checked_mul(PAGE_KEYS)? + u64::from(line.place) % PAGE_KEYS);
             let mut stored = StoredKey::new(Secret::copy_of(line.key), &tag_key, line.single_path);
             stored.is_in_reply = in_replies >> (untagged.serial() % PAGE_KEYS) & 1 == 1;
+            if let Some((_, dropped)) = drops.next_if(|(place, _)| *place == line.place) {
+                (stored.key, stored.dropped) = (None, Some(dropped));
+            }
             if let Some(owner) = owners.next_if(|owner| owner.place == line.place) {
                 pair = owner.pair.or(pair);
                 let Pair { master, slave, revoked, refuses_single_path } = pair.clone()?;
@@ -218,7 +226,7 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
         #[test]
-        fn the_disk_holds_just_the_keys_that_the_ledger_does(steps in prop::collection::vec((0..7u8, 0..40u64), 1..60)) {
+        fn the_disk_holds_just_the_keys_that_the_ledger_does(steps in prop::collection::vec((0..8u8, 0..40u64), 1..60)) {
             let (mut env, mut ledger, mut disk) = (env(), Ledger::default(), Disk::new());
             let (mut next, mut gone) = (50, Vec::new());
             for (step, number) in steps {
@@ -237,6 +245,10 @@ mod tests {
                     5 => {
                         gone.extend(key);
                         ledger.restore(&mut env, STOCK, id, StoredKey::default());
+                    }
+                    6 => {
+                        gone.extend(key);
+                        ledger.drop_bytes(&mut env, STOCK, id);
                     }
                     _ => {
                         ledger.store_pages(&mut env);

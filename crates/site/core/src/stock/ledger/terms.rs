@@ -4,6 +4,7 @@
 //! A restart enters it again, with the longest lifetime that any of the stock's keys had. So does the other node,
 //! when it sends a lost key again, or this one's disk is found to be old.
 //! The source's setting ends it. The destination cannot see a key issued, and keeps it at least that long.
+//! Then it [drops](super::dropped) it.
 
 use std::sync::Arc;
 
@@ -20,6 +21,8 @@ const NAMES_PER_MESSAGE: usize = 2048;
 /// They bound what a lying peer can cost.
 const MAX_NAMES: usize = 1 << 17;
 const MAX_NAME_BYTES: usize = 1024;
+/// A source that is silent for this long is taken to be gone, as a retired one is at once.
+const DROPPED_KEPT: Micros = 30 * 86_400 * SECOND;
 
 /// Store format 4 had no revocation counts, in tags or in records. Its keys count as the last holders' at the upgrade.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub(super) struct Terms {
     lifetime_s: u64,
     /// What the source last said that its setting is.
     sources_s: u64,
-    /// The longest lifetime of the other node's keys, when the session opened.
+    /// The longest lifetime of the other node's keys, as far as this session has said.
     peers_longest_s: u64,
     /// Longer lifetimes than today's, each with when it was last in force.
     earlier: Vec<(Micros, u64)>,
@@ -57,6 +60,9 @@ pub(super) struct Terms {
 
 impl Terms {
     pub fn expiry(&self, held: &HeldKey) -> Micros {
+        if held.stored.dropped.is_some() {
+            return held.since + DROPPED_KEPT;
+        }
         let unissued = if held.may_be_issued_later { UNISSUED_LIFETIME } else { 0 };
         (held.since + unissued).saturating_add(self.longest_since(held.since).saturating_mul(SECOND))
     }
@@ -95,7 +101,7 @@ impl Terms {
         }
     }
 
-    fn longest_since(&self, since: Micros) -> u64 {
+    pub fn longest_since(&self, since: Micros) -> u64 {
         let recalled = self.rolled_back_at.map(|at| (at, self.peers_longest_s));
         let earlier = self.earlier.iter().copied().chain(recalled).filter(|(until, _)| *until >= since);
         earlier.map(|(_, lifetime_s)| lifetime_s).fold(self.lifetime_s, u64::max)
@@ -147,6 +153,7 @@ impl Ledger {
     pub fn on_lifetime(&mut self, env: &mut Env, stock: StockId, lifetime_s: u64) {
         let account = self.account(stock);
         account.terms.sources_s = lifetime_s;
+        account.terms.peers_longest_s = account.terms.peers_longest_s.max(lifetime_s);
         account.review_terms(env, stock);
     }
 

@@ -1,0 +1,128 @@
+//! A key whose lifetime ends first at the slave's node.
+
+use std::sync::Arc;
+
+use keybraid_core::{AuditEvent, Denied, KeyId, Limits, NodeId, Refusal, SECOND, Served};
+use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault};
+
+use crate::net::*;
+
+/// Keys are bound ahead, so the slave's node allows them ten minutes more.
+const OUTLASTS: u64 = 640 * SECOND;
+
+fn warm(pair: &Pair) -> Net {
+    let mut net = Net::warm_with(THREE_PATHS, Limits { key_lifetime_s: 30, ..Limits::default() });
+    net.within(5 * SECOND, |net| net.try_rekey(pair).is_ok());
+    [A, B].into_iter().for_each(|node| _ = net.world().trail(node.into()));
+    net
+}
+
+/// A restart takes those ten minutes away from a key whose owner is known.
+fn restart_later(net: &mut Net, nodes: &[NodeId]) {
+    net.wait(4 * SECOND);
+    net.restart(nodes, DiskFate::Kept);
+    net.wait(4 * SECOND);
+}
+
+fn raise(net: &mut Net) {
+    net.world().reconfigure(A, |config| config.limits.key_lifetime_s = 900);
+}
+
+fn expired(net: &mut Net, node: NodeId) -> Vec<KeyId> {
+    let entries = net.world().trail(node.into()).iter().filter(|entry| entry.event == AuditEvent::Expired);
+    entries.inspect(|entry| assert!(entry.key_bits >= 256)).map(|entry| entry.id).collect()
+}
+
+fn holds(net: &Net, node: NodeId, keys: &Served) -> bool {
+    net.disk_holds(node, keys.keys[0].1.expose())
+}
+
+#[test]
+fn a_rise_that_the_slaves_node_missed_holds() {
+    for (key_bytes, restarted) in [(32, &[][..]), (32, &[B]), (256, &[B]), (32, &[A, B])] {
+        let pair = Pair::a_to_b().with(|request| request.key_bytes = key_bytes);
+        let mut net = warm(&pair);
+        let [waiting, unread, read] = [(); 3].map(|()| net.ask(&pair).unwrap());
+        restart_later(&mut net, &[B]);
+        let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+        raise(&mut net);
+        net.collect(&pair, &read).unwrap();
+        net.collect_with(&pair, &unread, Delivery::Unread);
+        net.wait(40 * SECOND);
+        assert!(!holds(&net, B, &waiting) && !holds(&net, B, &unread));
+        restart_later(&mut net, restarted);
+        assert_eq!(refusal(&net.collect(&pair, &waiting)), Some(Refusal::CatchingUp));
+
+        net.end(cut);
+        net.within(10 * SECOND, |net| holds(net, B, &waiting));
+        net.wait(40 * SECOND);
+        net.collect(&pair, &waiting).unwrap();
+        assert!(net.collect(&pair, &unread).unwrap().possible_repeat);
+        assert_eq!(net.collect(&pair, &read).unwrap_err(), Denied::NotFound);
+    }
+}
+
+#[test]
+fn keepers_that_missed_a_rise_have_their_shares_again() {
+    let (pair, keepers) = (Pair::new(0, A, A), [R1, R2, R3]);
+    let mut net = warm(&pair);
+    let keys = net.ask(&pair).unwrap();
+    restart_later(&mut net, &keepers);
+    let cut = net.begin(Fault::Cut(A, Cut::Everyone));
+    raise(&mut net);
+    net.wait(40 * SECOND);
+    net.end(cut);
+    net.wait(10 * SECOND);
+    net.restart(&[A], DiskFate::Empty);
+    net.collect_within(5 * SECOND, &pair, &keys);
+}
+
+#[test]
+fn a_key_that_ends_first_at_the_slaves_node_is_recorded_as_expired_and_not_sent_again() {
+    for source_is_down in [false, true] {
+        let pair = Pair::a_to_b();
+        let mut net = warm(&pair);
+        let [left, unread] = [(); 2].map(|()| net.ask(&pair).unwrap());
+        restart_later(&mut net, &[B]);
+        let down = net.kill(A, DiskFate::Kept);
+        net.collect_with(&pair, &unread, Delivery::Unconfirmed);
+        net.wait(if source_is_down { 40 } else { 10 } * SECOND);
+        restart_later(&mut net, if source_is_down { &[B] } else { &[] });
+        net.end(down);
+        net.wait(20 * SECOND);
+
+        assert_eq!([expired(&mut net, A), expired(&mut net, B)], [vec![left.keys[0].0], vec![]]);
+        assert_eq!(net.collect(&pair, &left).unwrap_err(), Denied::NotFound);
+        assert!(!holds(&net, A, &left) && !holds(&net, B, &left));
+        assert!(net.world().trail(A.into()).iter().all(|entry| entry.event != AuditEvent::Resent));
+    }
+}
+
+#[test]
+fn the_slaves_node_ends_the_keys_of_a_source_that_is_gone() {
+    for is_retired in [true, false] {
+        let pair = Pair::a_to_b();
+        let mut net = warm(&pair);
+        let keys = net.ask(&pair).unwrap();
+        net.wait(4 * SECOND);
+        net.kill(A, DiskFate::Kept);
+        let sleep = |net: &mut Net, time| {
+            let faults = [B, R1, R2, R3, R4].map(Fault::Pause).into_iter().chain([Fault::DevicesDown]);
+            let faults = Vec::from_iter(faults.map(|fault| net.begin(fault)));
+            net.wait(time);
+            faults.into_iter().for_each(|fault| net.end(fault));
+            net.wait(3 * SECOND);
+        };
+        sleep(&mut net, OUTLASTS);
+        assert!(!holds(&net, B, &keys));
+        assert_eq!(refusal(&net.collect(&pair, &keys)), Some(Refusal::CatchingUp));
+        if is_retired {
+            net.world().reconfigure(B, |config| _ = Arc::make_mut(&mut config.topology).retired.insert(A));
+            net.wait(SECOND);
+        } else {
+            sleep(&mut net, 30 * 86_400 * SECOND);
+        }
+        assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
+        assert_eq!(expired(&mut net, B), [keys.keys[0].0]);
+    }
+}

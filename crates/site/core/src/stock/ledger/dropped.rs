@@ -1,0 +1,53 @@
+//! A destination may have missed a rise of the lifetime, so its own clock does not finish a key.
+//!
+//! It **drops** the key: the bytes go, and all that is known of them stays. The source then sends the key again if it
+//! has promised a longer lifetime, and otherwise ends it as expired. Until then its slave is told to try again.
+
+use super::key::Dropped;
+use super::{HeldKey, Ledger};
+use crate::KeyId;
+use crate::env::Env;
+use crate::wire::StockId;
+
+impl Ledger {
+    pub(super) fn drop_bytes(&mut self, env: &mut Env, stock: StockId, untagged: KeyId) {
+        let Some(mut held) = self.remove(env, stock, untagged) else { return };
+        let account = self.account(stock);
+        let key_bytes = held.stored.key.take().map_or(0, |key| key.len() as u32);
+        held.stored.dropped = Some(Dropped { after_s: account.terms.longest_since(held.since), key_bytes });
+        let has_own_record = held.has_own_record;
+        account.insert(untagged, HeldKey { since: env.now, ..held }, false);
+        account.untold_drops.push(untagged);
+        if has_own_record {
+            self.store_alone(env, stock, untagged);
+        }
+    }
+
+    /// A session opens.
+    pub fn tell_drops_again(&mut self, stock: StockId) {
+        let account = self.account(stock);
+        let dropped = account.entries.iter().filter(|(_, held)| held.stored.dropped.is_some());
+        account.untold_drops = dropped.map(|(untagged, _)| *untagged).collect();
+    }
+
+    pub fn take_drops(&mut self, stock: StockId) -> Vec<(KeyId, u64, bool)> {
+        let untold = std::mem::take(&mut self.account(stock).untold_drops);
+        let word = |untagged| {
+            let stored = &self.get(stock, untagged)?.stored;
+            Some((untagged, stored.dropped?.after_s, stored.may_be_delivered()))
+        };
+        untold.into_iter().filter_map(word).collect()
+    }
+
+    /// At the source, for a key that it holds. Returns whether that is to be sent again.
+    pub fn on_dropped(&mut self, env: &mut Env, stock: StockId, untagged: KeyId, after_s: u64) -> bool {
+        let lasts = |held: &HeldKey| {
+            held.may_be_issued() && self.accounts[&stock].terms.longest_since(held.since) > after_s
+        };
+        let lasts = self.get(stock, untagged).is_some_and(lasts);
+        if !lasts {
+            self.expire_soon(env, stock, untagged);
+        }
+        lasts
+    }
+}
