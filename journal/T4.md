@@ -16,7 +16,7 @@
 | The load generator dials less when a site is busy (`4a1f06e`) | Taken back: each application dials for itself |
 | No pair within one node need be served off the ring, if it needs two paths | It must be if the node has a standby. A lone node there has no two keepers that it has two paths to, so it must refuse ([L33](L33.md)). |
 | Beside a second copy, any reply may be overtaken | Only by a reply from the other process |
-| A key within one node may have no shares | It needs them at a lone node with a link. |
+| A key within one node may have no shares | It needs them at a lone node with a link. The search otherwise requires it on both machines, which catches [L73](L73.md). |
 | A key within one node is gone once that node's disk is | One of its shares must have gone from a keeper's disk too |
 | The planted `OneLineage` also let unnamed runs vouch | That is now `VouchForAnyHistory`. A script in `scripted/frozen.rs` fails without lineages alone. |
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use foldhash::HashMap;
 use keybraid_check::{Exchange, Excuse, ViolationKind};
 use keybraid_core::{
-    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, Micros, NodeId, Refusal, RequestId, Revoked,
-    SECOND, Served, Side,
+    CollectRequest, Denied, IssueRequest, KeyId, MILLISECOND, MachineId, Micros, NodeId, Refusal, RequestId,
+    Revoked, SECOND, Served, Side,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -401,6 +401,7 @@ impl Clients {
         if !is_retry
             && !order.is_revoked
             && let Some(machine) = disks::lacking(&lab.world, (node, slave_node), &served.keys)
+                .or_else(|| lacking_unshared(lab, order, ids[0]))
         {
             let detail =
                 format!("pair {pair} got {}, which is not on the disk of {machine:?}", served.keys[0].0);
@@ -507,4 +508,20 @@ impl Clients {
         let wait = self.rng.random_range(0..=within);
         (now + wait * self.slowness).min(self.healed_at.max(now) + wait)
     }
+}
+
+/// A key within one node that no keeper has a share of must be on both of its machines' disks.
+fn lacking_unshared(lab: &Lab, order: &Order, id: KeyId) -> Option<MachineId> {
+    let (ends @ (node, slave_node), time_s) = (order.ends?, seconds(order.asked_at)..lab.now_s());
+    // A second copy may have taken either machine's place. And a machine that takes over cannot tell whether its partner
+    // had stored the keys of a token and replied, so it must give those.
+    let outages = &lab.safety.outages;
+    let is_in_doubt = outages.has_copy(node, time_s.clone())
+        || order.token.is_some() && outages.crashed(node, time_s.start..f64::INFINITY);
+    let needs_both = node == slave_node && lab.safety.shares(id).is_empty() && !is_in_doubt;
+    let lacks = |machine: &MachineId| {
+        !disks::holds(&lab.world, *machine, ends, id)
+            && !lab.world.has_lost_disk_since(*machine, order.asked_at)
+    };
+    lab.world.machines_of(node).filter(|_| needs_both).find(lacks)
 }

@@ -127,10 +127,11 @@ impl Moving {
     /// The node that the master calls, and where that takes the slave to be. It may be any that still admits it.
     pub fn ends(&mut self, world: &World, pair: &Habits) -> Option<(NodeId, NodeId)> {
         let request = &pair.request;
-        // It does not go back to a node that had let it go, and has since been restored.
+        // It is not sent to a node that has been restored to before its last move, until that has caught up.
         let admits = |node: &NodeId| {
-            let configs = [world.config(*node), world.latest_config(*node)];
-            configs.into_iter().all(|config| home_as_known(config, &request.master, pair.node) == *node)
+            let (config, latest) = (world.config(*node), world.latest_config(*node));
+            home_as_known(config, &request.master, pair.node) == *node
+                && config.moves.of(&request.master) == latest.moves.of(&request.master)
         };
         let node = match self.mover.history(&request.master) {
             Some(_) => *Vec::from_iter(nodes(world).filter(admits)).choose(&mut self.rng)?,

@@ -47,6 +47,7 @@ pub(super) struct Host {
     /// Overrides the world's.
     pub sync_time: Option<Micros>,
     copies: BTreeMap<Micros, Records>,
+    disk_lost_at: Option<Micros>,
     runs: u32,
     running: Option<Running>,
 }
@@ -104,6 +105,7 @@ impl Host {
             clock_gain_ms: 0,
             sync_time: None,
             copies: BTreeMap::new(),
+            disk_lost_at: None,
             runs: 0,
             running: None,
         }
@@ -257,6 +259,7 @@ impl World {
         }
         if crash.disk != DiskFate::Kept {
             let node = host.machine.node;
+            host.disk_lost_at = Some(self.now);
             self.on_record_lost(node);
         }
         self.restore_settings(id, crash.disk);
@@ -319,6 +322,10 @@ impl World {
                 self.start(id);
             }
         }
+    }
+
+    pub fn has_lost_disk_since(&self, machine: MachineId, time: Micros) -> bool {
+        self.hosts[self.host_of(machine)].disk_lost_at >= Some(time)
     }
 
     /// Saves the time and memory of keeping what a node writes. It must then never be restarted.
