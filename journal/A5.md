@@ -13,3 +13,4 @@
 **Cost.** A change can be in force a moment before its audit entry. `admin` still waits for the entry.
 
 **Test.** `it_holds_*` in `crates/keybraid/tests/processes/daemon/revocation.rs`. They hang the configuration's disk, so calls are not refused for another reason.
+[A script](../bugs/cases/a5_revocation_on_a_full_disk.py) fills a real disk. The one that first showed the bug copied the data folder there too, which no longer fits beside the reserve of [S6](S6.md).

@@ -9,3 +9,5 @@
 **Fix.** That of L1.
 
 **Test.** That of L1.
+
+The script that first showed it closes 10 ms after asking. If the reply is later than that, Python raises an error in the script's own close. With that error caught, all 80 retries were answered rightly.

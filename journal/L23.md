@@ -22,3 +22,5 @@ Stored positions need no migration: their clock readings go on as numbers.
 **Cost.** A few bytes in each motion and note, and up to two more commits after each start of a node that has a standby.
 
 **Test.** In `one_voice`: `a_machine_that_is_behind_does_not_outrank_its_partner_because_its_clock_is_ahead`, `a_disk_that_took_over_on_an_operators_word_outranks_the_one_that_it_left_behind` and `nor_does_one_that_the_whole_network_has_forgotten`.
+
+The script that first showed it waits for a lone restarted machine to serve by itself, which [L9](L9.md)'s fix ended. [The corrected one](../bugs/cases/l23_stale_disk_outranks_by_clock.py) uses a hand-over and `take-over`.

@@ -18,6 +18,7 @@ So large bulk calls may now have only 2 MiB of key unanswered, and one master's 
 
 The links must be that fast, since keys within one node now cost link key ([L33](L33.md)), and slower ones refuse the burst.
 
-**Cost.** Two bulk masters whose slaves' nodes hang can have others' large bulk calls refused meanwhile. Large normal calls have no such bound.
+**Still open.** Large normal calls have no such bound, and a burst of them made 15 of 300 critical rekeys late. And two bulk masters whose slaves' node has just hung can hold all of the bound,
+so that a third's large call is refused. The same bound for normal calls would mend the first and give them the second. [Both scripts](../bugs/cases/p4_large_calls.py) show it by timing.
 
 **Test.** `large_bodies_and_large_answers_wait_for_small_ones` in `crates/site/https/tests/line.rs`, and `only_a_few_large_calls_are_unanswered_…` in `crates/site/node/src/key_service/bulk.rs`.

@@ -1,0 +1,39 @@
+"""A backlog of keys expires after a takeover, and causes no other.
+
+At a site with a standby, 100 pairs leave 3,584 keys each uncollected. The active machine is killed and started again,
+which gives them all one age. A further takeover would renew them all.
+"""
+
+import time
+
+from bugs.rig import Faults, bug, diamond, stage, up, wait_for, within
+
+PAIRS, CALLS, LIFETIME_S = 100, 28, 40
+
+
+@bug("S23", "fixed", seconds=60, cores=4)
+def one_age_for_all() -> Faults:
+    masters, slaves = [f"m{n}" for n in range(PAIRS)], [f"s{n}" for n in range(PAIRS)]
+    with up(diamond(100, [*masters, *slaves], standbys=["west"])) as net:
+        west = net.machines_of("west")
+
+        def total(metric: str) -> float:
+            return sum(net[name].total(metric) for name in west)
+
+        net.set_limits("west", key_lifetime_s=LIFETIME_S)
+        for master, slave in zip(map(net.client, masters), slaves):
+            for _ in range(CALLS):
+                master.issue(slave, number=128)
+            master.close()
+        standby, active = sorted(west, key=lambda name: net[name].is_active())
+        net.kill(active)
+        wait_for("the takeover", net[standby].is_active)
+        net.start(active)
+        wait_for("a standby", lambda: net[active].total('role{role="standby"}'))
+        takeovers, backlog = total("takeovers"), total("uncollected")
+        stage(backlog >= PAIRS * CALLS * 128, f"the backlog is only {backlog:.0f} keys")
+        within(LIFETIME_S + 30, lambda: total("takeovers") > takeovers or not total("uncollected"))
+        time.sleep(1)
+        left, more = total("uncollected"), total("takeovers") - takeovers
+        if left or more:
+            yield f"{left:.0f} keys are left, and there were {more:.0f} more takeovers"
