@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use keybraid_core::{AuditEvent, Denied, KeyId, Limits, NodeId, Refusal, SECOND, Served};
+use keybraid_core::{AuditEvent, Denied, KeyId, Limits, MILLISECOND, NodeId, Refusal, SECOND, Served};
+use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Cut, Delivery, DiskFate, Fault};
 
 use crate::net::*;
@@ -125,4 +126,47 @@ fn the_slaves_node_ends_the_keys_of_a_source_that_is_gone() {
         assert_eq!(net.collect(&pair, &keys).unwrap_err(), Denied::NotFound);
         assert_eq!(expired(&mut net, B), [keys.keys[0].0]);
     }
+}
+
+#[test]
+fn a_backlog_that_was_dropped_expires_in_steps_and_is_not_sent_again() {
+    let pair = Pair::a_to_b().with(|request| request.count = 64);
+    let mut net = warm(&pair);
+    let mut batches = 0;
+    net.within(20 * SECOND, |net| {
+        batches += usize::from(net.ask(&pair).is_ok());
+        batches == 20
+    });
+    restart_later(&mut net, &[B]);
+    let down = net.kill(A, DiskFate::Kept);
+    net.wait(40 * SECOND);
+    net.end(down);
+    let (mut recorded, until) = (0, net.now() + 5 * SECOND);
+    while net.now() < until {
+        net.wait(MILLISECOND);
+        let now = net.world().node(A).map_or(0, |node| node.status().counters.keys_expired);
+        assert!(now - std::mem::replace(&mut recorded, now) <= 512);
+    }
+    assert_eq!(expired(&mut net, A).len(), 20 * 64);
+    assert!(net.world().trail(A.into()).iter().all(|entry| entry.event != AuditEvent::Resent));
+}
+
+#[test]
+fn a_slave_that_is_moved_from_its_silent_node_has_the_longer_lifetime() {
+    let (pair, mut mover) = (Pair::a_to_b(), Mover::default());
+    let mut net = warm(&pair);
+    let keys = net.ask(&pair).unwrap();
+    restart_later(&mut net, &[B]);
+    let cut = net.begin(Fault::Cut(B, Cut::Everyone));
+    raise(&mut net);
+    net.wait(40 * SECOND);
+    mover.relocate(&pair.request.slave, B, R1);
+    EVERY_NODE.into_iter().for_each(|node| mover.tell(net.world(), node.into()));
+    net.end(cut);
+    net.wait(5 * SECOND);
+    let moved = Pair::new(0, A, R1);
+    net.collect_within(5 * SECOND, &moved, &keys);
+    net.wait(10 * SECOND);
+    assert_eq!(net.collect(&moved, &keys).unwrap_err(), Denied::NotFound);
+    assert!(!holds(&net, A, &keys) && !holds(&net, B, &keys));
 }
