@@ -140,7 +140,7 @@ impl World {
         if reply.is_ok() && !self.hosts[attempt.host].is_confirmed_since(attempt.made_at) {
             self.misbehaved(process.node, "it gave keys with neither its partner's word nor the vote".into());
         }
-        let has_old_map = self.hosts[attempt.host].has_old_map && self.has_standby(process.node);
+        let has_old_map = self.hosts[attempt.host].goes_by_old_map() && self.has_standby(process.node);
         if reply.is_ok() && attempt.needs_new_keys && has_old_map {
             self.misbehaved(process.node, "it issued keys under a map from before its standby".into());
         }

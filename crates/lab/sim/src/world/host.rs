@@ -56,6 +56,8 @@ struct Running {
     machine: Machine,
     incarnation: Option<Incarnation>,
     is_alone: bool,
+    /// As of the last map that it has read, which a pause holds up.
+    has_old_map: bool,
     /// When it last heard its partner, or needed no word from it.
     confirmed_at: Micros,
     started: Micros,
@@ -73,6 +75,10 @@ struct Running {
 impl Host {
     pub fn is_confirmed_since(&self, time: Micros) -> bool {
         self.running.as_ref().is_some_and(|running| running.confirmed_at >= time)
+    }
+
+    pub fn goes_by_old_map(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.has_old_map)
     }
 
     pub fn for_node(config: Config) -> [Self; HOSTS_PER_NODE] {
@@ -203,6 +209,7 @@ impl World {
                     machine,
                     incarnation: None,
                     is_alone: false,
+                    has_old_map: host.has_old_map,
                     confirmed_at: 0,
                     started,
                     wake_at,
@@ -224,7 +231,7 @@ impl World {
         let machine = self.hosts[id].machine;
         // One with an old map takes itself for alone. It must give no key, which is checked as it replies.
         let has_old_map =
-            [id, self.host_of(machine.partner())].iter().any(|host| self.hosts[*host].has_old_map);
+            [id, self.host_of(machine.partner())].iter().any(|host| self.hosts[*host].goes_by_old_map());
         if !has_old_map && self.machine(machine.partner()).is_some_and(Machine::is_alone) {
             self.notices.push_back(Notice::BothAlone(machine.node));
         }
@@ -422,6 +429,9 @@ impl World {
         }
         if matches!(&event, MachineEvent::Message { from, .. } if from.machine == host.machine.partner()) {
             running.confirmed_at = self.now;
+        }
+        if matches!(event, MachineEvent::Rearrange(_)) {
+            running.has_old_map = host.has_old_map;
         }
         running.machine.handle(clock, event);
     }
