@@ -8,7 +8,9 @@ use keybraid_client::Want;
 use keybraid_cluster::{Departures, Deployment};
 use keybraid_core::Refusal;
 use keybraid_etsi::{ClientError, Key, Request};
-use keybraid_node::admin_api::{HOLDINGS_PATH, Holdings, LEAVE_PATH, READY_PATH, SERVING_PATH};
+use keybraid_node::admin_api::{
+    HOLDINGS_PATH, Holdings, LEAVE_PATH, READY_PATH, SERVING_PATH, STAND_ALONE_PATH,
+};
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -33,6 +35,13 @@ async fn collect(fleet: &Fleet, slave: &str, key: &Key) {
 /// With no token, so that the key is not kept for a retry.
 async fn finish(carol: &App, key: &Key) {
     assert_eq!(eventually(async || carol.dec_keys("alice", key).await).await.keys, std::slice::from_ref(key));
+}
+
+/// How many keys within `west` have no shares.
+async fn unshared(fleet: &Fleet) -> u64 {
+    let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
+    let held = operator.call_machine(operator.map.machine_named("west").unwrap(), &request).await;
+    held.unwrap().json::<Holdings>().unwrap().stocks.iter().flatten().map(|it| it.unshared).sum()
 }
 
 fn kept_trail(said: &str) -> String {
@@ -98,19 +107,13 @@ async fn a_keeper_is_not_retired_while_it_has_a_share_of_a_waiting_key() {
 
 #[tokio::test]
 async fn a_standby_leaves_only_once_each_key_within_its_node_has_shares() {
-    let mut fleet = Fleet::start(&sites().replace("apps = ['alice", "standby = true, apps = ['alice")).await;
+    let mut fleet = Fleet::start(&with_standby()).await;
     let (carol, dir) = (fleet.app_at("carol", "west"), fleet.dir.clone());
     let is_alone = async || fleet.report("west").await.status.machine.is_alone;
-    // Under load a machine may be alone for a moment, and its key then has shares.
-    let unshared = async || {
-        let (operator, request) = (fleet.operator(), Request::get(HOLDINGS_PATH));
-        let held = operator.call_machine(operator.map.machine_named("west").unwrap(), &request).await;
-        let stocks = held.unwrap().json::<Holdings>().unwrap().stocks;
-        stocks.iter().flatten().map(|it| it.unshared).sum::<u64>()
-    };
     fleet.admin("hand-over west --to west").succeeds();
     let mut earlier = Vec::new();
-    while unshared().await == 0 {
+    // Under load a machine may be alone for a moment, and its key then has shares.
+    while unshared(&fleet).await == 0 {
         earlier.push(issue(&fleet, "alice", "carol").await);
     }
     fleet.admin("remove-standby west").fails(2, "the second copy of");
@@ -288,21 +291,65 @@ async fn a_node_that_has_lost_its_disk_does_not_retire_before_its_keepers_have_a
     collect(&fleet, "carol", &Key { id: key.id, bytes: key.bytes }).await;
 }
 
-#[tokio::test]
-async fn a_machine_does_not_leave_if_its_partner_has_stopped_during_the_export() {
-    let mut fleet = Fleet::start(&sites().replace("apps = ['alice", "standby = true, apps = ['alice")).await;
-    let (mut deployment, survey) =
-        (Deployment::open(&fleet.dir).unwrap(), fleet.operator().survey(false).await.unwrap());
-    deployment.replace_machine(deployment.machine_id("west.standby").unwrap(), None).unwrap();
+fn with_standby() -> String {
+    sites().replace("apps = ['alice", "standby = true, apps = ['alice")
+}
+
+/// Takes a removal's steps with `meanwhile` in place of the export, and returns why it is refused.
+async fn refusal_of(
+    fleet: &mut Fleet,
+    remove: impl FnOnce(&mut Deployment),
+    meanwhile: impl AsyncFnOnce(&mut Fleet),
+) -> String {
+    let mut deployment = Deployment::open(&fleet.dir).unwrap();
+    let survey = fleet.operator().survey(false).await.unwrap();
+    remove(&mut deployment);
     let staged = deployment.stage().unwrap();
     let departures = Departures::find(&deployment, Some(&staged), &survey).await.unwrap();
     departures.make_safe(&deployment, false).await.unwrap();
     let export = async {
-        fleet.kill(&["west"]);
+        meanwhile(fleet).await;
         Ok(())
     };
-    let refusal = departures.while_still(&deployment, export).await.unwrap_err();
-    assert!(refusal.to_string().contains("\"west.standby\" cannot leave yet"), "{refusal:#}");
+    departures.while_still(&deployment, export).await.unwrap_err().to_string()
+}
+
+fn replace(machine: &str) -> impl FnOnce(&mut Deployment) {
+    |it| drop(it.replace_machine(it.machine_id(machine).unwrap(), None).unwrap())
+}
+
+#[tokio::test]
+async fn a_machine_does_not_leave_if_its_partner_has_stopped_during_the_export() {
+    let mut fleet = Fleet::start(&with_standby()).await;
+    let refusal = refusal_of(&mut fleet, replace("west.standby"), async |fleet| fleet.kill(&["west"])).await;
+    assert!(refusal.contains("\"west.standby\" cannot leave yet"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_last_machine_does_not_leave_if_it_has_restarted_during_the_export() {
+    let mut fleet = Fleet::start(&sites()).await;
+    let restart = async |fleet: &mut Fleet| {
+        fleet.kill(&["east"]);
+        fleet.revive_and_wait(&["east"]).await;
+    };
+    let refusal = refusal_of(&mut fleet, replace("east"), restart).await;
+    // The order may be due to be repeated while it is down.
+    assert!(refusal.contains("has restarted") || refusal.contains("cannot leave yet"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_standby_does_not_leave_if_it_was_in_step_for_a_key_during_the_export() {
+    let mut fleet = Fleet::start(&with_standby()).await;
+    let lapse = async |fleet: &mut Fleet| {
+        let (operator, stand_down) = (fleet.operator(), Request::post(STAND_ALONE_PATH, b"false".to_vec()));
+        while unshared(fleet).await == 0 {
+            operator.call_machine(operator.map.machine_named("west").unwrap(), &stand_down).await.unwrap();
+            issue(fleet, "alice", "carol").await;
+        }
+    };
+    let remove = |it: &mut Deployment| it.remove_standby(it.node_id("west").unwrap()).unwrap();
+    let refusal = refusal_of(&mut fleet, remove, lapse).await;
+    assert!(refusal.contains("the second copy of"), "{refusal}");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@
 mod find;
 mod only_copies;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use keybraid_core::{MachineId, NodeId, Role};
 use keybraid_node::admin_api::{LEAVING_LASTS, StatusReport};
 use keybraid_node::config::Edition;
 use keybraid_tls::Identity;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::snapshot::Snapshot;
 use crate::{Begun, Deployment, Operator, Survey};
@@ -140,7 +141,7 @@ impl Departures {
         Ok(join_all(bound.iter().map(attempt)).await.into_iter().flatten().collect())
     }
 
-    /// Keeps each machine from coming to hold anything new, checks it again, and does `work`. That lasts long enough
+    /// Keeps each machine from coming to hold anything new, and does `work` between two more checks. That lasts long enough
     /// to save the change and tell it.
     pub async fn while_still<T>(
         &self,
@@ -161,20 +162,39 @@ impl Departures {
             };
             checked.map_err(|cause| it.refusal(cause))
         };
-        hold().await?;
+        let held_at = Cell::new(Instant::now());
+        let runs = hold().await?;
+        // A last machine that has served meanwhile has entries that no export has.
+        let hold_on = async || {
+            let last = held_at.replace(Instant::now());
+            let is_same = hold().await? == runs;
+            ensure!(
+                is_same && (last.elapsed() < LEAVING_LASTS || runs.iter().all(Option::is_none)),
+                "a machine that is to leave has restarted, or its order to refuse calls has lapsed. Run this again"
+            );
+            Ok(())
+        };
         let renew = async {
             loop {
                 sleep(LEAVING_LASTS / 4).await;
-                if let Err(cause) = hold().await {
+                if let Err(cause) = hold_on().await {
                     return cause;
                 }
             }
         };
+        let check_all = || try_join_all(running().map(check));
+        // Orders are kept in memory, and another operator can end them.
+        let checked_work = async {
+            check_all().await?;
+            let done = work.await?;
+            hold_on().await?;
+            check_all().await.map(|_| done)
+        };
         let done = tokio::select! {
-            done = async { try_join_all(running().map(check)).await?; work.await } => done?,
+            done = checked_work => done?,
             cause = renew => return Err(cause),
         };
-        hold().await.map(|_| done)
+        hold_on().await.map(|()| done)
     }
 
     /// Comes just before the save, since a standby cannot record the order to stop once its folder has gone.
@@ -324,14 +344,19 @@ impl Departure {
     }
 
     /// A last machine refuses calls. A partner still serves and keeps the vote, and so gives each new key a copy at another node.
-    /// Either order lapses unless it is repeated.
-    async fn hold(&self) -> Result<()> {
-        let Some(survivor) = self.survivor else { return self.former.leave(self.machine, true).await };
-        if self.is_stray {
-            return Ok(());
+    /// Either order lapses unless it is repeated. Returns a last machine's run.
+    async fn hold(&self) -> Result<Option<u64>> {
+        let Some(survivor) = self.survivor else {
+            self.former.leave(self.machine, true).await?;
+            return Ok(Some(self.former.machine_status(self.machine).await?.status.run));
+        };
+        if !self.is_stray {
+            self.former.wait_for(survivor, "active", is_active).await?;
+            if self.needs_vote() {
+                self.former.win_vote(survivor).await?;
+            }
         }
-        self.former.wait_for(survivor, "active", is_active).await?;
-        if self.needs_vote() { self.former.win_vote(survivor).await } else { Ok(()) }
+        Ok(None)
     }
 
     /// Once the partner holds the vote, the order in which nodes hear cannot give it to the machine that leaves.
