@@ -145,6 +145,19 @@ async fn a_link_stays_retired_after_a_race() {
 }
 
 #[tokio::test]
+async fn an_auditor_whom_a_colleague_has_renewed_is_shut_out_by_the_file_in_ones_own_directory() {
+    let fleet = Fleet::start(SMALL).await;
+    fleet.admin("add-auditor eve").succeeds();
+    let second = fleet.copy();
+    run_in(&second, "admin renew --auditor eve").succeeds();
+    let eve = own(&second, "auditors/eve/auditor");
+    assert!(may_read(&fleet.dir, &eve).await);
+    fleet.admin("pull").succeeds();
+    fleet.admin(&format!("revoke-cert {}/auditors/eve/auditor.pem", fleet.dir.display())).succeeds();
+    assert!(!may_read(&fleet.dir, &eve).await);
+}
+
+#[tokio::test]
 async fn a_revoked_auditor_loses_every_key_even_one_from_a_change_that_raced() {
     let (fleet, second, _) = start().await;
     let (dir, eve) = (&fleet.dir, || own(&fleet.dir, "auditors/eve/auditor"));

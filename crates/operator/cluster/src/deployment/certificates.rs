@@ -100,14 +100,19 @@ impl Deployment {
             self.stage_trust(&trust);
         }
         self.map.revoked_certs = revoked;
+        let mut lines = vec![format!("Revoked the key of {certificate}.")];
         if let Ok(Identity { role: Role::Auditor, name, .. }) = Identity::from_pem(&certificate.to_pem())
             && self.inventory.auditors.contains(&*name)
-            && self.is_auditors_latest(&name, &certificate.key_id)?
         {
-            self.map.withdrawn.auditors.draw(&name);
-            self.dismiss_auditor(&name);
+            if self.is_auditors_latest(&name, &certificate.key_id)? {
+                self.map.withdrawn.auditors.draw(&name);
+                self.dismiss_auditor(&name);
+            } else {
+                lines.push(format!(
+                    "Auditor {name:?} has another certificate, and keeps the access with that."
+                ));
+            }
         }
-        let mut lines = vec![format!("Revoked the key of {certificate}.")];
         lines.extend(earlier.iter().map(|key| {
             format!("Revoked that operator's earlier key {key:.16} too. Any copy of the directory that has it is shut out.")
         }));

@@ -140,11 +140,12 @@ impl Deployment {
         DeadKeys(dead)
     }
 
-    /// Whether this is the auditor's latest key, or the directory knows of none.
+    /// Whether this is the auditor's latest key, or the directory knows of none. The one in its own folder counts too,
+    /// since `pull` brings no later certificate.
     pub(super) fn is_auditors_latest(&self, name: &str, key_id: &Fingerprint) -> Result<bool> {
         let recorded = self.inventory.keys.auditors.get(name).and_then(|keys| keys.last().cloned());
         let in_file = self.certificate_of(&Holder::Auditor(name.into()))?.map(|own| own.key_id);
-        Ok(recorded.or(in_file).is_none_or(|latest| latest == *key_id))
+        Ok(in_file.as_ref() == Some(key_id) || recorded.or(in_file).is_none_or(|latest| latest == *key_id))
     }
 
     /// Once the name has a new mark, which shuts out the keys that are not on record too.
