@@ -103,6 +103,7 @@ fn a_rise_of_the_lifetime_counts_unless_its_node_slept_through_it_or_lost_it() {
     };
     assert_eq!([excuse(&[], 14.0), excuse(&[crash(MASTER, 20.0, 19.0)], 14.0)], [None; 2]);
     assert_eq!([excuse(&[], 16.0), excuse(&[crash(MASTER, 20.0, 11.0)], 14.0)], [Some(Excuse::Expired); 2]);
+    assert_eq!(excuse(&[crash(MASTER, 10.5, 0.0)], 14.0), Some(Excuse::Expired), "it had lost the key");
 }
 
 #[test]

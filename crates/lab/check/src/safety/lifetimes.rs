@@ -31,10 +31,12 @@ impl Safety {
             || [first].into_iter().chain(changes.clone().map(|&(_, at_s, length_s)| (at_s, length_s)));
         let next_s =
             |from_s| terms().map(|(at_s, _)| at_s).find(|at_s| *at_s > from_s).unwrap_or(f64::INFINITY);
+        // The slave's node then has the only copy, and may never hear of a rise.
+        let is_lost = self.outages.lost_write(ends.0, asked_s, acknowledged_s);
         let expiry_s = |issued_s: f64| {
             terms().fold(f64::INFINITY, |expiry_s, (from_s, length_s)| match issued_s + length_s as f64 {
                 end_s if from_s <= issued_s => end_s,
-                end_s if self.outages.keeps_setting(ends.0, from_s..next_s(from_s), expiry_s) => {
+                end_s if !is_lost && self.outages.keeps_setting(ends.0, from_s..next_s(from_s), expiry_s) => {
                     expiry_s.max(end_s)
                 }
                 _ => expiry_s,
