@@ -17,7 +17,7 @@ use crate::{LinkEnds, LinkSpec, MILLISECOND, Micros, NodeId, SECOND, Topology};
 /// A level that a shipment saw gives way to the last report after this long.
 const SIGHTING_LASTS: Micros = 5 * SECOND;
 /// A link that a booking found down is avoided for this long. If it stays down, gossip says so.
-const SEEN_DOWN_FOR: Micros = 20 * MILLISECOND;
+const SEEN_DOWN_FOR: Micros = 5 * MILLISECOND;
 /// A change of role at one end closes a link, and it is back with its key within this long.
 const REOPENS_WITHIN: Micros = 100 * MILLISECOND;
 

@@ -66,6 +66,25 @@ fn a_link_that_declined_while_it_reopened_is_used_as_soon_as_it_is_back() {
 }
 
 #[test]
+fn a_request_whose_only_path_declined_as_it_reopened_soon_tries_it_again() {
+    let mut net = Net::warm_with(&[(A, R1), (R1, R2), (R2, R3), (R3, B)], Limits::default());
+    net.rekey(&Pair::new(1, A, B));
+    net.wait(SECOND);
+    let (pair, began) = (Pair::a_to_b().with(|it| it.count = 4), net.now());
+    let pause = net.begin(Fault::Pause(R3));
+    net.world().plan(began + 1, MILLISECOND, Fault::Kill(R2, Crash { silent: true, ..Crash::default() }));
+    let asking = net.begin_asking(&pair);
+    let is_decline = |it: &Message| matches!(it, Message::Relay(RelayMessage::Declined { .. }));
+    while !net.sent.iter().any(|sent| sent.packet.messages().iter().any(is_decline)) {
+        assert!(net.step(began + DEADLINE), "nothing was declined");
+    }
+    net.end(pause);
+    let declined_at = net.now();
+    net.finish_asking(&pair, asking).unwrap().unwrap();
+    assert!(net.now() < declined_at + 15 * MILLISECOND, "it took {} µs more", net.now() - declined_at);
+}
+
+#[test]
 fn a_request_waits_for_links_that_are_reopening_after_hand_overs() {
     let mut refused = Vec::new();
     for after in (0..4 * MILLISECOND).step_by(250) {
