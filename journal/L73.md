@@ -11,7 +11,7 @@
 **Cost.** Those calls take the round trips of a lone machine after the vote, within the same 200 ms. An erased key has `issued` and `expired` entries.
 
 **Open.** A run can end with such a commit on one disk only: the standby's before a takeover, or its own before a restart. The next run cannot tell that key from an acknowledged one, so it gives it to a retry under the token.
-If that disk is then lost before the other has caught up, a local key is gone, and another pair's next retry gets new keys.
+If that disk is then lost before the other has caught up, a local key is gone. Any other gets its memo [a second later](W69.md).
 
 **Fix to try.** Give shares to a key that exists, by storing with the keepers its XOR with two new ones. That would also cover keys from before the upgrade. It needs a new record and message, and a second kind of order.
 

@@ -64,8 +64,7 @@ impl Common {
     /// Whether the pair's other orders have used the room that this one had, or its call has turned out to have keys.
     pub fn is_outdated(&self, env: &Env, Order { request, share_of, .. }: &Order) -> bool {
         let ledger = &self.ledger;
-        let may_have_keys =
-            || ledger.recalled(env, request).is_some() || !ledger.may_keep_call(env, request).is_empty();
+        let may_have_keys = || ledger.recalled(env, request).is_some() || ledger.is_held_up(env, request);
         share_of.is_none() && (ledger.pairs.exceeds_quota(env, request) || may_have_keys())
     }
 

@@ -11,7 +11,10 @@ use super::order::Order;
 use crate::env::Env;
 use crate::policy::DEFAULT_KEY_BYTES;
 use crate::wire::{Kept, Memo, StockId};
-use crate::{Grade, IssueRequest, KeyId, Micros, NodeId, Refusal};
+use crate::{Grade, IssueRequest, KeyId, Micros, NodeId, Refusal, SECOND};
+
+/// A destination that has issued keys is probed sooner than this.
+const HEARD_WITHIN: Micros = 4 * SECOND;
 
 impl Stocks {
     /// A request for a pair at this node is likely to follow.
@@ -65,19 +68,36 @@ impl Stocks {
             ids.iter().filter(|_| is_exposed).for_each(|id| ledger.finish(env, stock, *id, Ending::Expired));
             return is_exposed;
         }
-        for &id in ids {
-            let memo = Memo { id, call: request.call(), shares: 0 };
-            ledger.store_memo(env, stock, id, memo);
-            ledger.send_memo(stock, id, memo);
-        }
         ledger.on_refused_unseen(env, ids);
-        self.table.activate(env, stock).connect(env);
+        ids.iter()
+            .for_each(|&id| self.send_late_memo(env, stock, Memo { id, call: request.call(), shares: 0 }));
         true
+    }
+
+    /// For a key that has been issued.
+    fn send_late_memo(&mut self, env: &mut Env, stock: StockId, memo: Memo) {
+        self.common.ledger.store_memo(env, stock, memo.id, memo);
+        self.common.ledger.send_memo(stock, memo.id, memo);
+        self.table.activate(env, stock).connect(env);
+    }
+
+    /// Returns whether there were any.
+    fn send_late_memos(&mut self, env: &mut Env) -> bool {
+        let is_answering = |end: &End| {
+            end.ledger_sync.is_in_step() && end.shared.channel.liveness.is_answering(env.now, HEARD_WITHIN)
+        };
+        let memos = self
+            .common
+            .ledger
+            .take_without_memos(env, |stock| self.table.get(stock).is_some_and(is_answering));
+        memos.iter().for_each(|(stock, memo)| self.send_late_memo(env, *stock, *memo));
+        !memos.is_empty()
     }
 
     /// Returns whether any order has moved on.
     pub(super) fn advance_orders(&mut self, env: &mut Env) -> bool {
         self.common.ledger.advance_census(env);
+        let has_sent_memos = self.send_late_memos(env);
         let steps = self.common.keepers.advance(env);
         let has_stepped = !steps.is_empty();
         for step in steps {
@@ -106,7 +126,7 @@ impl Stocks {
             self.common.discard(env, waiting.taken);
             self.common.put_back(waiting.order);
         }
-        has_stepped || has_settled
+        has_sent_memos || has_stepped || has_settled
     }
 
     fn send_memos(&mut self, env: &mut Env, order: Order, shares: Vec<Taken>) {

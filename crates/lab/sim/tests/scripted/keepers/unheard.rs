@@ -1,6 +1,6 @@
 //! A node that has lost its disk finds every node that has its shares or tokens, whatever has become of the links.
 
-use keybraid_core::{Denied, Grade, Limits, NodeId, Priority, Refusal, SECOND, Served};
+use keybraid_core::{Denied, Grade, Limits, MILLISECOND, NodeId, Priority, Refusal, SECOND, Served};
 use keybraid_model::LinkFault;
 use keybraid_sim::mover::Mover;
 use keybraid_sim::world::{Delivery, DiskFate, Fault, FaultId, Request};
@@ -161,5 +161,34 @@ fn a_retry_gets_its_keys_after_its_class_has_changed_and_its_node_has_lost_its_d
         });
         assert_eq!(reply.unwrap().keys, keys.keys);
         collect(&mut net, &pair(after), &keys).unwrap();
+    }
+}
+
+#[test]
+fn retries_that_a_node_refused_while_it_was_cut_off_do_not_end_its_wait_for_a_former_home() {
+    for (from, keeps_asking) in [(B, true), (B, false), (A, true)] {
+        let (mut net, pair) = (Net::warm(), with_token(Pair::new(0, A, from)));
+        let keys = net.ask(&pair).unwrap();
+        relocate(&mut net, &mut Mover::default(), &pair.request.slave, from, R3);
+        let pair = pair.with(|request| request.slave_node = R3);
+        let [r1, r2, r3, r4, b] = [R1, R2, R3, R4, B].map(|node| net.kill(node, DiskFate::Kept));
+        net.restart(&[A], DiskFate::Empty);
+        let wait = |net: &mut Net, time| {
+            let until = net.now() + time;
+            while net.now() < until {
+                assert!(!keeps_asking || refusal(&net.ask(&pair)).is_some());
+                net.wait(20 * MILLISECOND);
+            }
+        };
+        assert!(refusal(&net.ask(&pair)).is_some());
+        wait(&mut net, 3 * SECOND);
+        [r3, r4]
+            .into_iter()
+            .chain((from == B).then_some([r1, r2]).into_iter().flatten())
+            .for_each(|it| net.end(it));
+        wait(&mut net, 700 * MILLISECOND);
+        assert!(refusal(&net.ask(&pair)).is_some());
+        [r1, r2, b].into_iter().for_each(|down| net.end(down));
+        assert_eq!(retry(&mut net, &pair).keys, keys.keys);
     }
 }

@@ -84,3 +84,20 @@ fn a_local_key_that_comes_back_with_both_machines_old_disks_is_marked() {
         assert!(settled(&mut net, |net| net.collect(&pair, &keys)).unwrap().possible_repeat);
     }
 }
+
+#[test]
+fn a_token_that_the_standby_had_outlives_the_disk_once_the_standby_is_removed() {
+    for slaves_node_is_down in [false, true] {
+        let ((mut net, _), pair) = (covered(), with_token(Pair::a_to_b()));
+        let keys = net.ask(&pair).unwrap();
+        let down = slaves_node_is_down.then(|| net.kill(B, DiskFate::Kept));
+        net.wait(SECOND);
+        net.world().remove_standby(A);
+        net.wait(5 * SECOND);
+        assert_eq!(net.ask(&pair).unwrap().keys, keys.keys);
+        down.into_iter().for_each(|down| net.end(down));
+        net.wait(3 * SECOND);
+        net.restart(&[A], DiskFate::Empty);
+        assert_kept(&mut net, &pair, &keys);
+    }
+}

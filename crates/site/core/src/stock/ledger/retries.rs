@@ -5,13 +5,17 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{Ending, Issued, Ledger, State, StoredKey};
 use crate::env::Env;
 use crate::journal::Pending;
-use crate::wire::StockId;
+use crate::wire::{Memo, StockId};
 use crate::{AuditEvent, Grade, History, IssueRequest, KeyId, Micros, RetryToken, Revoked, SECOND, Served};
 
 /// The master has had a key that is finished, so only a stray copy of its call can still want it.
 const STRAYS_WITHIN: Micros = 3 * SECOND;
 /// Keys that no reply has carried wait this long for a retry. They would otherwise fill their master's quota.
 const UNSEEN_KEPT_FOR: Micros = 10 * SECOND;
+/// A machine that has just started or become alone has more urgent work.
+const REVIEW_AFTER: Micros = SECOND;
+const REVIEW_SPACING: Micros = SECOND / 5;
+const REVIEWED_PER_STEP: usize = 2048;
 
 /// A token belongs to the holders that the pair's names had when it was first used.
 pub(crate) type Call = (RetryToken, Revoked);
@@ -58,6 +62,17 @@ pub(crate) struct Retries {
     unseen: BTreeMap<Call, Micros>,
     /// Their keys are erased once no later run could give them to a retry.
     given_up: VecDeque<Pending<(StockId, Vec<KeyId>)>>,
+    review: Review,
+}
+
+/// A lone machine's pass through the calls, for those that a partner used to cover.
+#[derive(Default)]
+struct Review {
+    next_step: Micros,
+    /// The first call that it has yet to look at.
+    from: Call,
+    has_skipped: bool,
+    is_done: bool,
 }
 
 pub(crate) enum Replay {
@@ -153,6 +168,45 @@ impl Ledger {
         }
         self.retries.unseen.remove(&call);
         Replay::Same(served)
+    }
+
+    /// Some of the waiting keys whose tokens no other node has, of the stocks that can now be told.
+    pub fn take_without_memos(
+        &mut self,
+        env: &Env,
+        can_tell: impl Fn(StockId) -> bool,
+    ) -> Vec<(StockId, Memo)> {
+        let (mut review, mut found) = (std::mem::take(&mut self.retries.review), Vec::new());
+        if !env.is_alone || review.next_step == 0 {
+            review = Review { next_step: env.now + REVIEW_AFTER, ..Review::default() };
+        } else if !review.is_done && env.now >= review.next_step {
+            let (mut calls, mut seen) = (self.retries.replies.range(review.from..), 0);
+            while seen < REVIEWED_PER_STEP
+                && let Some((&call, Reply { stock, ids, .. })) = calls.next()
+            {
+                seen += ids.len().max(1);
+                // A slave that has been sent a key had its ID from the master, who needs no retry.
+                let lacks_memo = |id: &KeyId| {
+                    self.get(*stock, *id)
+                        .is_some_and(|it| it.stored.memo.is_none() && !it.stored.is_handed_over)
+                };
+                let has_peer = stock.source == env.me()
+                    && stock.destination != env.me()
+                    && !env.is_retired(stock.destination);
+                for id in ids.iter().map(|id| id.untagged()).filter(|id| has_peer && lacks_memo(id)) {
+                    match can_tell(*stock) {
+                        true => found.push((*stock, Memo { id, call: Some(call), shares: 0 })),
+                        false => review.has_skipped = true,
+                    }
+                }
+            }
+            review.next_step = env.now + REVIEW_SPACING;
+            let next = calls.next().map(|(call, _)| *call);
+            review.from = next.unwrap_or_default();
+            review.is_done = next.is_none() && !std::mem::take(&mut review.has_skipped);
+        }
+        self.retries.review = review;
+        found
     }
 
     /// The call that took these keys has been refused, before they were durable.

@@ -32,7 +32,7 @@ struct Poll {
     answered: Option<Micros>,
     /// With the tokens of the first answer, which has those of every earlier run.
     kept: Answer,
-    /// When a call with a token first wanted an answer, or last found this node cut off.
+    /// When a call with a token that could have had new keys first wanted an answer.
     wanted_at: Option<Micros>,
 }
 
@@ -41,16 +41,6 @@ pub(super) struct Census {
     polls: BTreeMap<NodeId, Poll>,
     /// This node's own answers, with their nonces. A machine that has been replaced can finish no commit.
     answers: BTreeMap<NodeId, (u64, Pending<Answer>)>,
-}
-
-/// The stocks that may have this call's memos, apart from the one that it would get new keys from.
-fn possible_holders(env: &Env, request: &IssueRequest) -> Vec<StockId> {
-    let present = request.stock_at(env.me());
-    let holders = call_stocks(env, request).into_iter().flat_map(|stock| match stock.destination {
-        home if home == env.me() => Ledger::possible_keepers(env, stock.grade),
-        home => Vec::from_iter((stock != present && !env.is_retired(home)).then_some(stock)),
-    });
-    holders.collect()
 }
 
 impl Poll {
@@ -104,42 +94,73 @@ impl Ledger {
 
     /// Whether a call with a token that this node has no record of should wait for other nodes. They are asked.
     pub fn awaits_memos_of(&mut self, env: &mut Env, request: &IssueRequest) -> bool {
-        let (mut holders, keeping) = (possible_holders(env, request), self.may_keep_call(env, request));
-        let has_spoken = |stock: &StockId| {
-            let poll = self.memos.census.polls.get(&stock.destination);
-            self.is_caught_up(*stock) || poll.is_some_and(|poll| poll.answered.is_some())
-        };
-        // Such a call could get no new keys either.
-        let is_cut_off = request.slave_node == env.me()
-            && env.is_alone
-            && !env.config.topology.neighbours(env.me()).is_empty()
-            && !holders.iter().any(has_spoken);
-        holders.retain(|stock| !self.is_caught_up(*stock));
-        let mut is_awaited = false;
-        for stock in holders {
+        let (keeping, is_cut_off) = (self.may_keep_call(env, request), self.is_cut_off(env, request));
+        // A call for another node goes on to its stock, which has the right refusal.
+        let needs_answer = is_cut_off && request.slave_node == env.me();
+        for stock in self.unheard_holders(env, request) {
             let poll = self.memos.census.polls.entry(stock.destination).or_default();
-            if is_cut_off || poll.wanted_at.is_none() {
-                poll.wanted_at = Some(env.now);
+            if !is_cut_off {
+                poll.wanted_at.get_or_insert(env.now);
             }
-            is_awaited |= poll.is_awaited(env.now);
-            if poll.is_awaited(env.now) || keeping.contains(&stock) {
+            if needs_answer || poll.is_awaited(env.now) || keeping.contains(&stock) {
                 poll.ask_about(env, stock);
+            } else if poll.answered.is_none() {
+                poll.ask(env, stock.destination, PATIENCE);
             }
         }
-        !keeping.is_empty() || is_awaited && env.disk_may_be_old
+        needs_answer && env.disk_may_be_old || self.is_held_up(env, request)
+    }
+
+    /// Whether such a call must not have new keys yet, although it could.
+    pub fn is_held_up(&self, env: &Env, request: &IssueRequest) -> bool {
+        let may_answer = |stock: StockId| {
+            let poll = self.memos.census.polls.get(&stock.destination);
+            poll.is_none_or(|poll| {
+                poll.answered.is_none() && poll.wanted_at.is_none() || poll.is_awaited(env.now)
+            })
+        };
+        let is_early = || {
+            !self.is_cut_off(env, request) && self.unheard_holders(env, request).into_iter().any(may_answer)
+        };
+        request.retry.is_some()
+            && (!self.may_keep_call(env, request).is_empty() || env.disk_may_be_old && is_early())
+    }
+
+    /// Whether this run has heard from no node that the call could get new keys with. Others' silence says nothing then.
+    fn is_cut_off(&self, env: &Env, request: &IssueRequest) -> bool {
+        let is_silent = |destination: NodeId| {
+            !self.is_caught_up(StockId { destination, ..request.stock_at(env.me()) })
+                && self.memos.census.polls.get(&destination).is_none_or(|poll| poll.answered.is_none())
+        };
+        let neighbours = env.config.topology.neighbours(env.me());
+        match request.slave_node == env.me() {
+            true => {
+                env.is_alone && !neighbours.is_empty() && neighbours.iter().all(|(node, _)| is_silent(*node))
+            }
+            false => is_silent(request.slave_node),
+        }
+    }
+
+    /// The stocks that may have this call's memos, apart from the one that it would get new keys from.
+    fn unheard_holders(&self, env: &Env, request: &IssueRequest) -> Vec<StockId> {
+        let present = request.stock_at(env.me());
+        let holders = call_stocks(env, request).into_iter().flat_map(|stock| match stock.destination {
+            home if home == env.me() => Self::possible_keepers(env, stock.grade),
+            home => Vec::from_iter((stock != present && !env.is_retired(home)).then_some(stock)),
+        });
+        holders.filter(|stock| !self.is_caught_up(*stock)).collect()
     }
 
     /// If another node has named this call, the stocks by which its keys may still come.
-    pub fn may_keep_call(&self, env: &Env, request: &IssueRequest) -> Vec<StockId> {
+    fn may_keep_call(&self, env: &Env, request: &IssueRequest) -> Vec<StockId> {
         let Some(call) = request.call() else { return Vec::new() };
-        let (mut holders, shared_in) = (possible_holders(env, request), self.memos.grade_of_shares(call));
+        let (mut holders, shared_in) = (self.unheard_holders(env, request), self.memos.grade_of_shares(call));
         holders.retain(|stock| {
             let poll = self.memos.census.polls.get(&stock.destination);
             let kept = poll.and_then(|poll| poll.kept.get(&stock.grade));
             let may_have_other_share =
                 shared_in == Some(stock.grade) && poll.is_none_or(|poll| poll.may_keep_share(stock.grade));
-            !self.is_caught_up(*stock)
-                && (kept.is_some_and(|kept| kept.tokens.contains(&call.0)) || may_have_other_share)
+            kept.is_some_and(|kept| kept.tokens.contains(&call.0)) || may_have_other_share
         });
         holders
     }
