@@ -24,6 +24,7 @@ use crate::{AlarmKind, AlarmSubject, IssueRequest, KeyId, Micros, NodeId, SECOND
 
 /// A stock that has been idle this long is dropped, with its key.
 const IDLE_LIMIT: Micros = 3600 * SECOND;
+const NAMED_WHILE_HEARD: Micros = 15 * SECOND;
 const BAD_FRAME_ALARM: Micros = 5 * SECOND;
 
 pub(super) struct End {
@@ -113,6 +114,10 @@ impl End {
     }
 
     pub fn name_strays(&mut self, env: &mut Env, claims: &[KeyClaim]) {
+        // They are named again and again, and would pile up for a node that is down.
+        if env.now >= self.shared.channel.liveness.heard + NAMED_WHILE_HEARD {
+            return self.shared.channel.probe(env);
+        }
         claims
             .chunks(CLAIMS_PER_MESSAGE)
             .for_each(|part| _ = self.tell(env, StockMessage::Strays(part.to_vec())));
