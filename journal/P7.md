@@ -27,6 +27,7 @@ Bulk on young links is mended by [credit](P16.md), and its draw on a large reser
 
 A hub with shielded keys also refuses up to four rekeys in 6,000 for minutes after a rush. `a_shortage_does_not_come_back_with_the_next_dip` in `scenarios/long_runs.rs` had passed by chance:
 at eight loads within 0.03% of its own, five failed, both with and without the question that [L15](L15.md) added to each `dec_keys`. It now tries several loads, and is expected to fail. With no savings 5 to 20 were refused, and with half as much again, 10 in one run of four.
+The test still needs savings: over its eight loads it allows 32 pairs of sites to be refused late. Two versions of the code had 8 and 15, and without savings 55 and 59.
 
 **What was tried.** After a rush a link gave up bulk's band, and built it again from its surplus and a part of what bulk took. On the triangle, whose rush ends at 100 s:
 

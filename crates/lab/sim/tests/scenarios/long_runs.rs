@@ -57,12 +57,18 @@ fn a_shortage_does_not_come_back_with_the_next_dip() {
     let mut scenario = network(Shape::Hub, 1.0, 280.0);
     scenario.traffic.iter_mut().for_each(|flow| flow.shielded = true);
     let rush = with_rush(scenario, 160.0);
-    open_bug("P7", "the shortage came back", || {
-        for step in 0..8 {
-            let report = run(&rush.clone().with_load(1.0 - 0.0001 * f64::from(step)).unwrap());
-            assert!(last_refusal_s(&report) < 160.0 + 30.0, "the shortage came back: {report}");
-        }
+    // For each of eight loads, how many pairs of sites are still refused half a minute after the rush.
+    let late = std::thread::scope(|threads| {
+        let runs = [0, 1, 2, 3, 4, 5, 6, 7].map(|step| {
+            let scenario = rush.clone().with_load(1.0 - 0.0001 * f64::from(step)).unwrap();
+            threads.spawn(move || {
+                run(&scenario).refused.iter().filter(|some| some.last_s >= 160.0 + 30.0).count()
+            })
+        });
+        runs.map(|run| run.join().unwrap())
     });
+    assert!(late.iter().sum::<usize>() <= 32, "savings do too little: {late:?}");
+    open_bug("P7", "the shortage came back", || assert_eq!(late, [0; 8], "the shortage came back"));
 }
 
 #[test]
