@@ -18,6 +18,9 @@ Each row is `drill steady --standbys --head-start 10 --duration 20` with the dev
 Three runs are few, and two of those takeovers were seen just after the load ended. Calls still hung with no takeover, and neither build served a fifth of the rekeys in time. So takeovers are not the main cause of the hangs.
 A wait of 2 ms would also add 56 ms to every real takeover ([P8](P8.md)), which was not measured.
 
-**Fix to try.** The same with a higher threshold, passed to the core as an event. For the hangs, count a call's deadline from when it arrived, and not from when the engine took it.
+Another refused every call 900 ms after it had joined the machine's line, and not after the engine took it. In three such pairs of runs 0, 11,642 and 90 calls hung, against 36, 1,558 and 1,015 without.
+Even refusals, nearly all of which never reach the engine, took up to 1 s as their callers saw it. A process cannot count the time that a call spends in its socket while it has no core, nor its caller's own wait for one.
+
+**Fix to try.** For the takeovers, the first with a higher threshold, passed to the core as an event.
 
 **Test.** `bugs/cases/s11_too_few_cores.py`, which shows it by timing. It looks for violations, such as calls that hang, and does not count takeovers.
