@@ -143,18 +143,13 @@ impl Outages {
         self.spans.iter().any(|outage| outage.kind == silent && outage.touches(from_s, to_s))
     }
 
-    /// Whether `node` must know at `by_s` of a setting that it had for this time, and must not forget it.
-    pub(crate) fn keeps_setting(&self, node: NodeId, time_s: Range<f64>, by_s: f64) -> bool {
-        let at_s = time_s.start;
-        let misses = |span: &Outage| match span.kind {
-            OutageKind::Down { node: down, silent } if down == node && span.from_s <= at_s => {
-                time_s.end < span.to_s || silent && by_s < span.recovered_s()
-            }
-            _ => false,
-        };
+    /// Whether `node` must know at `by_s` of a setting that it was given at `at_s`, and must not forget it.
+    pub(crate) fn keeps_setting(&self, node: NodeId, at_s: f64, by_s: f64) -> bool {
+        let silent = OutageKind::Down { node, silent: true };
+        let sleeps = |span: &Outage| span.kind == silent && span.from_s <= at_s && by_s < span.recovered_s();
         let stored_by_s = self.stored_by_s(node, at_s);
         let is_lost = self.setbacks(node, at_s, stored_by_s).any(|crash| crash.loses_from_s <= stored_by_s);
-        at_s < by_s && !self.spans.iter().any(misses) && !is_lost
+        at_s < by_s && !self.spans.iter().any(sleeps) && !is_lost
     }
 
     pub fn is_unsettled(&self, node: NodeId, time_s: Range<f64>) -> bool {

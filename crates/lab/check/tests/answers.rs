@@ -108,16 +108,12 @@ fn a_rise_of_the_lifetime_counts_unless_its_node_slept_through_it_or_lost_it() {
 
 #[test]
 fn nor_does_one_that_is_taken_back_before_its_node_starts() {
-    let excuse = |starts_at_s| {
-        let mut safety = Safety::new(Vec::new(), false);
-        let kind = OutageKind::Down { node: MASTER, silent: false };
-        safety.outages.spans.push(Outage { kind, from_s: 11.0, to_s: starts_at_s, grace_s: 0.0 });
-        safety.limits.key_lifetime_s = 5;
-        safety.set_lifetime(12.0, MASTER, 100..=100);
-        safety.set_lifetime(13.0, MASTER, 5..=5);
-        safety.excuse(50.0, &AT_10_S)
-    };
-    assert_eq!([excuse(12.5), excuse(14.0)], [None, Some(Excuse::Expired)]);
+    let mut safety = Safety::new(Vec::new(), false);
+    safety.limits.key_lifetime_s = 5;
+    safety.set_lifetime(12.0, MASTER, 100..=100);
+    assert_eq!(safety.excuse(50.0, &AT_10_S), None);
+    safety.take_back_lifetime(MASTER);
+    assert_eq!(safety.excuse(50.0, &AT_10_S), Some(Excuse::Expired));
 }
 
 #[test]

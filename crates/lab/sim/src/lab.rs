@@ -1,5 +1,7 @@
 //! A world whose wire and devices the safety checker watches. The search and scripted tests use it.
 
+use std::collections::BTreeSet;
+
 use keybraid_check::{Digest, Safety, ViolationKind};
 use keybraid_core::wire::Packet;
 use keybraid_core::{IssueRequest, Limits, Micros, NodeId, Served};
@@ -11,6 +13,8 @@ use crate::world::{Notice, World};
 pub struct Lab {
     pub world: World,
     pub safety: Safety,
+    /// The nodes that have not run since their lifetimes last changed.
+    yet_to_run: BTreeSet<NodeId>,
 }
 
 impl Lab {
@@ -18,7 +22,7 @@ impl Lab {
         let names = scenario.network.nodes.iter().map(|node| node.name.clone()).collect();
         let mut safety = Safety::new(names, true);
         safety.limits = limits;
-        Self { world: World::new(scenario, limits), safety }
+        Self { world: World::new(scenario, limits), safety, yet_to_run: BTreeSet::new() }
     }
 
     pub fn now_s(&self) -> f64 {
@@ -41,8 +45,14 @@ impl Lab {
                 self.safety.link_key(*link, key.id, key.bytes.expose(), *diverged)
             }
             Notice::LifetimeChanged(node) => {
-                self.safety.set_lifetime(at_s, *node, self.world.lifetimes_s(*node))
+                if self.yet_to_run.remove(node) {
+                    self.safety.take_back_lifetime(*node);
+                }
+                self.safety.set_lifetime(at_s, *node, self.world.lifetimes_s(*node));
+                let is_running = self.world.node(*node).is_some_and(|machine| machine.node().is_some());
+                self.yet_to_run.extend((!is_running).then_some(*node));
             }
+            Notice::Started(node) => _ = self.yet_to_run.remove(node),
             Notice::Misbehaved(node, what) => {
                 self.fail(ViolationKind::Driver, format!("node {}: {what}", node.0))
             }

@@ -23,20 +23,24 @@ impl Safety {
         self.lifetimes.changes.push((node, at_s, *lifetimes_s.start()));
     }
 
+    /// Call before another is set, if no machine has run the node since its last was.
+    pub fn take_back_lifetime(&mut self, node: NodeId) {
+        let changes = &mut self.lifetimes.changes;
+        changes.iter().rposition(|(of, ..)| *of == node).map(|last| changes.remove(last));
+    }
+
     /// A key has the longest lifetime that its master's node has had since it was issued, and knows of.
     pub(super) fn may_expire_s(&self, &Exchange { ends, asked_s, acknowledged_s, .. }: &Exchange) -> f64 {
         let first = (f64::NEG_INFINITY, self.lifetimes.first_s.unwrap_or(self.limits.key_lifetime_s));
         let changes = self.lifetimes.changes.iter().filter(|(node, ..)| *node == ends.0);
         let terms =
             || [first].into_iter().chain(changes.clone().map(|&(_, at_s, length_s)| (at_s, length_s)));
-        let next_s =
-            |from_s| terms().map(|(at_s, _)| at_s).find(|at_s| *at_s > from_s).unwrap_or(f64::INFINITY);
         // The slave's node then has the only copy, and may never hear of a rise.
         let is_lost = self.outages.lost_write(ends.0, asked_s, acknowledged_s);
         let expiry_s = |issued_s: f64| {
             terms().fold(f64::INFINITY, |expiry_s, (from_s, length_s)| match issued_s + length_s as f64 {
                 end_s if from_s <= issued_s => end_s,
-                end_s if !is_lost && self.outages.keeps_setting(ends.0, from_s..next_s(from_s), expiry_s) => {
+                end_s if !is_lost && self.outages.keeps_setting(ends.0, from_s, expiry_s) => {
                     expiry_s.max(end_s)
                 }
                 _ => expiry_s,
